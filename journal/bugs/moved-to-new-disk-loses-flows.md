@@ -8,4 +8,6 @@
 
 **Fix.** The same. A store that finds segments and no journal also says so, and draws no lineage, so that the old directory is taken up if it is listed again.
 
-**Tests.** `tests/faults/wrong/moved_to_new_disk_loses_flows.py`, and `flows_behind_holes_and_moved_flows_are_found_without_the_journal`.
+That saved the flows, and still lost the records, which a lone host cannot get back. So a clean stop also gives the journal's files second names that match `segment-*` (`carry.rs`), and the documented step moves them too.
+
+**Tests.** `tests/faults/wrong/moved_to_new_disk_loses_flows.py`, `the_journal_goes_along_with_the_segments_after_a_clean_stop` and `flows_behind_holes_and_moved_flows_are_found_without_the_journal`.

@@ -83,6 +83,7 @@ impl Host {
                     Event::Whole(..) | Event::FreeSpace(_) => {}
                     news @ (Event::Lost(_)
                     | Event::Found(_)
+                    | Event::Records(_)
                     | Event::Salvaged(..)
                     | Event::Notice(_)) => {
                         panic!("{news:?}")

@@ -154,6 +154,11 @@ impl Version {
 }
 
 impl Change<'_> {
+    pub fn record(key: Vec<u8>, value: Vec<u8>) -> Self {
+        let (key, value) = (key.into(), Some(value.into()));
+        Self::Record { key, value }
+    }
+
     /// What the journal must hold of a flow's sums. Its extents give the CRC alone.
     pub fn sums(key: FlowKey, sums: Option<Checksums>) -> Option<Self> {
         let Checksums { crc32c, digest } = sums?;

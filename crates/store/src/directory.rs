@@ -5,6 +5,7 @@ use std::fs::{self, TryLockError};
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,11 +14,12 @@ use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use tagflow_protocol::HostId;
 
-use crate::FORMAT_VERSION;
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
 use crate::latch::Latch;
+use crate::mountinfo::Mount;
 use crate::mounts::{FORMAT_PREFIX, MOUNT_PREFIX, Mounts};
+use crate::{FORMAT_VERSION, carry};
 
 /// Starts the name of an empty file, which has the number of the host that the directory belongs to.
 const HOST_PREFIX: &str = "host-";
@@ -40,6 +42,7 @@ struct Attached {
     handle: fs::File,
     /// Its device and inode.
     identity: (u64, u64),
+    file_system: u64,
     direct: bool,
     in_memory: bool,
 }
@@ -95,6 +98,7 @@ impl Directory {
         *self.beneath.lock() = beneath;
         let kind = rustix::fs::fstatfs(&handle).map(|stats| stats.f_type as u32);
         let mut attached = Attached {
+            file_system: Mount::of(&handle).map_or(metadata.dev(), |mount| mount.device),
             handle,
             identity: (metadata.dev(), metadata.ino()),
             direct: self.wants_direct,
@@ -135,7 +139,9 @@ impl Directory {
     /// any is written.
     fn mark(&self, attached: &Attached) -> io::Result<()> {
         let (marker, handle) = (format!("{FORMAT_PREFIX}{FORMAT_VERSION}"), &attached.handle);
-        for file in attached.list()? {
+        let files = attached.list()?;
+        carry::take(handle.as_fd(), &files)?;
+        for file in files {
             if file.starts_with(FORMAT_PREFIX) && file != marker {
                 rustix::fs::renameat(handle, &file, handle, &marker)?;
             } else if file.starts_with(MOUNT_PREFIX) && !self.mounts.remembered.contains(&file) {
@@ -222,6 +228,13 @@ impl Disk for Directory {
         attached.map(|attached| attached.handle.unlock());
     }
 
+    fn leave(&self) {
+        // Where files cannot have two names, the operator has to move the journal's own.
+        let _ = self
+            .attached()
+            .and_then(|it| carry::leave(it.handle.as_fd()));
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         self.attached()?.list()
     }
@@ -250,7 +263,7 @@ impl Disk for Directory {
     }
 
     fn file_system(&self) -> Option<u64> {
-        self.attached().ok().map(|attached| attached.identity.0)
+        self.attached().ok().map(|attached| attached.file_system)
     }
 
     fn is_direct(&self) -> bool {

@@ -32,6 +32,8 @@ pub trait Disk: Send + Sync {
     }
     /// Lets go of the directory, so that another store can have it or it can be unmounted.
     fn detach(&self) {}
+    /// The store is stopping, and this copy of the journal is [current](crate::carry).
+    fn leave(&self) {}
     fn list(&self) -> io::Result<Vec<String>>;
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>>;
     fn remove(&self, name: &str) -> io::Result<()>;

@@ -31,6 +31,11 @@ pub enum Error {
         "{0} and the other directories were not written as parts of one store: take it off the list, or empty it"
     )]
     Unrelated(String),
+    #[error(
+        "{0} was written by a host with another key, and so as part of another store: take it off \
+         the list, or if it is this host's, remove its key-* files"
+    )]
+    OtherKey(String),
     #[error("cannot read {0}: it has a sound table that this version cannot decode")]
     Undecodable(String),
     #[error("cannot {action}: {cause}")]

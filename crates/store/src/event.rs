@@ -26,6 +26,8 @@ pub enum Event {
     /// A disk that was missing at the start has returned with bytes that no other had heard of. These
     /// [spares](FlowKey::is_spare) are new, or have more than they had.
     Found(Vec<StoredFlow>),
+    /// It has also brought these records. Those whose keys the store had are the owner's to write.
+    Records(Vec<(Vec<u8>, Vec<u8>)>),
     /// For the log: a disk has failed, or works again.
     Notice(String),
 }

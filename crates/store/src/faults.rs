@@ -167,6 +167,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.disk.detach();
     }
 
+    fn leave(&self) {
+        self.disk.leave();
+    }
+
     fn file_system(&self) -> Option<u64> {
         self.disk.file_system()
     }

@@ -441,7 +441,7 @@ mod tests {
     #[test]
     fn a_kept_frame_is_checked_like_the_disk() {
         let directory = tempfile::tempdir().unwrap();
-        let disk = Directory::new(directory.path(), 0, true, Mounts::survey(&[], "", None));
+        let disk = Directory::new(directory.path(), 0, true, Mounts::survey(&[], "", &[]));
         let opened = recover(vec![Box::new(disk)], Options::default(), Box::new(|| {}));
         let storage = opened.unwrap().0;
         let (ticket, flow) = (

@@ -17,7 +17,7 @@ use crate::error::{Context, Error, is_full};
 use crate::frame::{self, Scanner};
 use crate::update::Update;
 
-const NAMES: [&str; 2] = ["journal-0", "journal-1"];
+pub const NAMES: [&str; 2] = ["journal-0", "journal-1"];
 
 /// The size of each file on an idle host.
 const LEAST_CAPACITY: u64 = 128 << 10;

@@ -7,7 +7,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use crate::errand::{self, Errands};
 use crate::frame;
+use crate::mountinfo::{Mount, unescape};
+use crate::watch::HUNG_TICKS;
 
 /// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
 pub const FORMAT_PREFIX: &str = "format-";
@@ -26,25 +29,42 @@ pub struct Mounts {
 }
 
 impl Mounts {
-    /// It leaves what it finds in the `state` directory, if it can.
-    pub fn survey(directories: &[&Path], fstab: &str, state: Option<&Path>) -> Self {
-        let files = directories
+    pub fn of_system(directories: &[&Path], states: &[PathBuf]) -> Self {
+        let fstab = fs::read("/etc/fstab").unwrap_or_default();
+        Self::survey(directories, &String::from_utf8_lossy(&fstab), states)
+    }
+
+    pub fn survey(directories: &[&Path], fstab: &str, states: &[PathBuf]) -> Self {
+        let answering = answering(directories);
+        let places = answering
             .iter()
-            .chain(&state)
-            .flat_map(|path| names(path));
-        let before: BTreeSet<_> = files.collect();
+            .copied()
+            .chain(states.iter().map(|it| &**it));
+        let before: BTreeSet<_> = places.flat_map(names).collect();
         let mut remembered = BTreeSet::new();
-        for directory in (directories.iter()).filter(|_| directories.len() > 1 || state.is_some()) {
+        for directory in (answering.iter()).filter(|_| directories.len() > 1 || !states.is_empty())
+        {
             let is_known = has_store(directory);
+            let mut awaited = Vec::new();
             for path in spellings(directory) {
                 let nearest = path.ancestors().find(|point| is_mounted(point));
                 remembered.extend(nearest.map(marker));
-                let awaited = path.ancestors().map(marker).filter(|_| !is_known);
-                remembered.extend(awaited.filter(|marker| before.contains(marker)));
+                awaited.extend(path.ancestors().map(marker));
             }
+            if let Some(mount) = volume_of(directory) {
+                remembered.insert(volume_marker(&mount.point, &mount.root));
+                awaited.extend(deeper_markers(&mount));
+            }
+            remembered.extend(
+                awaited
+                    .into_iter()
+                    .filter(|it| !is_known && before.contains(it)),
+            );
+        }
+        if answering.len() < directories.len() {
+            remembered.extend(before.into_iter().filter(|it| it.starts_with(MOUNT_PREFIX)));
         }
         remembered.remove(&marker("/".as_ref()));
-        state.inspect(|state| remember(state, &remembered));
         let (binds, disks): (Vec<_>, Vec<_>) = fstab.lines().filter_map(parse).partition(|l| l.0);
         Self {
             listed: disks.iter().map(|(_, _, point)| marker(point)).collect(),
@@ -53,11 +73,25 @@ impl Mounts {
         }
     }
 
+    /// Leaves what it has found in those of the `states` that are not themselves on a missing disk.
+    pub fn remember(&self, states: &[PathBuf]) {
+        let present = states.iter().filter(|state| self.awaited(state).is_none());
+        present.for_each(|state| remember(state, &self.remembered));
+    }
+
     /// Where a disk must be mounted before a store may be made in `directory`, if anywhere.
     pub fn awaited(&self, directory: &Path) -> Option<PathBuf> {
         let mut paths = spellings(directory);
         let awaited = paths.find_map(|path| self.bare_point(&path).or(self.behind_bind(&path)));
-        awaited.filter(|_| !has_store(directory))
+        (awaited.or_else(|| self.bare_volume(directory))).filter(|_| !has_store(directory))
+    }
+
+    fn bare_volume(&self, directory: &Path) -> Option<PathBuf> {
+        let mount = volume_of(directory)?;
+        let was_deeper = deeper_markers(&mount)
+            .iter()
+            .any(|it| self.remembered.contains(it));
+        was_deeper.then_some(mount.point)
     }
 
     fn bare_point(&self, path: &Path) -> Option<PathBuf> {
@@ -87,6 +121,51 @@ impl Mounts {
         }
         None
     }
+}
+
+/// Where a disk must be mounted before a daemon would use `directory`, which is one of its
+/// `directories`. This writes nothing.
+pub fn awaited_mount(
+    directories: &[PathBuf],
+    states: &[PathBuf],
+    directory: &Path,
+) -> Option<PathBuf> {
+    let directories = Vec::from_iter(directories.iter().map(|it| &**it));
+    Mounts::of_system(&directories, states).awaited(directory)
+}
+
+/// Leaves out those of several that hang.
+fn answering<'a>(directories: &[&'a Path]) -> Vec<&'a Path> {
+    let answers = |directory: &&Path| {
+        let directory = directory.to_path_buf();
+        let look = move || (has_store(&directory), directory.canonicalize().is_ok());
+        errand::wait(&Errands::default().run(look), HUNG_TICKS).is_some()
+    };
+    let all = directories.iter().copied();
+    Vec::from_iter(all.filter(|it| directories.len() == 1 || answers(it)))
+}
+
+fn volume_of(directory: &Path) -> Option<Mount> {
+    let mount = Mount::under(&std::path::absolute(directory).ok()?);
+    mount.filter(|mount| mount.point.parent().is_some())
+}
+
+/// Stands for a mount at `point` of the directory `root` of its file system.
+fn volume_marker(point: &Path, root: &Path) -> String {
+    marker(
+        &point
+            .join("\0")
+            .join(root.strip_prefix("/").unwrap_or(root)),
+    )
+}
+
+/// A container's volume is mounted whatever lies behind it. But one that showed `/data` of a disk shows
+/// `/mnt/a/data` of the system's once that disk is away, and `/data` again with a new one. These are
+/// the markers that it would have had with a disk mounted further down.
+fn deeper_markers(mount: &Mount) -> Vec<String> {
+    let roots = mount.root.ancestors().filter(|it| it.parent().is_some());
+    let rests = roots.filter_map(|above| mount.root.strip_prefix(above).ok());
+    Vec::from_iter(rests.map(|rest| volume_marker(&mount.point, rest)))
 }
 
 /// A state directory that cannot be written only leaves the other ways to tell.
@@ -142,7 +221,7 @@ fn is_mounted(point: &Path) -> bool {
 fn parse(line: &str) -> Option<(bool, PathBuf, PathBuf)> {
     let fields: Vec<_> = line.split_whitespace().collect();
     let mut options = fields.get(3).into_iter().flat_map(|all| all.split(','));
-    let path = |at: usize| Some(PathBuf::from(fields.get(at)?.replace("\\040", " ")));
+    let path = |at: usize| Some(unescape(fields.get(at)?));
     let parsed = (options.any(|o| o.ends_with("bind")), path(0)?, path(1)?);
     (!fields[0].starts_with('#')).then_some(parsed)
 }
@@ -161,7 +240,7 @@ mod tests {
         let escaped = point.display().to_string().replace(' ', "\\040");
         let awaited = |directory: &Path, line: &str| {
             let fstab = format!("\nLABEL=a / ext4\n{}\n", line.replace("POINT", &escaped));
-            Mounts::survey(&[directory], &fstab, None).awaited(directory)
+            Mounts::survey(&[directory], &fstab, &[]).awaited(directory)
         };
         let line = "LABEL=b\tPOINT/  xfs defaults,nofail 0 2";
         assert_eq!(awaited(&directory, line), Some(point.clone()));
@@ -181,7 +260,7 @@ mod tests {
         let [disk, point] = ["disk", "point"].map(|name| root.path().join(name));
         let (source, directory) = (disk.join("data"), point.join("tagflow"));
         let bind = format!("{} {} none rw,bind\n", source.display(), point.display());
-        let awaited = |fstab: &str| Mounts::survey(&[&directory], fstab, None).awaited(&directory);
+        let awaited = |fstab: &str| Mounts::survey(&[&directory], fstab, &[]).awaited(&directory);
         fs::create_dir(&point).unwrap();
         assert_eq!(awaited(&bind), Some(point.clone()));
         fs::create_dir_all(&source).unwrap();
@@ -190,7 +269,7 @@ mod tests {
         std::os::unix::fs::symlink(&source, &point).unwrap();
         assert_eq!(awaited(&bind), None);
         let both = format!("LABEL=a {} xfs\n{bind}", disk.display());
-        let mounts = Mounts::survey(&[&directory], &both, None);
+        let mounts = Mounts::survey(&[&directory], &both, &[]);
         assert_eq!(mounts.behind_bind(&directory), Some(disk));
     }
 }

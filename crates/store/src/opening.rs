@@ -9,6 +9,7 @@ use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
 use crate::index::SegmentId;
 use crate::journal::{Found, Journal};
+use crate::kin::Keys;
 use crate::scan::{Tail, scan};
 use crate::segment;
 
@@ -21,6 +22,7 @@ pub struct Opened {
     /// If it was replayed.
     catalog: Option<Catalog>,
     pub readable: bool,
+    pub keys: Keys,
     pub fault: Option<Error>,
 }
 
@@ -80,6 +82,7 @@ impl Opened {
             found,
             catalog,
             readable,
+            keys: Keys::among(disk.list().unwrap_or_default()),
             fault,
         })
     }

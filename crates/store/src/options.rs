@@ -21,8 +21,10 @@ pub struct Options {
     pub keep_free_bytes: Option<u64>,
     /// The host whose directories they must be.
     pub host: HostId,
-    /// A directory on the system's own disk, which remembers where the others are mounted.
-    pub state_directory: Option<PathBuf>,
+    /// Its public keys, present and former, in a form that can be part of a file's name.
+    pub keys: Vec<String>,
+    /// Directories on the system's own disk, which remember where the others are mounted.
+    pub state_directories: Vec<PathBuf>,
     /// Obey each directory's [`Switches`](crate::faults::Switches), which can destroy data.
     pub fault_switches: bool,
     /// The most memory for bytes that are not yet synced. See [`crate::Store::has_room`].
@@ -59,7 +61,8 @@ impl Default for Options {
             capacity_bytes: None,
             keep_free_bytes: None,
             host: 0,
-            state_directory: None,
+            keys: Vec::new(),
+            state_directories: Vec::new(),
             fault_switches: false,
             buffer_bytes: 96 << 20,
             batch_bytes: BUFFER_BYTES,

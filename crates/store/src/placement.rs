@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn a_slow_disk_is_no_home_and_takes_only_what_has_waited_as_long_as_its_write_lasts() {
         let (now, ms, bytes) = (Instant::now(), Duration::from_millis, 1 << 20);
-        let disk = Directory::new("".as_ref(), 0, true, Mounts::survey(&[], "", None));
+        let disk = Directory::new("".as_ref(), 0, true, Mounts::survey(&[], "", &[]));
         let mut seats = [5, 5, 300].map(|write_ms| {
             let (mut seat, write, sync) = (Seat::new(&disk, None), ms(write_ms), ms(0));
             // The first write is far from what was assumed, and so is doubted.

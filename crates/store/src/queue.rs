@@ -398,7 +398,7 @@ mod tests {
     use crate::pace::Timing;
 
     fn queue() -> Queue {
-        let disk = Directory::new("".as_ref(), 0, true, Mounts::survey(&[], "", None));
+        let disk = Directory::new("".as_ref(), 0, true, Mounts::survey(&[], "", &[]));
         Queue::new(vec![Seat::new(&disk, None)], 0, 0)
     }
 

@@ -10,12 +10,13 @@ use tagflow_protocol::FlowKey;
 use tagflow_protocol::io::{Concern, StoredFlow};
 
 use crate::buffer::Pool;
-use crate::catalog::{Catalog, Version, random};
+use crate::catalog::{Catalog, Change, Version, random};
 use crate::disk::Disk;
 use crate::errand::Errands;
 use crate::error::Error;
 use crate::index::{Extent, SegmentId};
 use crate::jobs::{self, HOLE_TIDYINGS};
+use crate::kin::{self, Keys};
 use crate::latch::Latch;
 use crate::ledger::Ledger;
 use crate::opening::{Listed, Opened};
@@ -60,7 +61,12 @@ pub fn recover(
     let (pool, mut recovered) = (Pool::default(), Recovered::default());
     let opened = (disks.iter()).map(|disk| Opened::new(&**disk, &pool, disks.len() == 1));
     let mut opened = opened.collect::<Result<Vec<_>, _>>()?;
-    let (lead, version) = latest(&disks, &mut opened)?;
+    let (lead, version, keys) = latest(&disks, &mut opened, &Keys::new(&options.keys))?;
+    let writable = disks
+        .iter()
+        .zip(&opened)
+        .filter(|it| it.1.journal.is_some());
+    writable.for_each(|(disk, _)| keys.mark(&**disk));
     let mut ledger = replay(&*disks[lead], &pool, &mut opened, lead)?;
     ledger.catalog.version = version;
     if opened[lead].found.corrupt {
@@ -99,6 +105,9 @@ pub fn recover(
     }
     adopt(&mut ledger, &segments);
     for one in returned {
+        for (key, value) in one.missed_records(&ledger.catalog) {
+            ledger.record(Change::record(key, value));
+        }
         one.hear(&mut ledger, |id| misses || segments.contains_key(&id));
     }
     let heard = |one: &Opened| (one.readable && one.journal.is_none()).then_some(one.found.version);
@@ -145,6 +154,7 @@ pub fn recover(
     }
     let storage = Arc::new(Storage {
         options,
+        keys,
         volumes: Vec::from_iter(
             (disks.into_iter().zip(watches)).map(|(it, watch)| Volume::new(it, watch)),
         ),
@@ -186,19 +196,37 @@ pub fn recover(
     Ok((storage, recovered))
 }
 
-/// The volume with the latest copy of the journal, and its version.
-fn latest(disks: &[Box<dyn Disk>], opened: &mut [Opened]) -> Result<(VolumeId, Version), Error> {
+/// The volume with the latest copy of the journal, its version, and the keys of the store's host.
+fn latest(
+    disks: &[Box<dyn Disk>],
+    opened: &mut [Opened],
+    own: &Keys,
+) -> Result<(VolumeId, Version, Keys), Error> {
     let count = |volume: &VolumeId| opened[*volume].found.version.map(|version| version.count);
     let readable = (0..opened.len()).rev().filter(|&v| opened[v].readable);
     let Some(lead) = readable.max_by_key(count) else {
         return Err(opened[0].fault.take().expect("it has a reason"));
     };
     let mut version = opened[lead].found.version.unwrap_or_default();
-    let is_foreign = |one: &Opened| (one.found.version).is_some_and(|v| !version.share_lineage(v));
-    match opened.iter().position(is_foreign) {
-        Some(other) => Err(Error::Unrelated(disks[other].name())),
-        None => Ok((lead, version)),
+    // Those that have this host's key come first, so that it is another that is named.
+    let mut used = Vec::from_iter((0..opened.len()).filter(|&v| opened[v].found.version.is_some()));
+    used.sort_by_key(|&volume| (!opened[volume].keys.overlap(own), volume != lead));
+    let (mut store, mut keys) = (Version::default(), Keys::default());
+    for volume in used {
+        let (found, theirs) = (opened[volume].found.version, &opened[volume].keys);
+        kin::admit(
+            (&mut store, &keys),
+            (found.unwrap_or_default(), theirs),
+            &*disks[volume],
+        )?;
+        keys.add(theirs);
+        if theirs.overlap(own) {
+            keys.add(own);
+        }
     }
+    keys.add(own);
+    version.lineage = store.lineage;
+    Ok((lead, version, keys))
 }
 
 fn replay(

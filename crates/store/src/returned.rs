@@ -4,6 +4,7 @@
 //! whatever it did meanwhile. The bytes that the store has not heard of go to [spares](crate::spare).
 //! Only then is the copy overwritten, or any of the disk's space freed (`journal/several-disks.md`).
 
+use tagflow_protocol::control::missed_records;
 use tagflow_protocol::io::StoredFlow;
 
 use crate::buffer::Pool;
@@ -65,6 +66,14 @@ impl Returned {
             tails,
             ends,
         })
+    }
+
+    /// The records that `ours` should gain from it.
+    pub fn missed_records(&self, ours: &Catalog) -> Vec<(Vec<u8>, Vec<u8>)> {
+        match self.theirs.records.bytes {
+            0 => Vec::new(),
+            _ => missed_records(ours.records.iter(), self.theirs.records.iter()),
+        }
     }
 
     /// Keeps each flow with unheard bytes in a segment that `may_exist`, and returns its spares. The

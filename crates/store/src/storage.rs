@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use crate::buffer::Pool;
 use crate::era::Era;
 use crate::errand::Errands;
+use crate::kin::Keys;
 use crate::latch::{Held, Latch};
 use crate::ledger::Ledger;
 use crate::queue::{Queue, TIDY_PERIOD};
@@ -61,6 +62,7 @@ pub struct Outbox {
 /// their fields.
 pub struct Storage {
     pub options: Options,
+    pub keys: Keys,
     pub volumes: Vec<Volume>,
     pub ledger: Latch<Ledger>,
     pub queue: Latch<Queue>,

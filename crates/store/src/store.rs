@@ -94,9 +94,8 @@ impl Store {
         notify: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
         let paths: Vec<_> = directories.iter().map(AsRef::as_ref).collect();
-        let fstab = std::fs::read("/etc/fstab").unwrap_or_default();
-        let state = options.state_directory.as_deref();
-        let mounts = Mounts::survey(&paths, &String::from_utf8_lossy(&fstab), state);
+        let mounts = Mounts::of_system(&paths, &options.state_directories);
+        mounts.remember(&options.state_directories);
         let disk = |path: &Path| {
             let disk = Directory::new(path, options.host, options.direct_io, mounts.clone());
             match options.fault_switches {
@@ -257,7 +256,13 @@ impl Store {
     pub fn close(self) -> Vec<String> {
         let failed = self.commit_everywhere(&[]);
         // A frame follows the last that matters, so that damage to that cannot pass for a torn write.
-        let behind = self.commit_everywhere(&failed).into_iter();
+        let behind = self.commit_everywhere(&failed);
+        for (_, volume) in
+            (self.storage.volumes.iter().enumerate()).filter(|(at, _)| !behind.contains(at))
+        {
+            volume.disk.leave();
+        }
+        let behind = behind.into_iter();
         Vec::from_iter(behind.map(|volume| self.storage.volumes[volume].disk.name()))
     }
 

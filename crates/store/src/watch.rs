@@ -186,6 +186,10 @@ impl Disk for Watched<dyn Disk> {
         let _ = self.call(Kind::Other, detach);
     }
 
+    fn leave(&self) {
+        self.watch.note(Kind::Other, || self.inner().leave());
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         self.call(Kind::Other, |disk| disk.list())
     }

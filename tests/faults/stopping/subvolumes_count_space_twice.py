@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Declared bytes get their room at admission, or the coflow is refused.
 
 A receiver's two directories are subvolumes of one Btrfs disk with 319 MiB free. A coflow declares 360 MiB. It must be

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A daemon refuses to start on "another store's directory", and names it.
 
 A host of two disks is first started while one cannot be used, and saves a flow on the other. The missing disk is then replaced

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A disk "that was only missing loses nothing, even if the disks took turns".
 
 A cluster of one host has two disks. It runs with only the first, and then with only the second, and completes a coflow each

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Nothing is written beneath an unmounted disk that ... the daemon has seen mounted."
 
 A receiver has two disks, each bound to the daemon's path as a container's volume is. It restarts with the second disk

@@ -8,6 +8,12 @@ use serde::{Deserialize, Serialize};
 /// Each disk has a few threads, and a copy of the journal.
 const MOST_DIRECTORIES: usize = 32;
 
+/// The service's, which systemd names. They remember where the disks are mounted.
+pub fn state_directories() -> Vec<PathBuf> {
+    let listed = std::env::var_os("STATE_DIRECTORY");
+    listed.iter().flat_map(std::env::split_paths).collect()
+}
+
 /// Never empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Written", into = "Written")]

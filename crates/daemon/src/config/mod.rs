@@ -18,7 +18,7 @@ use tagflow_protocol::control::{self, Quota};
 use tagflow_protocol::transport::Policy;
 use tagflow_protocol::{HostId, MILLISECOND};
 
-pub use directories::Directories;
+pub use directories::{Directories, state_directories};
 pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList};
 pub(crate) use keys::key_pair;

@@ -28,7 +28,7 @@ use super::tuning;
 use super::waiters::Waiters;
 use super::worker::Worker;
 use super::{Environment, Mail, random};
-use crate::config::PrivateKeys;
+use crate::config::{PrivateKeys, state_directories};
 use crate::net::{Reader, Shipper, Sockets};
 use crate::priority::Ration;
 use crate::seal::{Peers, Settings, Versions};
@@ -40,6 +40,8 @@ const CONTROL_RATION: (u64, Nanos) = (60, 200 * MILLISECOND);
 pub struct Driver {
     environment: Arc<Environment>,
     outside: Outside,
+    /// The starts of the host's public keys, by which its directories are known.
+    key_names: Vec<String>,
     transport: transport::Config,
     sizing: Sizing,
     timing: Timing,
@@ -78,6 +80,8 @@ impl Driver {
         if link.as_next_version {
             settings.versions = Versions::NEXT;
         }
+        let own = keys.iter().chain(keys.former());
+        let key_names = Vec::from_iter(own.map(|key| hex::encode(&key.public().0[..8])));
         let peers = Peers::new(settings, keys, hosts, random() as u32);
         let mut wall = WallClock::new(&config.storage.dir[0], environment.fault_switches);
         let driver = Self {
@@ -90,6 +94,7 @@ impl Driver {
             },
             timing: sizing.timing(link, &transport),
             environment,
+            key_names,
             transport,
             sizing,
             realtime,
@@ -125,8 +130,8 @@ impl Driver {
             keep_free_bytes: config.storage.keep_free_bytes,
             direct_io: config.storage.direct_io,
             host: config.host,
-            // systemd sets it.
-            state_directory: std::env::var_os("STATE_DIRECTORY").map(Into::into),
+            keys: self.key_names.clone(),
+            state_directories: state_directories(),
             fault_switches: self.environment.fault_switches,
             on_thread_start: match self.realtime {
                 true => || _ = tuning::be_prompt(true),

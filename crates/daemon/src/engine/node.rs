@@ -171,6 +171,7 @@ impl Node {
             Event::Found(flows) => {
                 (flows.into_iter()).for_each(|flow| self.plane.handle_found(now, flow))
             }
+            Event::Records(records) => self.plane.handle_returned(now, records),
             Event::Notice(notice) => {
                 tracing::warn!("{notice}");
                 self.disk.watch();

@@ -65,6 +65,7 @@ pub use self::plane::Plane;
 pub use self::portion::DEFAULT_TENANT;
 pub use self::roster::{Racks, Roster};
 use self::steward::{End, Steward};
+pub use self::stored::missed_records;
 use crate::io::{Boot, Output, SourceInfo, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{Notice, Port};
@@ -178,6 +179,10 @@ impl Control {
 
     pub fn handle_found(&mut self, net: &mut Port, flow: StoredFlow) {
         self.members.on_found(&mut self.cx, net, flow);
+    }
+
+    pub fn handle_returned(&mut self, records: Vec<(Vec<u8>, Vec<u8>)>) {
+        self.keeper.on_returned(&mut self.cx, records);
     }
 
     pub fn handle_free_space(&mut self, net: &mut Port, bytes: u64) {

@@ -74,6 +74,11 @@ impl Plane {
         self.control(now, |control, net| control.handle_found(net, flow));
     }
 
+    /// A disk has returned with these [records](super::missed_records).
+    pub fn handle_returned(&mut self, now: Nanos, records: Vec<(Vec<u8>, Vec<u8>)>) {
+        self.control(now, |control, _| control.handle_returned(records));
+    }
+
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
     pub fn handle_free_space(&mut self, now: Nanos, bytes: u64) {
         self.control(now, |control, net| control.handle_free_space(net, bytes));

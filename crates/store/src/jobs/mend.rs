@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::apply_queued;
 use crate::buffer::BUFFER_BYTES;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Change};
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
 use crate::index::SegmentId;
@@ -20,7 +20,7 @@ use crate::seat::{Part, Seat};
 use crate::segment::{self, Writer};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, Event, snapshot, spare};
+use crate::{Error, Event, kin, snapshot, spare};
 
 /// Not a segment's name, so recovery ignores it.
 const TRIAL_FILE: &str = "segment-trial";
@@ -86,11 +86,13 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, (Returned
         return Err(opened.fault.expect("it has a reason"));
     }
     let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
-    if found.is_some_and(|found| !ledger.catalog.version.share_lineage(found)) {
-        return Err(Error::Unrelated(disk.name()));
+    if let Some(found) = found {
+        let ours = (&mut ledger.catalog.version, &storage.keys);
+        kin::admit(ours, (found, &opened.keys), disk)?;
     }
     let (ours, heard) = (ledger.catalog.version, ledger.heard[volume]);
     drop(ledger);
+    storage.keys.mark(disk);
     let end_if_new = |id| {
         let space = &storage.ledger.lock().catalog.space;
         space.volume_of(id).is_none().then(|| space.end(id))
@@ -122,6 +124,15 @@ fn take_up(
         let is_down = |other: usize| other != volume && storage.volumes[other].down.load(Relaxed);
         let misses = (0..storage.volumes.len()).any(is_down);
         let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
+        let records = returned.missed_records(&ledger.catalog);
+        for (key, value) in &records {
+            if !ledger.catalog.records.has(key) {
+                ledger.record(Change::record(key.clone(), value.clone()));
+            }
+        }
+        storage.post(Vec::from_iter(
+            (!records.is_empty()).then_some(Event::Records(records)),
+        ));
         let spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
         // The disk that it stands in for must not pass for one of this life, nor share its numbers.
         if is_other_life && ledger.heard[volume].replace(found) != Some(found) {

@@ -294,7 +294,8 @@ fn a_lone_disk_that_fstab_does_not_list_is_awaited_if_the_state_directory_has_se
     }
     let point = root.path().join("disk");
     let options = Options {
-        state_directory: Some(root.path().into()),
+        // As the service has them: the first is the store's own.
+        state_directories: vec![point.join("tagflow"), root.path().into()],
         ..Options::default()
     };
     let open = || Host::in_directory(&point.join("tagflow"), options.clone());
@@ -309,4 +310,29 @@ fn a_lone_disk_that_fstab_does_not_list_is_awaited_if_the_state_directory_has_se
     fs::remove_dir(&point).unwrap();
     std::os::unix::fs::symlink(&new, &point).unwrap();
     open().unwrap();
+}
+
+#[test]
+fn the_journal_goes_along_with_the_segments_after_a_clean_stop() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (mut host, flow) = (
+        Host::in_directory(old.path(), Options::default()).unwrap(),
+        Flow::new(1, 0, 5_000),
+    );
+    host.save(flow);
+    host.set("verdict", Some(b"complete"));
+    host.store.close();
+    let segments = |directory: &std::path::Path| {
+        let names = fs::read_dir(directory)
+            .unwrap()
+            .map(|it| it.unwrap().file_name());
+        Vec::from_iter(names.filter(|name| name.as_encoded_bytes().starts_with(b"segment-")))
+    };
+    for name in segments(old.path()) {
+        fs::rename(old.path().join(&name), new.path().join(&name)).unwrap();
+    }
+    let host = Host::in_directory(new.path(), Options::default()).unwrap();
+    assert_eq!((host.found.records.len(), host.found.damage.len()), (1, 0));
+    assert_eq!(segments(new.path()).len(), 1);
+    host.assert_holds(flow);
 }

@@ -220,3 +220,22 @@ fn a_flow_is_whole_after_its_disks_have_each_compacted_alone() {
     }
     assert_starts_with(&disks, &[kept]);
 }
+
+#[test]
+fn a_store_that_began_with_a_disk_missing_takes_only_its_own_hosts() {
+    let open = |disks: &[MemoryDisk], key: &str| {
+        let options = Options {
+            keys: vec![key.into()],
+            ..Options::default()
+        };
+        Host::on_all(disks, options).map(drop)
+    };
+    let [own, foreign, new, dead] = [(); 4].map(|()| MemoryDisk::default());
+    open(std::slice::from_ref(&own), "a").unwrap();
+    open(std::slice::from_ref(&foreign), "b").unwrap();
+    dead.state().dead = true;
+    open(&[new.clone(), dead], "a").unwrap();
+    let refusal = open(&[new.clone(), foreign], "a");
+    assert!(matches!(refusal, Err(Error::OtherKey(_))));
+    open(&[new, own], "a").unwrap();
+}

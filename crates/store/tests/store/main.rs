@@ -147,6 +147,7 @@ impl Host {
                 Event::FreeSpace(bytes) => self.free_space.push(bytes),
                 Event::Lost(keys) => self.lost.extend(keys),
                 Event::Found(flows) => self.found.flows.extend(flows),
+                Event::Records(records) => self.found.records.extend(records),
                 Event::Salvaged(_, ranges) => self.salvaged.extend(ranges),
                 Event::Notice(notice) => self.notices.push(notice),
             }

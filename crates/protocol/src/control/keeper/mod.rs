@@ -8,6 +8,7 @@ mod membership;
 mod memory;
 mod quota;
 mod recall;
+mod returned;
 mod supply;
 mod tombstones;
 

@@ -253,6 +253,7 @@ impl Members {
         brief: Brief,
         share: Share,
     ) {
+        self.name(cx, ticket, brief.id);
         match self.members.get(&ticket) {
             Some(member) if member.tie.leader() > Some(brief.ballot) => {
                 return;

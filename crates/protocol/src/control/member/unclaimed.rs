@@ -1,11 +1,15 @@
 //! Bytes that no steward claims. That the keepers know nothing of them is no reason to delete them:
 //! the record may be with other hosts, or lost. So every host is asked, and they go when one has
 //! proof of their release, or when none knows a ticket that this host never heard was admitted.
+//! A host whose store has lost or lacked a journal cannot say that it never heard.
 
 use std::collections::BTreeSet;
 
 use super::Members;
-use crate::control::context::{Context, Flows, Timer};
+use super::coflow::Member;
+use super::state::Admission;
+use crate::control::context::{Context, Flows, Records, Timer};
+use crate::control::disk::Key;
 use crate::control::message::{Findings, Message};
 use crate::io::Output;
 use crate::request::Code;
@@ -31,6 +35,13 @@ struct Inquiry {
     tickets: BTreeSet<Ticket>,
     live: BTreeSet<Ticket>,
     awaited: BTreeSet<HostId>,
+}
+
+/// A version 7 UUID of the ticket's date.
+fn made_up_id(Ticket { micros, host, salt }: Ticket) -> CoflowId {
+    let date = u128::from(micros / 1_000) << 80 | 7 << 76 | u128::from(micros % 1_000) << 64;
+    let rest = 2 << 62 | (u64::from(host) << 32 | u64::from(salt)) & (u64::MAX >> 2);
+    CoflowId((date | u128::from(rest)).to_be_bytes())
 }
 
 impl Members {
@@ -64,6 +75,27 @@ impl Members {
         let adrift = self.of(id).filter(|member| member.tie.is_seeking());
         for ticket in Vec::from_iter(adrift.map(|member| member.ticket)) {
             self.leave(cx, net, ticket);
+        }
+    }
+
+    /// Keeps flows whose records may have been lost, as if their admission were known. Without an ID
+    /// they get one, by which an operator can list and release them.
+    fn adopt(&mut self, cx: &mut Context, ticket: Ticket) {
+        let since_ms = cx.start_ageing();
+        let member = self.enrol(cx, made_up_id(ticket), ticket);
+        (member.admission, member.since_ms) = (Admission::Restored, since_ms);
+        cx.store_since(Key::Admitted(ticket), &member.id, since_ms);
+        cx.erase(Key::Member(ticket));
+        cx.set_timer(Timer::Member(ticket), member.deadline(cx));
+    }
+
+    /// A steward has named the ticket, which may have been [adopted](Self::adopt) under another ID.
+    pub(super) fn name(&mut self, cx: &mut Context, ticket: Ticket, id: CoflowId) {
+        let member = self.members.get_mut(&ticket);
+        if let Some(member) = member.filter(|it| it.id != id && it.id == made_up_id(ticket)) {
+            self.tickets.remove(&std::mem::replace(&mut member.id, id));
+            self.tickets.entry(id).or_default().push(ticket);
+            cx.store_since(Key::Admitted(ticket), &id, member.since_ms);
         }
     }
 
@@ -114,18 +146,17 @@ impl Members {
         if found.number == inquiry.number && inquiry.awaited.remove(&from) {
             inquiry.live.extend(found.live);
             if inquiry.awaited.is_empty() {
-                let never_admitted = |ticket: &&Ticket| {
-                    let member = self.members.get(ticket);
-                    member.is_none_or(|member| {
-                        !member.admission.is_stored() && member.tie.is_seeking()
-                    })
-                };
-                dead.extend(
-                    inquiry
-                        .tickets
-                        .difference(&inquiry.live)
-                        .filter(never_admitted),
-                );
+                for ticket in Vec::from_iter(inquiry.tickets.difference(&inquiry.live).copied()) {
+                    let is_unheard = |m: &Member| !m.admission.is_stored() && m.tie.is_seeking();
+                    let mut flows = self.all.stored.get(&ticket).into_iter().flatten();
+                    if !self.members.get(&ticket).is_none_or(|it| is_unheard(it)) {
+                        continue;
+                    } else if flows.any(|flow| flow.key.is_spare()) {
+                        self.adopt(cx, ticket);
+                    } else {
+                        dead.push(ticket);
+                    }
+                }
             }
         }
         for ticket in dead {

@@ -3,6 +3,7 @@
 
 #[cfg(test)]
 pub(super) mod golden;
+mod returned;
 #[cfg(test)]
 mod upgrades;
 mod v1;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 
+pub use self::returned::missed_records;
 use super::context::{Context, Records};
 use super::disk::{self, Key};
 use super::keeper::TombstonePage;

@@ -1,0 +1,54 @@
+//! Takes up what one of the host's own disks has brought back while it runs.
+
+use super::Keeper;
+use super::copy::{RegisterCopy, StoredBatches};
+use crate::CoflowId;
+use crate::control::additions;
+use crate::control::context::Context;
+use crate::control::disk::Key;
+use crate::control::message::Message;
+
+impl Keeper {
+    /// A register that has a value here stays as it is: a term may be counting on it. The store has
+    /// written the batches, which come before their slot.
+    pub fn on_returned(&mut self, cx: &mut Context, records: Vec<(Vec<u8>, Vec<u8>)>) {
+        let mut batches = StoredBatches::new();
+        for (key, bytes) in &records {
+            match Key::from_bytes(key) {
+                Some(Key::Tombstones(_)) => {
+                    self.on_tombstones(cx, additions::decode(bytes).unwrap_or_default().0);
+                }
+                Some(Key::Final(id)) => {
+                    additions::decode(bytes).inspect(|(last, _)| self.on_final(cx, id, last));
+                }
+                Some(Key::Batch(id, chain)) => {
+                    batches.extend(additions::decode(bytes).map(|(batch, _)| ((id, chain), batch)));
+                }
+                Some(Key::Slot(id)) if self.last(id).is_none() && !self.has_tombstone(id) => {
+                    let slot = additions::decode(bytes).map(|(slot, _)| slot);
+                    let copy = slot.and_then(|slot| RegisterCopy::load(cx, id, slot, &mut batches));
+                    copy.into_iter()
+                        .for_each(|copy| self.take_back(cx, id, copy));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn take_back(&mut self, cx: &mut Context, id: CoflowId, mut copy: RegisterCopy) {
+        let token = self.next_token();
+        if let Some(own) = self.copies.get_mut(&id) {
+            if own.slot.accepted.is_some() {
+                // The store may have taken that slot for a new one.
+                return own.store(cx, id, None, token);
+            }
+            copy.slot.promised = copy.slot.promised.max(own.slot.promised);
+            copy.charge = own.charge.take();
+        }
+        copy.store(cx, id, None, token);
+        let term = copy.slot.promised;
+        self.copies.insert(id, Box::new(copy));
+        self.follow(cx, id);
+        cx.send(term.host, Message::Check(id, term));
+    }
+}

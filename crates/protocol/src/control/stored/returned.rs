@@ -1,0 +1,171 @@
+//! What a host takes from the records of one of its disks that has been away.
+//!
+//! The others' records go on counting. But where disks have taken turns, that one may be alone in
+//! having a register or a release, and a cluster of one host has no peer to learn it from. What is
+//! added is only ever what this keeper did once store.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::de::DeserializeOwned;
+
+use crate::control::disk::{self, Key};
+use crate::control::keeper::TombstonePage;
+use crate::control::message::Final;
+use crate::control::record::{Tip, Value};
+use crate::control::register::Slot;
+use crate::control::{Lists, additions};
+use crate::{CoflowId, Ticket};
+
+struct Records<'a>(BTreeMap<Key, &'a [u8]>);
+
+impl<'a> Records<'a> {
+    fn new(records: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
+        let named = records.filter_map(|(key, value)| Some((Key::from_bytes(key)?, value)));
+        Self(named.collect())
+    }
+
+    fn get<T: DeserializeOwned>(&self, key: Key) -> Option<T> {
+        Some(additions::decode(self.0.get(&key)?)?.0)
+    }
+
+    fn pages(&self) -> impl Iterator<Item = (u32, TombstonePage)> {
+        let pages = self.0.range(Key::Tombstones(0)..=Key::Tombstones(u32::MAX));
+        pages.filter_map(|(&key, _)| match key {
+            Key::Tombstones(number) => Some((number, self.get(key)?)),
+            _ => None,
+        })
+    }
+
+    /// Whether its register of this ID holds another coflow.
+    fn has_rival(&self, id: CoflowId, ticket: Ticket) -> bool {
+        let held = self
+            .get::<Slot<Value>>(Key::Slot(id))
+            .and_then(|slot| slot.accepted?.1);
+        held.is_some_and(|record| record.ticket != ticket)
+    }
+}
+
+/// The records to write over `ours`, in order, for them to have what only `theirs` do.
+pub fn missed_records<'a>(
+    ours: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    theirs: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let (ours, theirs, mut missed) = (Records::new(ours), Records::new(theirs), Vec::new());
+    let mut buried = BTreeSet::from_iter(ours.pages().flat_map(|it| it.1).map(|(id, _)| id));
+    // Once tombstones have been dropped, an ID before all that are left may have had one.
+    let has_dropped = ours.pages().next().is_some_and(|(number, _)| number > 0);
+    let horizon = buried.first().copied().filter(|_| has_dropped);
+    let is_past = |id: CoflowId| horizon.is_some_and(|horizon| id < horizon);
+    let mut number = ours.pages().last().map_or(0, |(last, _)| last + 1);
+    for (_, mut page) in theirs.pages() {
+        page.retain(|&(id, ticket)| {
+            !is_past(id) && !ours.has_rival(id, ticket) && buried.insert(id)
+        });
+        if !page.is_empty() {
+            missed.push((Key::Tombstones(number), disk::encode(&page)));
+            number += 1;
+        }
+    }
+    let is_open =
+        |id| !is_past(id) && !buried.contains(&id) && !ours.0.contains_key(&Key::Final(id));
+    let [our_lists, lists] = [&ours, &theirs].map(|it| it.get::<Lists>(Key::Hosts));
+    let is_alone = (lists.as_ref()).is_some_and(|it| it.current.hosts.len() == 1);
+    // If the lists have changed, its registers have been handed over since.
+    let are_placed = our_lists.zip(lists).is_none_or(|(ours, theirs)| {
+        ours.current == theirs.current && (theirs.previous.is_none() || ours.previous.is_some())
+    });
+    for (&key, &bytes) in &theirs.0 {
+        match key {
+            Key::Final(id) if is_open(id) => {
+                let last = theirs.get::<Final>(key);
+                let last = last.filter(|last| !ours.has_rival(id, last.record.ticket));
+                missed.extend(last.map(|_| (key, bytes.to_vec())));
+            }
+            Key::Slot(id) if is_open(id) && are_placed => {
+                let Some(slot) = later_slot(ours.get(key), bytes, is_alone) else {
+                    continue;
+                };
+                let batches = theirs.0.range(Key::Batch(id, 0)..=Key::Batch(id, u64::MAX));
+                missed.extend(batches.map(|(&key, bytes)| (key, bytes.to_vec())));
+                missed.push((key, slot));
+            }
+            _ => {}
+        }
+    }
+    Vec::from_iter(
+        missed
+            .into_iter()
+            .map(|(key, value)| (key.to_bytes(), value)),
+    )
+}
+
+/// The stored slot `theirs` with the higher of the two promises, if it has the later value. A host that
+/// `is_alone` has chosen both values, under ballots that say nothing of each other.
+fn later_slot(ours: Option<Slot<Value>>, theirs: &[u8], is_alone: bool) -> Option<Vec<u8>> {
+    let (mut slot, length) = additions::decode::<Slot<Value>>(theirs)?;
+    let rank = |slot: &Slot<Value>| {
+        let (version, value) = slot.accepted.as_ref()?;
+        let is_decided = value.as_ref().is_some_and(|it| it.verdict.is_some());
+        let progress = (is_decided, value.is_some(), Tip::of(value).len);
+        Some((is_alone.then_some(progress), *version))
+    };
+    let is_settled = |ours: &Slot<Value>| rank(ours).is_some_and(|it| it.0.is_some_and(|it| it.0));
+    if ours.as_ref().is_some_and(is_settled) || rank(&slot) <= ours.as_ref().and_then(rank) {
+        return None;
+    }
+    slot.promised = ours.map_or(slot.promised, |ours| ours.promised.max(slot.promised));
+    Some([&disk::encode(&slot), &theirs[length..]].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::golden::{ID, TICKET, last, roster, slot};
+    use super::*;
+
+    fn missed(ours: &[(Key, Vec<u8>)], theirs: &[(Key, Vec<u8>)]) -> Vec<Key> {
+        let stored = |records: &[(Key, Vec<u8>)]| {
+            Vec::from_iter(
+                records
+                    .iter()
+                    .map(|(key, value)| (key.to_bytes(), value.clone())),
+            )
+        };
+        let [ours, theirs] = [ours, theirs].map(stored);
+        let [ours, theirs] = [&ours, &theirs].map(|all| all.iter().map(|(k, v)| (&k[..], &v[..])));
+        let keys = missed_records(ours, theirs).into_iter();
+        Vec::from_iter(keys.filter_map(|(key, _)| Key::from_bytes(&key)))
+    }
+
+    #[test]
+    fn a_register_returns_unless_it_was_released_handed_over_or_overtaken() {
+        let hosts = |hosts| {
+            let (current, previous) = (roster(hosts), None);
+            (Key::Hosts, disk::encode(&Lists { current, previous }))
+        };
+        let register = (Key::Slot(ID), disk::encode(&slot()));
+        let theirs = [
+            hosts(&[1, 2]),
+            register.clone(),
+            (Key::Batch(ID, 1), Vec::new()),
+        ];
+        assert_eq!(
+            missed(&[hosts(&[1, 2])], &theirs),
+            [Key::Batch(ID, 1), Key::Slot(ID)]
+        );
+        let tombstone = |page, id| (Key::Tombstones(page), disk::encode(&vec![(id, TICKET)]));
+        let released = (Key::Final(ID), disk::encode(&last()));
+        let long_past = tombstone(1, CoflowId([0xff; 16]));
+        for ours in [
+            hosts(&[1, 3]),
+            register.clone(),
+            released.clone(),
+            tombstone(0, ID),
+            long_past,
+        ] {
+            assert_eq!(missed(&[ours], &theirs), []);
+        }
+        let ours = [register];
+        assert_eq!(missed(&ours, &[released]), [Key::Final(ID)]);
+        assert_eq!(missed(&ours, &[tombstone(7, ID)]), [Key::Tombstones(0)]);
+    }
+}

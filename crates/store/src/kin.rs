@@ -1,0 +1,65 @@
+//! Tells the store's own directories from those of another store.
+//!
+//! As a rule their journals' lineages do. But a store that began while a disk was missing has none,
+//! since that disk may have the rest of it. Then the host's keys tell, of which each directory keeps a trace.
+
+use std::collections::BTreeSet;
+
+use crate::Error;
+use crate::catalog::Version;
+use crate::disk::{Access, Disk};
+
+const KEY_PREFIX: &str = "key-";
+
+/// The keys of the hosts that have used a directory, by the names of empty files.
+#[derive(Clone, Default)]
+pub struct Keys(BTreeSet<String>);
+
+impl Keys {
+    pub fn new(keys: &[String]) -> Self {
+        Self(
+            keys.iter()
+                .map(|key| format!("{KEY_PREFIX}{key}"))
+                .collect(),
+        )
+    }
+
+    pub fn among(names: Vec<String>) -> Self {
+        Self(
+            names
+                .into_iter()
+                .filter(|it| it.starts_with(KEY_PREFIX))
+                .collect(),
+        )
+    }
+
+    pub fn add(&mut self, more: &Self) {
+        self.0.extend(more.0.iter().cloned());
+    }
+
+    pub fn overlap(&self, other: &Self) -> bool {
+        !self.0.is_disjoint(&other.0)
+    }
+
+    /// A disk that takes no new file can still keep its journal.
+    pub fn mark(&self, disk: &dyn Disk) {
+        (self.0.iter()).for_each(|name| _ = disk.open(name, Access::Create));
+    }
+}
+
+/// Admits a directory to the store, which takes its lineage if it has none.
+pub fn admit(
+    (ours, our_keys): (&mut Version, &Keys),
+    (theirs, their_keys): (Version, &Keys),
+    disk: &dyn Disk,
+) -> Result<(), Error> {
+    let is_open = ours.lineage == 0 || theirs.lineage == 0;
+    let are_known = !our_keys.0.is_empty() && !their_keys.0.is_empty();
+    if is_open && are_known && !our_keys.overlap(their_keys) {
+        Err(Error::OtherKey(disk.name()))
+    } else if ours.share_lineage(theirs) {
+        Ok(())
+    } else {
+        Err(Error::Unrelated(disk.name()))
+    }
+}

@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""A disk "that was only missing loses nothing, even if the disks took turns".
+
+A cluster of one host has two disks. It runs with only the first, and then with only the second, and completes a coflow each
+time. With the first mounted again while it runs, and again after a restart, each coflow must be complete and readable. `--control` has both disks all the time.
+Needs root, for tmpfs.
+"""
+
+import os
+import subprocess
+import sys
+import time
+
+from rig import Cluster, finish
+
+if "FAULT_ISOLATED" not in os.environ:
+    os.execvpe(
+        "unshare",
+        ["unshare", "--mount", "--net", sys.executable, *sys.argv],
+        dict(os.environ, FAULT_ISOLATED="1"),
+    )
+
+
+def run(*command):
+    subprocess.run(command, check=True)
+
+
+def restart_with(present):
+    time.sleep(2)
+    c.kill(0)
+    for disk in disks:
+        if os.path.ismount(disk):
+            run("umount", disk)
+        if disk in present:
+            run("mount", "--bind", disk + ".device", disk)
+    c.start(0)
+
+
+run("ip", "link", "set", "lo", "up")
+DATA = os.urandom(100_000)
+with Cluster(1) as c:
+    disks, urls = [c.dir + "/a", c.dir + "/b"], []
+    try:
+        for disk in disks:
+            os.mkdir(disk)
+            os.mkdir(disk + ".device")
+            run("mount", "-t", "tmpfs", "disk", disk + ".device")
+            run("mount", "--bind", disk + ".device", disk)
+        c.boot(
+            lambda host, text: text.replace(
+                'dir = "data"', 'dir = ["%s/d", "%s/d"]' % tuple(disks)
+            )
+        )
+        source = c.file("a", DATA)
+        for disk in disks:
+            restart_with(disks if "--control" in sys.argv else [disk])
+            urls.append(
+                c.submit(0, {"flows": [{"from": 0, "to": 0, "path": source}]})[0]
+            )
+            assert c.outcome(0, urls[-1], 20) == "complete"
+        if "--control" not in sys.argv:
+            run("mount", "--bind", disks[0] + ".device", disks[0])
+        time.sleep(8)
+        before = [
+            (c.outcome(0, url, 5), c.call(0, "GET", url + "/flows/0/0")[1] == DATA)
+            for url in urls
+        ]
+        restart_with(disks)
+        time.sleep(5)
+        answers = [
+            (c.outcome(0, url, 5), c.call(0, "GET", url + "/flows/0/0")[1] == DATA)
+            for url in urls
+        ]
+    finally:
+        subprocess.run(
+            ["umount", "--lazy", *disks, *[disk + ".device" for disk in disks]],
+            check=False,
+        )
+finish(
+    before == answers == [("complete", True)] * 2,
+    "the two complete coflows answer, and can be read: %s, and after a restart %s"
+    % (before, answers),
+)
