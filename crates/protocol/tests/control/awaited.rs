@@ -96,6 +96,8 @@ fn bytes_that_have_moved_count_once() {
     cluster.ok(0, id, Call::Add { number: 0, batch });
     cluster.sleep(2 * SECOND);
     cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    cluster.sleep(100 * MILLISECOND);
+    assert_eq!(cluster.ok(5, id, Call::Status).bytes_saved, 2 * FLOW_BYTES);
     cluster.ok(5, id, Call::Seal);
     assert_eq!(cluster.ok(5, id, Call::Wait).bytes_saved, 2 * FLOW_BYTES);
 }
