@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """ "Flows within a rack and turns pass freely" (docs/protocol.md, A rack's links to the core).
 

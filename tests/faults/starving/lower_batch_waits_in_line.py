@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """While each batch goes to a single host, lower batch numbers move first.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Under `fair` and `fifo-lm` too, stages that do not involve a slow host are not held up.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """ "Hosts may differ" in `link.gbps` (docs/configuration.md): slower hosts hold up no other stage.
 

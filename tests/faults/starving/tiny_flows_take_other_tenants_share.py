@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Tenants share a link by weight however they split their stages, and tiny flows hold up no other coflow.
 

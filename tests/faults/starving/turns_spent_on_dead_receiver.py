@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Every admitted coflow moves within the bounded wait, which is about 0.7 s here, whatever its priority.
 

@@ -181,7 +181,11 @@ impl Coflows {
             ends,
         };
         self.update(place.slot, |progress| progress.advance(host, side, step));
-        for slot in self.queue_mut(side).carried(place.slot, bytes) {
+        let cost = match step.begins && ends && bytes > 0 {
+            true => self.config.cost_of(bytes),
+            false => bytes,
+        };
+        for slot in self.queue_mut(side).carried(place.slot, cost) {
             self.update(slot, Progress::fall_overdue);
         }
     }
@@ -203,7 +207,7 @@ impl Coflows {
         }
     }
 
-    fn queue_mut(&mut self, side: Side) -> &mut Queue {
+    pub fn queue_mut(&mut self, side: Side) -> &mut Queue {
         match side {
             Side::Sends => &mut self.uplink,
             Side::Receives => &mut self.downlink,

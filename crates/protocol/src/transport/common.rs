@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::budget::Budget;
 use super::coflows::Coflows;
 use super::config::Config;
 use super::paths::Paths;
@@ -16,6 +17,7 @@ pub(super) struct Common {
     pub coflows: Coflows,
     pub paths: Paths,
     pub rack: Rack,
+    pub budget: Budget,
     /// See [`Transport::set_read_up_to`](super::Transport::set_read_up_to).
     pub read_up_to: Nanos,
     pub outbox: Outbox,

@@ -1,18 +1,18 @@
-//! Where a sender or a receiver meets its rack's link: which flow may go, and what it then owes.
+//! Where a sender or a receiver meets its rack's link and its budget: which flow may go, and what it then owes.
+
+use std::cell::Cell;
 
 use super::common::Common;
-use super::paths::Route;
-use super::queue::Slot;
+use super::paths::{Paths, Route};
+use super::queue::{MOST_PASSED_IN_COFLOW, Slot};
 use super::rack::{Claim, Rate};
 use super::side::Side;
-use super::wire::{Frame, Handle};
+use super::wire::{DataHeader, Frame, Handle};
 use crate::{HostId, Nanos};
 
-/// The search for a flow passes at most this many that cannot go. Behind a limit that is for each class,
-/// or a tenant of many pieces would hide another. There it passes only so many of one coflow, to find
-/// those that stay in the rack.
+/// The search for a flow that may cross passes at most this many that the rack's link holds back, in each
+/// class, or a tenant of many pieces would hide another. Each coflow counts for a few of them.
 const MOST_PASSED: usize = 128;
-const MOST_PASSED_IN_COFLOW: usize = 16;
 
 /// Two racks' loads are much alike if the lower is this share of the higher: `journal/shared-core.md`.
 const ALIKE: f32 = 0.85;
@@ -99,6 +99,28 @@ impl Common {
         true
     }
 
+    /// Counts an offer or a grant to `peer`.
+    pub fn ask(&mut self, now: Nanos, side: Side, slot: Slot, peer: HostId) {
+        if peer != self.host && self.coflows.queue_mut(side).ask(slot) {
+            self.budget.note_chatty_ask(now, side);
+        }
+    }
+
+    /// Counts the control bytes that travel with `length` flow bytes.
+    pub fn count_headers(
+        &mut self,
+        now: Nanos,
+        (side, peer): (Side, HostId),
+        header: DataHeader,
+        length: u32,
+    ) {
+        if peer != self.host {
+            let datagrams = length.div_ceil(self.config.payload_bytes()) as usize;
+            let bytes = header.news_bytes() + datagrams * DataHeader::CONTROL_BYTES;
+            self.budget.spend(now, side, bytes);
+        }
+    }
+
     /// A flow has left its link's queue.
     pub fn left(&mut self, side: Side, slot: Slot) {
         if self.coflows.queue(side).bytes_left(slot) == 0 {
@@ -106,43 +128,52 @@ impl Common {
         }
     }
 
-    /// The best waiting flow that may go, of those that `peer_of` gives a peer for. Also when a better
-    /// one may.
+    /// The best waiting flow that may go, of those whose peer `has_room`. Also when a better one may.
     pub fn next_flow(
         &mut self,
         now: Nanos,
         side: Side,
-        peer_of: impl Fn(&Self, Handle) -> Option<HostId>,
+        has_room: impl Fn(&Paths, HostId) -> bool,
     ) -> (Option<Handle>, Option<Nanos>) {
-        let (queue, mut opens_at) = (self.coflows.queue(side), None);
+        let (queue, budget_at) = (self.coflows.queue(side), self.budget.opens_at(side));
+        let opens_at = Cell::new(None);
+        let wait_for = |at| opens_at.set(opens_at.get().into_iter().chain(at).min());
+        let has_room = |peer| has_room(&self.paths, peer);
+        let is_open = |slot| {
+            let waits = now < budget_at && queue.is_chatty(slot);
+            wait_for(waits.then_some(budget_at));
+            !waits
+        };
         if !self.rack.is_engaged(now, side) {
-            let mut waiting = queue.in_order().take(MOST_PASSED);
-            return (waiting.find(|&flow| peer_of(self, flow).is_some()), None);
+            return (queue.best(is_open, has_room), opens_at.get());
         }
+        let any_inside = (self.rack.mates().iter().chain([&self.host]))
+            .any(|&peer| queue.has_waiting_with(peer) && has_room(peer));
         for class in queue.classes_in_order() {
             let mut passed = 0;
-            for slot in class {
-                let mut is_shut = false;
-                for flow in queue.waiting(slot).take(MOST_PASSED_IN_COFLOW) {
-                    passed += 1;
-                    let Some(peer) = peer_of(self, flow) else {
+            for slot in class.filter(|&slot| is_open(slot)) {
+                if passed < MOST_PASSED {
+                    let Some((_, flow, peer)) = queue.best_of(slot, has_room) else {
                         continue;
                     };
                     if !self.crosses(peer) {
-                        return (Some(flow), opens_at);
-                    } else if !std::mem::replace(&mut is_shut, true) {
-                        let claim = self.claim(side, slot);
-                        match self.rack.wake(now, side).opens_at(now, claim, 0.0) {
-                            Some(at) if at == now => return (Some(flow), opens_at),
-                            at => opens_at = opens_at.into_iter().chain(at).min(),
-                        }
+                        return (Some(flow), opens_at.get());
                     }
-                }
-                if passed >= MOST_PASSED {
+                    let claim = self.claim(side, slot);
+                    match self.rack.wake(now, side).opens_at(now, claim, 0.0) {
+                        Some(at) if at == now => return (Some(flow), opens_at.get()),
+                        at => wait_for(at),
+                    }
+                    passed += queue.waiting(slot).take(MOST_PASSED_IN_COFLOW).count();
+                } else if !any_inside {
                     break;
+                }
+                let stays = |peer| !self.crosses(peer) && has_room(peer);
+                if any_inside && let Some((_, flow, _)) = queue.best_of(slot, stays) {
+                    return (Some(flow), opens_at.get());
                 }
             }
         }
-        (None, opens_at)
+        (None, opens_at.get())
     }
 }

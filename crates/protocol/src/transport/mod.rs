@@ -5,6 +5,7 @@
 //! Nothing here is stored: after a crash, the control plane opens the coflows again.
 
 mod bars;
+mod budget;
 mod coflows;
 mod common;
 mod config;
@@ -54,6 +55,7 @@ pub use types::*;
 pub use wire::{DataHeader, ENVELOPE_BYTES, News};
 
 use self::bars::Bars;
+use self::budget::Budget;
 use self::coflows::Coflows;
 use self::common::Common;
 use self::early::EarlyOffers;
@@ -98,6 +100,7 @@ impl Transport {
                 coflows: Coflows::new(host, config.clone()),
                 paths: Paths::new(host, &config),
                 rack: Rack::new(&config, Vec::new()),
+                budget: Budget::new(&config),
                 read_up_to: Nanos::MAX,
                 outbox: Outbox::new(
                     config.datagram_bytes as usize - ENVELOPE_BYTES,
@@ -358,11 +361,15 @@ impl Transport {
     pub fn charge(&mut self, now: Nanos, datagram_bytes: usize) {
         self.sender
             .charge(now, &self.common.config, 1, datagram_bytes);
+        (self.common.budget).spend(now, Side::Sends, datagram_bytes + ENVELOPE_BYTES);
     }
 
     /// Takes a datagram of frames.
     /// Returns whether it knew every frame.
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) -> bool {
+        if from != self.common.host {
+            (self.common.budget).spend(now, Side::Receives, bytes.len() + ENVELOPE_BYTES);
+        }
         let mut frames = wire::frames(bytes);
         (frames.by_ref()).for_each(|frame| self.handle_frame(now, from, frame));
         frames.all_known()
@@ -453,6 +460,7 @@ impl Transport {
         if let Some(rung) = header.news.and_then(|news| news.probe) {
             self.common.outbox.push(from, Frame::Heard { rung });
         }
+        (self.common).count_headers(now, (Side::Receives, from), header, length);
         self.receiver
             .handle_data(now, &mut self.common, from, header, length)
     }
@@ -576,6 +584,7 @@ impl Transport {
     /// Flow bytes to send now. The later it is called, the fresher the order that it goes by.
     pub fn poll_burst(&mut self, now: Nanos) -> Option<Burst> {
         let burst = self.sender.poll_burst(now, &mut self.common)?;
+        (self.common).count_headers(now, (Side::Sends, burst.to), burst.header, burst.length);
         self.common.rank_by_real_rates();
         Some(burst)
     }

@@ -145,6 +145,8 @@ pub(super) struct Progress {
     slowness: f32,
     slowed: [f32; 2],
     sides: [SideTotals; 2],
+    /// The least that a flow costs this host's link, in bytes.
+    flow_cost: u32,
     /// Some of this host's flows have no declared size.
     blind: bool,
     /// Some of its batches go to more than one host.
@@ -174,6 +176,7 @@ impl Progress {
             slowed: [1.0; 2],
             bounds,
             sides: Default::default(),
+            flow_cost: config.cost_of(1u32) as u32,
             blind: false,
             spread: false,
             work: 0,
@@ -333,6 +336,7 @@ impl Progress {
             self.blind |= load.bytes.is_none();
         }
         self.project_declared();
+        self.allow_for_tiny_flows();
         if self.bounds.is_some() {
             return;
         }
@@ -348,6 +352,21 @@ impl Progress {
         });
     }
 
+    /// Tiny flows take a link for longer than their bytes do. A coflow that has a size has then outgrown it.
+    fn allow_for_tiny_flows(&mut self) {
+        for side in [Side::Sends, Side::Receives] {
+            let flows = u64::from(self.sides[side as usize].flows);
+            let cost = self.level_of(side, flows * u64::from(self.flow_cost));
+            match self.profile.size {
+                None if !self.blind => self.view.projected = self.view.projected.max(cost),
+                Some(size) if cost > Level::of(self.view.whole(size.bottleneck())) => {
+                    self.view.moved = self.view.moved.max(cost);
+                }
+                _ => {}
+            }
+        }
+    }
+
     /// Counts what `host`, which is this one, has moved over its link.
     pub fn advance(&mut self, host: HostId, side: Side, step: Step) {
         let tally = &mut self.sides[side as usize];
@@ -361,14 +380,16 @@ impl Progress {
             .saturating_add(u32::from(step.pilot && step.ends));
         tally.sampled += if step.pilot { step.bytes } else { 0 };
         tally.ended = tally.ended.saturating_add(u32::from(step.ends));
+        let cost = (tally.moved).max(u64::from(tally.ended) * u64::from(self.flow_cost));
         let projected = match (self.tiers, self.profile.size, side) {
-            (false, _, Side::Sends) => tally.moved * u64::from(self.profile.senders.max(1)),
-            (false, _, Side::Receives) => tally.moved * u64::from(self.profile.receivers.max(1)),
+            (false, _, Side::Sends) => cost * u64::from(self.profile.senders.max(1)),
+            (false, _, Side::Receives) => cost * u64::from(self.profile.receivers.max(1)),
             (true, Some(_), _) => 0,
             // The other flows are taken to be like the pilots. No file's length counts.
             (true, None, _) if self.blind => {
                 let (flows, pilots) = (u64::from(tally.flows), u64::from(tally.pilots));
-                (tally.sampled.saturating_mul(flows) / pilots.max(1)).max(tally.moved)
+                let least = u64::from(tally.landed) * u64::from(self.flow_cost);
+                (tally.sampled.max(least).saturating_mul(flows) / pilots.max(1)).max(tally.moved)
             }
             (true, None, _) => tally.moved,
         };

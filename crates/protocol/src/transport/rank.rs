@@ -8,7 +8,7 @@ use crate::{MICROSECOND, MILLISECOND, Nanos};
 
 /// Under `fifo-lm`, a coflow is heavy once it has moved this much of one link. Baraat's order does
 /// best with a low threshold: `journal/seats-and-turns.md`.
-const HEAVY: Nanos = 10 * MILLISECOND;
+pub(super) const HEAVY: Nanos = 10 * MILLISECOND;
 
 /// Under `fifo-tiers`, a second of bottleneck counts as arriving this many seconds later. With less,
 /// small stages wait behind large ones that have aged: `journal/rank.md`, `journal/overdue.md`.

@@ -7,9 +7,7 @@
 //! `journal/dead-paths.md` has the measurements behind its numbers.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
-use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use super::queue::Slot;
 use super::wire::Handle;
@@ -19,7 +17,7 @@ use crate::{HostId, MICROSECOND, Nanos};
 pub(super) const MOST_AT_ONCE: usize = 256;
 pub(super) const RESUME: Nanos = 200 * MICROSECOND;
 
-type Party = (HostId, Slot);
+type Party = (Slot, HostId);
 
 struct Waiting {
     scout: Handle,
@@ -29,7 +27,7 @@ struct Waiting {
 
 #[derive(Default)]
 pub(super) struct Reserve {
-    parties: FxHashMap<Party, Waiting>,
+    parties: BTreeMap<Party, Waiting>,
     /// Those whose scout has gone on.
     vacant: Vec<Party>,
 }
@@ -71,8 +69,9 @@ impl Reserve {
     }
 
     pub fn close(&mut self, slot: Slot) {
-        self.parties.retain(|party, _| party.1 != slot);
-        self.vacant.retain(|party| party.1 != slot);
+        let own = (slot, 0)..=(slot, HostId::MAX);
+        self.parties.extract_if(own, |_, _| true).for_each(drop);
+        self.vacant.retain(|party| party.0 != slot);
     }
 }
 

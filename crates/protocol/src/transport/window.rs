@@ -7,8 +7,10 @@ use super::unsynced::Unsynced;
 use crate::Nanos;
 
 pub(super) struct Window {
-    /// What all outstanding credit counts for.
+    /// What outstanding credit counts for. That of senders which lag is kept `apart`, since it stands in
+    /// no queue of this host's, and each of them has a window of its own.
     pub granted: u64,
+    pub apart: u64,
     pub unsynced: Unsynced,
     /// When the link will have carried all that was granted.
     idle_at: Nanos,
@@ -18,8 +20,17 @@ impl Window {
     pub fn new(config: &Config) -> Self {
         Self {
             granted: 0,
+            apart: 0,
             unsynced: Unsynced::new(config),
             idle_at: 0,
+        }
+    }
+
+    /// The count that a flow's credit belongs to.
+    pub fn count(&mut self, is_apart: bool) -> &mut u64 {
+        match is_apart {
+            true => &mut self.apart,
+            false => &mut self.granted,
         }
     }
 
@@ -28,7 +39,9 @@ impl Window {
     pub fn opens_at(&self, paths: &Paths, own: u64, need: u64) -> Option<Nanos> {
         // One sender cannot overflow the link, so a flow that has most of the credit may run further
         // ahead. That covers a late thread here.
-        let surplus = paths.sizes.time_of(own.saturating_sub(self.granted - own));
+        let surplus = paths
+            .sizes
+            .time_of(own.saturating_sub(self.granted + self.apart - own));
         let paced = (self.idle_at).saturating_sub(paths.sizes.grant_lead + surplus.min(LATE));
         Some(paths.opens_at(self.granted, need)?.max(paced))
     }

@@ -71,9 +71,11 @@ pub struct Network<Input> {
     pub relayed: u64,
     /// Gives each downlink its rate.
     pub link: Option<transport::Config>,
-    /// Senders whose path takes so long for each byte, behind a queue of the standard size.
+    /// Senders whose path takes so long for each byte, behind a queue.
     pub narrow: BTreeMap<HostId, Nanos>,
     narrows_idle_at: BTreeMap<HostId, Nanos>,
+    /// How much that queue holds.
+    pub narrow_queue_bytes: u64,
     /// Hosts that take so long to read each packet, from a socket that holds 500.
     pub starved: BTreeMap<HostId, Nanos>,
     sockets_empty_at: BTreeMap<HostId, Nanos>,
@@ -107,6 +109,7 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             link: None,
             narrow: BTreeMap::new(),
             narrows_idle_at: BTreeMap::new(),
+            narrow_queue_bytes: NARROW_QUEUE_BYTES,
             starved: BTreeMap::new(),
             sockets_empty_at: BTreeMap::new(),
             mtu: u32::MAX,
@@ -144,7 +147,7 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             let direct_at = at;
             if let Some(per_byte) = self.narrow.get(&from) {
                 let idle_at = self.narrows_idle_at.entry(from).or_default();
-                if *idle_at > at + per_byte * NARROW_QUEUE_BYTES {
+                if *idle_at > at + per_byte * self.narrow_queue_bytes {
                     continue;
                 }
                 at = at.max(*idle_at) + per_byte * packet.bytes();

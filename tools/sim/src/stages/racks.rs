@@ -197,6 +197,20 @@ fn a_heavy_stage_within_a_rack_does_not_wait_for_the_core() {
 }
 
 #[test]
+fn nor_does_it_wait_behind_many_stages_that_do() {
+    for (from, to) in [(8, 0), (4, 8)] {
+        let mut stages = Vec::from_iter((0..100).map(|nth| Stage {
+            id: format!("crossing {nth}"),
+            ..mesh(from, to, 0.0, 80)
+        }));
+        // It takes a second of its hosts' own links, and the others have half of one end's.
+        stages.push(mesh(4, 0, 300.0, 2_000));
+        let (times, _) = times_ms(stages, &in_racks());
+        assert!(times[100] < 3_000.0, "{}", times[100]);
+    }
+}
+
+#[test]
 fn paused_rack_mates_soon_hold_nothing() {
     let options = Options {
         outage: Outage {

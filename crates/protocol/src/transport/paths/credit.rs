@@ -3,6 +3,7 @@
 //! A sender that loses bytes gets a limit of its own, so that one slow or crowded path does not hold
 //! up the others. The limit for the whole downlink falls only when the losses are not a few paths' fault.
 
+use super::downlink::MOST_IN_FLIGHT;
 use super::limit::{KEPT, Limit, Loss};
 use super::{GRANTS, Paths, Route};
 use crate::transport::config::Config;
@@ -27,22 +28,34 @@ impl Paths {
         self.downlink.window(&self.sizes)
     }
 
+    /// The most credit on the downlink, and with each sender that lags.
+    pub(super) fn most_credit(&self) -> u64 {
+        self.window().min(self.limit.bytes)
+    }
+
     /// When the downlink takes a grant of up to `need` bytes with `granted` out, unless it has to wait
     /// for data.
     pub fn opens_at(&self, granted: u64, need: u64) -> Option<Nanos> {
-        let limit = self.window().min(self.limit.bytes);
+        let limit = self.most_credit();
         let has_room = granted == 0 || granted + self.grant_within(limit).min(need) <= limit;
         has_room.then(|| self.downlink.pause(granted))
     }
 
-    /// Whether a path takes a grant, on top of the credit that it has.
-    pub fn has_room(&self, sender: HostId, granted: impl FnOnce() -> u64) -> bool {
-        (self.limit_of(sender)).is_none_or(|limit| granted() + self.grant_within(limit) <= limit)
+    /// Whether a path takes a grant, on top of the credit that it has. All that lag have `apart`.
+    pub fn has_room(&self, sender: HostId, granted: impl FnOnce() -> u64, apart: u64) -> bool {
+        let lags = self.lagging_senders.has(sender);
+        let own = lags.then(|| self.most_credit());
+        let limit = self.limit_of(sender).into_iter().chain(own).min();
+        limit.is_none_or(|limit| {
+            let granted = granted();
+            let fits = granted + self.grant_within(limit) <= limit;
+            fits && (!lags || granted == 0 || apart < MOST_IN_FLIGHT)
+        })
     }
 
     /// The most in one grant to a sender, if a limit is too low for whole quanta.
     pub fn narrow_grant(&self, config: &Config, sender: HostId) -> Option<u64> {
-        let limit = self.window().min(self.limit.bytes);
+        let limit = self.most_credit();
         let grant = self.grant_within(self.limit_of(sender).map_or(limit, |own| own.min(limit)));
         let whole = || config.bytes_of(grant as u32 / config.payload_bytes());
         (grant < self.sizes.quantum).then(|| self.sizes.quantum.min(whole().into()))

@@ -12,7 +12,7 @@ use crate::{HostId, Nanos};
 /// A probe idles the link for a round trip. The next waits for so many, or for so many least timeouts.
 const TRIPS_PER_PROBE: u64 = 8;
 /// The most of the link that a round trip counts for, in bytes. It bounds the memory.
-const MOST_IN_FLIGHT: u64 = 48 << 20;
+pub(super) const MOST_IN_FLIGHT: u64 = 48 << 20;
 
 #[derive(Clone, Copy)]
 enum Probe {

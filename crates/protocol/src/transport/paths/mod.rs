@@ -4,6 +4,7 @@
 mod credit;
 mod downlink;
 mod gauge;
+mod lag;
 mod law;
 mod limit;
 mod shape;
@@ -18,6 +19,7 @@ use rustc_hash::FxHashMap;
 
 pub(super) use self::credit::Issue;
 use self::downlink::Downlink;
+use self::lag::Laggards;
 pub(super) use self::law::Route;
 use self::limit::Limit;
 use self::shape::Search;
@@ -83,6 +85,8 @@ pub(super) struct Paths {
     since_cut: Came,
     /// All the bytes that the downlink has brought.
     brought: u64,
+    pub lagging_senders: Laggards,
+    pub lagging_receivers: Laggards,
 }
 
 impl Paths {
@@ -102,6 +106,8 @@ impl Paths {
             limited: 0,
             since_cut: Came::default(),
             brought: 0,
+            lagging_senders: Laggards::default(),
+            lagging_receivers: Laggards::default(),
         }
     }
 
@@ -159,6 +165,21 @@ impl Paths {
         if sender != self.host {
             let timeout = self.timeout();
             (self.downlink).sample(now, &self.sizes, sender, (issue, took), timeout);
+            // A sender that is only busy keeps credit for a while, and then hands it back.
+            let held =
+                (now.saturating_sub(issue.at + took)).min(self.sizes.time_of(self.sizes.hold));
+            let margin = self.sizes.time_of(self.most_credit()) + held;
+            (self.lagging_senders).answered(now, &self.sizes, sender, [issue.at, margin]);
+        }
+    }
+
+    /// A receiver has answered an offer that was made at `offered_at`.
+    pub fn offer_answered(&mut self, now: Nanos, receiver: HostId, offered_at: Nanos) {
+        self.sweep(now);
+        self.answered(now, receiver, now.saturating_sub(offered_at));
+        if receiver != self.host {
+            let margin = self.sizes.least_timeout;
+            (self.lagging_receivers).answered(now, &self.sizes, receiver, [offered_at, margin]);
         }
     }
 
@@ -233,6 +254,8 @@ impl Paths {
         self.sweep_at = now + MEMORY / 8;
         self.uplink.gauge.forget_if_idle(now);
         self.downlink.forget_if_idle(now);
+        self.lagging_senders.sweep(now);
+        self.lagging_receivers.sweep(now);
         self.table.retain(|_, path| {
             let ended = path.limit.take_if(|limit| now > limit.1 + MEMORY);
             self.limited -= usize::from(ended.is_some());

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use super::by_peer::Waiting;
+use crate::transport::budget::Chatter;
 use crate::transport::rank::Rank;
-use crate::transport::wire::Handle;
 use crate::{Nanos, Ticket};
 
 #[derive(Debug)]
@@ -13,9 +14,12 @@ pub(super) struct Unserved {
     /// Whether flows' lengths may be used to order them.
     pub declared: bool,
     pub seated: bool,
+    /// It left its seat unused, and has none until it next waits or is served.
+    pub absent: bool,
     /// Virtual time under `fifo-lm`.
     pub clock: u64,
     pub bytes_moved: u64,
+    pub chatter: Chatter,
     /// What equal shares of this link would have given it. While it has unfinished flows, this is
     /// less its class's fair share.
     pub fair_share: i64,
@@ -30,7 +34,7 @@ pub(super) struct Unfinished {
     pub flows: u32,
     /// Wide, because a million sparse files can each claim 2^48 bytes.
     pub bytes_left: u128,
-    pub waiting: BTreeSet<(u64, Handle)>,
+    pub waiting: BTreeSet<Waiting>,
     /// The coflow's key while it has flows waiting.
     pub listed: Option<u64>,
     /// Since when it has been watched for starvation, and when it is next looked at.
@@ -44,8 +48,10 @@ impl Unserved {
             rank,
             declared,
             seated: false,
+            absent: false,
             clock: 0,
             bytes_moved: 0,
+            chatter: Chatter::default(),
             fair_share: 0,
             last_served: now,
             unfinished: None,
@@ -70,8 +76,8 @@ impl Unserved {
         self.unfinished.as_ref()?.listed
     }
 
-    /// Its flows that wait, best first, each with its key.
-    pub fn waiting(&self) -> impl Iterator<Item = (u64, Handle)> {
+    /// Its flows that wait, best first.
+    pub fn waiting(&self) -> impl Iterator<Item = Waiting> {
         let waiting = self.unfinished.iter().flat_map(|all| &all.waiting);
         waiting.copied()
     }

@@ -2,18 +2,20 @@
 //! queue, and the three policies differ only in how it keys coflows and flows.
 
 mod backlog;
+mod by_peer;
 mod classes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use self::backlog::Unserved;
+use self::by_peer::{ByPeer, Waiting};
 use self::classes::Classes;
 use super::config::{Config, PATIENCE, Policy};
-use super::rank::Rank;
+use super::rank::{HEAVY, Rank};
 use super::types::Queued;
 use super::wire::{FIELD_MASK, Handle};
-use crate::{FlowId, Nanos, Ticket};
+use crate::{FlowId, HostId, Nanos, Ticket};
 
 /// A coflow's index on this host.
 pub(super) type Slot = usize;
@@ -31,6 +33,9 @@ const SEATS: usize = 64;
 /// busy ones. Without it, one that is held up at its other end would also get less than its share.
 const HEAD_START_QUANTA: u64 = 4;
 
+/// The search for a flow goes through this many of a coflow's in order, and then by its peers.
+pub(super) const MOST_PASSED_IN_COFLOW: usize = 16;
+
 /// The low bits of a flow's key, which only order equal flows.
 const SHUFFLE_BITS: u32 = 10;
 
@@ -47,7 +52,7 @@ fn coarse(bytes: u64) -> u64 {
 pub(super) struct Place {
     pub slot: Slot,
     pub handle: Handle,
-    batch: u32,
+    pub batch: u32,
     /// Orders equal flows, alike at both ends. Without it every host would start on the same peer.
     shuffle: u16,
     /// It runs ahead of its coflow's other flows, as a sample of their sizes.
@@ -57,8 +62,8 @@ pub(super) struct Place {
     pub begun: bool,
     /// Virtual time under `fair`.
     clock: u64,
-    /// The flow's key while it waits.
-    listed: Option<u64>,
+    /// The flow's key and peer while it waits.
+    listed: Option<(u64, HostId)>,
 }
 
 impl Place {
@@ -91,11 +96,12 @@ pub(super) struct Queue {
     policy: Policy,
     backlogs: Vec<Option<Unserved>>,
     classes: Classes,
+    by_peer: ByPeer,
     /// The virtual time of what was last served, in bytes.
     clock: u64,
 
     head_start: u64,
-    /// Under `fifo-lm`: the light and the heavy coflows with unfinished flows, and those seated.
+    /// Under `fifo-lm`: the light and the heavy coflows that want a seat, and those seated.
     by_weight: [BTreeSet<(Ticket, Slot)>; 2],
     seated: Vec<Slot>,
     watches: BinaryHeap<Reverse<(Nanos, Slot)>>,
@@ -112,6 +118,7 @@ impl Queue {
             policy: config.policy,
             backlogs: Vec::new(),
             classes: Classes::new(config),
+            by_peer: ByPeer::default(),
             clock: 0,
             head_start: HEAD_START_QUANTA * config.quantum(),
             by_weight: Default::default(),
@@ -146,7 +153,7 @@ impl Queue {
 
     /// Gives back the memory of a past peak. No coflow is open.
     pub fn shrink(&mut self) {
-        (self.backlogs, self.watches) = Default::default();
+        (self.backlogs, self.watches, self.by_peer) = Default::default();
     }
 
     /// Counts a flow as unfinished.
@@ -200,7 +207,7 @@ impl Queue {
         let (entry, heavy, active) = (
             (backlog.ticket, changed),
             backlog.rank.heavy,
-            backlog.is_busy(),
+            backlog.is_busy() && !backlog.absent,
         );
         self.by_weight
             .iter_mut()
@@ -229,6 +236,21 @@ impl Queue {
             if std::mem::replace(&mut self.backlog_mut(slot).seated, seated) != seated {
                 self.relist(slot);
             }
+        }
+    }
+
+    fn set_absent(&mut self, slot: Slot, absent: bool) {
+        if std::mem::replace(&mut self.backlog_mut(slot).absent, absent) != absent {
+            self.reseat(slot);
+        }
+    }
+
+    /// The link serves a coflow that has no seat. Those that have one, but neither wait for the link nor
+    /// have used it for as long as makes a coflow heavy, give theirs up, as when their peers are dead.
+    fn free_unused_seats(&mut self, now: Nanos) {
+        let is_unused = |it: &Unserved| it.listed().is_none() && it.last_served + HEAVY < now;
+        while let Some(&slot) = (self.seated.iter()).find(|&&slot| is_unused(self.backlog(slot))) {
+            self.set_absent(slot, true);
         }
     }
 
@@ -278,27 +300,34 @@ impl Queue {
         }
     }
 
-    /// Lets a flow wait for the link, in place of any earlier entry.
-    pub fn push(&mut self, now: Nanos, place: &mut Place, offset: u64, length: u64) {
+    /// Lets a flow with `peer` wait for the link, in place of any earlier entry.
+    pub fn push(&mut self, now: Nanos, place: &mut Place, peer: HostId, offset: u64, length: u64) {
         let flow_key = self.flow_key(place, offset, length, 0);
         let backlog = opened(&mut self.backlogs, place.slot);
         let due = now.max(backlog.last_served + PATIENCE);
         let unfinished = backlog.busy();
-        if let Some(old) = place.listed.replace(flow_key) {
-            unfinished.waiting.remove(&(old, place.handle));
+        let old = place.listed.replace((flow_key, peer));
+        if old != place.listed {
+            if let Some((key, peer)) = old {
+                unfinished.waiting.remove(&(key, place.handle, peer));
+                self.by_peer.remove(place.slot, (key, place.handle, peer));
+            }
+            unfinished.waiting.insert((flow_key, place.handle, peer));
+            (self.by_peer).insert(place.slot, (flow_key, place.handle, peer));
         }
-        unfinished.waiting.insert((flow_key, place.handle));
         if unfinished.watch.is_none() {
             unfinished.watch = Some((now, due));
             self.watches.push(Reverse((due, place.slot)));
         }
+        self.set_absent(place.slot, false);
         self.relist(place.slot);
     }
 
     pub fn remove(&mut self, place: &mut Place) {
-        if let Some(flow_key) = place.listed.take() {
+        if let Some((key, peer)) = place.listed.take() {
             let unfinished = self.backlog_mut(place.slot).busy();
-            unfinished.waiting.remove(&(flow_key, place.handle));
+            unfinished.waiting.remove(&(key, place.handle, peer));
+            self.by_peer.remove(place.slot, (key, place.handle, peer));
             self.relist(place.slot);
         }
     }
@@ -316,10 +345,45 @@ impl Queue {
         }
     }
 
-    /// The flows that wait, coflow by coflow.
-    pub fn in_order(&self) -> impl Iterator<Item = Handle> {
+    /// The best waiting flow whose peer `may_go`, of the coflows that `is_open` to.
+    pub fn best(
+        &self,
+        is_open: impl Fn(Slot) -> bool,
+        may_go: impl Fn(HostId) -> bool,
+    ) -> Option<Handle> {
+        let mut best: Option<(u64, Handle)> = None;
         let coflows = self.classes_in_order().flatten();
-        coflows.flat_map(|slot| self.waiting(slot))
+        for (passed, slot) in coflows.filter(|&slot| is_open(slot)).enumerate() {
+            let listed = self.backlog(slot).listed();
+            let is_hopeless = || !self.by_peer.peers().any(&may_go);
+            if best.is_some_and(|best| Some(best.0) <= listed)
+                || (passed == MOST_PASSED_IN_COFLOW && is_hopeless())
+            {
+                break;
+            } else if let Some((key, handle, _)) = self.best_of(slot, &may_go) {
+                // Only under `fair` does a flow that cannot go put its coflow before better flows.
+                if self.policy != Policy::Fair || Some(key) == listed {
+                    return Some(handle);
+                }
+                best = best.into_iter().chain([(key, handle)]).min();
+            }
+        }
+        best.map(|best| best.1)
+    }
+
+    /// A coflow's best waiting flow whose peer `may_go`. Behind many that cannot, it is the best of a few peers'.
+    pub fn best_of(&self, slot: Slot, may_go: impl Fn(HostId) -> bool) -> Option<Waiting> {
+        let (mut waiting, goes) = (self.waiting(slot), |flow: &Waiting| may_go(flow.2));
+        let first = waiting.by_ref().take(MOST_PASSED_IN_COFLOW).find(goes);
+        first.or_else(|| {
+            waiting.next()?;
+            let heads = self.by_peer.heads(slot).filter(goes);
+            heads.take(MOST_PASSED_IN_COFLOW).min()
+        })
+    }
+
+    pub fn has_waiting_with(&self, peer: HostId) -> bool {
+        self.by_peer.has(peer)
     }
 
     /// Each class's coflows that have flows waiting.
@@ -328,8 +392,8 @@ impl Queue {
     }
 
     /// A coflow's flows that wait, best first.
-    pub fn waiting(&self, slot: Slot) -> impl Iterator<Item = Handle> {
-        self.backlog(slot).waiting().map(|(_, handle)| handle)
+    pub fn waiting(&self, slot: Slot) -> impl Iterator<Item = Waiting> {
+        self.backlog(slot).waiting()
     }
 
     /// A coflow's place on this link just now. The lowest goes first, and under `fair` all are level.
@@ -385,6 +449,16 @@ impl Queue {
         self.relist(place.slot);
     }
 
+    /// Counts an offer or a grant of a coflow, and says whether that is chatty.
+    pub fn ask(&mut self, slot: Slot) -> bool {
+        self.backlog_mut(slot).chatter.ask();
+        self.is_chatty(slot)
+    }
+
+    pub fn is_chatty(&self, slot: Slot) -> bool {
+        self.backlog(slot).chatter.is_chatty()
+    }
+
     /// Ends a coflow's wait for this link, which carried `new_bytes` of it for the first time.
     pub fn served(&mut self, now: Nanos, slot: Slot, new_bytes: u64) {
         let wait = self.backlog(slot).wait(now);
@@ -393,12 +467,17 @@ impl Queue {
         backlog.last_served = now;
         backlog.busy().bytes_left -= u128::from(new_bytes);
         backlog.bytes_moved += new_bytes;
+        backlog.chatter.bring(new_bytes);
         self.bytes_left -= u128::from(new_bytes);
+        self.set_absent(slot, false);
+        if self.policy == Policy::FifoLm && !self.backlog(slot).seated {
+            self.free_unused_seats(now);
+        }
     }
 
-    /// A flow of the coflow that has starved longest, if it is time for a turn. Should the turn
-    /// come to nothing, the coflow gets another after `retry`.
-    pub fn poll_turn(&mut self, now: Nanos, retry: Nanos) -> Option<Handle> {
+    /// The coflow that has starved longest, if it is time for a turn. Should the turn come to nothing,
+    /// the coflow gets another after `retry`.
+    pub fn poll_turn(&mut self, now: Nanos, retry: Nanos) -> Option<Slot> {
         while self.turn_deadline()? <= now {
             let Reverse((due, slot)) = self.watches.pop()?;
             let Some(backlog) = &mut self.backlogs[slot] else {
@@ -410,10 +489,10 @@ impl Queue {
             let Some((since, _)) = unfinished.watch.filter(|watch| watch.1 == due) else {
                 continue;
             };
-            let Some(&(_, handle)) = unfinished.waiting.first() else {
+            if unfinished.waiting.is_empty() {
                 unfinished.watch = None;
                 continue;
-            };
+            }
             let starves_at = backlog.last_served + PATIENCE;
             let next = if starves_at > now {
                 starves_at
@@ -426,10 +505,16 @@ impl Queue {
                 // A late timer may catch up, so that the rate of turns holds.
                 self.next_turn =
                     self.next_turn.max(now.saturating_sub(PATIENCE / 64)) + self.turn_interval;
-                return Some(handle);
+                return Some(slot);
             }
         }
         None
+    }
+
+    /// The flow to give a coflow's turn to: the best whose peer `answers`, if it has one.
+    pub fn flow_for_turn(&self, slot: Slot, answers: impl Fn(HostId) -> bool) -> Option<Handle> {
+        let flow = self.best_of(slot, answers);
+        Some(flow.or_else(|| self.waiting(slot).next())?.1)
     }
 
     pub fn turn_deadline(&self) -> Option<Nanos> {

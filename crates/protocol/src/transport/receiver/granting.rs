@@ -23,7 +23,7 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
-        let before = self.window.granted;
+        let before = self.window.granted + self.window.apart;
         for count in 0.. {
             self.call_up(now, common);
             let handle;
@@ -31,7 +31,7 @@ impl Receiver {
             let Some(handle) = handle else {
                 break;
             };
-            let begun = self.window.granted.saturating_sub(before);
+            let begun = (self.window.granted + self.window.apart).saturating_sub(before);
             let Some(most) = self.room_for(now, common, handle, begun) else {
                 break;
             };
@@ -42,10 +42,9 @@ impl Receiver {
             self.grant(now, since, common, handle, Some(most));
         }
         while self.window.has_room_for_turn(&common.paths)
-            && let Some(handle) = common
-                .coflows
-                .downlink
-                .poll_turn(now, common.paths.timeout())
+            && let Some(slot) = (common.coflows.downlink).poll_turn(now, common.paths.timeout())
+            && let Some(handle) = (common.coflows.downlink)
+                .flow_for_turn(slot, |sender| !common.paths.is_silent(sender))
         {
             self.grant(now, since, common, handle, None);
         }
@@ -67,12 +66,11 @@ impl Receiver {
         }
     }
 
-    /// The best waiting flow whose path can take more, and when the rack's link will take a better one.
+    /// The best waiting flow whose path can take more, and when a better one may go.
     fn next_flow(&self, now: Nanos, common: &mut Common) -> (Option<Handle>, Option<Nanos>) {
-        common.next_flow(now, Side::Receives, |common, handle| {
-            let sender = self.flows[&handle].offerer();
+        common.next_flow(now, Side::Receives, |paths, sender| {
             let granted = || self.outstanding.cost_of_sender(sender);
-            common.paths.has_room(sender, granted).then_some(sender)
+            paths.has_room(sender, granted, self.window.apart)
         })
     }
 
@@ -122,7 +120,7 @@ impl Receiver {
         if let Some(silent) = common.paths.silent(to) {
             let (downlink, offset) = (&common.coflows.downlink, flow.claimed.prefix());
             let key = downlink.key(&flow.place, offset, flow.meta.length, Pending::default());
-            let is_scout = self.reserve.set_aside((to, flow.place.slot), key.2, handle);
+            let is_scout = self.reserve.set_aside((flow.place.slot, to), key.2, handle);
             silent.incoming.extend(is_scout.then_some(handle));
             flow.asleep = true;
             return self.settle(now, common, handle);
@@ -151,7 +149,8 @@ impl Receiver {
         common.counters.grants += 1;
         common.counters.turns += u64::from(turn);
         let downlink = &mut common.coflows.downlink;
-        downlink.charge(&mut flow.place, length.into());
+        downlink.charge(&mut flow.place, common.config.cost_of(length));
+        common.ask(now, Side::Receives, flow.place.slot, to);
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
         let issue = common.paths.issue(now, self.window.granted, length.into());
         let patience = common.paths.patience(to);

@@ -38,8 +38,9 @@ struct Flow {
     /// The offer that stood before this sender's. Handles of different boots have no order, so it
     /// may be the current one, and it stands again if this one is withdrawn.
     displaced: Option<((HostId, Handle), Demand)>,
-    /// What its outstanding credit counts for in the window.
+    /// What its outstanding credit counts for in the window, or apart from it.
     granted: u64,
+    is_apart: bool,
     /// The end of the furthest grant.
     furthest: u64,
     /// Received or granted.
@@ -70,7 +71,7 @@ pub(super) struct Receiver {
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
-    /// When the rack's link will take a flow that it holds back.
+    /// When the rack's link or the budget will take a flow that it holds back.
     rack_opens: Option<Nanos>,
     answers: Vec<Handle>,
     /// The flows whose next bytes go to another copy than their first.
@@ -133,6 +134,7 @@ impl Receiver {
             demand: Demand::default(),
             displaced: None,
             granted: 0,
+            is_apart: false,
             furthest: 0,
             claimed: Ranges::up_to(durable),
             received: Ranges::up_to(durable),
@@ -177,11 +179,11 @@ impl Receiver {
             flow.key.flow,
         );
         if let Some((from, _)) = flow.sender {
-            self.reserve.left((from, flow.place.slot), handle);
+            self.reserve.left((flow.place.slot, from), handle);
         }
         if flow.granted > 0 {
             self.outstanding.void(handle, 0..u64::MAX);
-            self.window.granted -= flow.granted;
+            *self.window.count(flow.is_apart) -= flow.granted;
         }
         if self.flows.is_empty() {
             self.flows = SmallMap::default();
@@ -293,22 +295,20 @@ impl Receiver {
         let flow = self.flows.get_mut(&handle).expect("the caller found it");
         debug_assert!(flow.received.prefix() <= flow.claimed.prefix());
         let granted = self.outstanding.cost_of_flow(handle);
-        self.window.granted = self.window.granted + granted - flow.granted;
+        *self.window.count(flow.is_apart) -= flow.granted;
+        flow.is_apart = (flow.sender).is_some_and(|it| common.paths.lagging_senders.has(it.0));
+        *self.window.count(flow.is_apart) += granted;
         flow.granted = granted;
         let quantum = common.config.quantum();
         let has_room = granted + quantum / 2 < u64::from(flow.demand.quanta) * quantum;
         let downlink = &mut common.coflows.downlink;
         if flow.wants_more() && has_room {
-            downlink.push(
-                now,
-                &mut flow.place,
-                flow.claimed.prefix(),
-                flow.meta.length,
-            );
+            let (from, offset) = (flow.offerer(), flow.claimed.prefix());
+            downlink.push(now, &mut flow.place, from, offset, flow.meta.length);
         } else {
             downlink.remove(&mut flow.place);
             if let Some((from, _)) = flow.sender.filter(|_| !flow.asleep) {
-                self.reserve.left((from, flow.place.slot), handle);
+                self.reserve.left((flow.place.slot, from), handle);
             }
         }
     }
@@ -322,7 +322,7 @@ impl Receiver {
             }
         }
         while let Some((party, handle)) = self.reserve.poll() {
-            if !self.flows.get(&handle).is_some_and(|f| f.is_from(party.0)) {
+            if !self.flows.get(&handle).is_some_and(|f| f.is_from(party.1)) {
                 self.reserve.left(party, handle);
             }
             self.wake(now, common, handle);

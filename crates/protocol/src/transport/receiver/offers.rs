@@ -111,7 +111,7 @@ impl Receiver {
             flow.demand = demand;
         }
         if let Some((former, _)) = flow.sender.filter(|former| former.0 != from) {
-            self.reserve.left((former, flow.place.slot), handle);
+            self.reserve.left((flow.place.slot, former), handle);
         }
         if flow.sender.replace((from, sender)).is_none() {
             common.coflows.advance(
@@ -159,7 +159,7 @@ impl Receiver {
             flow.unclaim(0..flow.meta.length);
             flow.named = false;
         }
-        self.reserve.left((host, flow.place.slot), handle);
+        self.reserve.left((flow.place.slot, host), handle);
         self.wake(now, common, handle);
     }
 

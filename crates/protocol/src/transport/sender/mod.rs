@@ -9,7 +9,9 @@
 
 mod lines;
 mod recent;
+mod refused;
 mod spending;
+mod unanswered;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -19,14 +21,16 @@ use rustc_hash::FxHashMap;
 
 use self::lines::{Lines, MOST_FORWARD, Position};
 use self::recent::Recent;
+use self::refused::{LONGEST_PAUSE, Refused};
+use self::unanswered::{Asked, Unanswered};
 use super::coflows::unlist;
 use super::common::Common;
-use super::config::{Config, PATIENCE, Policy};
+use super::config::{Config, Policy};
 use super::hand::Hand;
 use super::handles::Handles;
 use super::paths::Paths;
 use super::queue::{Key, Place, Slot};
-use super::reserve::{RESUME, Reserve};
+use super::reserve::{MOST_AT_ONCE, RESUME, Reserve};
 use super::side::Side;
 use super::stint::{Returning, Stint};
 use super::timing::Pacer;
@@ -35,10 +39,7 @@ use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer, Report};
 use crate::small_map::SmallMap;
 use crate::{FlowId, HostId, Nanos, SECOND};
 
-/// Offers that may await an answer at once.
-const MOST_UNANSWERED: usize = 64;
-
-/// The pause before a refused offer is made again doubles so many times.
+/// The pause before a refused offer is made again doubles so many times. The flow is then [`Refused`].
 const MOST_DOUBLINGS: u8 = 8;
 
 /// The demand of a flow within one host, which only has to keep a thread busy.
@@ -107,14 +108,6 @@ impl Flow {
     }
 }
 
-struct Unanswered {
-    key: Key,
-    handle: Handle,
-    due: Nanos,
-    /// The credit that it may bring. Many offers meet a busy receiver, so not a whole grant.
-    hope: u64,
-}
-
 pub(super) struct Sender {
     /// Boxed, so that a table which grows has little to move.
     flows: SmallMap<Handle, Box<Flow>>,
@@ -123,14 +116,15 @@ pub(super) struct Sender {
     hand: Hand,
     /// Credit from this host itself, which needs no link.
     local: VecDeque<Grant>,
-    unanswered: Vec<Unanswered>,
+    unanswered: Unanswered,
     /// By the token of a source that cannot be read just now, its flows that are set aside.
     stalled: FxHashMap<u64, Vec<Handle>>,
     reserve: Reserve,
+    refused: Refused,
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     /// Flows that have been offered, by when to see whether the offer has gone stale.
     standing: BTreeSet<(Nanos, Handle)>,
-    /// Flows whose source can be read again, or that have come forward in their line.
+    /// Flows whose source can be read again, that have come forward in their line, or that were refused.
     returning: Returning,
     offering: Stint,
     recent: Recent,
@@ -150,9 +144,10 @@ impl Sender {
             lines: Lines::default(),
             hand: Hand::default(),
             local: VecDeque::new(),
-            unanswered: Vec::new(),
+            unanswered: Unanswered::default(),
             stalled: FxHashMap::default(),
             reserve: Reserve::default(),
+            refused: Refused::default(),
             retries: BinaryHeap::new(),
             standing: BTreeSet::new(),
             returning: Returning::default(),
@@ -197,7 +192,7 @@ impl Sender {
         let position = has_line.then(|| {
             let odd = (spec.meta.length - sent) % common.config.quantum();
             let key = (common.coflows.uplink).key_in_line(&place, sent, spec.meta.length - odd);
-            self.lines.join((spec.to, slot), key, handle)
+            self.lines.join((spec.to, slot), place.batch, key, handle)
         });
         self.flows.insert(
             handle,
@@ -227,7 +222,7 @@ impl Sender {
     fn step_aside(&mut self, handle: Handle) {
         if let Some(flow) = self.flows.get_mut(&handle)
             && let (party, position) = ((flow.spec.to, flow.place.slot), take(&mut flow.position))
-            && let Some(next) = self.lines.leave(party, position, handle)
+            && let Some(next) = self.lines.leave(party, flow.place.batch, position, handle)
         {
             let flow = self.flows.get_mut(&next).expect("a flow in a line exists");
             flow.position = Position::Forward;
@@ -240,14 +235,14 @@ impl Sender {
         let mut flow = *self.flows.remove(&handle)?;
         (flow.refresh_at).inspect(|&at| _ = self.standing.remove(&(at, handle)));
         self.stirred = true;
-        self.reserve.left((flow.spec.to, flow.place.slot), handle);
+        self.reserve.left((flow.place.slot, flow.spec.to), handle);
         common
             .coflows
             .uplink
             .leave(&mut flow.place, flow.spec.meta.length - flow.sent);
         common.left(Side::Sends, flow.place.slot);
         self.hand.discard(handle, 0..u64::MAX);
-        self.unanswered.retain(|offer| offer.handle != handle);
+        self.unanswered.remove(handle);
         if self.flows.is_empty() {
             (self.flows, self.retries) = Default::default();
             self.handles.retire_all();
@@ -272,6 +267,7 @@ impl Sender {
     pub fn close(&mut self, common: &mut Common, slot: Slot) {
         self.shed(common, slot, usize::MAX);
         self.reserve.close(slot);
+        self.refused.close(slot);
     }
 
     /// Lets a flow wait to be offered.
@@ -279,10 +275,8 @@ impl Sender {
         if let Some(flow) = self.flows.get_mut(&handle) {
             flow.demand.quanta = 0;
             self.stirred = true;
-            common
-                .coflows
-                .uplink
-                .push(now, &mut flow.place, flow.sent, flow.spec.meta.length);
+            let Outgoing { to, meta, .. } = flow.spec;
+            (common.coflows.uplink).push(now, &mut flow.place, to, flow.sent, meta.length);
         }
     }
 
@@ -290,7 +284,7 @@ impl Sender {
         let quanta = self.opening_quanta(common, self.flows[&handle].place.slot);
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         common.coflows.uplink.remove(&mut flow.place);
-        let party = (flow.spec.to, flow.place.slot);
+        let party = (flow.place.slot, flow.spec.to);
         if let Some(silent) = common.paths.silent(flow.spec.to) {
             let is_scout = self.reserve.set_aside(party, key.2, handle);
             return silent.outgoing.extend(is_scout.then_some(handle));
@@ -313,10 +307,12 @@ impl Sender {
         let frame = flow.offer(common);
         common.outbox.push(flow.spec.to, frame);
         common.counters.offers += 1;
+        common.ask(now, Side::Sends, flow.place.slot, flow.spec.to);
         let left = common.config.cost_of(flow.spec.meta.length - flow.sent);
-        self.unanswered.push(Unanswered {
+        self.unanswered.add(Asked {
             key,
             handle,
+            to: flow.spec.to,
             due: now + common.paths.timeout_of(flow.spec.to),
             hope: left.min(common.config.quantum()) * 3 / 4,
         });
@@ -346,9 +342,8 @@ impl Sender {
 
     /// Offers the best parked flows, until there is enough work in sight that outranks the rest.
     pub fn make_offers(&mut self, now: Nanos, common: &mut Common) {
-        while let Some(handle) = common.coflows.uplink.poll_turn(now, common.paths.timeout()) {
-            self.offer(now, common, (u64::MAX, 0, 0), handle, true);
-            self.stirred = true;
+        while let Some(slot) = common.coflows.uplink.poll_turn(now, common.paths.timeout()) {
+            self.offer_turn(now, common, slot);
         }
         while let Some(handle) = self.returning.poll(now) {
             self.wake(now, common, handle);
@@ -359,18 +354,19 @@ impl Sender {
         }
         loop {
             self.call_up(now, common);
-            if self.unanswered.len() >= MOST_UNANSWERED {
+            if self.unanswered.is_full(&common.paths) {
                 return;
             }
-            let peer_of = |_: &Common, handle| Some(self.flows[&handle].spec.to);
+            let margin = common.config.margins().offer_below;
+            let has_room = |paths: &Paths, to| self.unanswered.has_room(paths, to, margin);
             let handle;
-            (handle, self.resume_at) = common.next_flow(now, Side::Sends, peer_of);
+            (handle, self.resume_at) = common.next_flow(now, Side::Sends, has_room);
             let Some(handle) = handle else {
                 return;
             };
             let flow = &self.flows[&handle];
             let key = self.key_for(common, handle, flow.sent);
-            let better = self.unanswered.iter().filter(|offer| offer.key <= key);
+            let better = (self.unanswered.prompt(&common.paths)).filter(|offer| offer.key <= key);
             let hoped: u64 = better.map(|offer| offer.hope).sum();
             let in_sight = self.hand.ahead_of(&common.config, key, handle) + hoped;
             // The answer to an offer takes a round trip. Flows that are longer than that fill it
@@ -378,7 +374,7 @@ impl Sender {
             let round_trip = common.config.bytes_in(common.paths.round_trip());
             let unfilled = round_trip.saturating_sub(flow.spec.meta.length - flow.sent);
             let more = unfilled + common.coflows.headroom(flow.place.slot);
-            if in_sight >= common.config.margins().offer_below + more {
+            if in_sight >= margin + more {
                 return;
             }
             if !self.offering.take(now) {
@@ -386,6 +382,21 @@ impl Sender {
                 return;
             }
             self.offer(now, common, key, handle, false);
+        }
+    }
+
+    /// Offers one of a coflow's flows out of order. Those that can only be set aside do not use the turn up.
+    fn offer_turn(&mut self, now: Nanos, common: &mut Common, slot: Slot) {
+        self.stirred = true;
+        let before = common.counters.offers;
+        for _ in 0..MOST_AT_ONCE {
+            let answers = |to| !common.paths.is_silent(to) && !self.refused.refuses_all((slot, to));
+            match common.coflows.uplink.flow_for_turn(slot, answers) {
+                Some(handle) if common.counters.offers == before => {
+                    self.offer(now, common, (u64::MAX, 0, 0), handle, true);
+                }
+                _ => return,
+            }
         }
     }
 
@@ -414,9 +425,9 @@ impl Sender {
             .filter(|flow| flow.spec.to == from)?;
         // An answer that comes after the timeout is the only way to learn of a long round trip.
         if let Some(offered_at) = flow.offered_at.take_if(|_| flow.demand.epoch == epoch) {
-            self.unanswered.retain(|offer| offer.handle != handle);
+            self.unanswered.remove(handle);
             self.stirred = true;
-            paths.answered(now, from, now.saturating_sub(offered_at));
+            paths.offer_answered(now, from, offered_at);
         }
         Some(flow)
     }
@@ -431,7 +442,6 @@ impl Sender {
         report: Option<Report>,
     ) {
         if let Some(flow) = self.answered(now, &mut common.paths, from, handle, epoch) {
-            flow.refusals = 0;
             if flow.turn {
                 // The receiver now watches the coflow for starvation.
                 common.coflows.uplink.served(now, flow.place.slot, 0);
@@ -441,6 +451,16 @@ impl Sender {
             if flow.spec.meta.length == 0 {
                 self.step_aside(handle);
             }
+            self.accepted(handle, epoch);
+        }
+    }
+
+    /// The receiver has taken an offer. A late answer to an earlier one does not undo a refusal.
+    fn accepted(&mut self, handle: Handle, epoch: u16) {
+        let flow = self.flows.get_mut(&handle).expect("the caller found it");
+        if flow.demand.epoch == epoch {
+            flow.refusals = 0;
+            self.refused.accept((flow.place.slot, flow.spec.to));
         }
     }
 
@@ -457,14 +477,21 @@ impl Sender {
             return;
         };
         if flow.demand.epoch == epoch && flow.demand.quanta > 0 {
-            let due = now + (timeout << flow.refusals.min(MOST_DOUBLINGS)).min(2 * PATIENCE);
+            let due = now + (timeout << flow.refusals.min(MOST_DOUBLINGS)).min(LONGEST_PAUSE);
             flow.receiver = None;
             flow.refusals = flow.refusals.saturating_add(1);
-            // The receiver may be turning away this flow alone.
-            if flow.refusals > MOST_DOUBLINGS {
-                self.step_aside(handle);
+            let (refusals, party) = (flow.refusals, (flow.place.slot, from));
+            if refusals <= MOST_DOUBLINGS && !self.refused.refuses_all(party) {
+                return self.retries.push(Reverse((due, handle)));
             }
-            self.retries.push(Reverse((due, handle)));
+            self.flows
+                .get_mut(&handle)
+                .expect("it was just found")
+                .demand
+                .quanta = 0;
+            self.refused.add(now, party, handle);
+            // The receiver may be turning away this flow alone.
+            self.step_aside(handle);
         }
     }
 
@@ -488,6 +515,7 @@ impl Sender {
                 ..
             }) = self.remove(common, handle)
         {
+            self.refused.accept((place.slot, from));
             unlist(&mut common.coflows.all[place.slot].outgoing, spec.key.flow);
             common
                 .coflows
@@ -503,13 +531,13 @@ impl Sender {
     }
 
     fn withdraw(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
-        self.unanswered.retain(|offer| offer.handle != handle);
+        self.unanswered.remove(handle);
         self.park(now, common, handle);
     }
 
     pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
         let read = now.min(common.read_up_to);
-        for Unanswered { handle, .. } in self.unanswered.extract_if(.., |offer| offer.due <= read) {
+        for Asked { handle, .. } in self.unanswered.take_overdue(read) {
             let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
             flow.demand.quanta = 0;
             self.stirred = true;
@@ -518,6 +546,9 @@ impl Sender {
                 .suspect(now, flow.spec.to)
                 .outgoing
                 .push(handle);
+        }
+        while let Some(flows) = self.refused.poll(now, |it| self.flows.contains_key(it)) {
+            self.returning.add(flows);
         }
         let mut stint = Stint::default();
         while let Some(&Reverse((due, handle))) = self.retries.peek()
@@ -567,10 +598,11 @@ impl Sender {
         self.stalled.keys().copied()
     }
 
-    pub fn deadlines(&self) -> [Option<Nanos>; 5] {
+    pub fn deadlines(&self) -> [Option<Nanos>; 6] {
         [
+            self.refused.deadline(),
             self.resume_at,
-            self.unanswered.iter().map(|offer| offer.due).min(),
+            self.unanswered.deadline(),
             self.retries.peek().map(|retry| retry.0.0),
             self.standing.first().map(|first| first.0),
             self.returning.deadline(),

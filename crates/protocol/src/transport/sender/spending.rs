@@ -52,9 +52,10 @@ impl Sender {
         };
         let slot = flow.place.slot;
         flow.receiver = Some(grant.receiver);
-        (flow.active_at, flow.refusals) = (now, 0);
+        flow.active_at = now;
         let starved = std::mem::take(&mut flow.turn);
         (common.coflows).hear(now, &mut flow.place, from, Side::Receives, grant.report);
+        self.accepted(grant.sender, grant.epoch);
         // Credit that is granted again has lapsed, as when a source was slow to read.
         if from == common.host {
             self.local.retain(|held| {
@@ -212,12 +213,12 @@ impl Sender {
         (self.last_served, self.stirred) = (flow.place.slot, true);
         let owes = common.owes(now, flow.place.slot, flow.spec.to, SHRINK_OWING);
         let (uplink, length) = (&mut common.coflows.uplink, flow.spec.meta.length);
-        uplink.charge(&mut flow.place, spent.length.into());
+        uplink.charge(&mut flow.place, common.config.cost_of(spent.length));
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
         let config = &common.config;
         let ahead = self.hand.ahead_of(config, key, spent.sender);
         self.recent.advance(now, config, common.paths.round_trip());
-        let offers = self.unanswered.iter().filter(|offer| offer.key.0 <= key.0);
+        let offers = (self.unanswered.prompt(&common.paths)).filter(|offer| offer.key.0 <= key.0);
         let expected = self.recent.expected(config, key.0, offers.count());
         let soon = ahead.saturating_add_signed(expected);
         let Config {

@@ -6,7 +6,7 @@ use super::*;
 fn like_flows_to_one_receiver_go_nearly_in_the_order_of_their_indexes() {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     net.start(&[0], &[1; 3_000], 100);
-    net.run_until(SECOND);
+    net.run_until(3 * SECOND);
     net.assert_each_byte_stored_once();
     let saved_at = |index: usize| net.saved_at[&net.flows[index].key];
     let passed = (0..1_996).filter(|&index| saved_at(index + 1_004) < saved_at(index));

@@ -1,6 +1,7 @@
 //! Transports wired together in memory, over links that lose, repeat and reorder.
 
 mod brief;
+mod budget;
 mod golden;
 mod many;
 #[allow(dead_code, reason = "the control tests use the rest")]
@@ -9,6 +10,7 @@ mod network;
 mod order;
 mod paths;
 mod port;
+mod starving;
 mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +30,8 @@ struct Net {
     hosts: Vec<Transport>,
     network: Network<(HostId, Packet)>,
     dead: Vec<HostId>,
+    /// Hosts that do not run, and what waits in their sockets.
+    stopped: BTreeMap<HostId, Vec<(HostId, Packet)>>,
     /// Hosts, and the peers that they have found silent.
     awaited: BTreeSet<(HostId, HostId)>,
     /// Each new flow is a batch of its own.
@@ -42,6 +46,8 @@ struct Net {
     /// What the store finds that it has when the next piece comes.
     salvaged: Vec<std::ops::Range<u64>>,
     saved_at: BTreeMap<FlowKey, Nanos>,
+    /// The control bytes that each host has sent, and that it was sent.
+    control: BTreeMap<HostId, [usize; 2]>,
 }
 
 impl Net {
@@ -61,6 +67,7 @@ impl Net {
             config,
             network,
             dead: Vec::new(),
+            stopped: BTreeMap::new(),
             awaited: BTreeSet::new(),
             batch_per_flow: false,
             token: 0,
@@ -70,6 +77,7 @@ impl Net {
             salvaged: Vec::new(),
             stored: BTreeMap::new(),
             saved_at: BTreeMap::new(),
+            control: BTreeMap::new(),
         }
     }
 
@@ -151,7 +159,7 @@ impl Net {
     fn run_until(&mut self, end: Nanos) {
         loop {
             let live: Vec<_> = (0..self.hosts.len() as HostId)
-                .filter(|host| !self.dead.contains(host))
+                .filter(|host| !self.dead.contains(host) && !self.stopped.contains_key(host))
                 .collect();
             live.iter().for_each(|&host| self.poll(host));
             let wakes = live
@@ -180,6 +188,12 @@ impl Net {
             self.hosts[host].try_again(self.now, peer);
         }
         while let Some((to, packet)) = self.hosts[host].poll_packet(self.now) {
+            let control = match &packet {
+                Packet::Datagram(bytes) => bytes.len() + ENVELOPE_BYTES,
+                Packet::Data(burst) => burst.header.news_bytes() + DataHeader::CONTROL_BYTES,
+            };
+            self.control.entry(from).or_default()[0] += control;
+            self.control.entry(to).or_default()[1] += control;
             self.network.send(self.now, from, to, packet);
         }
         while let Some(event) = self.hosts[host].poll_event() {
@@ -196,6 +210,9 @@ impl Net {
     }
 
     fn deliver(&mut self, from: HostId, to: HostId, packet: Packet) {
+        if let Some(socket) = self.stopped.get_mut(&to) {
+            return socket.push((from, packet));
+        }
         let host = &mut self.hosts[usize::from(to)];
         match packet {
             _ if self.dead.contains(&to) => {}

@@ -241,7 +241,8 @@ fn a_long_line_to_a_busy_receiver_is_not_all_offered_before_other_work() {
     net.run_until(200 * MILLISECOND);
     let queued = net.hosts[1].downlink(2)[1];
     assert!(queued.ticket == many.ticket && queued.flows <= 512);
-    net.run_until(2_000 * MILLISECOND);
+    net.run_until(4_000 * MILLISECOND);
     assert!(net.finish_ms(other) < 120);
-    assert!(net.finish_ms(many) < net.finish_ms(urgent) + 700);
+    // At the pace of the budget for control bytes.
+    assert!(net.finish_ms(many) < net.finish_ms(urgent) + 3_200);
 }

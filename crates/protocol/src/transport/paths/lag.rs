@@ -1,0 +1,81 @@
+//! Finds the peers that keep this host waiting for reasons of their own.
+//!
+//! A queue before this host's link delays all peers alike, in the order that they were asked. So a peer
+//! *lags* if it answers only after others have that were asked much later: it is slow, throttled or far,
+//! or its own path is. What it has yet to answer must not keep the link from the others. Where it holds
+//! all that they could have, a turn's answer shows it. See `journal/bugs/two-slow-senders-starve-healthy-stage.md`.
+
+use rustc_hash::FxHashMap;
+
+use super::{MEMORY, Sizes};
+use crate::transport::config::PATIENCE;
+use crate::{HostId, Nanos};
+
+/// A peer that is only a little late must stay so for this long, which is less than between two turns.
+/// A queue in the core comes and goes sooner.
+const LASTING: Nanos = PATIENCE / 2;
+/// At most so many prompt answers end a doubt. A few follow each probe, even on a slow path.
+const MOST_TO_CLEAR: u8 = 16;
+
+struct Doubt {
+    since: Nanos,
+    passed_at: Nanos,
+    /// Late answers less prompt ones.
+    late: u8,
+}
+
+/// For grants and their data, or for offers and their answers.
+#[derive(Default)]
+pub(in crate::transport) struct Laggards {
+    /// When the latest question that has been answered was asked, and of whom.
+    latest: (Nanos, HostId),
+    /// Peers that were passed, and have mostly been late since.
+    doubts: FxHashMap<HostId, Doubt>,
+    /// When each that lags was last passed.
+    passed_at: FxHashMap<HostId, Nanos>,
+}
+
+impl Laggards {
+    /// A peer has answered what was asked at `asked_at`. It is late, or passed, only beyond `margin`.
+    pub fn answered(
+        &mut self,
+        now: Nanos,
+        sizes: &Sizes,
+        peer: HostId,
+        [asked_at, margin]: [Nanos; 2],
+    ) {
+        if asked_at + margin < self.latest.0 && peer != self.latest.1 {
+            let doubt = self.doubts.entry(peer).or_insert(Doubt {
+                since: now,
+                passed_at: now,
+                late: 0,
+            });
+            doubt.passed_at = now;
+            if now >= (doubt.since + LASTING).min(asked_at + sizes.least_timeout) || self.has(peer)
+            {
+                self.passed_at.insert(peer, now);
+            }
+        }
+        self.latest = self.latest.max((asked_at, peer));
+        if let Some(doubt) = self.doubts.get_mut(&peer) {
+            match (now > asked_at + margin, doubt.late) {
+                (true, late) => doubt.late = MOST_TO_CLEAR.min(late + 1),
+                (false, 0 | 1) => _ = self.doubts.remove(&peer),
+                (false, late) => doubt.late = late - 1,
+            }
+        }
+    }
+
+    pub fn has(&self, peer: HostId) -> bool {
+        self.passed_at.contains_key(&peer)
+    }
+
+    pub fn len(&self) -> usize {
+        self.passed_at.len()
+    }
+
+    pub(super) fn sweep(&mut self, now: Nanos) {
+        self.doubts.retain(|_, it| now <= it.passed_at + MEMORY);
+        self.passed_at.retain(|_, at| now <= *at + MEMORY);
+    }
+}

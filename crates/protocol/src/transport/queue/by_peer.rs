@@ -1,0 +1,58 @@
+//! The flows that wait for a link, by their peers. However many wait for peers that cannot take part
+//! just now, they are passed in one step for each peer and coflow.
+
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
+
+use super::Slot;
+use crate::HostId;
+use crate::transport::wire::Handle;
+
+/// A flow's key within its coflow, the flow, and its peer.
+pub(in crate::transport) type Waiting = (u64, Handle, HostId);
+
+#[derive(Default)]
+pub(super) struct ByPeer {
+    flows: BTreeSet<(Slot, HostId, u64, Handle)>,
+    counts: FxHashMap<HostId, usize>,
+}
+
+impl ByPeer {
+    pub fn insert(&mut self, slot: Slot, (key, handle, peer): Waiting) {
+        self.flows.insert((slot, peer, key, handle));
+        *self.counts.entry(peer).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, slot: Slot, (key, handle, peer): Waiting) {
+        self.flows.remove(&(slot, peer, key, handle));
+        if let Entry::Occupied(mut count) = self.counts.entry(peer) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    /// Those with any flow.
+    pub fn peers(&self) -> impl Iterator<Item = HostId> {
+        self.counts.keys().copied()
+    }
+
+    pub fn has(&self, peer: HostId) -> bool {
+        self.counts.contains_key(&peer)
+    }
+
+    /// A coflow's best flow with the first of its peers from `peer` on.
+    fn first_from(&self, slot: Slot, peer: HostId) -> Option<Waiting> {
+        let &(of, peer, key, handle) = self.flows.range((slot, peer, 0, 0)..).next()?;
+        (of == slot).then_some((key, handle, peer))
+    }
+
+    /// A coflow's best flow with each of its peers.
+    pub fn heads(&self, slot: Slot) -> impl Iterator<Item = Waiting> {
+        let next = move |head: &Waiting| self.first_from(slot, head.2.checked_add(1)?);
+        std::iter::successors(self.first_from(slot, 0), next)
+    }
+}

@@ -1,0 +1,26 @@
+# Two slow senders stopped a healthy stage
+
+**Found by** the tester of the transport.
+
+**How it showed.** Two hosts with links at a tenth left a stage between healthy hosts 0.1% of a downlink that was 82% idle.
+
+**Cause.** All credit counted against one window, and each slot that came free went to the best flow, which was a slow host's. Only one sender, the last probe's suspect, could have a limit by its rate.
+
+**Fix.** A queue of this host's own delays all senders in the order of their grants. So a sender whose data comes after that of much later grants is held up elsewhere. It *lags* (`paths/lag.rs`), its credit counts apart, and it has a window of its own. That needs no estimate of a rate, and covers slow links, lower `link.gbps`, throttled hosts and far ones alike. When the slow ones hold everything, the starved coflow's turn is the evidence. The healthy stage now has 78%.
+
+**What failed.** On paper: ageing credit by the clock voids the window on a slow downlink, where all credit is old. Freeing only the credit that was passed needs no memory, but slow senders take the window again after each turn.
+
+Senders behind a busy core are passed by rack-mates too, and then escape the downlink's loss limit. The simulator's seeded mean in racks at 25 Gbps shows it:
+
+| A sender lags when it is passed | Mean, ms | A sender at half of the rate |
+|---|---|---|
+| Never | 33.0 | Starves the other |
+| Once | 34.5 | Found |
+| Once, while the window is full and the link under three quarters used | 34.4 | Found, but three at a fifth were not under `fair` |
+| Once, and its data took the least timeout | 33.0 | Starves the other |
+| For the least timeout, with no prompt burst between | 33.5 to 34.8 | Found |
+| **Its data took the least timeout, or it is mostly late for half of `PATIENCE`** | 33.2 | Found |
+
+**Cost.** A stage that ranks behind slow senders may wait one or two turns before it has the link. Senders that lag can bring more than a window at once. `docs/performance/core.md` has the simulated means.
+
+**Test.** The script `two_slow_senders_starve_healthy_stage.py`, and `slow_senders_leave_the_rest_of_a_downlink` and `throttled_senders_leave_the_rest_of_a_downlink` in `transport/tests/starving.rs`.
