@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -10,11 +11,6 @@ import pytest
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SECONDS = 900
-# Whatever a script starts, mounts or binds is its own, and ends with it.
-ISOLATED = [
-    *["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"],
-    *["sh", "-c", 'ip link set lo up && "$@"; exit', "sh"],
-]
 
 
 def case(script):
@@ -34,4 +30,6 @@ def test_fault(script):
     if old := re.search(r"^# Upgrades from (\w+)$", script.read_text(), re.MULTILINE):
         built = subprocess.check_output([HERE / "release", old[1]], text=True)
         env["TAGFLOW_OLD"] = built.strip()
-    subprocess.run([*ISOLATED, script], cwd=ROOT, env=env, timeout=SECONDS, check=True)
+    with tempfile.TemporaryDirectory() as env["TMPDIR"]:
+        command = [HERE / "isolate", script]
+        subprocess.run(command, cwd=ROOT, env=env, timeout=SECONDS, check=True)
