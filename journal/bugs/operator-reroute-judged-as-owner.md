@@ -8,9 +8,8 @@
 **Cause.** A source carries only a user ID, and the sender chooses roots by the coflow's tenant, which need not be the caller's.
 
 **Fix.** `steward/rights.rs`. In another tenant's coflow only root and the daemon's user may name or move sources. The steward stores those that they name
-under the user ID `ROOT_RIGHTS`, for which a sender uses the default tenant's rights. User 0 would not do: root may be listed in a tenant, and is then kept to that tenant's roots.
+as user 0's, for which a sender uses the default tenant's rights, unless the coflow's tenant lists root as a user.
 
 **Cost.** Other operators can no longer add batches to another tenant's coflow, or move its senders. To allow it, a source would have to carry a tenant, which changes the stored log.
-A sender of 0.3.0 takes `ROOT_RIGHTS` for an unknown user, so during an upgrade it sends such a source only if every user may read it.
 
-**Test.** The script `operator_reroute_judged_as_owner.py`.
+**Tests.** The script `operator_reroute_judged_as_owner.py`, and `root_is_kept_to_a_tenants_roots_only_where_it_is_one_of_its_users`.

@@ -8,9 +8,8 @@ use crate::HostId;
 pub const MAX_PATH_BYTES: usize = 4_096;
 /// Offsets have 48 bits on the wire.
 pub const MAX_SOURCE_BYTES: u64 = (1 << 48) - 1;
-/// In place of a user: root or the daemon's user named the source, in another tenant's coflow.
-/// The kernel gives this ID to nobody.
-pub const ROOT_RIGHTS: u32 = u32::MAX;
+/// The user of a source that root or the daemon's user named in another tenant's coflow.
+pub const ROOT_RIGHTS: u32 = 0;
 /// What an entry or a path counts for in [`Batch::expanded_bytes`], apart from its text.
 const ITEM_BYTES: u64 = 64;
 

@@ -13,7 +13,7 @@ use crate::control::placement::Placement;
 use crate::control::record::Log;
 use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets};
 use crate::control::sizes;
-use crate::manifest::{Batch, Group, ROOT_RIGHTS, Source};
+use crate::manifest::{Batch, Group, Source};
 use crate::request::{Code, Error};
 use crate::reroute::{Move, Reroute, SenderMove};
 use crate::transport::Load;
@@ -469,12 +469,8 @@ fn as_user(source: Source, mover: Option<u32>) -> Result<Source, Error> {
 }
 
 fn named_by(user: u32, source: &Source) -> Error {
-    let who = match user {
-        ROOT_RIGHTS => "an operator".into(),
-        _ => format!("user {user}"),
-    };
     let name = source.name();
-    let message = format!("{who} named {name:?}, so give a source of your own");
+    let message = format!("user {user} named {name:?}, so give a source of your own");
     Error::new(Code::SourceForbidden, message)
 }
 
