@@ -8,4 +8,6 @@
 
 **Fix.** Both go on to read, from the receivers as they were.
 
-**Test.** The script `lost_hosts_example_dies_when_host_returns.py`.
+On a loaded machine that script then showed a second hole. The spare itself was reported in trouble, and all three recipes asked it to stand in for itself, which is refused. They now wait for it.
+
+**Tests.** The scripts `lost_hosts_example_dies_when_host_returns.py`, and `lost_hosts_example_dies_when_spare_is_silent.py`.

@@ -11,7 +11,16 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from tagflow import Client, Move, Receiver, RefusedError, Sender, Shuffle, Source
+from tagflow import (
+    Client,
+    Move,
+    Receiver,
+    RefusedError,
+    Sender,
+    Shuffle,
+    Source,
+    Trouble,
+)
 from word_count import map_file
 
 
@@ -31,9 +40,16 @@ def count_words(clients: list[Client], files: list[Path], spool: Path) -> Counte
     shuffle = Shuffle(senders, [Receiver(host) for host in reducers])
 
     driver, coflow = clients[0], clients[0].new_id()
+
+    def await_troubles() -> list[Trouble]:
+        """Nothing stands in for the spare, so the job waits for it."""
+        known = [Trouble(spare, "silent"), Trouble(spare, "slow")]
+        troubles = driver.watch(coflow, known=known).troubles
+        return [trouble for trouble in troubles if trouble not in known]
+
     driver.submit(coflow, shuffles=[shuffle])
     try:
-        while troubles := driver.watch(coflow).troubles:
+        while troubles := await_troubles():
             lost, reruns = troubles[0].host, []
             print(f"host {lost} is {troubles[0].kind}, so host {spare} stands in")
             for number in [n for n, host in enumerate(mappers) if host == lost]:

@@ -217,6 +217,11 @@ final class FlowBlocks implements Iterator<InputStream> {
         try {
           return readSaved(into, offset, length);
         } catch (Unserved e) {
+          ExecutorAgent agent = ExecutorAgent.current();
+          if (e.endsCoflow() && agent != null) {
+            // The rescue may go on in another coflow, but these blocks cannot.
+            agent.reportFallback(read.task(), e.getMessage());
+          }
           fallBack(e);
         }
       }
