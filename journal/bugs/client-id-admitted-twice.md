@@ -9,7 +9,11 @@
 **Fix.** No date proves an ID new. Only a recall or the daemon that issued it does. The rule that held up IDs which are dated ahead went too, as it only narrowed this one. Keepers tell a steward of 0.3.0 that no date fits.
 `tagflow check` now asks for its probes' IDs. The soak aims clients' own IDs at clocks that go back, and IDs that are dated ahead at empty disks. It avoided both.
 
-**Cost.** After a power cut, a client's own ID waits while any of its keepers is down. In a new cluster, or one whose hosts all started with a changed list, it waits until every listed host has been up or is removed, and in a cold start until one of its keepers
-has heard from all: 3 s where it was under 2, in the test of 60 starved hosts. Issued IDs wait for none of this.
+At first that held up every client's ID in a new cluster until all its hosts had been up, as each host has a gap till then. The tester who tried to break the fix found that too wide, and the tests that we had changed for it too weak.
+An ID's keepers can have been others only if one of the present ones was added, and so has `joins`, or if racks have moved it. So all its keepers together now stand in for a closed gap, where neither is so. The date must still fit, which only narrows that.
+
+**Cost.** After a power cut or in a new cluster, a client's own ID waits while any of its keepers is down. It waits for every listed host if all started with a changed list, or in a new cluster if racks bear on its keepers. Issued IDs wait for none of this.
+
+**What is left.** A client's ID could be admitted twice if hosts were moved between racks or added without `joins`, every live host then lost its disk, a former keeper is down, and the clocks went back to the ID's date.
 
 **Tests.** `tests/faults/wrong/client_id_admitted_twice.py`, `restored::no_clocks_make_restored_keepers_admit_an_id_twice`.

@@ -337,10 +337,12 @@ pub enum Age {
     Ahead,
 }
 
-/// By this a steward of 0.3.0 would take an ID for new by its date. Both are always false.
+/// Where the time in an ID lies, by a keeper's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Dated {
+    /// Also, it has no trace of the ID, and no sign that the cluster has had another host list.
     pub in_this_boot: bool,
+    /// Always false. Only a steward of 0.3.0 reads it.
     pub in_future: bool,
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
-use super::roster::Roster;
+use super::roster::{self, Roster};
 use crate::{CoflowId, HostId};
 
 /// The host list, and the one before it for as long as registers made under that may exist.
@@ -76,6 +76,14 @@ impl Placement {
 
     pub fn keepers(&self, id: CoflowId) -> Keepers {
         self.keepers_among(&self.lists.current, id)
+    }
+
+    /// Whether it would have other keepers if no racks were named.
+    pub fn is_moved_by_racks(&self, id: CoflowId) -> bool {
+        let (list, key) = (self.roster(), xxh3_64(&id.0));
+        let keepers = list.keepers(key);
+        let best = roster::best(&list.hosts, key, keepers.len());
+        !best.iter().all(|host| keepers.contains(host))
     }
 
     /// The keepers under the previous list, if they were other hosts.

@@ -1,7 +1,9 @@
 //! Host lists that the hosts which are up have forgotten, or would like to.
 
+use tagflow_protocol::control::Roster;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND, control};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::*;
 use crate::membership::{await_handovers, change_list};
@@ -37,12 +39,24 @@ fn ask(
     requests.into_iter().map(answer).collect()
 }
 
+/// A client's own ID may wait only if it has a keeper that is down.
 #[track_caller]
-fn assert_issued_ids_are_prompt(cluster: &mut Cluster, at: HostId) {
-    let start = cluster.now;
-    for _ in 0..8 {
-        let id = issue(cluster, at);
-        cluster.ok(at, id, open());
+fn assert_new_ids_are_prompt(cluster: &mut Cluster, at: HostId) {
+    let (start, list) = (
+        cluster.now,
+        Roster::new(cluster.list.clone(), &cluster.limits.racks),
+    );
+    let is_up = |cluster: &Cluster, id: CoflowId| {
+        (list.keepers(xxh3_64(&id.0)).iter()).all(|host| cluster.hosts.contains_key(host))
+    };
+    for _ in 0..4 {
+        let mut own = cluster.id();
+        while !is_up(cluster, own) {
+            own = cluster.id();
+        }
+        cluster.ok(at, own, open());
+        let issued = issue(cluster, at);
+        cluster.ok(at, issued, open());
     }
     assert!(cluster.now - start < 100 * MILLISECOND);
 }
@@ -57,7 +71,7 @@ fn empty_disks_under_a_new_list_deny_no_coflow_that_a_former_keeper_remembers() 
     // They look just like a new cluster with a host down, and still do after a restart.
     for _ in 0..2 {
         cluster.sleep(70 * SECOND);
-        assert_issued_ids_are_prompt(&mut cluster, 1);
+        assert_new_ids_are_prompt(&mut cluster, 1);
         for call in [Call::Status, open()] {
             assert_eq!(
                 ask(&mut cluster, 1, &ids, call),
@@ -149,9 +163,7 @@ fn an_empty_disk_asks_a_few_peers_at_a_time_and_a_promise_waits_only_for_the_ids
     admit(&mut cluster, 0);
     change_list(&mut cluster, 0..120);
     cluster.sleep(SECOND / 10);
-    let start = cluster.now;
-    admit(&mut cluster, 119);
-    assert!(cluster.now - start < 100 * MILLISECOND);
+    assert_new_ids_are_prompt(&mut cluster, 119);
     assert!(cluster.hosts[&119].stats().handovers_left > 40);
     cluster.sleep(3 * SECOND);
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
@@ -365,4 +377,25 @@ fn a_host_that_has_never_started_holds_up_only_the_coflows_that_it_keeps() {
                 .all(Result::is_ok)
         );
     }
+}
+
+#[test]
+fn no_clocks_make_empty_disks_admit_a_clients_id_twice_after_hosts_are_added() {
+    let mut cluster = Cluster::new(6);
+    let (made, ids) = (cluster.now, Vec::from_iter((0..100).map(|_| cluster.id())));
+    assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 100]);
+    power_cut(&mut cluster, 0);
+    cluster.list = (0..9).collect();
+    cluster.clock_jumps = (0..9)
+        .map(|host| (host, made as i64 - cluster.now as i64))
+        .collect();
+    for host in 1..9 {
+        cluster.limits.joins = host >= 6;
+        cluster.replace(host);
+    }
+    cluster.sleep(5 * SECOND);
+    assert_eq!(
+        ask(&mut cluster, 1, &ids, open()),
+        vec![Err(Code::Unavailable); 100]
+    );
 }

@@ -238,11 +238,8 @@ fn a_cold_start_on_a_starved_network_leaves_room_for_calls() {
     cluster.list = (0..60).collect();
     (0..60).for_each(|host| cluster.boot(host));
     cluster.sleep(SECOND);
-    crate::restored::submit_issued(&mut cluster, 0, shuffle(&[1], &[2]));
-    assert!(cluster.now < 2 * SECOND, "{} ms", cluster.now / MILLISECOND);
-    // A client's own ID waits until some keeper has heard from every host.
-    let end = cluster.now + 3 * SECOND;
     cluster.submit(0, shuffle(&[1], &[2]));
-    cluster.sleep(end - cluster.now);
+    assert!(cluster.now < 2 * SECOND, "{} ms", cluster.now / MILLISECOND);
+    cluster.sleep(3 * SECOND);
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
 }

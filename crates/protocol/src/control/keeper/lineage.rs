@@ -10,7 +10,7 @@ use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::message::Welcome;
 use crate::control::register::Recall;
-use crate::{CoflowId, HostId};
+use crate::{CoflowId, HostId, MILLISECOND};
 
 #[derive(Default)]
 pub struct Lineage {
@@ -79,6 +79,18 @@ impl Keeper {
         !self.catch_up.lineage.gap
             || self.boot.has_issued(id)
             || (self.boot.recall.is_whole() && is_keeper())
+    }
+
+    /// Whether this looks like a new cluster, in which no other list can have had other keepers for a
+    /// client's new ID. Those would take an added host among the present ones, which has `joins`, or racks.
+    /// The date proves nothing. It only narrows this to what programs that make their own IDs need.
+    pub(super) fn is_first_list(&self, cx: &Context, id: CoflowId) -> bool {
+        let uptime_ms = (cx.now() - self.boot.at) / MILLISECOND;
+        self.catch_up.lineage.gap
+            && !(id.is_issued() || cx.config().joins)
+            && id.created_ms().abs_diff(cx.wall_ms()) <= uptime_ms
+            && cx.placement().previous().is_none()
+            && !cx.placement().is_moved_by_racks(id)
     }
 
     /// Takes in the lists that an answer shows.

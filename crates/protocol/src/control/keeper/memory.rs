@@ -30,6 +30,7 @@ enum PeerBoot {
 pub struct Boot {
     /// Random, so that word for an earlier boot is not taken for this one's.
     pub name: u32,
+    pub at: Nanos,
     peers: BTreeMap<HostId, PeerBoot>,
     pub recall: Recall,
     /// Peers may have kept back their tombstones of IDs made before this time.
@@ -46,6 +47,7 @@ impl Boot {
         let name = cx.rng().u32(FOUNDING + 1..);
         Self {
             name: if founding { FOUNDING } else { name },
+            at: cx.now(),
             recall: if founding {
                 Recall::whole()
             } else {

@@ -320,9 +320,8 @@ impl Keeper {
             },
             full: self.usage.check(cx.config(), payer),
             age: age_of(cx, id),
-            // A steward of 0.3.0 then lets no date prove the ID new.
             dated: Dated {
-                in_this_boot: false,
+                in_this_boot: copy.past != Past::Doubtful && self.is_first_list(cx, id),
                 in_future: false,
             },
             marked: self.archive.floor_for(cx, id).is_some(),

@@ -197,8 +197,12 @@ impl Rules {
                 }
                 let placed = !node.gap || self.without == Some(Safeguard::Gap);
                 let hosts = Vec::from_iter(0..self.keepers + self.replaced);
-                let standing = (k as HostId, poll, placed);
-                if !term.placing.admits(&mut term.proposer, &hosts, standing) {
+                if !term.placing.admits(
+                    &mut term.proposer,
+                    &hosts,
+                    (k as HostId, poll),
+                    (placed, false),
+                ) {
                     return;
                 }
             }
@@ -350,7 +354,8 @@ impl Rules {
                 let doubt = doubt.map(|doubt| (doubt.boot, doubt.write));
                 // Promises no longer matter once a term writes.
                 let promise = vote.promised.filter(|_| term.writes.is_empty());
-                let gapped = matches!(&term.placing, Placing::Unknown(all) if all.contains(&host));
+                let gapped =
+                    matches!(&term.placing, Placing::Unknown(all) if all.contains(&(host, false)));
                 Some((promise, gapped, vote.accepted, vote.sure, doubt))
             };
             let lists = (host < self.keepers, host >= self.replaced);

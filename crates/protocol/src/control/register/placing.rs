@@ -9,8 +9,8 @@ use crate::sparse::Sparse;
 
 #[derive(Clone)]
 pub enum Placing {
-    /// Only these have promised, each with a gap.
-    Unknown(Sparse<Vec<HostId>>),
+    /// Only these have promised, each with a gap, and whether it takes the list for the cluster's first.
+    Unknown(Sparse<Vec<(HostId, bool)>>),
     /// No keeper that has promised has a gap.
     Known,
     /// Any promise counts from this poll on.
@@ -27,18 +27,21 @@ impl Placing {
         &mut self,
         proposer: &mut Proposer<V>,
         all_hosts: &[HostId],
-        (from, poll, placed): (HostId, u32, bool),
+        (from, poll): (HostId, u32),
+        (placed, is_first_list): (bool, bool),
     ) -> bool {
         let is_news = match self {
             Self::Since(since) => return placed || poll >= *since,
             Self::Known => !placed,
             Self::Unknown(gapped) if placed => !gapped.is_empty(),
             Self::Unknown(gapped) => {
-                if !gapped.contains(&from) {
-                    gapped.edit(|all| all.push(from));
-                }
+                gapped.edit(|all| all.retain(|it| it.0 != from));
+                gapped.edit(|all| all.push((from, is_first_list)));
                 // Where every host has promised, there is no other that could keep it.
-                all_hosts.iter().all(|host| gapped.contains(host))
+                (all_hosts.iter()).all(|&host| gapped.iter().any(|it| it.0 == host))
+                    || proposer
+                        .keepers()
+                        .all(|host| gapped.contains(&(host, true)))
             }
         };
         if is_news {

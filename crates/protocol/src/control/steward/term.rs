@@ -323,8 +323,10 @@ impl Term {
         }
         self.require(cx, sets);
         let (poll, hosts) = (self.proposer.poll(), cx.placement().current());
-        let standing = (from, promise.poll, promise.placed);
-        let counts = self.placing.admits(&mut self.proposer, hosts, standing);
+        let standing = (promise.placed, promise.dated.in_this_boot);
+        let counts = self
+            .placing
+            .admits(&mut self.proposer, hosts, (from, promise.poll), standing);
         if self.proposer.poll() != poll {
             self.repeat_to_all(cx);
         }
