@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`check` "fails if this host cannot work ... or a daemon that has run is stopped", and nothing is written beneath an unmounted disk.
 
 A host in use reboots, and its only disk, which fstab lists, is not mounted. The daemon rightly refuses to start. `check`, the roll-out's gate,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{Mode, OFlags};
 
 use super::Finding;
-use crate::config::Config;
+use crate::config::{Config, state_directories};
 use crate::source::resolve;
 
 const BLOCK_BYTES: usize = 16 << 20;
@@ -18,6 +18,8 @@ const PROBE_BLOCKS: usize = 16;
 const PROBE_TIME: Duration = Duration::from_secs(1);
 /// With less than this free, a probe could itself fill the disk.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
+/// Where the packaged service remembers its mount points. A command that is run by hand is not told.
+const PACKAGED_MOUNTS: &str = "/var/lib/tagflow-mounts";
 
 /// One disk may be missing or broken, since the host goes on with the rest.
 pub fn check(config: &Config, report: &mut impl FnMut(Finding)) {
@@ -34,13 +36,27 @@ pub fn check(config: &Config, report: &mut impl FnMut(Finding)) {
             "List each directory once in storage.dir.",
         ));
     }
-    // Before the first start, a directory's nearest ancestor stands in for it.
-    let dirs = dirs
-        .iter()
-        .map(|dir| dir.ancestors().find(|dir| dir.exists()));
-    let dirs = dirs.map(|dir| dir.unwrap_or(Path::new("/")));
-    let results: Vec<_> = dirs.map(|dir| (dir, measure(dir, &mut rates))).collect();
+    let mut states = state_directories();
+    if states.is_empty() {
+        states.push(PACKAGED_MOUNTS.into());
+    }
+    let (mut results, mut unmounted) = (Vec::new(), Vec::new());
+    for dir in dirs.iter() {
+        if let Some(point) = tagflow_store::awaited_mount(dirs, &states, dir) {
+            unmounted.push(point);
+            continue;
+        }
+        // Before the first start, a directory's nearest ancestor stands in for it.
+        let dir = dir.ancestors().find(|dir| dir.exists());
+        let dir = dir.unwrap_or(Path::new("/"));
+        results.push((dir, measure(dir, &mut rates)));
+    }
     let none_works = results.iter().all(|(_, result)| result.is_err());
+    for point in unmounted {
+        let found = format!("no disk is mounted at {}", point.display());
+        let finding = Finding::ok("disk", found).fail_if(none_works, "Mount it.");
+        report(finding.warn_if(true, "Mount it."));
+    }
     for (dir, result) in results {
         report(result.unwrap_or_else(|error| {
             let advice = "Create storage.dir for the daemon's user, and run this as that user.";

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::control::disk::{self, Key};
 use crate::control::keeper::TombstonePage;
-use crate::control::message::Final;
+use crate::control::message::{Final, Mark};
 use crate::control::record::{Tip, Value};
 use crate::control::register::Slot;
 use crate::control::{Lists, additions};
@@ -45,7 +45,8 @@ impl<'a> Records<'a> {
     }
 }
 
-/// The records to write over `ours`, in order, for them to have what only `theirs` do.
+/// The records to write over `ours`, in order, for them to have what only `theirs` do. They lose their
+/// stamps: a running time from another turn would make all that this one holds look older.
 pub fn missed_records<'a>(
     ours: impl Iterator<Item = (&'a [u8], &'a [u8])>,
     theirs: impl Iterator<Item = (&'a [u8], &'a [u8])>,
@@ -55,7 +56,9 @@ pub fn missed_records<'a>(
     // Once tombstones have been dropped, an ID before all that are left may have had one.
     let has_dropped = ours.pages().next().is_some_and(|(number, _)| number > 0);
     let horizon = buried.first().copied().filter(|_| has_dropped);
-    let is_past = |id: CoflowId| horizon.is_some_and(|horizon| id < horizon);
+    let blank_ms = ours.get::<Mark>(Key::Mark).map_or(0, |mark| mark.blank_ms);
+    let is_past =
+        |id: CoflowId| horizon.is_some_and(|horizon| id < horizon || id.created_ms() < blank_ms);
     let mut number = ours.pages().last().map_or(0, |(last, _)| last + 1);
     for (_, mut page) in theirs.pages() {
         page.retain(|&(id, ticket)| {
@@ -79,7 +82,7 @@ pub fn missed_records<'a>(
             Key::Final(id) if is_open(id) => {
                 let last = theirs.get::<Final>(key);
                 let last = last.filter(|last| !ours.has_rival(id, last.record.ticket));
-                missed.extend(last.map(|_| (key, bytes.to_vec())));
+                missed.extend(last.map(|last| (key, disk::encode(&last))));
             }
             Key::Slot(id) if is_open(id) && are_placed => {
                 let Some(slot) = later_slot(ours.get(key), bytes, is_alone) else {
@@ -102,7 +105,7 @@ pub fn missed_records<'a>(
 /// The stored slot `theirs` with the higher of the two promises, if it has the later value. A host that
 /// `is_alone` has chosen both values, under ballots that say nothing of each other.
 fn later_slot(ours: Option<Slot<Value>>, theirs: &[u8], is_alone: bool) -> Option<Vec<u8>> {
-    let (mut slot, length) = additions::decode::<Slot<Value>>(theirs)?;
+    let (mut slot, _) = additions::decode::<Slot<Value>>(theirs)?;
     let rank = |slot: &Slot<Value>| {
         let (version, value) = slot.accepted.as_ref()?;
         let is_decided = value.as_ref().is_some_and(|it| it.verdict.is_some());
@@ -114,7 +117,7 @@ fn later_slot(ours: Option<Slot<Value>>, theirs: &[u8], is_alone: bool) -> Optio
         return None;
     }
     slot.promised = ours.map_or(slot.promised, |ours| ours.promised.max(slot.promised));
-    Some([&disk::encode(&slot), &theirs[length..]].concat())
+    Some(disk::encode(&slot))
 }
 
 #[cfg(test)]
@@ -134,6 +137,14 @@ mod tests {
         let [ours, theirs] = [&ours, &theirs].map(|all| all.iter().map(|(k, v)| (&k[..], &v[..])));
         let keys = missed_records(ours, theirs).into_iter();
         Vec::from_iter(keys.filter_map(|(key, _)| Key::from_bytes(&key)))
+    }
+
+    #[test]
+    fn a_register_returns_without_its_running_time() {
+        let (key, mut stamped) = (Key::Slot(ID).to_bytes(), disk::encode(&slot()));
+        additions::append(&mut stamped, &(86_400_000u64, true), false);
+        let missed = missed_records([].into_iter(), [(&key[..], &stamped[..])].into_iter());
+        assert_eq!(missed, [(key, disk::encode(&slot()))]);
     }
 
     #[test]
