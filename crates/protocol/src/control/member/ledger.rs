@@ -268,6 +268,7 @@ impl Ledger {
         }
         if demand.receives {
             self.check_size(cx, Some(tenant), new.bytes())?;
+            self.check_size(cx, None, new.bytes().saturating_add(new.tables()))?;
         }
         if is_new && cx.is_draining() {
             return refuse(Code::Draining, "is draining".into(), Lasts::ForNow);

@@ -42,7 +42,7 @@ use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
 use crate::transport::{Port, Question};
-use crate::{CoflowId, Digest, FlowId, FlowKey, Nanos, Ticket};
+use crate::{CoflowId, Digest, FlowId, FlowKey, HostId, Nanos, Ticket};
 
 pub struct Member {
     pub id: CoflowId,
@@ -88,6 +88,8 @@ pub struct Member {
     check_at: Nanos,
     /// The bytes stored by the last check.
     stored_bytes: u64,
+    /// The silent receivers that it has flows for, and since when it has seen them so.
+    unanswered: Sparse<Vec<(HostId, Nanos)>>,
     /// Until then, a stall is no reason to ask for flows.
     stall_excused_until: Nanos,
 }
@@ -128,6 +130,7 @@ impl Member {
             given_up: None,
             check_at: Nanos::MAX,
             stored_bytes: 0,
+            unanswered: Sparse::default(),
             stall_excused_until: 0,
         }
     }

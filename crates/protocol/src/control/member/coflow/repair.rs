@@ -99,9 +99,17 @@ impl Member {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
             self.fetch_missing(cx, all, net);
         }
+        let before = self.unanswered.take();
         if self.failure().is_none() {
             for receiver in self.sources.awaited() {
-                if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
+                // It has its whole timeout for this coflow, however long it has been silent.
+                let at = before.binary_search_by_key(&receiver, |it| it.0);
+                let since = at.map_or(cx.now(), |at| before[at].1);
+                let silence = cx.link().direct_silence(receiver);
+                if silence >= cx.link().patience() || net.suspects(receiver) {
+                    self.unanswered.edit(|all| all.push((receiver, since)));
+                }
+                if silence.min(cx.now() - since) >= cx.config().host_timeout {
                     self.lose_receiver(cx, receiver, cx.host_lost(receiver));
                 } else if net.unheard(receiver) >= cx.config().host_timeout {
                     let message = format!(
