@@ -359,6 +359,9 @@ impl Catalog {
                 self.space.vacate(&extent);
             }
         }
+        let needed = frame.place().data_bytes + frame.entries.len() * Entry::BYTES;
+        let padding = ((frame.end - frame.start) as usize).saturating_sub(needed);
+        self.space.add_padding(frame.segment, padding as u64);
         let after = frame.first_piece + frame.entries.len() as u64;
         self.unused_piece = self.unused_piece.max(after);
     }

@@ -10,6 +10,7 @@ use crate::catalog::Entry;
 use crate::disk::BLOCK;
 use crate::index::{Extent, SegmentId};
 use crate::opening::Listed;
+use crate::storage::OVERHEAD_SHARE;
 use crate::volume::VolumeId;
 
 /// Smaller holes, such as those between frames, would cost more in fragments than they free.
@@ -52,6 +53,8 @@ struct Segment {
     /// The bytes that take disk space.
     held: RangeSet<u32>,
     held_bytes: u64,
+    /// What its frames take besides their pieces and entries, unless a compaction has given up on that.
+    padding_bytes: u64,
 }
 
 impl Segment {
@@ -70,6 +73,10 @@ impl Segment {
     }
 
     /// The most that a compaction writes for it.
+    fn compacted_bytes(&self) -> u64 {
+        self.needed_bytes() + 2 * BLOCK as u64
+    }
+
     fn needed_bytes(&self) -> u64 {
         self.live_bytes + self.live_extents * Entry::BYTES as u64
     }
@@ -100,6 +107,9 @@ pub struct Space {
     /// Of all the segments.
     pub moved_bytes: u64,
     held_bytes: Vec<u64>,
+    /// The segments with more padding than the room allows for, each with its bytes, and their sum.
+    padded: BTreeMap<SegmentId, u64>,
+    padded_bytes: u64,
 }
 
 impl Space {
@@ -172,6 +182,7 @@ impl Space {
     pub fn place(&mut self, id: SegmentId, volume: Option<VolumeId>) {
         self.edit(id, |segment| segment.volume = volume);
         if volume.is_none() {
+            self.set_padding(id, 0);
             self.settle_moves(id);
             self.sparse.remove(&id);
         }
@@ -198,6 +209,7 @@ impl Space {
             segment.held = ranges.filter(|range| !range.is_empty()).collect();
             segment.held_bytes = segment.held.iter().map(|range| range.len() as u64).sum();
         });
+        self.set_padding(id, self.segments[&id].waste());
         self.close(id);
     }
 
@@ -215,11 +227,12 @@ impl Space {
 
     /// Closes an idle writer's segment if it has nothing in use, is worth compacting, or is about
     /// to be punched, which would hold up its writes.
-    pub fn retire(&mut self, id: SegmentId, punching: bool) -> bool {
+    pub fn retire(&mut self, id: SegmentId, punching: bool, squeezing: bool) -> bool {
         let retired = self.segments.get(&id).is_none_or(|segment| {
             segment.live.is_empty()
                 || (segment.is_sparse() && segment.waste() >= LEAST_COMPACTED_WASTE)
                 || (punching && self.thinned.contains(&id))
+                || (squeezing && self.padded.contains_key(&id))
         });
         if retired {
             self.close(id);
@@ -351,6 +364,7 @@ impl Space {
             }
         });
         self.settle_moves(id);
+        self.add_padding(id, 0);
         self.offer(id);
     }
 
@@ -370,6 +384,64 @@ impl Space {
         })
     }
 
+    pub fn add_padding(&mut self, id: SegmentId, bytes: u64) {
+        let before = self.segments.get(&id).map_or(0, |it| it.padding_bytes);
+        self.set_padding(id, before + bytes);
+    }
+
+    pub fn set_padding(&mut self, id: SegmentId, bytes: u64) {
+        self.padded_bytes -= self.padded.remove(&id).unwrap_or(0);
+        if let Some(segment) = self.segments.get_mut(&id) {
+            segment.padding_bytes = bytes.min(segment.waste());
+            if segment.padding_bytes > segment.needed_bytes() / OVERHEAD_SHARE {
+                self.padded.insert(id, segment.padding_bytes);
+                self.padded_bytes += segment.padding_bytes;
+            }
+        }
+    }
+
+    /// Gives up on the padding of a volume's segments.
+    pub fn forget_padding(&mut self, volume: VolumeId) {
+        let own = self
+            .padded
+            .keys()
+            .filter(|id| self.segments[id].volume == Some(volume));
+        (Vec::from_iter(own.copied()).into_iter()).for_each(|id| self.set_padding(id, 0));
+    }
+
+    /// The padding that compactions can win back, if that is worth one.
+    pub fn padded_bytes(&self) -> u64 {
+        Some(self.padded_bytes)
+            .filter(|&it| it >= LEAST_COMPACTED_WASTE)
+            .unwrap_or(0)
+    }
+
+    fn squeezable(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
+        let padded = self.padded.keys().map(|id| (*id, &self.segments[id]));
+        padded.filter(|(_, it)| !it.open && !it.live.is_empty())
+    }
+
+    pub fn can_squeeze(&self) -> bool {
+        self.squeezable().next().is_some()
+    }
+
+    /// Offers the most padded segments for one compaction, and gives up on those that it could not move.
+    pub fn squeeze(&mut self, room: u64, answers: impl Fn(VolumeId) -> bool) {
+        let cost = |it: &Segment| it.needed_bytes() * OVERHEAD_SHARE / it.padding_bytes;
+        let mut ranked = Vec::from_iter(self.squeezable().map(|(id, it)| (cost(it), id)));
+        ranked.sort_unstable();
+        let mut bytes = 0;
+        for (_, id) in ranked {
+            let segment = &self.segments[&id];
+            if segment.compacted_bytes() > room || !segment.volume.is_some_and(&answers) {
+                self.set_padding(id, 0);
+            } else if bytes < MOST_COMPACTED_BYTES {
+                bytes += segment.compacted_bytes();
+                self.sparse.insert(id);
+            }
+        }
+    }
+
     /// The segments to compact next, of those on volumes that `answer`, and the `room` that this takes.
     /// Each is offered again only after it has changed.
     pub fn take_sparse(
@@ -381,7 +453,7 @@ impl Space {
         let taken = self.sparse.extract_if(.., |id| {
             let segment = &self.segments[id];
             // Where holes cannot be punched, to move a part would only take more space.
-            let more = bytes + segment.needed_bytes() + 2 * BLOCK as u64;
+            let more = bytes + segment.compacted_bytes();
             let fits = bytes < MOST_COMPACTED_BYTES && more <= room;
             let is_taken = fits && segment.volume.is_some_and(&answers);
             bytes = if is_taken { more } else { bytes };

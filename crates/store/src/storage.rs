@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use crate::buffer::Pool;
+use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::era::Era;
 use crate::errand::Errands;
 use crate::kin::Keys;
@@ -20,7 +20,7 @@ use crate::volume::{UNSHARED, Volume, VolumeId};
 use crate::{Error, Event, Options, crew};
 
 /// This fraction of the space is never offered, since headers and padding take some too.
-const OVERHEAD_SHARE: u64 = 64;
+pub const OVERHEAD_SHARE: u64 = 64;
 
 /// Free space is reported when it changes by this fraction, which the overhead's share covers.
 const REPORTED_SHARE: u64 = 256;
@@ -49,6 +49,10 @@ pub struct Meters {
     /// What compactions are writing, and what they have moved from places that are not yet free.
     pub moving_bytes: AtomicU64,
     pub moved_bytes: AtomicU64,
+    /// What the other writes under way will add.
+    pub writing_bytes: AtomicU64,
+    /// The padding that compactions can win back.
+    pub padded_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -125,13 +129,28 @@ impl Storage {
 
     /// Promised bytes fit, unless a compaction has borrowed their room.
     pub fn is_under_cap(&self) -> bool {
-        let buffered = self.meters.buffered_bytes.load(Relaxed) as u64;
-        self.under_cap()
-            > if self.borrowed_bytes() > 0 {
-                buffered
-            } else {
-                0
-            }
+        match self.borrowed_bytes() {
+            0 => self.under_cap() > 0,
+            _ => self.under_cap() >= self.meters.writing_bytes.load(Relaxed),
+        }
+    }
+
+    /// Nobody reserves room for padding, so it counts as free. That holds because compactions win it
+    /// back once the rest of the room is no larger.
+    pub fn is_squeezed(&self) -> bool {
+        let padded = self.meters.padded_bytes.load(Relaxed);
+        padded > 0 && self.room() < padded + self.squeezing_bytes()
+    }
+
+    /// Whether writes must leave what is under the cap to those compactions.
+    pub fn awaits_squeeze(&self) -> bool {
+        self.meters.padded_bytes.load(Relaxed) > 0 && self.under_cap() < self.squeezing_bytes()
+    }
+
+    /// What one of them needs, with the writes that are under way.
+    fn squeezing_bytes(&self) -> u64 {
+        let segment = u64::from(self.options.segment_bytes) + BUFFER_BYTES as u64;
+        segment + self.meters.writing_bytes.load(Relaxed)
     }
 
     /// What compactions hold twice, and are about to give back.
@@ -167,12 +186,19 @@ impl Storage {
     }
 
     pub fn free_bytes(&self) -> u64 {
+        let (room, padded) = (self.room(), self.meters.padded_bytes.load(Relaxed));
+        let room = room + self.borrowed_bytes();
+        room + room.min(padded - padded / OVERHEAD_SHARE)
+    }
+
+    /// What could be written now.
+    fn room(&self) -> u64 {
         // With no volume left, the failure may pass. The owner knows when to give up on that.
         let any_up = self.volumes.iter().any(Volume::is_up);
         let counts = |v: &Volume| !v.full.load(Relaxed) && (v.is_up() || !any_up);
         let (under_cap, kept) = (self.under_cap(), self.options.compaction_bytes());
         let room = self.sum(counts, |volume| self.offer_of(volume), under_cap);
-        room.min(under_cap.saturating_sub(kept)) + self.borrowed_bytes()
+        room.min(under_cap.saturating_sub(kept))
     }
 
     /// What would be free if the file systems were empty.
@@ -230,6 +256,8 @@ impl Storage {
             .segments
             .store(catalog.space.segment_count(), Relaxed);
         (meters.moved_bytes).store(catalog.space.moved_bytes, Relaxed);
+        (meters.padded_bytes).store(catalog.space.padded_bytes(), Relaxed);
+        let squeezes = self.is_squeezed() && catalog.space.can_squeeze();
         meters.flows.store(catalog.index.flow_count(), Relaxed);
         let urgent =
             ledger.unjournaled_data_bytes > MOST_UNJOURNALED_BYTES || catalog.space.has_changed();
@@ -244,6 +272,7 @@ impl Storage {
             seat.catch_up_at = seat.catch_up_at.or(behind.then_some(catch_up_at));
             seat.tight = tight;
         }
+        queue.compaction_wanted |= squeezes;
         if urgent {
             queue.commit_within(Duration::ZERO);
         }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Declared bytes are reserved at admission, and "tiny flows reserve room for their index". No fault. A host with an empty store of 64 MiB
 is sent one coflow of 100,000 tiny flows, all declared, whose bytes are 80% of its free space. If it is admitted, it must complete.
 With --retry they are 90%, which never fits, so a refusal must have no `retry_after_ms`. With --control there are 100 flows.
@@ -29,7 +28,9 @@ with rig.Cluster(4) as c:
         rig.finish(
             "retry_after_ms" not in body, "the empty host refuses it with %s" % body
         )
-    body = c.call(0, "GET", url + "?wait_ms=40000")[1]
+    # So slow a link takes over a minute to offer them all.
+    for _ in range(6):
+        body = c.call(0, "GET", url + "?wait_ms=40000")[1]
     host = c.call(1, "GET", "/v1/host")[1]
 rig.finish(
     body["state"] == "complete",

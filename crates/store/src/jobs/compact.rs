@@ -34,22 +34,26 @@ struct Found {
 pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     let (meters, onto) = (&storage.meters, &storage.volumes[volume]);
     onto.measure_free();
-    let buffered = meters.buffered_bytes.load(Relaxed) as u64;
     // The journal, and other programs, need some of a disk that is nearly full.
     let room = storage
         .under_cap()
         .min(onto.available_bytes.load(Relaxed) / 2);
     let answers = |of: VolumeId| storage.volumes[of].watch.read_ticks() < HUNG_TICKS;
     let mut ledger = storage.ledger.lock();
-    let (segments, bytes) =
-        (ledger.catalog.space).take_sparse(room.saturating_sub(buffered), answers);
-    drop(ledger);
+    let space = &mut ledger.catalog.space;
+    if storage.is_squeezed() {
+        space.squeeze(room, answers);
+    }
+    let writing = meters.writing_bytes.load(Relaxed);
+    let (segments, bytes) = space.take_sparse(room.saturating_sub(writing), answers);
     meters.moving_bytes.fetch_add(bytes, Relaxed);
+    drop(ledger);
     let (found, mut writer) = (find(storage, &segments), None);
     // After an error the old places stand, and the volume's next write meets the cause.
     let moves = copy(storage, volume, &mut writer, &found);
     let is_done = moves.is_ok() && (0..storage.volumes.len()).all(answers);
     let moves = moves.unwrap_or_default();
+    let is_stuck = moves.is_empty();
 
     let mut ledger = storage.ledger.lock();
     if let Some(Writer { id, end, .. }) = writer {
@@ -68,8 +72,9 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     }
     let space = &mut ledger.catalog.space;
     (segments.iter().filter(|_| !is_done)).for_each(|&id| space.offer(id));
+    (segments.iter().filter(|_| is_stuck)).for_each(|&id| space.set_padding(id, 0));
     // If it could do nothing, the next tidying has it try again.
-    let more = is_done && bytes > 0 && space.is_worth_compacting();
+    let more = is_done && bytes > 0 && (space.is_worth_compacting() || storage.is_squeezed());
     let mut queue = storage.settle(ledger);
     meters.moving_bytes.fetch_sub(bytes, Relaxed);
     queue.seats[volume].end_write();

@@ -75,6 +75,13 @@ pub fn tidy(storage: &Arc<Storage>) {
             queue.compacting.take_if(|onto| *onto == number);
             storage.notice(number, format_args!("has stopped answering"));
         }
+        drop(queue);
+        if volume.watch.is_hung() {
+            // No write may wait for that to be won back.
+            let mut ledger = storage.ledger.lock();
+            ledger.catalog.space.forget_padding(number);
+            drop(storage.settle(ledger));
+        }
         busy |= !volume.watch.is_idle();
         low |= volume.available_bytes.load(Relaxed) < LOW_SPACE;
     }
@@ -106,11 +113,14 @@ fn retire(storage: &Storage) -> Vec<Writer> {
     ledger.holes_age += u32::from(holes);
     let punching = ledger.holes_age >= HOLE_TIDYINGS;
     let space = &mut ledger.catalog.space;
-    let compacting = space.is_worth_compacting();
+    let squeezing = storage.is_squeezed();
+    let compacting = space.is_worth_compacting() || (squeezing && space.can_squeeze());
 
     let (mut queue, mut retired) = (storage.queue.lock(), Vec::new());
     for seat in &mut queue.seats {
-        retired.extend((seat.writers).extract_if(.., |writer| space.retire(writer.id, punching)));
+        retired.extend(
+            (seat.writers).extract_if(.., |writer| space.retire(writer.id, punching, squeezing)),
+        );
     }
     if punching || !retired.is_empty() {
         queue.commit_within(Duration::ZERO);

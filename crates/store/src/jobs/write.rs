@@ -40,10 +40,16 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
         }
     };
     let images = copies.as_ref().unwrap_or(&load.images);
-    let outcome = append(storage, volume, &mut writer, images);
+    let (bytes, writing) = (load.frame_bytes() as u64, &storage.meters.writing_bytes);
+    writing.fetch_add(bytes, Relaxed);
+    let yields = bytes > 0 && storage.awaits_squeeze();
+    let outcome = match yields {
+        true => Err(Errno::NOSPC.into()).to("write", "a segment"),
+        false => append(storage, volume, &mut writer, images),
+    };
     storage.volumes[volume].measure_free();
     let full = outcome.as_ref().is_err_and(Error::is_full);
-    storage.volumes[volume].full.store(full, Relaxed);
+    storage.volumes[volume].full.store(full && !yields, Relaxed);
 
     let contents = outcome.is_ok().then(|| load.contents.lock().take());
     let (contents, mut places) = (contents.flatten(), Vec::new());
@@ -77,12 +83,15 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
         storage.post(ledger.pass(load.awaits, events));
     }
     let broken = outcome.is_err() && !full;
-    let spent = writer.take_if(|writer| broken || writer.end >= storage.options.segment_bytes);
+    // Only a closed segment is compacted.
+    let spent =
+        writer.take_if(|writer| broken || yields || writer.end >= storage.options.segment_bytes);
     if let Some(spent) = &spent {
         ledger.catalog.space.close(spent.id);
     }
 
     let mut queue = storage.settle(ledger);
+    writing.fetch_sub(bytes, Relaxed);
     let seat = &mut queue.seats[volume];
     seat.writers.extend(writer);
     seat.end_write();

@@ -298,3 +298,24 @@ fn a_release_frees_space_while_the_journal_cannot_be_written_for_lack_of_it() {
     host.wait(|host| host.tokens == [0]);
     host.assert_holds(kept);
 }
+
+#[test]
+fn padding_takes_no_room_that_was_promised() {
+    let (disk, cap) = (MemoryDisk::default(), 8 << 20);
+    let options = Options {
+        capacity_bytes: Some(cap),
+        ..Options::default()
+    };
+    let mut host = Host::on(&disk, options);
+    // Each is a frame of two blocks, and is charged for its entry.
+    let count = host.store.free_bytes() * 9 / 10 / (4_200 + 80);
+    let flows = Vec::from_iter((0..count as u32).map(|index| Flow::new(1, index, 4_200)));
+    for (flow, left) in flows.iter().zip((0..count).rev()) {
+        host.save(*flow);
+        assert!(host.store.stats().disk_bytes <= cap);
+        eventually("the rest has room", || {
+            host.store.free_bytes() >= left * (4_200 + 80)
+        });
+    }
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
+}
