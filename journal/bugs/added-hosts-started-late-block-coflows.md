@@ -7,6 +7,7 @@
 **Cause.** The previous list was dropped once its own hosts had answered, though no register had moved.
 
 **Fix.** It counts until the hosts of both lists have answered, and the keeper's own handovers are done. Its time no longer starts again at every answer from a peer.
+At first the added hosts also had to have forgotten nothing. Hosts that start together cannot show that while any other is dead, so one dead host kept the list for good. Their answer is now enough.
 
 **Cost.** The previous list also stays while three or more added hosts are down.
 

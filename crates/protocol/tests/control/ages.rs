@@ -67,3 +67,16 @@ fn released_records_expire_however_often_hosts_restart() {
         assert_eq!(cluster.refusal(0, id, Call::Status).code, Code::Expired);
     }
 }
+
+#[test]
+fn a_keeper_takes_no_record_back_that_it_has_let_expire() {
+    let mut cluster = brisk(6);
+    let id = complete(&mut cluster, 1)[0];
+    cluster.ok(0, id, Call::Release);
+    cluster.sleep(RETENTION / 2);
+    cluster.replace(1);
+    cluster.sleep(RETENTION * 3 / 4);
+    cluster.boot(2);
+    cluster.sleep(SECOND);
+    assert_eq!(cluster.total(|stats| stats.coflows_kept), 1);
+}

@@ -193,6 +193,9 @@ fn a_keeper_that_has_voted_knows_its_list_though_its_repair_never_ended() {
     cluster.sleep(3 * SECOND);
     let ids = Vec::from_iter((0..60).map(|_| issue(&mut cluster, 0)));
     assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 60]);
+    // Only a stored list can show that this one removes too many.
+    let stored = Vec::from_iter(cluster.disks[&1].records.clone());
+    assert!(control::check_boot(&stored, &[0, 1]).is_err());
     power_cut(&mut cluster, 0);
     cluster.list = (0..16).collect();
     (0..16)
@@ -207,13 +210,6 @@ fn a_keeper_that_has_voted_knows_its_list_though_its_repair_never_ended() {
         let answer = cluster.finish(request);
         assert!(matches!(answer, Response::Status(_)), "{answer:?}");
     }
-    // With every other host gone, only its own disk can show the first list.
-    let stored = cluster.disks[&1]
-        .records
-        .clone()
-        .into_iter()
-        .collect::<Vec<_>>();
-    assert!(control::check_boot(&stored, &[0, 1]).is_err());
 }
 
 #[test]
@@ -293,6 +289,15 @@ fn a_host_that_missed_a_change_does_not_bring_the_old_list_back() {
             .all(Result::is_ok)
     );
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+
+    // Its terms need no quorum under the old list.
+    (0..4).for_each(|host| cluster.kill(host));
+    let new = Vec::from_iter((0..20).map(|_| cluster.id()));
+    let answers = ask(&mut cluster, 6, &new, open());
+    assert!(
+        answers.iter().filter(|it| it.is_ok()).count() > 10,
+        "{answers:?}"
+    );
 }
 
 #[test]

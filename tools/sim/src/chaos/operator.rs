@@ -63,6 +63,8 @@ impl Operator {
             lease: 4 * host_timeout,
             complete_lease: habits.bool().then_some(4 * host_timeout),
             retention: rng.u64(4..=10) * host_timeout,
+            // Room for all of a run's, of which a recall then brings only the last one or two.
+            max_tombstones: 64 + 4 * stages,
             ..control::Config::default()
         };
         let rationed = rng.u32(..8) == 0;

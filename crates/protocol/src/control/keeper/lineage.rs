@@ -18,8 +18,10 @@ pub struct Lineage {
     pub gap: bool,
     /// A peer has a list that this host has no place for, so it cannot close a peer's gap.
     incomplete: bool,
-    /// Once the previous list has had its time: the hosts that have passed on what they keep since.
-    leaving: Option<Recall>,
+    /// Once the previous list has had its time: the hosts that have passed on what they keep since, for
+    /// each list. Under the new one an answer is enough: hosts that were added together cannot vouch for
+    /// each other while any is dead, and had nothing to forget.
+    leaving: Option<[Recall; 2]>,
     /// The peers that have this list, no gap and no previous one, until those are most of the hosts.
     done: BTreeSet<HostId>,
     most_are_done: bool,
@@ -27,7 +29,7 @@ pub struct Lineage {
 
 impl Lineage {
     pub fn lacks_answer(&self, peer: HostId) -> bool {
-        (self.leaving.as_ref()).is_some_and(|recall| recall.lacks_answer(peer))
+        (self.leaving.as_ref()).is_some_and(|[new, _]| new.lacks_answer(peer))
     }
 
     pub fn on_new_list(&mut self) {
@@ -139,8 +141,9 @@ impl Keeper {
     pub(super) fn on_passed_on(&mut self, cx: &Context, peer: HostId, welcome: &Welcome) {
         let has_list = [welcome.lists.current, welcome.lists.previous]
             .contains(&cx.placement().digests().current);
-        if let Some(recall) = self.catch_up.lineage.leaving.as_mut().filter(|_| has_list) {
-            recall.on_answer(peer, welcome.whole);
+        if let Some([new, old]) = self.catch_up.lineage.leaving.as_mut().filter(|_| has_list) {
+            new.on_answer(peer, true);
+            old.on_answer(peer, welcome.whole);
         }
     }
 
@@ -148,11 +151,11 @@ impl Keeper {
         if self.boot.recall.is_whole() && !self.catch_up.lineage.incomplete {
             self.catch_up.lineage.set_gap(cx, false);
         }
-        let Some(recall) = &self.catch_up.lineage.leaving else {
+        let Some(recalls) = &self.catch_up.lineage.leaving else {
             return;
         };
-        let covers = |(all, listed)| recall.covers(cx.host(), &all, listed);
-        if !cx.placement().all_keepers().all(covers) {
+        let covers = |((all, listed), recall): (_, &Recall)| recall.covers(cx.host(), &all, listed);
+        if !cx.placement().all_keepers().zip(recalls).all(covers) {
             return;
         }
         if self.catch_up.lineage.most_are_done {
