@@ -9,6 +9,9 @@ was released, though nobody had asked for a lease.
 the coflow has no flows. `limits.complete_lease_ms` now covers failed coflows too. The steward's count of saved flows cannot stand in for "nothing to
 lose": a receiver may be down, or have a disk away.
 
+The failure frees the reservation, and not the bytes of unfinished flows. To a receiver with a disk away, a saved flow can look unfinished, and discarding it
+would delete the rest when the disk returns.
+
 **Cost.** An abandoned coflow keeps its bytes, quota and record, and holds up a drain, until it is released.
 
 **Tests.** `default_lease_deletes_saved_flows.py`, and `the_default_lease_fails_a_coflow_and_deletes_no_flow_before_the_operators`. The soak now
