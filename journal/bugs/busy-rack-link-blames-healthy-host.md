@@ -10,3 +10,4 @@ account. Under the other policies loss shares a rack's link, and no stage stops 
 
 **Tests.** `busy_rack_link_blames_healthy_host.py`, and `a_receiver_is_not_slow_while_its_senders_wait_for_their_rack`.
 The script needs a quiet machine. Under a load of 280 it failed three times with the fix in. In the run that we traced the receiver's disk really was slow, and the rack's link idle.
+It passed under a load of 35, with its disks in memory.

@@ -8,8 +8,8 @@
 It takes the tally for the sender's if all are saved, and either it is what the sender last reported, or no flow is from a second opening and the sender is no stand-in.
 Keeping the old view across a reroute, or reporting at once, would each have mended one trigger of three.
 
-A dead stand-in, or a dead sender whose source was opened twice, is still awaited if its report is lost: nobody else knows that its receivers have one version. So is a dead
-receiver after a takeover. Both are reported as trouble, and can be rerouted.
+A stand-in, or a source that was opened twice, [takes more](restarted-finished-sender-fails-coflow.md). A dead receiver is still awaited after a takeover, or when the steward
+must ask for the summands again: nobody else has its digests, or its bytes. It is reported as trouble, and can be rerouted.
 
 **Cost.** About five questions to each receiver of a silent sender. A receiver of 0.3.0 takes the question for a poll, and the sender is awaited as before.
 

@@ -18,7 +18,7 @@ clocks. Recording all of a receiver's saved flows at its first read would save w
 for. So a cluster rolls forward and back, and the rule holds for reads made once the steward and the receivers are upgraded.
 
 **Cost.** The first read of a flow before the verdict needs a quorum, and waits for a synced write. Reads that wait together share one, and a steward makes one at a
-time, at most every 1.6 ms at 1 Gbps. A client that reads one flow after another pays a write for each. A reading takes about 20 bytes at the steward and each keeper, and
+time, [within a budget](early-reads-pass-control-budget.md). A client that reads one flow after another pays a write for each. A reading takes about 20 bytes at the steward and each keeper, and
 each write adds an entry to their logs. Each receiver is sent one more order after the verdict.
 
 **Tests.** `read_flow_comes_back_changed.py`, and `readings.rs` in the protocol's tests.

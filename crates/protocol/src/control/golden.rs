@@ -221,7 +221,7 @@ fn brief() -> Brief {
         decision: Some(decision()),
         again: true,
         replayed: false,
-        read: Vec::new(),
+        read: None,
     }
 }
 
@@ -313,7 +313,14 @@ fn additions() -> [(&'static str, String); 1] {
     };
     let op = Op::Locate(FLOW, Standing::Receives, Some(readings.into()));
     let (parts, poll) = (Vec::new(), Order::Poll(vec![(152, Run::cover([FLOW]))]));
-    let join = ToMember::Join(Brief { read, ..brief() }.into(), Share { upto: 153, parts });
+    let join = ToMember::Join(
+        Brief {
+            read: Some(read),
+            ..brief()
+        }
+        .into(),
+        Share { upto: 153, parts },
+    );
     let (tally, reopened) = (TALLY, true);
     let delivered = ToSteward::Delivered(TICKET, 154, vec![(155, Delivery { tally, reopened })]);
     let pulse = Some(Pulse {
@@ -348,7 +355,10 @@ fn additions() -> [(&'static str, String); 1] {
         hex_of(&bytes)
     };
     let page = hex(&Entry::pack_readings(157, &[(FLOW, 158.into())]));
-    [("additions", messages.map(whole).join(" ") + " " + &page)]
+    let tallies = Entry::pack_tallies(165, &[(166, TALLY)]);
+    assert_eq!(tallies.unpack_tallies(), Some(vec![(166, TALLY)]));
+    let all = [messages.map(whole).join(" "), page, hex(&tallies)];
+    [("additions", all.join(" "))]
 }
 
 /// What three links send, while the first's message gets to the second only by way of the third.

@@ -74,8 +74,8 @@ impl Message {
                     ..
                 },
             ) => additions::append(bytes, readings, as_next_version),
-            Self::Member(_, ToMember::Join(brief, _)) if !brief.read.is_empty() => {
-                additions::append(bytes, &brief.read, as_next_version)
+            Self::Member(_, ToMember::Join(brief, _)) if let Some(read) = &brief.read => {
+                additions::append(bytes, read, as_next_version)
             }
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) if !senders.is_empty() => {
                 additions::append(bytes, senders, as_next_version)
@@ -113,7 +113,7 @@ impl Message {
                 },
             ) => *readings = additions::added(bytes, length),
             Self::Member(_, ToMember::Join(brief, _)) => {
-                brief.read = additions::added(bytes, length).unwrap_or_default()
+                brief.read = additions::added(bytes, length)
             }
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) => {
                 *senders = additions::added(bytes, length).unwrap_or_default()
@@ -502,9 +502,10 @@ pub struct Brief {
     /// Set on arrival, if an earlier boot of the member may have acted on this very message.
     #[serde(skip)]
     pub replayed: bool,
-    /// Those of its flows that readers have had, at any host, before the verdict.
+    /// Those of its flows that readers have had, at any host, before the verdict. A share with the
+    /// key has the list even if it is empty, unless its steward is of the release before.
     #[serde(skip)]
-    pub read: Vec<Reading>,
+    pub read: Option<Vec<Reading>>,
 }
 
 /// The verdict, as one member is told it.

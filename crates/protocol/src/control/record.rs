@@ -13,7 +13,7 @@ use super::config::MAX_BATCH_BYTES;
 use super::disk;
 use super::packed::Packed;
 use super::sums::{SourceSum, SourceSums};
-use super::tally::ContentSum;
+use super::tally::{ContentSum, Tally};
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
 use crate::reroute::Reroute;
@@ -192,12 +192,14 @@ const REROUTE: u64 = 1 << 32;
 const SUMS: u64 = 2 << 32;
 /// And for a page of readings. The release before takes it for one of sums, which it never asks for.
 const READINGS: u64 = 3 << 32;
+/// The same for senders' tallies, which are stored in that shape too.
+const TALLIES: u64 = 4 << 32;
 
 /// A flow that was read before the verdict, with its [`content_term`](super::tally::content_term).
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
 
-/// A batch, a reroute, or a page of sums or readings, as it is stored and sent: encoded and compressed.
+/// A batch, a reroute, or a page of sums, readings or tallies, as it is stored and sent: encoded and compressed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     key: u64,
@@ -220,6 +222,23 @@ impl Entry {
 
     pub fn pack_readings(number: u32, page: &[Reading]) -> Self {
         Self::of(READINGS + u64::from(number), disk::encode(&page)).expect("a page is small")
+    }
+
+    pub fn pack_tallies(number: u32, tallies: &[(HostId, Tally)]) -> Self {
+        let row = |&(host, tally): &(HostId, Tally)| {
+            let (batch, (index, sum)): (u32, (u32, u128)) = (host.into(), tally.into());
+            (FlowId { batch, index }, Digest::from(sum))
+        };
+        let page = Vec::from_iter(tallies.iter().map(row));
+        Self::of(TALLIES + u64::from(number), disk::encode(&page)).expect("a page is small")
+    }
+
+    pub fn unpack_tallies(&self) -> Option<Vec<(HostId, Tally)>> {
+        let row = |(FlowId { batch, index }, sum): (_, Digest)| {
+            Some((batch.try_into().ok()?, (index, sum.into()).into()))
+        };
+        let page = (self.key >= TALLIES).then(|| self.unpack_page())??;
+        page.into_iter().map(row).collect()
     }
 
     fn of(key: u64, plain: Vec<u8>) -> Result<Self, Error> {
@@ -261,16 +280,17 @@ impl Entry {
     }
 
     pub fn is_readings(&self) -> bool {
+        (READINGS..TALLIES).contains(&self.key)
+    }
+
+    /// Whether it only records something, and gives no member work.
+    pub fn is_note(&self) -> bool {
         self.key >= READINGS
     }
 
-    /// What it counts for in the limits on manifests. Readings are bounded by the flows.
+    /// What it counts for in the limits on manifests. Notes are no client's doing.
     fn manifest_bytes(&self) -> usize {
-        if self.is_readings() {
-            0
-        } else {
-            self.body.len()
-        }
+        if self.is_note() { 0 } else { self.body.len() }
     }
 
     pub fn unpack_page(&self) -> Option<Vec<(FlowId, Digest)>> {
@@ -285,7 +305,7 @@ impl Entry {
     }
 }
 
-/// A coflow's batches, reroutes and readings, in the order that they were added, and then its pages of sums.
+/// A coflow's batches, reroutes and notes, in the order that they were added, and then its pages of sums.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     entries: SmallVec<[(Tip, Entry); 1]>,
@@ -363,7 +383,7 @@ impl Log {
     pub fn expanded_bytes(&mut self) -> u64 {
         let (counted, sum) = self.expanded;
         let rest = (counted..self.len()).map(|at| self.get(at));
-        let rest = rest.filter(|entry| !entry.is_readings());
+        let rest = rest.filter(|entry| !entry.is_note());
         let sum = sum + rest.filter_map(Entry::expanded_bytes).sum::<u64>();
         self.expanded = (self.len(), sum);
         sum

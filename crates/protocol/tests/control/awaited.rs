@@ -70,8 +70,9 @@ fn nobody_can_speak_for_a_dead_stand_in() {
     cluster.files.insert("rerun".into(), Some(9));
     cluster.network.cuts.extend([(6, 4), (4, 6)]);
     cluster.ok(5, id, rerun(0, 0, 1, 6));
-    cluster.sleep(2 * SECOND);
+    cluster.sleep(3 * SECOND);
     cluster.kill(6);
+    cluster.boot(0);
     cluster.ok(5, id, Call::Seal);
     assert_eq!(fails(&mut cluster, id), Code::HostLost);
 }
@@ -202,5 +203,23 @@ fn the_answer_names_a_host_that_has_only_just_died() {
         };
         assert_eq!(cluster.ok(0, id, call).troubles, [(7, Trouble::Silent)]);
         assert!(cluster.now - start < 1_600 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_finished_sender_may_die_with_its_steward_though_it_has_restarted_or_stands_in() {
+    for sender in [1, 6] {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        match sender {
+            1 => cluster.boot(1),
+            _ => _ = cluster.ok(5, id, rerun(0, 0, 1, 6)),
+        }
+        cluster.sleep(3 * SECOND);
+        cluster.kill(sender);
+        cluster.boot(0);
+        cluster.sleep(200 * SECOND);
+        cluster.ok(5, id, Call::Seal);
+        completes(&mut cluster, id);
     }
 }

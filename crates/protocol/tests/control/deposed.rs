@@ -44,3 +44,16 @@ fn it_blames_no_member_on_the_far_side_of_a_split() {
         assert_eq!(verdict, Some(Verdict::Complete), "after {seconds} s");
     }
 }
+
+#[test]
+fn a_watch_goes_on_if_its_trouble_has_passed_when_the_quorum_is_back() {
+    let mut cluster = Cluster::new(6);
+    let id = saved_and_open(&mut cluster);
+    let watch = cluster.start(0, id, Call::Watch(Vec::new()));
+    cluster.network.deaf_to_control.extend([1, 3, 5]);
+    cluster.sleep(3 * SECOND);
+    cluster.network.deaf_to_control.clear();
+    cluster.sleep(20 * SECOND);
+    let answer = cluster.take_reply(watch);
+    assert!(answer.is_none(), "{answer:?}");
+}

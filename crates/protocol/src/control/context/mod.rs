@@ -83,6 +83,8 @@ pub struct Context {
     stewarded: Stewarded,
     /// When the polls that its stewards made for watching clients will have been paid for.
     polls_paid_at: Nanos,
+    /// The same for the readings that they have recorded.
+    readings_paid_at: Nanos,
     stats: Stats,
 }
 
@@ -117,6 +119,7 @@ impl Context {
             requesters: Holders::default(),
             stewarded: Stewarded::default(),
             polls_paid_at: 0,
+            readings_paid_at: 0,
             stats: Stats::default(),
         }
     }

@@ -24,6 +24,10 @@ const TIME_PER_POLL: Nanos = 200 * MICROSECOND;
 /// They also take at most 1% of the link.
 const LINK_BYTES_PER_POLL: u64 = 20_000;
 
+/// Readings take one part in so many of the link, unless a read would wait longer than so many patiences.
+const LINK_PER_READINGS: u64 = 150;
+const LONGEST_READINGS_WAIT: u64 = 4;
+
 /// The requests whose clients are still waiting.
 pub trait Clients {
     /// It counts against `tenant`, if there is one.
@@ -76,6 +80,8 @@ pub trait Stewardship {
     fn stewarded_mut(&mut self) -> &mut Stewarded;
     /// Charges for polls of so many members, and returns when they will have been paid for.
     fn book_polls(&mut self, members: usize) -> Nanos;
+    fn readings_paid_at(&self) -> Nanos;
+    fn charge_readings(&mut self, bytes: u64);
 }
 
 impl Stewardship for Context {
@@ -119,6 +125,16 @@ impl Stewardship for Context {
         let cost = TIME_PER_POLL.max(self.link.pace().time_of(LINK_BYTES_PER_POLL));
         self.polls_paid_at = self.polls_paid_at.max(self.now) + members as u64 * cost;
         self.polls_paid_at
+    }
+
+    fn readings_paid_at(&self) -> Nanos {
+        self.readings_paid_at
+    }
+
+    fn charge_readings(&mut self, bytes: u64) {
+        let cost = self.link.pace().time_of(LINK_PER_READINGS * bytes);
+        let latest = self.now + LONGEST_READINGS_WAIT * self.link.patience();
+        self.readings_paid_at = latest.min(self.readings_paid_at.max(self.now) + cost);
     }
 }
 

@@ -49,6 +49,8 @@ pub enum Hold {
         until: Nanos,
         /// Or for trouble other than this.
         watch: Option<Troubles>,
+        /// There was some before its write was sent.
+        troubled: bool,
     },
     /// For receivers to say what they have. They are asked once the write is chosen.
     Inventory(Option<Stocktaking>),
@@ -335,16 +337,27 @@ impl Steward {
         let outcome = match (&mut held.hold, &mut self.crew) {
             (
                 Hold::Verdict {
-                    watch: Some(known), ..
+                    watch: Some(known),
+                    troubled,
+                    ..
                 },
                 Some(crew),
             ) if !decided && crew.troubles(cx).any(|it| !known.contains(&it)) => {
-                // A deposed steward finds trouble too.
-                (held.hold, held.write) = (Hold::Status, self.term.touch());
-                self.term.flush(cx);
-                return None;
+                if !std::mem::replace(troubled, true) {
+                    // A deposed steward finds trouble too.
+                    held.write = self.term.touch();
+                    self.term.flush(cx);
+                    return None;
+                }
+                Ok(())
             }
-            (Hold::Verdict { until, .. }, _) if !decided => {
+            (
+                Hold::Verdict {
+                    until, troubled, ..
+                },
+                _,
+            ) if !decided => {
+                *troubled = false;
                 return (*until <= cx.now()).then_some(Answer::Waiting);
             }
             (Hold::Inventory(round), Some(crew)) => {
@@ -428,5 +441,9 @@ fn renews(record: &Record, ask: &Ask) -> bool {
 fn wait(cx: &Context, record: &Record, watch: Option<Troubles>) -> Hold {
     let lease = record.lease.ms * MILLISECOND;
     let until = cx.now() + lease.min(cx.config().call_timeout) / 2;
-    Hold::Verdict { until, watch }
+    Hold::Verdict {
+        until,
+        watch,
+        troubled: false,
+    }
 }

@@ -295,6 +295,7 @@ impl Steward {
             self.direct_crew(cx);
             self.judge(cx);
             self.record_readings(cx);
+            self.note_tallies(cx);
             if !self.awaits_quick_verdict(cx) {
                 self.term.flush(cx);
             }
@@ -378,7 +379,7 @@ impl Steward {
                 return;
             } else if let Some(fault) = crew.fault().cloned() {
                 return self.fail(cx, fault);
-            } else if record.sealed && unshared.all(Entry::is_readings) {
+            } else if record.sealed && unshared.all(Entry::is_note) {
                 match crew.is_complete(cx) {
                     true => return self.complete(cx),
                     false => crew.recheck_if_stuck(cx),
@@ -406,6 +407,18 @@ impl Steward {
                 true => self.release(cx, error),
                 false => self.fail(cx, error),
             }
+        }
+    }
+
+    /// Has the log keep what senders have opened, where their receivers alone could not vouch for it.
+    fn note_tallies(&mut self, cx: &Context) {
+        let tallies = (self.crew.as_mut()).map_or(Vec::new(), |crew| crew.take_unnoted(cx));
+        let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
+        if undecided && !tallies.is_empty() {
+            let log = &mut self.term.log;
+            log.push(Entry::pack_tallies(log.len(), &tallies));
+            let tip = log.tip();
+            self.change(|record| record.tip = tip);
         }
     }
 
@@ -444,7 +457,8 @@ impl Steward {
         let own = [
             self.draft.as_ref().map(|draft| draft.until),
             self.next_look_at_lease(cx),
-            Some(self.recording.next_at).filter(|_| self.held.iter().any(Held::has_readings)),
+            self.recording.next_at,
+            self.crew.as_ref().and_then(|crew| crew.note_at),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
             self.crew.as_ref().and_then(Crew::summands_deadline),

@@ -4,32 +4,36 @@
 //! counts no copy that differs from one.
 
 use super::Steward;
-use super::calls::Hold;
+use super::calls::{Held, Hold};
 use crate::Nanos;
-use crate::control::context::Context;
+use crate::control::context::{Context, Stewardship};
 use crate::control::record::Entry;
 use crate::request::{Code, Error};
 
 const PAGE_READINGS: usize = 65_536;
-/// Writes are as far apart as this takes on the link. They then take about 1% of it.
-const LINK_BYTES_PER_WRITE: u64 = 200_000;
+/// About what a write to six keepers takes of the steward's link, and each reading in it.
+const WRITE_BYTES: u64 = 1_500;
+const READING_BYTES: u64 = 120;
 
 /// The last write of readings. Those that come meanwhile share the next.
 #[derive(Default)]
 pub struct Recording {
     write: u32,
-    pub next_at: Nanos,
+    /// The next one's turn among those of this host's coflows.
+    pub next_at: Option<Nanos>,
 }
 
 impl Steward {
-    pub(super) fn record_readings(&mut self, cx: &Context) {
+    pub(super) fn record_readings(&mut self, cx: &mut Context) {
         let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
-        let is_due =
-            self.recording.write <= self.term.chosen.number && self.recording.next_at <= cx.now();
-        let Some(crew) = self.crew.as_ref().filter(|_| undecided && is_due) else {
-            return;
+        let is_wanted = undecided && self.held.iter().any(Held::has_readings);
+        let Some(crew) = self.crew.as_ref().filter(|_| is_wanted) else {
+            return self.recording.next_at = None;
         };
-        if crew.is_behind_on_reroutes(&self.term.log) {
+        if self.recording.write > self.term.chosen.number
+            || *self.recording.next_at.get_or_insert(cx.readings_paid_at()) > cx.now()
+            || crew.is_behind_on_reroutes(&self.term.log)
+        {
             return;
         }
         let mut flows = Vec::new();
@@ -56,9 +60,8 @@ impl Steward {
             .for_each(|page| log.push(Entry::pack_readings(log.len(), page)));
         let tip = log.tip();
         self.change(|record| record.tip = tip);
-        self.recording = Recording {
-            write: self.term.latest_write(),
-            next_at: cx.now() + cx.link().pace().time_of(LINK_BYTES_PER_WRITE),
-        };
+        cx.charge_readings(WRITE_BYTES + READING_BYTES * flows.len() as u64);
+        let (write, next_at) = (self.term.latest_write(), None);
+        self.recording = Recording { write, next_at };
     }
 }

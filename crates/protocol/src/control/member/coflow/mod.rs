@@ -70,6 +70,8 @@ pub struct Member {
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
     read: Option<Box<Read>>,
+    /// Its steward is known to tell it the verdict unasked.
+    is_told_verdict: bool,
     proofs: Option<Box<Proofs>>,
     /// Of its last order, and its last share.
     serial: u32,
@@ -117,6 +119,7 @@ impl Member {
             room: Room::default(),
             rerouted: None,
             read: None,
+            is_told_verdict: false,
             proofs: None,
             serial: 0,
             brief_serial: 0,
@@ -309,7 +312,10 @@ impl Member {
                 self.retell();
                 self.report_at = Some(cx.now());
             }
-            Order::Confirm(key) => self.admission.hear(key),
+            Order::Confirm(key) => {
+                self.admission.hear(key);
+                self.expect_verdict(cx);
+            }
             Order::Decided(decision) => {
                 if self.past == Past::Replayed {
                     self.doubt_restored(&decision);
@@ -489,6 +495,7 @@ impl Member {
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now()), false);
             self.check_declared(cx);
+            self.expect_verdict(cx);
         }
     }
 
@@ -556,6 +563,7 @@ impl Member {
         }
         self.sources.on_timer(cx, (net, &mut all.tokens));
         self.retry_if_due(cx, all);
+        self.ask_for_verdict_if_due(cx);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
             self.fetch_missing(cx, all, net);
         }
@@ -578,6 +586,7 @@ impl Member {
         let times = [
             self.term().and(self.report_at),
             self.fetch_at,
+            self.ask_for_verdict_at(),
             self.sources.deadline(),
             self.content.deadline(),
             self.room.deadline(),

@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Member;
+use super::repair::refetch_interval;
 use crate::control::context::{Context, Timer};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
-use crate::control::message::Readings;
+use crate::control::message::{Readings, ToSteward};
 use crate::control::record::Reading;
 use crate::control::register::Ballot;
 use crate::io::FlowCopy;
 use crate::request::{Code, Response};
-use crate::{Digest, FlowId};
+use crate::{Digest, FlowId, Nanos};
 
 #[derive(Default)]
 pub struct Read {
@@ -23,6 +24,8 @@ pub struct Read {
     /// Saved flows whose readers wait for the next call.
     waiting: BTreeSet<FlowId>,
     asked: Option<Readings>,
+    /// When to ask for the verdict, and the pause after that.
+    ask: Option<(Nanos, Nanos)>,
 }
 
 impl Read {
@@ -34,14 +37,16 @@ impl Read {
 
 impl Member {
     /// Takes the readings that came with a share. [`Member::settle`] must follow.
-    pub(super) fn take_readings(&mut self, cx: &mut Context, recorded: Vec<Reading>) {
+    pub(super) fn take_readings(&mut self, cx: &mut Context, recorded: Option<Vec<Reading>>) {
+        self.is_told_verdict = recorded.is_some();
+        self.expect_verdict(cx);
         if let Some(read) = &mut self.read {
             read.terms.values_mut().for_each(|it| it.1 = false);
             if !read.waiting.is_empty() {
                 cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
             }
         }
-        for (flow, term) in recorded {
+        for (flow, term) in recorded.unwrap_or_default() {
             self.read
                 .get_or_insert_default()
                 .terms
@@ -52,6 +57,36 @@ impl Member {
             {
                 self.content.doubts().question(flow);
             }
+        }
+    }
+
+    /// The verdict may be near. Any steward says so to a receiver that lacks the key.
+    pub(super) fn expect_verdict(&mut self, cx: &Context) {
+        if !self.is_told_verdict && self.admission.key().is_some() && !self.is_decided() {
+            self.read.get_or_insert_default().ask = Some((cx.now(), cx.link().patience() / 20));
+        }
+    }
+
+    pub(super) fn ask_for_verdict_at(&self) -> Option<Nanos> {
+        let is_ripe = !self.is_told_verdict
+            && !self.is_decided()
+            && !self.incoming.is_empty()
+            && !self.lacks_flows();
+        Some(self.read.as_ref().filter(|_| is_ripe)?.ask?.0)
+    }
+
+    /// Any steward answers a request for flows with the verdict, even one for none.
+    pub(super) fn ask_for_verdict_if_due(&mut self, cx: &mut Context) {
+        if self.ask_for_verdict_at().is_some_and(|at| at <= cx.now())
+            && let Some(term) = self.term()
+            && let Some((at, pause)) = self.read.as_mut().and_then(|read| read.ask.as_mut())
+        {
+            cx.tell_steward(
+                term.host,
+                self.id,
+                ToSteward::Fetch(self.ticket, Vec::new()),
+            );
+            (*at, *pause) = (cx.now() + *pause, refetch_interval(cx).min(2 * *pause));
         }
     }
 

@@ -1,7 +1,8 @@
 //! Finds out from its receivers whether a silent sender has work left.
 //!
 //! What a sender has reported is lost in a takeover or a reroute, and it may die before it reports.
-//! What its receivers hold is not.
+//! What its receivers hold is not. Only a sender knows which stamps belong to one opening of a source,
+//! so the log keeps its tally if there may have been two.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use crate::control::message::{Delivery, Order};
 use crate::control::record::Log;
 use crate::control::shares::routes::{Plan, Routed};
 use crate::control::sizes;
+use crate::control::tally::Tally;
 use crate::{FlowId, HostId, Nanos, Run, Ticket};
 
 /// Each pause between two rounds is this many times the last.
@@ -79,6 +81,28 @@ impl Crew {
         self.rounds.edit(|all| *all = rounds);
     }
 
+    /// The tallies that the log lacks, if it is time to note them.
+    pub fn take_unnoted(&mut self, cx: &Context) -> Vec<(HostId, Tally)> {
+        if self.note_at.take_if(|at| *at <= cx.now()).is_none() {
+            return Vec::new();
+        }
+        let note = |member: &mut MemberView| {
+            member.noted = member.opened;
+            (member.host, member.opened)
+        };
+        let unnoted = self.members.iter_mut().filter(|it| it.is_unnoted());
+        unnoted.map(note).collect()
+    }
+
+    pub(super) fn recall_tallies(&mut self, log: &Log) {
+        let pages = (0..self.shared).filter_map(|at| log.get(at).unpack_tallies());
+        for (host, tally) in pages.flatten() {
+            if let Some(at) = self.find(host) {
+                self.members[at].noted = tally;
+            }
+        }
+    }
+
     /// `senders` must be in order.
     fn flows_of(&self, log: &Log, senders: &[HostId]) -> Option<Flows> {
         let (plans, mut flows) = (Plan::all(log, self.shared).ok()?, Flows::new());
@@ -133,9 +157,14 @@ impl Crew {
 }
 
 impl MemberView {
+    pub(super) fn is_unnoted(&self) -> bool {
+        self.reopens && self.sends > 0 && self.has_opened() && self.opened != self.noted
+    }
+
     /// Takes what its receivers have for all that it sent, if that must be one version of each source.
     fn credit(&mut self, found: Delivery) {
-        let is_one_version = found.tally == self.opened || !(found.reopened || self.stands_in);
+        let is_one_version =
+            [self.opened, self.noted].contains(&found.tally) || !(found.reopened || self.stands_in);
         if found.tally.flows == self.sends && is_one_version {
             (self.opened, self.sending) = (found.tally, false);
         }

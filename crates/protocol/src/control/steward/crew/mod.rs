@@ -88,6 +88,9 @@ struct MemberView {
     retell_serial: u32,
     /// A reroute has given it sources.
     stands_in: bool,
+    /// It may have opened a source twice, and what the log last has of `opened` for that reason.
+    reopens: bool,
+    noted: Tally,
     /// For a status. Unlike `saved`, it stands until the next report.
     progress: Saved,
     sending: bool,
@@ -191,6 +194,8 @@ pub struct Crew {
     pub recheck_at: Option<Nanos>,
     /// When to tell the verdict to the receivers that have not asked.
     pub confirm_at: Option<Nanos>,
+    /// When to note the senders' tallies in the log.
+    pub note_at: Option<Nanos>,
     polled_at: Option<Nanos>,
     pub gathered_at: Nanos,
     /// When to poll next, while a client watches.
@@ -220,6 +225,7 @@ impl Crew {
             rechecks: 0,
             recheck_at: None,
             confirm_at: None,
+            note_at: None,
             polled_at: None,
             gathered_at: cx.now(),
             look_at: None,
@@ -237,6 +243,7 @@ impl Crew {
         crew.share_again(cx, &term.log, record, Phase::Admitted, |_| true);
         // They had their work under the last term.
         (crew.members.iter_mut()).for_each(|member| member.awaited_since = 0);
+        crew.recall_tallies(&term.log);
         crew
     }
 
@@ -461,6 +468,8 @@ impl Crew {
             serial: member.serial,
             progress: member.progress,
             told: member.told,
+            noted: member.noted,
+            reopens: again || shares::routed(&parts) > 0,
             awaited_since: member.awaited_since,
             confirmed,
             knows_verdict: record.verdict.is_some(),
@@ -488,7 +497,7 @@ impl Crew {
             decision: record.decision_for(host),
             again,
             replayed: false,
-            read,
+            read: (confirmed || !read.is_empty()).then_some(read),
         };
         let upto = self.shared;
         cx.tell_member(
@@ -527,7 +536,7 @@ impl Crew {
         member.heard_serial = report.serial;
         (member.answer_by, member.gaits) = (None, report.gaits);
         member.checked = member.checked.max(report.checked);
-        member.opened = report.opened;
+        let before = std::mem::replace(&mut member.opened, report.opened);
         // Without its last share, it may have counted other bytes than were read.
         let is_briefed = member.brief_serial.is_some_and(|it| report.serial >= it);
         if is_briefed && report.serial >= member.retell_serial {
@@ -541,6 +550,12 @@ impl Crew {
         (member.reopened, member.revised) = (report.reopened, report.revised);
         if report.serial >= member.busy_serial {
             member.sending = report.sending;
+        }
+        member.reopens |=
+            member.has_opened() && before != member.opened && before.flows == member.sends;
+        if member.is_unnoted() {
+            // Most coflows are decided by then.
+            (self.note_at).get_or_insert(cx.now() + cx.link().patience());
         }
         self.rounds.edit(|all| all.remove(&from));
         if let Some(fault) = report.fault {
@@ -582,7 +597,7 @@ impl Crew {
                 continue;
             };
             member.rouse(cx);
-            member.sending = true;
+            (member.sending, member.reopens) = (true, true);
             self.rounds.edit(|all| all.remove(&sender));
             if cx.is_lost(sender) {
                 let lost = ToMember::Lost(flows.clone(), cx.host_lost(sender));
