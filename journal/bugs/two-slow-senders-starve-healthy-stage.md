@@ -21,6 +21,9 @@ Senders behind a busy core are passed by rack-mates too, and then escape the dow
 | For the least timeout, with no prompt burst between | 33.5 to 34.8 | Found |
 | **Its data took the least timeout, or it is mostly late for half of `PATIENCE`** | 33.2 | Found |
 
+We first measured "much later" by the downlink's loss limit, where it had one. Senders behind a standing queue in the core then lagged all the time, and `scripts/holds.py` found it: at 100 Mbit/s in racks, three seeds' means were 3 to 5% worse, and
+control bytes went from 0.99, 0.93 and 0.80% to 1.05, 0.97 and 0.92. One shared limit for all that lag did not help. Measuring by the whole window did: 0.99, 0.92 and 0.81.
+
 **Cost.** A stage that ranks behind slow senders may wait one or two turns before it has the link. Senders that lag can bring more than a window at once. `docs/performance/core.md` has the simulated means.
 
 **Test.** The script `two_slow_senders_starve_healthy_stage.py`, and `slow_senders_leave_the_rest_of_a_downlink` and `throttled_senders_leave_the_rest_of_a_downlink` in `transport/tests/starving.rs`.

@@ -11,6 +11,15 @@ pub mod kind {
     pub const CONTROL: u8 = 3;
 }
 
+/// Whether an unsealed datagram asks again after getting no answer, or answers one that did. Either way,
+/// what its host last sent to that peer may have taken a dead path.
+pub fn is_retry(datagram: &[u8]) -> bool {
+    match datagram.first() {
+        Some(&kind::CONTROL) => crate::control::is_retry(datagram),
+        _ => crate::transport::has_ping_or_pong(datagram),
+    }
+}
+
 /// Work for the driver. Disk operations take effect in the order given.
 #[derive(Debug)]
 pub enum Output {

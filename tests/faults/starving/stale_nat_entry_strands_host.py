@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A daemon that restarts at a new inner address behind the same published port must be reached again.
 
 The translation rule is updated, but the kernel keeps its entries for as long as packets match them. The

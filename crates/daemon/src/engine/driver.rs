@@ -214,6 +214,7 @@ impl Driver {
             trimmer: Default::default(),
             posted: Vec::new(),
             unpaid: Vec::new(),
+            ports_due: 0,
         });
         for limit in node.limits_met(&hub) {
             tracing::warn!("{limit}");

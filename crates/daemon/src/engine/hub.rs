@@ -23,7 +23,7 @@ use super::stalls::{Stall, Stalls};
 use super::{Mail, Mailer, clock};
 use crate::latch::{Held, Latch};
 use crate::net::{Job, Route, Shipped, Shipper, Sockets};
-use crate::seal::{Inbound, Item, Keyring, Kind, Signal};
+use crate::seal::{Inbound, Item, Keyring, Signal};
 use crate::source::Opened;
 
 /// Datagrams that may wait for the control plane. More are dropped, as by a socket's buffer.
@@ -205,9 +205,7 @@ impl Hub {
                 self.signal(Signal::Unsent(to, bytes));
                 continue;
             };
-            if let Some(sealed) = route.session.seal(Kind::Message, &bytes) {
-                (self.outside.sockets).send_message(now, route.address, &sealed);
-            }
+            (self.outside.sockets).send_message(now, route.address, &route.session, &bytes);
         }
     }
 

@@ -10,7 +10,7 @@ use tagflow_protocol::io::Output;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::transport::Port;
-use tagflow_protocol::{FlowKey, MILLISECOND, Nanos};
+use tagflow_protocol::{FlowKey, MILLISECOND, Nanos, SECOND};
 use tagflow_store::Event;
 use tokio::sync::oneshot;
 
@@ -51,6 +51,8 @@ pub struct Node {
     pub posted: Vec<Post>,
     /// The sizes of datagrams that the uplink has yet to be charged for.
     pub unpaid: Vec<usize>,
+    /// When to see whether the ports need renewing.
+    pub ports_due: Nanos,
 }
 
 /// Where the node lies while no worker runs it.
@@ -156,8 +158,23 @@ impl Node {
         while let Some(peer) = self.peers.poll_awaiting_list() {
             self.plane.handle_awaited_list(peer);
         }
+        self.renew_ports_if_unheard(now, hub);
         self.plane.handle_timeout(now);
         false
+    }
+
+    /// A peer that is heard, and gets none of this host's handshakes or data, may have moved behind a translator.
+    fn renew_ports_if_unheard(&mut self, now: Nanos, hub: &Hub) {
+        if now < self.ports_due {
+            return;
+        }
+        self.ports_due = now + SECOND;
+        let no_data = hub.lock().transport.longest_unheard(now) >= Some(SECOND);
+        if (self.peers.take_unheard() || no_data)
+            && let Err(error) = hub.outside.sockets.renew_ports(now, self.peers.hosts())
+        {
+            tracing::warn!(%error, "cannot open new UDP ports");
+        }
     }
 
     fn handle_disk(&mut self, now: Nanos, event: Event) {
@@ -201,11 +218,17 @@ impl Node {
         messages.sort_by_key(|(_, bytes)| Reverse(bytes.len().min(LONG_DATAGRAM_BYTES)));
         for (to, bytes) in messages {
             self.unpaid.push(bytes.len());
-            self.peers.send(now, to, bytes);
+            match self.peers.session(now, to) {
+                Some(session) => {
+                    let address = hub.outside.relay.unwrap_or(session.address);
+                    (hub.outside.sockets).send_message(now, address, &session, &bytes);
+                }
+                None => self.peers.send(now, to, bytes),
+            }
         }
         while let Some((address, bytes)) = self.peers.poll() {
             let address = hub.outside.relay.unwrap_or(address);
-            hub.outside.sockets.send_message(now, address, &bytes);
+            hub.outside.sockets.send_handshake(now, address, &bytes);
         }
     }
 

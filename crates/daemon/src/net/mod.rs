@@ -1,6 +1,7 @@
 //! The sockets, and the work of moving bytes through them.
 
 mod count;
+mod ports;
 mod reader;
 mod route;
 mod shipper;

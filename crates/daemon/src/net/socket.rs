@@ -1,6 +1,7 @@
 //! The UDP sockets, with segmentation offload where the kernel has it.
 
 use std::io::{self, IoSlice, IoSliceMut};
+use std::iter::once;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU64;
@@ -12,14 +13,17 @@ use quinn_udp::{EcnCodepoint, RecvMeta, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::sockopt;
-use tagflow_protocol::{MILLISECOND, Nanos};
+use tagflow_protocol::Nanos;
+use tagflow_protocol::io::{ENVELOPE_BYTES, is_retry};
 
 use super::count::{Count, Totals, Traffic};
+use super::ports::Ports;
 use super::{Route, steering};
 use crate::clock;
 use crate::config::{HostList, Link};
 use crate::latch::Latch;
-use crate::seal::STRIPES;
+use crate::seal::way::MESSAGE_PORTS;
+use crate::seal::{Kind, STRIPES, Session};
 use crate::source::Wait;
 
 /// The most that one send may carry: an IP packet, less its headers.
@@ -32,11 +36,6 @@ const SEND_PATIENCE: Timespec = Timespec {
     tv_sec: 0,
     tv_nsec: 100_000_000,
 };
-
-/// Messages leave from this many ports in turn, each for so long. Where a network spreads packets
-/// by their ports, a dead path then costs a repeat, and not every message to some peer.
-const MESSAGE_PORTS: usize = 8;
-const MESSAGE_PORT_SPELL: Nanos = 20 * MILLISECOND;
 
 /// A socket's own thread works off a shorter backlog alone, for less CPU (`journal/workers.md`).
 const BACKLOG_SPANS: u64 = 5;
@@ -58,6 +57,28 @@ impl Socket {
         state.set_recv_buffer_size((&io).into(), receive_bytes)?;
         state.set_send_buffer_size((&io).into(), send_bytes)?;
         Ok(Self { io, state })
+    }
+
+    /// One that only sends, from any port of `address`.
+    fn outward(
+        mut address: SocketAddr,
+        hosts: &HostList,
+        buffer: usize,
+        class: u8,
+    ) -> io::Result<Self> {
+        address.set_port(0);
+        let socket = Self::new(bind_unlisted(address, hosts)?, 0, buffer)?;
+        socket.set_class(class)?;
+        Ok(socket)
+    }
+
+    /// Takes the place of `old`, under any threads that are sending on it.
+    fn replace(self, old: &Self) -> io::Result<()> {
+        // SAFETY: both descriptors are open, and the old one stays so, as a socket with the same settings.
+        match unsafe { libc::dup3(self.io.as_raw_fd(), old.io.as_raw_fd(), libc::O_CLOEXEC) } {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        }
     }
 
     /// Sets the DSCP and ECN bits of all that it sends.
@@ -119,8 +140,12 @@ fn bind_unlisted(any_port: SocketAddr, hosts: &HostList) -> io::Result<UdpSocket
 pub struct Sockets {
     /// All at the host's address.
     listening: Vec<Socket>,
-    /// Send messages, in turn with the first of those.
+    /// Send messages, as the first of those does.
     messaging: Vec<Socket>,
+    ports: Ports,
+    /// The DSCP and ECN bits of messages and of data, and the buffer that each socket asks for.
+    classes: [u8; 2],
+    buffer_bytes: usize,
     /// Send data, each from its own port. A buffer full of it holds up no message.
     sending: Vec<Socket>,
     /// The most datagrams in one send.
@@ -150,24 +175,21 @@ impl Sockets {
             all.map(|io| Socket::new(io, buffer, buffer)).collect()
         };
         let listening = listen().with_context(|| format!("cannot listen for UDP at {address}"))?;
-        let mut any_port = address;
-        any_port.set_port(0);
-        let open = |ports: usize| {
-            let sockets =
-                (0..ports).map(|_| Socket::new(bind_unlisted(any_port, hosts)?, 0, buffer));
+        // Only data asks for ECN marks, since only data can slow down.
+        let classes = [link.dscp << 2, link.dscp << 2 | EcnCodepoint::Ect0 as u8];
+        let open = |ports: u8, class| {
+            let sockets = (0..ports).map(|_| Socket::outward(address, hosts, buffer, class));
             (sockets.collect::<io::Result<Vec<_>>>()).context("cannot open a UDP socket")
         };
         let (sending, messaging) = match link.relay {
-            Some(_) => (open(1)?, Vec::new()),
-            None => (open(STRIPES.into())?, open(MESSAGE_PORTS - 1)?),
+            Some(_) => (open(1, classes[1])?, Vec::new()),
+            None => (
+                open(STRIPES, classes[1])?,
+                open(MESSAGE_PORTS - 1, classes[0])?,
+            ),
         };
-        // Only data asks for ECN marks, since only data can slow down.
-        let class = link.dscp << 2;
-        for socket in messaging.iter().chain(&listening) {
-            socket.set_class(class)?;
-        }
-        for socket in &sending {
-            socket.set_class(class | EcnCodepoint::Ect0 as u8)?;
+        for socket in &listening {
+            socket.set_class(classes[0])?;
         }
         let segments = if link.offload {
             sending[0].state.max_gso_segments()
@@ -180,6 +202,9 @@ impl Sockets {
             listening,
             sending,
             messaging,
+            ports: Ports::new(link.bytes_per_s()),
+            classes,
+            buffer_bytes: buffer,
             segments,
             unsent: AtomicU64::new(0),
             sent: Latch::new(Totals::new(link.bytes_per_s())),
@@ -246,12 +271,54 @@ impl Sockets {
         (read(&self.sent), read(&self.received))
     }
 
+    /// Gives up all ports but the listed one for new ones, unless it has lately. An address translator keeps
+    /// sending a port's datagrams to where a peer was, for as long as they come.
+    pub fn renew_ports(&self, now: Nanos, hosts: &HostList) -> io::Result<()> {
+        if self.messaging.is_empty() || !self.ports.may_renew(now) {
+            return Ok(());
+        }
+        for (sockets, class) in [&self.messaging, &self.sending]
+            .into_iter()
+            .zip(self.classes)
+        {
+            for old in sockets {
+                Socket::outward(old.io.local_addr()?, hosts, self.buffer_bytes, class)?
+                    .replace(old)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Seals a message, and sends it to its peer or to the relay.
+    pub fn send_message(&self, now: Nanos, to: SocketAddr, session: &Session, message: &[u8]) {
+        let is_retry = !self.messaging.is_empty() && is_retry(message);
+        let (mut way, mut copies) = (session.way.lock(), [None; 2]);
+        if is_retry {
+            way.retry(now);
+            copies = way.copies(now);
+        }
+        let usual = way.usual();
+        drop(way);
+        let affords = |_: &_| (self.ports).affords_copy(now, message.len() + ENVELOPE_BYTES);
+        // Each copy is sealed by itself, or the peer would take it for a replay.
+        for (port, mark) in once(usual).chain(copies.into_iter().flatten().filter(affords)) {
+            if let Some(sealed) = session.seal(Kind::Message, mark, message) {
+                self.send_from(port, to, &sealed);
+            }
+        }
+    }
+
+    /// Sends a datagram of a handshake, or one that has waited for it.
+    pub fn send_handshake(&self, now: Nanos, to: SocketAddr, datagram: &[u8]) {
+        self.send_from(Ports::for_handshake(now), to, datagram);
+    }
+
     /// Sends one datagram without waiting. A failure is a loss, which the protocol repairs.
-    pub fn send_message(&self, now: Nanos, to: SocketAddr, datagram: &[u8]) {
-        // The hash keeps repeats at even intervals from all taking one port.
-        let spell = (now / MESSAGE_PORT_SPELL).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        let turn = spell as usize % (self.messaging.len() + 1);
-        let socket = self.messaging.get(turn).unwrap_or(&self.listening[0]);
+    fn send_from(&self, port: u8, to: SocketAddr, datagram: &[u8]) {
+        let unlisted = port
+            .checked_sub(1)
+            .and_then(|at| self.messaging.get(usize::from(at)));
+        let socket = unlisted.unwrap_or(&self.listening[0]);
         match socket.send(to, datagram, datagram.len()) {
             Ok(()) => {
                 let mut counted = Count::default();
@@ -381,6 +448,29 @@ mod tests {
                 Some(ControlMessageOwned::Ipv4Tos(class))
             );
         }
+    }
+
+    #[test]
+    fn renewed_sockets_send_from_new_ports_and_are_not_renewed_again_at_once() {
+        let hosts = format!("0 127.0.0.1:1 {}", PrivateKey::generate().public());
+        let (any, hosts) = ("127.0.0.1:0".parse().unwrap(), hosts.parse().unwrap());
+        let sockets = Sockets::bind(any, &Link::default(), 0, &hosts).unwrap();
+        let peer = UdpSocket::bind(any).unwrap();
+        let ports = || {
+            Vec::from_iter(
+                (sockets.messaging.iter().chain(&sockets.sending)).map(|socket| {
+                    socket.send(peer.local_addr().unwrap(), &[0; 8], 8).unwrap();
+                    peer.recv_from(&mut [0; 8]).unwrap().1.port()
+                }),
+            )
+        };
+        let before = ports();
+        let [renewed, later] = [1, 2].map(|now| {
+            sockets.renew_ports(now, &hosts).unwrap();
+            ports()
+        });
+        assert!(before.iter().zip(&renewed).all(|(old, new)| old != new));
+        assert_eq!(renewed, later);
     }
 
     #[test]

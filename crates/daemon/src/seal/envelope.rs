@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0-1, 2-3 | source and destination host |
 //! | 4 | [`WIRE_VERSION`] |
-//! | 5 | [`Kind`] in the low four bits, and the stripe in the high four |
+//! | 5 | [`Kind`] in the low four bits, and in the high four a burst's stripe or a message's [mark](super::way) |
 //! | 6-9 | the destination's number for the session |
 //! | 10-13 | the datagram's number in the session, which is the nonce |
 //!

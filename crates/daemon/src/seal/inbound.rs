@@ -29,6 +29,8 @@ pub struct Inbound {
 
 struct Authentic {
     number: u32,
+    /// Of a message.
+    mark: u8,
     datagram_bytes: usize,
     body: Body,
 }
@@ -132,6 +134,7 @@ impl Inbound {
         }
         self.run.push(Authentic {
             number: header.counter as u32,
+            mark: header.stripe,
             datagram_bytes: datagram.len(),
             body,
         });
@@ -156,7 +159,10 @@ impl Inbound {
                     flow_bytes = bytes.len();
                     add_data(&mut self.items, from, header, bytes);
                 }
-                Body::Message(bytes) => self.items.push(Item::Message { from, bytes }),
+                Body::Message(bytes) => {
+                    session.way.lock().hear(datagram.mark);
+                    self.items.push(Item::Message { from, bytes });
+                }
                 Body::Padding => {}
                 Body::Malformed => self.items.push(refused(false)),
             }

@@ -21,13 +21,17 @@ use super::refusals::{Refusals, describe};
 use super::session::Session;
 use super::settings::Settings;
 use super::succession::{self, Succession};
+use super::way::Way;
 use crate::config::{HostEntry, HostList, PrivateKeys};
+use crate::latch::Latch;
 
 /// A peer that has been sent nothing for this long is forgotten.
 const IDLE: Nanos = 600 * SECOND;
 const HELLO_INTERVAL: Nanos = 5 * MILLISECOND;
 /// Datagrams under lost keys are still on their way for a while after new ones are agreed.
 const SETTLE: Nanos = 100 * MILLISECOND;
+/// A peer that repeats its `Hello` for this long is not getting the answers.
+const UNHEARD: Nanos = SECOND;
 /// Sessions kept for each peer: in use or just replaced, and offered but not confirmed.
 const MAX_SESSIONS: usize = 3;
 const MAX_OFFERS: usize = 2;
@@ -63,6 +67,7 @@ struct Peer {
     next_hello: Nanos,
     held: VecDeque<(Nanos, Vec<u8>)>,
     used_at: Nanos,
+    way: Arc<Latch<Way>>,
 }
 
 /// A session from a `Hello`, which may have been a replay.
@@ -89,6 +94,7 @@ pub struct Peers {
     succession: Succession,
     /// Peers that have just shown that they run, though one of the two has the other's old line.
     awaiting_list: Vec<HostId>,
+    is_unheard: bool,
 }
 
 impl Peers {
@@ -99,6 +105,7 @@ impl Peers {
             settings,
             succession: Succession::new(&keys),
             awaiting_list: Vec::new(),
+            is_unheard: false,
             identity: settings.identity(keys, &hosts),
             hosts,
             peers: FxHashMap::default(),
@@ -179,6 +186,15 @@ impl Peers {
         self.awaiting_list.pop()
     }
 
+    /// Whether a peer has been heard that does not hear this host, since this was last asked.
+    pub fn take_unheard(&mut self) -> bool {
+        std::mem::take(&mut self.is_unheard)
+    }
+
+    pub fn hosts(&self) -> &HostList {
+        &self.hosts
+    }
+
     pub fn handle_timeout(&mut self, now: Nanos) {
         if now >= self.next_sweep {
             self.next_sweep = now + IDLE / 10;
@@ -204,7 +220,7 @@ impl Peers {
     }
 
     /// The keys for a peer, if there are any. It asks for new ones where they are missing or worn.
-    fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
+    pub fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
         if !self.peers.contains_key(&to) {
             self.hosts.get(to)?;
         }
@@ -231,7 +247,7 @@ impl Peers {
     }
 
     fn seal(&mut self, session: &Session, kind: Kind, body: &[u8]) {
-        let sealed = session.seal(kind, body);
+        let sealed = session.seal(kind, 0, body);
         let ready = sealed.map(|bytes| (session.address, bytes));
         self.ready.extend(ready);
     }
@@ -309,7 +325,10 @@ impl Peers {
         let entry = *self.hosts.get(from)?;
         let offers = self.peers.get(&from).map_or(&[][..], |peer| &peer.offers);
         let welcome = match offers.iter().find(|offer| offer.hello == hello) {
-            Some(offer) => offer.welcome.clone(),
+            Some(offer) => {
+                self.is_unheard |= now >= offer.session.begun_at + UNHEARD;
+                offer.welcome.clone()
+            }
             None => {
                 self.spend_budget(now).then_some(())?;
                 let id = self.fresh_id();
@@ -375,8 +394,15 @@ impl Peers {
     }
 
     /// Opens datagrams under new keys from now on.
-    fn begin_session(&self, now: Nanos, peer: &HostEntry, id: u32, agreed: Agreed) -> Arc<Session> {
-        let session = Arc::new(Session::new(now, &self.settings, peer, id, agreed));
+    fn begin_session(
+        &mut self,
+        now: Nanos,
+        peer: &HostEntry,
+        id: u32,
+        agreed: Agreed,
+    ) -> Arc<Session> {
+        let way = self.peers.entry(peer.host).or_default().way.clone();
+        let session = Arc::new(Session::new(now, &self.settings, peer, id, agreed, way));
         (self.keyring.sessions.lock().opening).insert(id, session.clone());
         session
     }

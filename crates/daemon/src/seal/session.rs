@@ -3,6 +3,7 @@
 
 use std::io::IoSliceMut;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -14,6 +15,7 @@ use super::cipher::Cipher;
 use super::envelope::{DATA_OVERHEAD, HEADER_BYTES, Header, Kind, TAG_BYTES};
 use super::handshake::Agreed;
 use super::replay::ReplayWindow;
+use super::way::Way;
 use crate::config::HostEntry;
 use crate::latch::Latch;
 
@@ -24,6 +26,8 @@ pub struct Session {
     host: HostId,
     pub peer: HostId,
     pub address: SocketAddr,
+    /// The same for all of the peer's sessions, since each end may seal with another.
+    pub way: Arc<Latch<Way>>,
     /// The numbers by which this host and the peer know the session.
     pub(super) id: u32,
     peer_id: u32,
@@ -34,7 +38,7 @@ pub struct Session {
     /// Datagrams sealed so far, and the most that the key may seal.
     sealed: AtomicU64,
     limit: u64,
-    begun_at: Nanos,
+    pub(super) begun_at: Nanos,
     /// When it was last taken to seal with, to within a second.
     pub(super) used_at: AtomicU64,
     pub(super) window: Latch<ReplayWindow>,
@@ -49,12 +53,14 @@ impl Session {
         peer: &HostEntry,
         id: u32,
         agreed: Agreed,
+        way: Arc<Latch<Way>>,
     ) -> Self {
         let key = |bytes: [u8; 32]| Cipher::new(bytes.first_chunk().expect("it is longer"));
         Self {
             host: settings.host,
             peer: peer.host,
             address: peer.address,
+            way,
             id,
             peer_id: agreed.peer_id,
             version: agreed.version,
@@ -103,9 +109,10 @@ impl Session {
         self.sealing.seal(header.counter, head, rest);
     }
 
-    pub fn seal(&self, kind: Kind, body: &[u8]) -> Option<Vec<u8>> {
+    /// A message has its [`Way`]'s `mark` where data has its stripe.
+    pub fn seal(&self, kind: Kind, mark: u8, body: &[u8]) -> Option<Vec<u8>> {
         let mut datagram = [&[0; HEADER_BYTES], body, &[0; TAG_BYTES]].concat();
-        self.seal_in_place(self.header(kind, 0, self.reserve(1)?), &mut datagram);
+        self.seal_in_place(self.header(kind, mark, self.reserve(1)?), &mut datagram);
         Some(datagram)
     }
 

@@ -466,3 +466,16 @@ fn an_overlong_greeting_is_dropped_before_it_is_copied_or_computed_on() {
         assert_eq!(batch.items.iter().any(is_greeting), is_taken);
     }
 }
+
+#[test]
+fn a_hello_that_keeps_coming_shows_that_its_answers_are_lost() {
+    let mut pair = Pair::new(1 << 20);
+    pair.queue(0, b"message");
+    let (_, hello) = pair.hosts[0].poll().unwrap();
+    let unheard = [0, SECOND / 2, SECOND].map(|now| {
+        pair.now = now;
+        pair.deliver(1, std::slice::from_ref(&hello));
+        pair.hosts[1].take_unheard()
+    });
+    assert_eq!(unheard, [false, false, true]);
+}

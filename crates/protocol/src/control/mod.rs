@@ -59,6 +59,7 @@ use self::front::Front;
 use self::interviews::Interviews;
 use self::issuer::Unissued;
 use self::keeper::Keeper;
+pub(crate) use self::link::is_retry;
 use self::member::Members;
 use self::placement::{Lists, Placement};
 pub use self::plane::Plane;

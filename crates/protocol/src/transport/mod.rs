@@ -68,6 +68,10 @@ use self::side::Side;
 use self::wire::{Frame, Outbox};
 use crate::{Checksums, FlowKey, HostId, Nanos, Ticket};
 
+pub(crate) fn has_ping_or_pong(datagram: &[u8]) -> bool {
+    wire::frames(datagram).any(|frame| matches!(frame, Frame::Ping | Frame::Pong))
+}
+
 /// One host's sending and receiving. After any call that changes it, drain
 /// [`Transport::poll_datagram`] and then [`Transport::poll_event`].
 pub struct Transport {
@@ -552,6 +556,11 @@ impl Transport {
     /// The peer whose path takes only the costliest shape of burst, unless all take the best.
     pub fn narrowest_path(&self, now: Nanos) -> Option<(Shape, HostId)> {
         self.common.paths.narrowest(now, &self.common.config)
+    }
+
+    /// The longest that any peer has granted credit and got none of the data, in any shape.
+    pub fn longest_unheard(&self, now: Nanos) -> Option<Nanos> {
+        self.common.paths.unheard(now).map(|(_, time)| time).max()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

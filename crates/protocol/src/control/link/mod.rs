@@ -77,6 +77,16 @@ struct Header {
     strain: u8,
 }
 
+/// Whether a datagram tries the direct path again, or answers one that did.
+pub fn is_retry(datagram: &[u8]) -> bool {
+    match Hop::of(datagram) {
+        Some((hop, _)) => matches!(hop, Hop::Knock | Hop::Answer),
+        None => postcard::take_from_bytes::<Header>(datagram).is_ok_and(|(it, _)| {
+            (it.repeat && it.segment.is_some()) || (it.acks_repeat && it.ack.is_some())
+        }),
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     boot: Option<[u8; 4]>,
@@ -512,4 +522,26 @@ fn a_late_datagram_from_an_earlier_boot_shuts_out_the_present_one_only_briefly()
     // No tick passes, as under strain.
     let heard = [SECOND / 2, 2 * SECOND].map(|now| receiver.receive(now, 1, &present).is_some());
     assert_eq!(heard, [false, true]);
+}
+
+#[test]
+fn only_a_repeat_and_its_acknowledgement_are_retries() {
+    let mut links = [1, 2].map(|boot| Link::new(0, boot, 1 << 30, 1_200, 60 * crate::SECOND));
+    let mut retries = Vec::new();
+    for (now, is_lost) in [(0, true), (crate::SECOND, false)] {
+        links[0].send(now, 1, b"message");
+        let mut loses = is_lost;
+        for now in (0..100).map(|ms| now + ms * crate::MILLISECOND) {
+            for from in [0, 1] {
+                links[from].handle_timeout(now);
+                while let Some((_, bytes)) = links[from].poll_transmit(now, &Clock::new(0, 0)) {
+                    retries.push(crate::io::is_retry(&bytes));
+                    if !std::mem::take(&mut loses) {
+                        links[1 - from].receive(now, from as HostId, &bytes);
+                    }
+                }
+            }
+        }
+    }
+    assert_eq!(retries, [false, true, true, false, false]);
 }

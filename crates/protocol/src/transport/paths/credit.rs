@@ -29,7 +29,7 @@ impl Paths {
     }
 
     /// The most credit on the downlink, and with each sender that lags.
-    pub(super) fn most_credit(&self) -> u64 {
+    fn most_credit(&self) -> u64 {
         self.window().min(self.limit.bytes)
     }
 

@@ -168,7 +168,7 @@ impl Paths {
             // A sender that is only busy keeps credit for a while, and then hands it back.
             let held =
                 (now.saturating_sub(issue.at + took)).min(self.sizes.time_of(self.sizes.hold));
-            let margin = self.sizes.time_of(self.most_credit()) + held;
+            let margin = self.sizes.time_of(self.window()) + held;
             (self.lagging_senders).answered(now, &self.sizes, sender, [issue.at, margin]);
         }
     }

@@ -76,6 +76,38 @@ fn slow_senders_leave_the_rest_of_a_downlink() {
 }
 
 #[test]
+fn slow_senders_that_lose_bytes_leave_the_rest_of_a_downlink() {
+    assert_shares(55, 5, |net| {
+        net.slow_down(&[2, 3, 4], 10);
+        net.network.narrow_queue_bytes = 64 << 10;
+        net.start(&[2, 3, 4], &[0], HALF_GIGABIT);
+        net.healthy_share(&[])
+    });
+}
+
+/// An open bug: the kernel counts what waits in the machine by socket, and every peer's bytes take
+/// every socket. See `journal/bugs/one-queued-path-holds-whole-uplink.md`.
+#[test]
+#[should_panic(expected = "percent of the uplink")]
+fn a_queue_in_the_machine_to_one_receiver_holds_up_no_other() {
+    const STEP: Nanos = MILLISECOND / 4;
+    let mut net = net(Policy::FifoTiers, 3);
+    net.start(&[0], &[2], HALF_GIGABIT);
+    let (healthy, mut left) = (net.start(&[0], &[1], 100 * HALF_GIGABIT), 0);
+    while net.now < 2 * SECOND {
+        // Host 2's bytes leave the machine at a hundredth of the link's rate.
+        let sent = net.hosts[2].counters().bytes_received;
+        left = sent.min(left + net.config.bytes_in(STEP) / 100);
+        if sent - left > net.hosts[0].most_unsent() {
+            net.hosts[0].hold_uplink(net.now);
+        }
+        net.run_until(net.now + STEP);
+    }
+    let share = 50 * net.hosts[1].saved(healthy.ticket).1 / HALF_GIGABIT;
+    assert!(share > 30, "{share} percent of the uplink");
+}
+
+#[test]
 fn a_slow_sender_hides_no_other_behind_its_many_flows_or_coflows() {
     for (coflows, flows) in [(1, 600), (200, 1)] {
         assert_shares(75, 3, |net| {
