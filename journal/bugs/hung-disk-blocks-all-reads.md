@@ -10,7 +10,7 @@
 
 - A disk *hangs* if a call has lasted 10 ticks and no write has ended meanwhile. It is then named, and its space does not count.
 - Reads are judged by reads alone. A frozen file system can still be read, and used to give `data_lost`.
-- A read runs on a thread of the store's (`errand.rs`), and its caller gives up once the disk's oldest read has lasted 10 ticks. Later reads fail at once, so the stuck threads are bounded.
+- A read runs on a thread of the store's (`errand.rs`), and its caller gives up after 10 s in one spot. The first rule, by the disk's oldest read, [was wrong](one-stuck-read-loses-whole-disk.md).
 - That starts a refetch. If the source is gone, the daemon answers `unavailable` and not `data_lost` for the first minute: a stall of 15 s used to cost only time.
 - A lone disk has nowhere to refetch to, so its reads wait a minute and then give `unavailable`.
 - A compaction reads in the same way, and one that hangs on its own disk no longer keeps another from starting.
@@ -19,6 +19,6 @@ To time reads out in the API instead would have spared the hand-over, but there 
 
 **Cost.** Each read from a disk, of up to 2 MiB, takes two more wake-ups. Reads from tmpfs and from recent frames take none. Where a read hangs for over a minute and the source is gone, a reader now gets `data_lost` until the disk answers, and used to wait.
 
-**Left.** A mend waits for the jobs on its disk, so a disk that hangs for good is replaced only at a restart.
+**Left.** A mend waits for the jobs on its disk, so a disk that hangs for good is replaced only at a restart. `hung_disk_is_not_replaced.py` shows it. A fix must abandon those jobs, whose late end would else be taken for the new disk's.
 
 **Tests.** `hung_disk_blocks_all_reads.py`, and `a_disk_that_hangs_holds_no_caller_and_counts_again_once_it_answers`.

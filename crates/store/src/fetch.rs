@@ -5,7 +5,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
@@ -17,13 +17,16 @@ use crate::catalog::Entry;
 use crate::disk::{Access, BLOCK, File};
 use crate::errand::Errands;
 use crate::index::{Extent, SegmentId};
+use crate::stall::{Progress, Spot};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
 use crate::watch::{self, DEAD_TICKS, HUNG_TICKS};
 use crate::{frame, segment};
 
 /// How often a read that takes long looks whether its disk hangs.
-const LOOK_PERIOD: Duration = Duration::from_millis(250);
+const LOOK_PERIOD: Duration = Duration::from_millis(1_000 / LOOKS_PER_TICK as u64);
+const LOOKS_PER_TICK: u32 = 4;
+const PROBE_TICKS: u32 = 2;
 
 /// Reading through a gap of this size is quicker than a second read.
 const MOST_GAP: usize = 16 << 10;
@@ -167,7 +170,7 @@ fn open(
     storage: &Storage,
     need: &Need,
     cached: bool,
-    at: &AtomicUsize,
+    at: &Progress,
 ) -> Result<Box<dyn File>, ReadError> {
     let segment = need.extent.segment;
     let access = if cached {
@@ -176,8 +179,12 @@ fn open(
         Access::Read
     };
     let open_on = |volume: VolumeId| {
-        at.store(volume, Relaxed);
-        check_hang(storage, need, volume)?;
+        let spot = Spot {
+            volume,
+            segment,
+            blocks: 0..0,
+        };
+        approach(storage, need, at, spot)?;
         let file = storage.volumes[volume]
             .disk
             .open(&segment::name(segment), access);
@@ -198,16 +205,32 @@ fn open(
     Ok(file)
 }
 
-/// A copy on a disk that hangs is fetched again, if there is another to put it on.
-fn check_hang(storage: &Storage, need: &Need, volume: VolumeId) -> Result<(), ReadError> {
-    match (
-        storage.volumes[volume].watch.read_ticks(),
-        storage.volumes.len(),
-    ) {
-        (DEAD_TICKS.., 1) => Err(ReadError::Busy(watch::hang())),
-        (HUNG_TICKS.., 2..) => Err(need.damaged("is on a disk that has stopped answering")),
-        _ => Ok(()),
+/// Notes what a read is about to wait for, unless another is stuck there.
+fn approach(storage: &Storage, need: &Need, at: &Progress, spot: Spot) -> Result<(), ReadError> {
+    if storage.stuck.bars(&spot) {
+        return Err(hung(storage, need));
     }
+    *at.lock() = spot;
+    Ok(())
+}
+
+/// A copy whose read hangs is fetched again, if there is another disk to put it on.
+fn hung(storage: &Storage, need: &Need) -> ReadError {
+    match storage.volumes.len() {
+        1 => ReadError::Busy(watch::hang()),
+        _ => need.damaged("is on a disk that has stopped answering"),
+    }
+}
+
+/// How many looks a read may spend in one spot. On a disk that has long answered none it gets few.
+fn patience(storage: &Storage, volume: VolumeId) -> u32 {
+    let ticks = if storage.volumes.len() == 1 {
+        DEAD_TICKS
+    } else {
+        HUNG_TICKS
+    };
+    let is_silent = storage.volumes[volume].watch.unread_ticks() >= ticks;
+    LOOKS_PER_TICK * if is_silent { PROBE_TICKS } else { ticks }
 }
 
 /// Reads on one of the `errands`, so that a disk which hangs keeps that thread and not the caller's.
@@ -216,12 +239,13 @@ fn load(
     errands: &Errands,
     needs: &[Need],
 ) -> Result<Vec<Bytes>, ReadError> {
-    let at = Arc::new(AtomicUsize::new(0));
+    let at = Progress::default();
     if needs.is_empty() || storage.volumes.iter().all(|it| it.disk.is_memory()) {
         return load_here(storage, needs, &at);
     }
     let own = (storage.clone(), needs.to_vec(), at.clone());
     let result = errands.run(move || load_here(&own.0, &own.1, &own.2));
+    let (mut last, mut looks) = (Spot::default(), 0);
     loop {
         match result.recv_timeout(LOOK_PERIOD) {
             Ok(loaded) => return loaded,
@@ -230,17 +254,25 @@ fn load(
             }
             Err(error) => return Err(ReadError::Busy(io::Error::other(error))),
         }
-        let (volume, ledger) = (at.load(Relaxed), storage.ledger.lock());
-        let is_there =
-            |it: &&Need| ledger.catalog.space.volume_of(it.extent.segment) == Some(volume);
-        let need = needs.iter().find(is_there).unwrap_or(&needs[0]);
-        drop(ledger);
-        check_hang(storage, need, volume)?;
+        let spot = at.lock().clone();
+        looks = if spot == last { looks + 1 } else { 1 };
+        if looks >= patience(storage, spot.volume) {
+            storage.stuck.add(&at);
+            let is_there = |it: &&Need| {
+                it.extent.segment == spot.segment && it.blocks().start >= spot.blocks.start
+            };
+            let need = needs
+                .iter()
+                .filter(is_there)
+                .min_by_key(|it| it.extent.position);
+            return Err(hung(storage, need.unwrap_or(&needs[0])));
+        }
+        last = spot;
     }
 }
 
 /// No need is split between two chunks.
-fn load_here(storage: &Storage, needs: &[Need], at: &AtomicUsize) -> Result<Vec<Bytes>, ReadError> {
+fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Bytes>, ReadError> {
     let mut order: Vec<usize> = (0..needs.len()).collect();
     order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
     let runs = join_neighbours(needs, &order);
@@ -252,7 +284,14 @@ fn load_here(storage: &Storage, needs: &[Need], at: &AtomicUsize) -> Result<Vec<
         if scattered {
             prefetch(&*file, runs);
         }
-        runs.iter().try_for_each(|run| answer.read(&*file, run))?;
+        for run in runs {
+            let spot = Spot {
+                blocks: run.blocks.clone(),
+                ..at.lock().clone()
+            };
+            approach(storage, &needs[run.needs[0]], at, spot)?;
+            answer.read(&*file, run)?;
+        }
     }
     storage.meters.bytes_read.fetch_add(bytes as u64, Relaxed);
     Ok(answer.into_chunks())

@@ -56,6 +56,7 @@ mod segment;
 mod snapshot;
 mod space;
 mod spare;
+mod stall;
 mod storage;
 mod store;
 mod tails;

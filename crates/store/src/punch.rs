@@ -51,7 +51,7 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     fn free(&mut self, unused: &Range<u32>) -> io::Result<()> {
-        let mut void = None::<Range<u32>>;
+        let (mut void, mut insides) = (None::<Range<u32>>, Vec::new());
         while self.at < unused.end {
             let start = self.at;
             let Some((header, end)) = self.read_header(start)? else {
@@ -59,21 +59,29 @@ impl Walk<'_> {
                 self.punch(start.max(unused.start)..unused.end)?;
                 break;
             };
+            let pieces = (header.data_bytes()).saturating_sub(moved::list_bytes(&header));
+            let table = start + ((HEADER_BYTES + pieces) / BLOCK * BLOCK) as u32;
+            let inside = unused.start.max(start + BLOCK as u32)..unused.end.min(table);
             if unused.start <= start && end <= unused.end {
                 void.get_or_insert(start..end).end = end;
+                insides.push(inside);
             } else {
-                let pieces = header
-                    .data_bytes()
-                    .saturating_sub(moved::list_bytes(&header));
-                let table = start + ((HEADER_BYTES + pieces) / BLOCK * BLOCK) as u32;
-                self.punch(unused.start.max(start + BLOCK as u32)..unused.end.min(table))?;
+                self.punch(inside)?;
             }
             if end > unused.end {
                 break;
             }
             self.at = end;
         }
-        void.map_or(Ok(()), |void| self.make_void(void))
+        match void {
+            Some(void) if self.make_void(&void).is_ok() => {
+                self.punch(void.start + BLOCK as u32..void.end)
+            }
+            // A full disk may refuse even an overwrite. Then each frame keeps its header.
+            _ => insides
+                .into_iter()
+                .try_for_each(|inside| self.punch(inside)),
+        }
     }
 
     /// With its frame's end.
@@ -83,16 +91,13 @@ impl Walk<'_> {
         Ok(header.and_then(|header| Some((header, header.end_in(self.id, at)?))))
     }
 
-    fn make_void(&mut self, frames: Range<u32>) -> io::Result<()> {
+    fn make_void(&mut self, frames: &Range<u32>) -> io::Result<()> {
         // The rest of the block counts as held, and so stays as it is.
         self.read_header(frames.start)?;
         let header = Header::void(frames.len()).for_stream(self.id);
         self.block[..HEADER_BYTES].copy_from_slice(header.as_bytes());
-        // A full disk may refuse even an overwrite, and then needs the space most.
-        let _ = self
-            .file
-            .write_at(&self.block[..BLOCK], frames.start.into());
-        self.punch(frames.start + BLOCK as u32..frames.end)
+        self.file
+            .write_at(&self.block[..BLOCK], frames.start.into())
     }
 
     fn punch(&mut self, hole: Range<u32>) -> io::Result<()> {

@@ -121,7 +121,8 @@ impl Reader {
     /// A disk on which reads have begun to hang, if any. What cannot be read meanwhile may not be lost.
     pub fn stalled_disk(&self) -> Option<String> {
         let mut volumes = self.storage.volumes.iter();
-        let stalled = volumes.find(|it| (HUNG_TICKS..DEAD_TICKS).contains(&it.watch.read_ticks()));
+        let stalled =
+            volumes.find(|it| (HUNG_TICKS / 2..DEAD_TICKS).contains(&it.watch.read_ticks()));
         stalled.map(|volume| volume.disk.name())
     }
 

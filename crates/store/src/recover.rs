@@ -168,6 +168,7 @@ pub fn recover(
         pool,
         readers: Errands::default(),
         gauges: Errands::default(),
+        stuck: Default::default(),
         notify,
         stopped: false.into(),
         meters: Default::default(),

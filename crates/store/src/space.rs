@@ -443,10 +443,11 @@ impl Space {
     }
 
     /// The segments to compact next, of those on volumes that `answer`, and the `room` that this takes.
-    /// Each is offered again only after it has changed.
+    /// It stops at `enough` bytes. Each is offered again only after it has changed.
     pub fn take_sparse(
         &mut self,
         room: u64,
+        enough: u64,
         answers: impl Fn(VolumeId) -> bool,
     ) -> (BTreeSet<SegmentId>, u64) {
         let mut bytes = 0;
@@ -454,7 +455,7 @@ impl Space {
             let segment = &self.segments[id];
             // Where holes cannot be punched, to move a part would only take more space.
             let more = bytes + segment.compacted_bytes();
-            let fits = bytes < MOST_COMPACTED_BYTES && more <= room;
+            let fits = bytes < enough.min(MOST_COMPACTED_BYTES) && more <= room;
             let is_taken = fits && segment.volume.is_some_and(&answers);
             bytes = if is_taken { more } else { bytes };
             is_taken

@@ -16,6 +16,7 @@ use crate::ledger::Ledger;
 use crate::queue::{Queue, TIDY_PERIOD};
 use crate::recent::Recent;
 use crate::seat::Part;
+use crate::stall::Stuck;
 use crate::volume::{UNSHARED, Volume, VolumeId};
 use crate::{Error, Event, Options, crew};
 
@@ -80,6 +81,7 @@ pub struct Storage {
     /// The threads that read for others, and those that ask for the free space.
     pub readers: Errands,
     pub gauges: Errands,
+    pub stuck: Stuck,
     pub notify: Box<dyn Fn() + Send + Sync>,
     pub next_segment: AtomicU64,
     /// The store was dropped.
@@ -154,7 +156,7 @@ impl Storage {
     }
 
     /// What compactions hold twice, and are about to give back.
-    fn borrowed_bytes(&self) -> u64 {
+    pub fn borrowed_bytes(&self) -> u64 {
         self.meters.moving_bytes.load(Relaxed) + self.meters.moved_bytes.load(Relaxed)
     }
 

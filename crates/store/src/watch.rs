@@ -24,6 +24,8 @@ pub const DEAD_TICKS: u32 = 60;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     Read,
+    /// To read. A cache may answer it, so its end says nothing of the disk.
+    Open,
     Write,
     Other,
 }
@@ -34,6 +36,7 @@ struct Calls {
     /// With the tick at which each began, oldest first.
     running: Vec<(Kind, u32)>,
     wrote_at: u32,
+    read_at: u32,
 }
 
 #[derive(Default)]
@@ -66,6 +69,12 @@ impl Watch {
         self.read_ticks.load(Relaxed)
     }
 
+    /// For how many ticks a read has been waiting and none has ended.
+    pub fn unread_ticks(&self) -> u32 {
+        let calls = self.calls.lock();
+        self.read_ticks().min(calls.tick - calls.read_at)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.calls.lock().running.is_empty()
     }
@@ -81,7 +90,10 @@ impl Watch {
     fn judge(&self, calls: &Calls) {
         let silence = calls.age(|_| true).min(calls.tick - calls.wrote_at);
         self.hung.store(silence >= HUNG_TICKS, Relaxed);
-        (self.read_ticks).store(calls.age(|kind| kind == Kind::Read), Relaxed);
+        (self.read_ticks).store(
+            calls.age(|kind| matches!(kind, Kind::Read | Kind::Open)),
+            Relaxed,
+        );
     }
 
     fn note<T>(&self, kind: Kind, call: impl FnOnce() -> T) -> T {
@@ -93,8 +105,10 @@ impl Watch {
         let mut calls = self.calls.lock();
         let at = calls.running.iter().position(|it| *it == own);
         calls.running.remove(at.expect("it was added"));
-        if kind == Kind::Write {
-            calls.wrote_at = calls.tick;
+        match kind {
+            Kind::Write => calls.wrote_at = calls.tick,
+            Kind::Read => calls.read_at = calls.tick,
+            Kind::Open | Kind::Other => {}
         }
         self.judge(&calls);
         result
@@ -196,7 +210,7 @@ impl Disk for Watched<dyn Disk> {
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
         let kind = match access {
-            Access::Read | Access::ReadCached => Kind::Read,
+            Access::Read | Access::ReadCached => Kind::Open,
             Access::Write | Access::Create => Kind::Other,
         };
         let name = name.to_owned();
@@ -254,7 +268,7 @@ impl File for Watched<dyn File> {
     }
 
     fn prefetch(&self, offset: u64, length: u64) {
-        (self.watch).note(Kind::Read, || self.inner().prefetch(offset, length));
+        (self.watch).note(Kind::Open, || self.inner().prefetch(offset, length));
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

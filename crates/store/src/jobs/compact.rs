@@ -17,7 +17,6 @@ use crate::index::{Extent, STEP_ITEMS, SegmentId};
 use crate::segment::Writer;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::watch::HUNG_TICKS;
 use crate::{Error, fetch, moved};
 
 /// The most that one compaction moves. Segments that it leaves unfinished are offered again.
@@ -35,17 +34,23 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     let (meters, onto) = (&storage.meters, &storage.volumes[volume]);
     onto.measure_free();
     // The journal, and other programs, need some of a disk that is nearly full.
-    let room = storage
-        .under_cap()
-        .min(onto.available_bytes.load(Relaxed) / 2);
-    let answers = |of: VolumeId| storage.volumes[of].watch.read_ticks() < HUNG_TICKS;
+    let available = onto.available_bytes.load(Relaxed) / 2;
+    let room = storage.under_cap().min(available);
+    let answers = |of: VolumeId| !storage.volumes[of].watch.is_hung();
     let mut ledger = storage.ledger.lock();
     let space = &mut ledger.catalog.space;
     if storage.is_squeezed() {
         space.squeeze(room, answers);
     }
     let writing = meters.writing_bytes.load(Relaxed);
-    let (segments, bytes) = space.take_sparse(room.saturating_sub(writing), answers);
+    let enough = u64::from(storage.options.segment_bytes);
+    let (mut segments, mut bytes) =
+        space.take_sparse(room.saturating_sub(writing), enough, answers);
+    if bytes == 0 && writing + storage.borrowed_bytes() == 0 && space.is_worth_compacting() {
+        // Only a segment from before the cap can outgrow the room that is kept for this. To pass the cap
+        // for a moment is the one way to get its space back.
+        (segments, bytes) = space.take_sparse(available, 1, answers);
+    }
     meters.moving_bytes.fetch_add(bytes, Relaxed);
     drop(ledger);
     let (found, mut writer) = (find(storage, &segments), None);

@@ -34,7 +34,9 @@ fn a_disk_that_hangs_holds_no_caller_and_counts_again_once_it_answers() {
     assert_eq!(host.store.stats().disks[0].fault, None);
     assert!(is_damaged(&host, flows[0]));
     assert!(host.store.reader().stalled_disk().is_some());
-    assert!(host.store.stats().disks[0].fault.is_some());
+    eventually("it is named", || {
+        host.store.stats().disks[0].fault.is_some()
+    });
     host.assert_holds(flows[1]);
     host.save(Flow::new(2, 0, 10));
     disks[0].hold_syncs(None);

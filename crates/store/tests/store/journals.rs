@@ -5,6 +5,9 @@ use tagflow_store::disk::{BLOCK, Disk};
 use super::memory::Image;
 use super::*;
 
+/// Less waste than this may stay.
+const LEAST_COMPACTED_BYTES: u64 = 256 << 10;
+
 const JOURNALS: [&str; 2] = ["journal-0", "journal-1"];
 
 /// A cap that makes the store punch at once.
@@ -34,7 +37,7 @@ fn thin_out(host: &mut Host, count: u32, kept_bytes: u64, released_bytes: u64) -
     host.store.discard(Flow::new(2, 0, 0).key.ticket);
     host.set("key", None);
     eventually("the space is free", || {
-        host.store.stats().disk_bytes < 2 * u64::from(count) * kept_bytes + 50_000
+        host.store.stats().disk_bytes < 2 * u64::from(count) * kept_bytes + LEAST_COMPACTED_BYTES
     });
     kept
 }

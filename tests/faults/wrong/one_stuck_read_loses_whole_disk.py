@@ -1,0 +1,191 @@
+#!/usr/bin/env python3
+"""`data_lost` needs the copy to be gone, and a bad spot costs only the flow that lies on it.
+
+On one of a receiver's two disks, the read of one block never ends, as on a network volume that has lost one shard. All its other
+reads and writes work. The sources have been cleaned up. The other flows on that disk must stay readable. `--lone` gives the
+receiver only that disk. With `--control` the block does not hang. Needs root, FUSE and a loop device.
+"""
+
+import ctypes
+import errno
+import glob
+import os
+import struct
+import subprocess
+import sys
+import threading
+import time
+
+from rig import BINARY, MIB, Cluster, finish
+
+if "FAULT_ISOLATED" not in os.environ:
+    os.execvpe(
+        "unshare",
+        ["unshare", "--mount", "--net", sys.executable, *sys.argv],
+        dict(os.environ, FAULT_ISOLATED="1"),
+    )
+
+
+def run(*command):
+    subprocess.run(command, check=True)
+
+
+class Device:
+    """An ext4 disk on a loop device, whose image is served through FUSE. A read of the bytes `stuck` hangs, and no other."""
+
+    def __init__(self, base, point, size):
+        self.point, self.node, self.answers = point, base + ".device", threading.Event()
+        self.answers.set()
+        self.stuck, self.held = None, []
+        self.image, self.size = os.open(base + ".image", os.O_RDWR | os.O_CREAT), size
+        os.ftruncate(self.image, size)
+        run(
+            "mkfs.ext4",
+            "-q",
+            "-E",
+            "lazy_itable_init=0,lazy_journal_init=0",
+            base + ".image",
+        )
+        open(self.node, "w").close()
+        self.fuse = os.open("/dev/fuse", os.O_RDWR)
+        options = b"fd=%d,rootmode=100000,user_id=0,group_id=0" % self.fuse
+        assert (
+            ctypes.CDLL(None).mount(b"disk", self.node.encode(), b"fuse", 0, options)
+            == 0
+        )
+        threading.Thread(target=self.serve, daemon=True).start()
+        os.mkdir(point)
+        attach = ["losetup", "--find", "--show", "--direct-io=on", self.node]
+        loop = subprocess.check_output(attach, text=True).strip()
+        run("mount", loop, point)
+        run("losetup", "--detach", loop)
+
+    def serve(self):
+        while True:
+            try:
+                request = os.read(self.fuse, 2 * MIB)
+            except OSError:
+                return
+            _, code, unique = struct.unpack_from("<IIQ", request)
+            error, answer = 0, b""
+            if code == 26:  # INIT
+                answer = struct.pack(
+                    "<IIIIHHI", 7, 22, 0, 32 | 1 << 15, 16, 12, 128 << 10
+                )
+            elif code == 3:  # GETATTR
+                answer = struct.pack(
+                    "<QII6Q10I",
+                    3600,
+                    0,
+                    0,
+                    1,
+                    self.size,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0o100600,
+                    1,
+                    0,
+                    0,
+                    0,
+                    4096,
+                    0,
+                )
+            elif code == 14:  # OPEN, with no cache
+                answer = struct.pack("<QII", 0, 1, 0)
+            elif code in (15, 16):  # READ, WRITE
+                self.answers.wait()
+                _, offset, size = struct.unpack_from("<QQI", request, 40)
+                answer = (
+                    os.pread(self.image, size, offset)
+                    if code == 15
+                    else struct.pack(
+                        "<II", os.pwrite(self.image, request[80 : 80 + size], offset), 0
+                    )
+                )
+            elif code in (2, 36, 42):  # These take no answer.
+                continue
+            elif code not in (18, 20, 25):  # RELEASE, FSYNC, FLUSH
+                error = -errno.ENOSYS
+            reply = struct.pack("<IiQ", 16 + len(answer), error, unique) + answer
+            if code == 15 and self.stuck and self.stuck in answer:
+                self.held.append(reply)
+            else:
+                os.write(self.fuse, reply)
+
+    def let_go(self):
+        self.stuck = None
+        for reply in self.held:
+            os.write(self.fuse, reply)
+
+    def remove(self):
+        subprocess.run(["umount", self.point], check=False)
+        subprocess.run(["umount", "--lazy", self.node], check=False)
+
+
+def save(data):
+    path = c.file(os.urandom(8).hex(), data)
+    url, _, _ = c.submit(0, {"flows": [{"from": 0, "to": 1, "path": path}]})
+    assert c.outcome(0, url, 20) == "complete"
+    return url + "/flows/0/0"
+
+
+def launch():
+    with open(c.dir + "/log", "w") as log:
+        command = [BINARY, "daemon", "--config", c.home(1) + "/tagflow.toml"]
+        c.daemons[1] = subprocess.Popen(command, stderr=log)
+
+
+def two_disks(host, text):
+    dirs = 'dir = ["data", "%s/d"]' % bad.point
+    return text.replace('dir = "data"', dirs) if host == 1 else text
+
+
+run("ip", "link", "set", "lo", "up")
+with Cluster(4) as c:
+    bad = Device(c.dir + "/bad", c.dir + "/bad", 256 * MIB)
+    lone = lambda host, text: two_disks(host, text).replace('["data", ', "[")
+    try:
+        c.boot(lone if "--lone" in sys.argv else two_disks)
+        flows, on_bad = [], []
+        while len(on_bad) < 11:
+            assert len(flows) < 600, "the flows do not spread over both disks"
+            flows += [
+                (save(data), data) for data in (os.urandom(4000) for _ in range(40))
+            ]
+            files = glob.glob(bad.point + "/d/segment-*")
+            held = b"".join(open(path, "rb").read() for path in files)
+            on_bad = [flow for flow in flows if flow[1] in held]
+        first, others = on_bad[0], on_bad[-5:]
+        for path in glob.glob(c.root + "/*"):
+            os.remove(path)
+        time.sleep(3)
+        for path in files:
+            os.posix_fadvise(
+                file := os.open(path, os.O_RDONLY), 0, 0, os.POSIX_FADV_DONTNEED
+            )
+            os.close(file)
+        if "--control" not in sys.argv:
+            bad.stuck = first[1][:32]
+        start, seen = time.time(), []
+        c.call(1, "GET", first[0], timeout=2)
+        assert bad.held or "--control" in sys.argv, "no read is stuck"
+        for at in 4, 15, 68:
+            time.sleep(max(0, start + at - time.time()))
+            got = [(c.call(1, "GET", url, timeout=8)[1], data) for url, data in others]
+            seen.append({"ok" if a == data else a["code"] for a, data in got})
+        stuck = len(bad.held)
+    finally:
+        bad.let_go()
+        for host in list(c.daemons):
+            c.kill(host)
+        bad.remove()
+finish(
+    all(codes == {"ok"} for codes in seen),
+    "with %d reads stuck, 5 other flows of that disk give %s after 4 s, %s after 15 s and %s after 68 s"
+    % (stuck, *seen),
+)
