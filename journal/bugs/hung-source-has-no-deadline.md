@@ -11,4 +11,4 @@ A pause of the daemon itself does not count towards the time, or every read in p
 
 **Cost.** A mount that hangs for longer than the host timeout, and then returns, now fails the coflows that it used to delay.
 
-**Tests.** The scripts `hung_source_has_no_deadline.py` and `hung_reads_freeze_sender.py`, and `sources_behind_a_read_that_hangs_are_given_up_but_not_for_a_pause`.
+**Tests.** The scripts `hung_source_has_no_deadline.py` and `hung_reads_freeze_sender.py`, and `sources_behind_a_full_line_that_hangs_are_given_up_but_not_for_a_pause`.

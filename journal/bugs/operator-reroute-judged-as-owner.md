@@ -8,8 +8,8 @@
 **Cause.** A source carries only a user ID, and the sender chooses roots by the coflow's tenant, which need not be the caller's.
 
 **Fix.** `steward/rights.rs`. In another tenant's coflow only root and the daemon's user may name or move sources. The steward stores those that they name
-as user 0's, for which a sender uses the default tenant's rights, unless the coflow's tenant lists root as a user.
+as user 0's, who may send any file under [the tenant's roots](listed-root-leaves-tenants-roots.md).
 
 **Cost.** Other operators can no longer add batches to another tenant's coflow, or move its senders. To allow it, a source would have to carry a tenant, which changes the stored log.
 
-**Tests.** The script `operator_reroute_judged_as_owner.py`, and `root_is_kept_to_a_tenants_roots_only_where_it_is_one_of_its_users`.
+**Tests.** The script `operator_reroute_judged_as_owner.py`, and `root_is_kept_to_a_tenants_roots_whether_or_not_it_is_listed`.

@@ -49,6 +49,8 @@ pub enum Output {
         check: bool,
         /// Wait until its files have no writer, who may be half-way through another version.
         closed: bool,
+        /// Nothing is known of an earlier opening, so a writer that has long been idle may stay.
+        first_look: bool,
     },
     CloseSource {
         token: u64,

@@ -93,8 +93,9 @@ impl<J> Line<J> {
     fn openings(&self, now: Nanos, obstacle: Obstacle, depth: usize) -> usize {
         let depth = match obstacle {
             Obstacle::Shreds => 1,
-            _ => MOST_IN_HAND.min(depth + self.stuck(now).count()),
+            _ => depth,
         };
+        let depth = MOST_IN_HAND.min(depth + self.stuck(now).count());
         depth.saturating_sub(self.tasks.len()).min(self.jobs.len())
     }
 }
@@ -359,18 +360,19 @@ mod tests {
     }
 
     #[test]
-    fn sources_behind_a_read_that_hangs_are_given_up_but_not_for_a_pause() {
+    fn sources_behind_a_full_line_that_hangs_are_given_up_but_not_for_a_pause() {
         let mut lines = Lines::new(2, BURST);
-        (1..=2).for_each(|token| lines.push(0, Obstacle::Shreds, (1, token), ()));
-        lines.take(0).unwrap();
+        (0..=16).for_each(|token| lines.push(0, Obstacle::Shreds, (1, token), ()));
+        let taken = (0..20).filter_map(|turn| lines.take(turn * PATIENCE));
+        assert_eq!(taken.count(), MOST_IN_HAND);
         let mut look = |seconds| lines.give_up(seconds * SECOND, 5 * SECOND);
         assert!(
-            [1, 2, 3, 60, 61, 62, 63, 64]
+            [5, 6, 7, 60, 61, 62, 63, 64]
                 .map(&mut look)
                 .concat()
                 .is_empty()
         );
-        assert_eq!(look(65), [1, 2]);
+        assert_eq!(BTreeSet::from_iter(look(65)), BTreeSet::from_iter(0..=16));
     }
 
     #[test]

@@ -274,6 +274,7 @@ impl Node {
                 late,
                 check,
                 closed,
+                first_look,
             } => {
                 // With no tenant, the coflow has been released since it asked.
                 let tenant = self.plane.tenant_of(ticket)?.to_owned();
@@ -287,6 +288,7 @@ impl Node {
                     patience: self.host_timeout(),
                     check,
                     closed,
+                    first_look,
                     token,
                     source,
                     parts,

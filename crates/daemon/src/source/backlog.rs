@@ -27,6 +27,8 @@ pub struct Wanted {
     pub check: bool,
     /// It is to be taken only once its files have no writer.
     pub closed: bool,
+    /// Or have not changed for all of `patience`.
+    pub first_look: bool,
     /// Gives what the caller who named the source may send now.
     pub roots: Box<dyn Fn() -> Arc<Roots> + Send + Sync>,
     /// For how long it may hang, or keep changing.
@@ -259,6 +261,7 @@ impl Openings {
 fn attempt(wanted: Arc<Wanted>, pins: Arc<Pins>) -> Attempt {
     Box::pin(async move {
         let mut measure = Measure::new(pins, wanted.check, wanted.closed, wanted.patience);
+        measure.first_look = wanted.first_look;
         let outcome = measure.open(&wanted.source, wanted.parts).await;
         (outcome, measure.path)
     })

@@ -5,8 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use anyhow::{Context, Result};
-use rustc_hash::{FxHashMap, FxHashSet};
-use tagflow_protocol::manifest::ROOT_RIGHTS;
+use rustc_hash::FxHashMap;
 
 use super::Roots;
 use super::rights::Rights;
@@ -16,8 +15,6 @@ const MAX_USERS: usize = 1_024;
 
 pub struct Confined {
     tenants: FxHashMap<String, Confinement>,
-    /// The tenants that list root as a user, and so keep it to their own roots.
-    keeping_root: FxHashSet<String>,
     /// For a tenant that this host does not list. Another host may, and may confine it.
     nothing: Arc<Roots>,
 }
@@ -60,10 +57,8 @@ impl Confined {
         };
         // A root may be on a mount that hangs, and nothing waits for the warnings.
         let _ = thread::Builder::new().name("roots".into()).spawn(warn);
-        let keeping_root = tenants.iter().filter(|it| it.users.contains(&ROOT_RIGHTS));
         Ok(Self {
             tenants: all,
-            keeping_root: keeping_root.map(|it| it.name.clone()).collect(),
             nothing: Arc::default(),
         })
     }
@@ -84,9 +79,6 @@ impl Confined {
         let Some(Confinement { roots, users }) = self.tenants.get(tenant) else {
             return self.nothing.clone();
         };
-        if user == Some(ROOT_RIGHTS) && !self.keeping_root.contains(tenant) {
-            return self.get(DEFAULT_TENANT, None);
-        }
         let Some(uid) = user else {
             return roots.clone();
         };

@@ -49,8 +49,22 @@ impl Cursor {
         let at = whole.start + offset;
         let mut read = || {
             source.roots.check_in_force(source.name())?;
+            let bytes = at..at + length;
+            let (cut, ends_slices) = (
+                source.cut_ended_by(part, &bytes),
+                source.ends_slices(&bytes),
+            );
+            if cut.is_some() || ends_slices {
+                // A descriptor outlasts its file's name.
+                self.close();
+            }
+            if ends_slices {
+                if self.wait == Wait::Never && source.obstacle_in(0..bytes.end) != Obstacle::Other {
+                    return Err(Fault::Busy);
+                }
+                source.check_slices(at, &self.roots, self.wait)?;
+            }
             self.read_runs(source, at, buffers, source.digests.is_empty())?;
-            let cut = source.cut_ended_by(part, &(at..at + length));
             cut.map_or(Ok(()), |cut| cut.check(&self.roots, self.wait))
         };
         match read() {

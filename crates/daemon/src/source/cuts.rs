@@ -1,6 +1,6 @@
 //! An index says where its data is cut, so it is part of the source. A map's output is committed by
 //! two renames, and a source that is opened between them has one run's data and another's index.
-//! So the index is looked at again before the last bytes of each cut leave.
+//! So both names are looked up again before a flow's last bytes leave.
 
 use std::io::IoSliceMut;
 use std::ops::Range;
@@ -42,33 +42,52 @@ pub(super) struct Cut<'a> {
 }
 
 impl Opened {
-    /// The cut to look at before `bytes`, of this part, are sent. Any further slice that they end
-    /// has its entries among them, and so its index is read anyway.
+    /// The cut to look at before `bytes` of this partition are sent.
     pub(super) fn cut_ended_by(&self, part: u32, bytes: &Range<u64>) -> Option<Cut<'_>> {
-        if let Some(Index { file, fresh_until }) = &self.index {
-            let (cut, at) = (self.part(part), u64::from(part) * ENTRY_BYTES);
-            let is_due = bytes.end == cut.end && fresh_until.load(Relaxed) <= clock::now();
-            return is_due.then(|| Cut {
-                index: file,
-                entries: [(at, cut.start), (at + ENTRY_BYTES, cut.end)],
-                guarded: false,
-                fresh_until: Some(fresh_until),
-            });
-        }
-        let at = self.runs.len() - self.runs_from(bytes.start).len();
-        let data = self.runs.get(at)?;
-        (data.is_slice && data.end <= bytes.end).then(|| {
-            let index = &self.runs[at - 1];
-            Cut {
-                index: &index.file,
-                entries: [
-                    (index.range.start, data.range.start),
-                    (index.range.end - ENTRY_BYTES, data.range.end),
-                ],
-                guarded: self.digests.is_empty(),
-                fresh_until: None,
-            }
+        let Index { file, fresh_until } = self.index.as_ref()?;
+        let (cut, at) = (self.part(part), u64::from(part) * ENTRY_BYTES);
+        let is_due = bytes.end == cut.end && fresh_until.load(Relaxed) <= clock::now();
+        is_due.then(|| Cut {
+            index: file,
+            entries: [(at, cut.start), (at + ENTRY_BYTES, cut.end)],
+            guarded: false,
+            fresh_until: Some(fresh_until),
         })
+    }
+
+    /// Whether `bytes` are the last of a flow of slices.
+    pub(super) fn ends_slices(&self, bytes: &Range<u64>) -> bool {
+        bytes.end == self.length() && self.runs.iter().any(|run| run.is_slice)
+    }
+
+    /// Succeeds if the files of the slices that start before `at` are as they were. Those of the
+    /// later ones are about to be read.
+    pub(super) fn check_slices(&self, at: u64, roots: &Roots, wait: Wait) -> Result<(), Fault> {
+        let earlier = self.runs.len() - self.runs_from(at).len();
+        for (number, run) in self
+            .runs
+            .iter()
+            .enumerate()
+            .take(earlier + usize::from(at > 0))
+        {
+            match self.runs.get(number + 1).filter(|data| data.is_slice) {
+                Some(data) => Cut {
+                    index: &run.file,
+                    entries: [
+                        (run.range.start, data.range.start),
+                        (run.range.end - ENTRY_BYTES, data.range.end),
+                    ],
+                    guarded: self.digests.is_empty(),
+                    fresh_until: None,
+                }
+                .check(roots, wait)?,
+                None => {
+                    let file = run.file.reopen(roots, wait)?;
+                    (run.file).read(&file, 0, &mut [], wait, self.digests.is_empty())?
+                }
+            }
+        }
+        Ok(())
     }
 }
 

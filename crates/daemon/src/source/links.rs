@@ -16,6 +16,15 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Replaces `..` and each link that `follow` accepts. Other links stay in the result, and so do
 /// names that do not exist. Files can change meanwhile, so open it with links forbidden.
 pub fn resolve(path: &Path, follow: impl Fn(&Path, &Metadata) -> bool) -> PathBuf {
+    resolve_in_steps(path, follow, drop)
+}
+
+/// `step` is shown the path after each link.
+fn resolve_in_steps(
+    path: &Path,
+    follow: impl Fn(&Path, &Metadata) -> bool,
+    step: impl Fn(PathBuf),
+) -> PathBuf {
     let mut rest = std::path::absolute(path).unwrap_or_else(|_| path.into());
     let (mut real, mut links) = (PathBuf::new(), 0);
     loop {
@@ -35,15 +44,19 @@ pub fn resolve(path: &Path, follow: impl Fn(&Path, &Metadata) -> bool) -> PathBu
             links += 1;
             real.pop();
             rest = target.join(rest);
+            step(real.join(&rest));
         }
     }
 }
 
-/// Resolves each path on a thread of its own. One on a mount that does not answer stays as it is.
+/// Resolves each path on a thread of its own. One on a mount that does not answer is resolved up to there.
 pub fn resolve_all(paths: &[PathBuf], follow: fn(&Metadata) -> bool) -> Vec<PathBuf> {
     let start = |path: &PathBuf| {
         let (path, (report, found)) = (path.clone(), mpsc::channel());
-        let work = move || drop(report.send(resolve(&path, |_, link| follow(link))));
+        let work = move || {
+            let step = |path| drop(report.send((path, false)));
+            drop(report.send((resolve_in_steps(&path, |_, link| follow(link), step), true)));
+        };
         if thread::Builder::new().spawn(work.clone()).is_err() {
             work();
         }
@@ -54,14 +67,20 @@ pub fn resolve_all(paths: &[PathBuf], follow: fn(&Metadata) -> bool) -> Vec<Path
         Instant::now() + PATIENCE,
     );
     let finish = |(found, path): (mpsc::Receiver<_>, &PathBuf)| {
-        let left = until.saturating_duration_since(Instant::now());
-        found.recv_timeout(left).unwrap_or_else(|_| {
-            tracing::warn!(
-                ?path,
-                "no link in this path is followed, because it does not answer"
-            );
-            path.clone()
-        })
+        let mut path = path.clone();
+        while let Ok((next, is_last)) =
+            found.recv_timeout(until.saturating_duration_since(Instant::now()))
+        {
+            if is_last {
+                return next;
+            }
+            path = next;
+        }
+        tracing::warn!(
+            ?path,
+            "this path does not answer, so until a restart no further link in it is followed"
+        );
+        path
     };
     started.into_iter().zip(paths).map(finish).collect()
 }

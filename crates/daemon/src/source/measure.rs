@@ -56,6 +56,8 @@ pub(super) struct Measure {
     check: bool,
     /// Its files must have no writer.
     closed: bool,
+    /// Unless they have not changed for all of `patience`.
+    pub first_look: bool,
     patience: Nanos,
     opened: Opened,
     stamper: Stamper,
@@ -70,6 +72,7 @@ impl Measure {
             pins,
             check,
             closed,
+            first_look: false,
             patience,
             opened: Opened::default(),
             stamper: Stamper::new(),
@@ -114,7 +117,7 @@ impl Measure {
         }
         for at in 0..self.opened.runs.len() {
             let file = self.opened.runs[at].file.clone();
-            if self.closed || file.is_quiet() {
+            if self.must_be_closed(&file) || file.is_quiet() {
                 let _visit = self.visit(&file, || ()).await?;
                 file.is_at_rest(&self.pins.roots)?;
             }
@@ -273,7 +276,7 @@ impl Measure {
             }
         };
         self.opened.files.push(pinned.hashes());
-        match self.closed && pinned.had_writer() {
+        match pinned.had_writer() && self.must_be_closed(&pinned) {
             true => Err(pinned.unfinished()),
             false => Ok((file, pinned)),
         }
@@ -381,6 +384,10 @@ impl Measure {
             }
             give_way(false).await;
         }
+    }
+
+    fn must_be_closed(&self, file: &Pinned) -> bool {
+        self.closed && !(self.first_look && file.had_rested(self.patience))
     }
 
     fn is_pause_due(&self) -> bool {

@@ -83,6 +83,9 @@ impl Opened {
     pub fn obstacle(&self, part: u32, offset: u64, length: u32) -> Obstacle {
         let at = self.part(part).start.saturating_add(offset);
         let bytes = at..at.saturating_add(length.into());
+        if at > 0 && self.ends_slices(&bytes) {
+            return self.obstacle_in(0..bytes.end);
+        }
         let cold = self.cut_ended_by(part, &bytes).map(|cut| cut.index);
         match (
             self.obstacle_in(bytes),

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::request::Code;
@@ -144,6 +144,12 @@ impl Pinned {
 
     pub fn is_quiet(&self) -> bool {
         self.guard.is_ok()
+    }
+
+    /// Whether its last change before it was pinned is this long ago.
+    pub fn had_rested(&self, nanos: u64) -> bool {
+        let since = Duration::from_nanos(self.changed_ns.saturating_add(nanos));
+        SystemTime::UNIX_EPOCH + since <= SystemTime::now()
     }
 
     pub fn had_writer(&self) -> bool {

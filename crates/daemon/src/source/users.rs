@@ -5,10 +5,14 @@
 
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::mem::{MaybeUninit, transmute};
-use std::sync::Once;
+use std::sync::{Mutex, Once};
 
 use nix::unistd::{Gid, User, getgrouplist};
 use rustix::io::{Errno, Result};
+use tagflow_protocol::Nanos;
+use tagflow_protocol::transport::PATIENCE;
+
+use crate::clock;
 
 /// The answer depends on the caller's groups, and the user database has no such user.
 pub(super) const UNKNOWN_USER: Errno = Errno::SRCH;
@@ -20,10 +24,30 @@ const LOCAL: [&str; 6] = ["files", "compat", "db", "altfiles", "extrausers", "sy
 /// `NSS_STATUS_NOTFOUND`. The failures are below it.
 const NOT_FOUND: c_int = 0;
 
+/// A thread that asks has a place on its file's device. So few may hang here.
+const MOST_HUNG: usize = 4;
+
+/// When each question in progress began.
+static ASKING: Mutex<Vec<Nanos>> = Mutex::new(Vec::new());
+
 type Lookup = unsafe extern "C" fn(u32, *mut libc::passwd, *mut c_char, usize, *mut c_int) -> c_int;
 
 /// Its groups. The list is known to be whole, unless it has one of `wanted`.
 pub(super) fn groups_of(uid: u32, wanted: &[Gid]) -> Result<Vec<Gid>> {
+    let (mut asking, now) = (ASKING.lock().unwrap(), clock::now());
+    if asking.len() >= MOST_HUNG && asking[0] + PATIENCE <= now {
+        return Err(Errno::AGAIN);
+    }
+    asking.push(now);
+    drop(asking);
+    let groups = ask(uid, wanted);
+    let mut asking = ASKING.lock().unwrap();
+    let own = asking.iter().position(|&began| began == now);
+    asking.remove(own.expect("it was pushed"));
+    groups
+}
+
+fn ask(uid: u32, wanted: &[Gid]) -> Result<Vec<Gid>> {
     match look_up(uid) {
         Ok(groups) if groups.iter().any(|gid| wanted.contains(gid)) => Ok(groups),
         // The service may have come back in between.

@@ -106,6 +106,7 @@ impl Disk {
             late,
             check: self.check,
             closed: self.closed,
+            first_look: false,
             roots: Box::new(move || roots.clone()),
             patience: PATIENCE,
         }

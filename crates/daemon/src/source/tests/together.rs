@@ -107,11 +107,11 @@ fn a_key_stays_private_when_its_link_leads_to_a_new_version() {
 }
 
 #[test]
-fn root_is_kept_to_a_tenants_roots_only_where_it_is_one_of_its_users() {
+fn root_is_kept_to_a_tenants_roots_whether_or_not_it_is_listed() {
     let mut disk = Disk::new();
     disk.write("in/outside", "abc");
     let host = disk.roots.clone();
-    for (users, is_allowed) in [(vec![], true), (vec![0], false)] {
+    for users in [vec![], vec![0]] {
         let tenant = Tenant {
             name: "etl".into(),
             roots: Some(vec![disk.path("in/etl").into()]),
@@ -119,6 +119,7 @@ fn root_is_kept_to_a_tenants_roots_only_where_it_is_one_of_its_users() {
             ..Tenant::default()
         };
         disk.roots = Confined::new(&host, &[tenant]).unwrap().get("etl", Some(0));
-        assert_eq!(disk.open(disk.whole("in/outside"), 1).is_ok(), is_allowed);
+        let refusal = disk.open(disk.whole("in/outside"), 1).unwrap_err();
+        assert_eq!(refusal.code, Code::SourceForbidden);
     }
 }

@@ -309,6 +309,7 @@ impl Source {
             late: self.late && phase == Phase::Undecided && self.fingerprint.is_none(),
             check: self.checked,
             closed: self.closed,
+            first_look: self.fingerprint.is_none(),
         });
     }
 

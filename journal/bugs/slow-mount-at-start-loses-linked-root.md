@@ -1,0 +1,13 @@
+# A mount that was slow at the start cost a linked root
+
+**Found by** the tester of the fixes to sources.
+
+**How it showed.** The root was a link into a mount that answered 7 s late. Its sources were refused until the next restart.
+
+**Cause.** [My deadline](hung-tenant-root-blocks-reload-and-start.md) kept the path as it was written, and so dropped the links that had been followed.
+
+**Fix.** The path is kept as far as it was resolved.
+
+**Limit.** A further link that lies on the slow mount itself is not followed until a restart. The log says so, but `check` does not.
+
+**Test.** The script `slow_mount_at_start_loses_linked_root.py`.
