@@ -15,6 +15,8 @@ SMALL_COFLOWS = {"spark.tagflow.manifestBytes": "64k"}
 DAEMON_MEMORY_MAX = 256 << 20
 # What the driver's host may send for each flow, to its keepers and its two ends together.
 CONTROL_BYTES_PER_FLOW_MAX = 2500
+# And for each task: it reads before the verdict, which takes a write to the keepers.
+READING_BYTES = 1500
 
 
 def wide(judge: Judge, maps: int, tasks: int, rows: int) -> Outcome:
@@ -23,7 +25,7 @@ def wide(judge: Judge, maps: int, tasks: int, rows: int) -> Outcome:
     outcome = judge.run(("wide", maps, tasks, rows), like=("wide", 4, 4, rows))
     judge.on_tagflow(outcome)
     flows = tasks * (len(judge.bed.workers) - 1)
-    each = (judge.bed.control_bytes() - before) / flows
+    each = (judge.bed.control_bytes() - before - tasks * READING_BYTES) / flows
     require(each < CONTROL_BYTES_PER_FLOW_MAX, f"{each:.0f} control bytes for a flow")
     await_true("the packs to be deleted", lambda: not packs(judge), 20)
     return outcome
