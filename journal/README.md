@@ -63,6 +63,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [probes-at-scale.md](probes-at-scale.md) | Why real hosts were slower than simulated ones |
 | | [real-runs.md](real-runs.md) | Scaling 4,000 hosts, and changing racks under load |
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
+| | [bugs/](bugs/), [cost-of-the-fixes.md](cost-of-the-fixes.md) | Each bug found since 0.3.0, and what the fixes cost |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
 | | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |
 | | [sharing-the-api.md](sharing-the-api.md) | Keeping one client from holding what all need |

@@ -36,6 +36,13 @@ struct Span {
     last: u32,
 }
 
+impl Span {
+    fn flow(self) -> FlowId {
+        let (batch, index) = (self.batch, self.first);
+        FlowId { batch, index }
+    }
+}
+
 fn span(text: &str) -> Result<Span, String> {
     let (batch, range) = text.split_once('/').unwrap_or(("0", text));
     let (first, last) = range.split_once('-').unwrap_or((range, range));
@@ -90,6 +97,9 @@ async fn save(
     path: &Path,
 ) -> Result<Option<PathBuf>> {
     let cannot_write = || format!("cannot write {}", path.display());
+    let mut wanted = wanted.into_iter().peekable();
+    // A named pipe does not open until its consumer comes.
+    wanted.peek().inspect(|span| source.hold(span.flow()));
     let destination = Destination::open(path).with_context(cannot_write)?;
     copy(source, wanted, destination.file()).await?;
     destination.finish().with_context(cannot_write)
@@ -102,13 +112,9 @@ async fn copy(
     file: &File,
 ) -> Result<()> {
     let mut output = BufWriter::new(file);
-    for Span { batch, first, last } in wanted {
-        let flow = FlowId {
-            batch,
-            index: first,
-        };
-        let copied = source.copy(flow, last, &mut output).await;
-        copied.with_context(|| format!("flow {batch}/{first}"))?;
+    for span in wanted {
+        let copied = source.copy(span.flow(), span.last, &mut output).await;
+        copied.with_context(|| format!("flow {}/{}", span.batch, span.first))?;
     }
     output.flush().map_err(crate::output::failed)
 }

@@ -39,6 +39,11 @@ impl Source {
         })
     }
 
+    /// Keeps the lease until the next copy, which is of this flow.
+    pub fn hold(&self, flow: FlowId) {
+        self.holder.hold(flow);
+    }
+
     /// Writes one flow. The caller must then ask for the batch's flows up to `last`, in order.
     pub async fn copy(&mut self, flow: FlowId, last: u32, output: &mut impl Write) -> Result<()> {
         self.holder.rest();

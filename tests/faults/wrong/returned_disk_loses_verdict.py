@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+# Expected to fail
+""" "disks that take turns lose no flow and no verdict". Disks may return "at a start or while the daemon runs".
+
+A cluster of one host has two disks, and opens a coflow. With only the first disk it takes a batch and a seal, and the coflow completes.
+It restarts twice with only the second, and then the first is mounted while it runs. The coflow must be complete and readable, at the latest after
+a restart with both. `--control` brings the first disk back at a restart instead. Needs root, for tmpfs.
+"""
+
+import os
+import subprocess
+import sys
+import time
+
+from rig import Cluster, finish
+
+if "FAULT_ISOLATED" not in os.environ:
+    os.execvpe(
+        "unshare",
+        ["unshare", "--mount", "--net", sys.executable, *sys.argv],
+        dict(os.environ, FAULT_ISOLATED="1"),
+    )
+
+
+def run(*command):
+    subprocess.run(command, check=True, capture_output=True)
+
+
+run("ip", "link", "set", "lo", "up")
+
+
+def restart_with(present):
+    time.sleep(2)
+    c.kill(0)
+    for disk in disks:
+        if os.path.ismount(disk):
+            run("umount", disk)
+        if disk in present:
+            run("mount", "--bind", disk + ".device", disk)
+    c.start(0)
+
+
+def look():
+    body = c.call(0, "GET", url + "/flows/0/0", timeout=3)[1]
+    return c.outcome(0, url, 1), "read" if body == DATA else body["code"]
+
+
+DATA = os.urandom(100_000)
+with Cluster(1) as c:
+    disks = [c.dir + "/a", c.dir + "/b"]
+    try:
+        for disk in disks:
+            os.mkdir(disk)
+            os.mkdir(disk + ".device")
+            run("mount", "-t", "tmpfs", "disk", disk + ".device")
+            run("mount", "--bind", disk + ".device", disk)
+        both = 'dir = ["%s/d", "%s/d"]' % tuple(disks)
+        c.boot(lambda host, text: text.replace('dir = "data"', both))
+        url, status, body = c.submit(0, {"open": True})
+        assert status < 300, body
+        restart_with(disks[:1])
+        flows = [{"from": 0, "to": 0, "path": c.file("a", DATA)}]
+        for call in (
+            ("PUT", url + "/batches/0", {"flows": flows}),
+            ("POST", url + "/seal"),
+        ):
+            status, body = c.call(0, *call)
+            assert status < 300, body
+        assert c.outcome(0, url, 20) == "complete" and look() == ("complete", "read")
+        restart_with(disks[1:])
+        restart_with(disks[1:])
+        if "--control" in sys.argv:
+            restart_with(disks)
+        else:
+            run("mount", "--bind", disks[0] + ".device", disks[0])
+        time.sleep(6)
+        back = look()
+        restart_with(disks)
+        time.sleep(3)
+        after = look()
+        end = c.call(0, "POST", url + "/cancel")[1].get("state")
+    finally:
+        subprocess.run(
+            ["umount", "--lazy", *disks, *[d + ".device" for d in disks]], check=False
+        )
+finish(
+    after == ("complete", "read") and end == "complete",
+    "with both disks back the complete coflow gives %s, after a restart %s, and a cancel then answers %s"
+    % (back, after, end),
+)
