@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "disks that take turns lose no flow and no verdict". Disks may return "at a start or while the daemon runs".
 
 A cluster of one host has two disks, and opens a coflow. With only the first disk it takes a batch and a seal, and the coflow completes.

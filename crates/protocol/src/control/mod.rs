@@ -183,6 +183,12 @@ impl Control {
     }
 
     pub fn handle_returned(&mut self, records: Vec<(Vec<u8>, Vec<u8>)>) {
+        let is_alone = self.cx.placement().current().len() == 1;
+        for (key, _) in records.iter().filter(|_| is_alone) {
+            if let Some(Key::Slot(id)) = Key::from_bytes(key) {
+                self.with_steward(id, |steward, _| steward.stop(End::Resigned));
+            }
+        }
         self.keeper.on_returned(&mut self.cx, records);
     }
 

@@ -9,8 +9,8 @@ use crate::control::disk::Key;
 use crate::control::message::Message;
 
 impl Keeper {
-    /// A register that has a value here stays as it is: a term may be counting on it. The store has
-    /// written the batches, which come before their slot.
+    /// A register that has a value here stays as it is, unless the host is alone: a term may be
+    /// counting on it. The store has written the batches, which come before their slot.
     pub fn on_returned(&mut self, cx: &mut Context, records: Vec<(Vec<u8>, Vec<u8>)>) {
         let mut batches = StoredBatches::new();
         for (key, bytes) in &records {
@@ -38,7 +38,9 @@ impl Keeper {
     fn take_back(&mut self, cx: &mut Context, id: CoflowId, mut copy: RegisterCopy) {
         let token = self.next_token();
         if let Some(own) = self.copies.get_mut(&id) {
-            if own.slot.accepted.is_some() {
+            // A host that is alone has no peer to get the later value from. Its term has ended.
+            let is_open = own.value().is_none_or(|record| record.verdict.is_none());
+            if own.slot.accepted.is_some() && !(is_open && cx.placement().current().len() == 1) {
                 // The store may have taken that slot for a new one.
                 return own.store(cx, id, None, token);
             }

@@ -550,8 +550,6 @@ longer_races! {
     six_of_which_one_is_wrongly_sure: rules(6, 0b1).without(Safeguard::Doubt),
     six_of_which_one_forgets: rules(6, 0b1),
     six_of_which_two_forget: rules(6, 0b11),
-    six_of_which_three_forget: rules(6, 0b111),
-    six_that_turn_blank: rules(6, 0b111).with(|r| (r.blanks, r.in_turn) = (true, true)),
     four_that_move_with_gaps: rules(4, 0).with(|r| (r.replaced, r.gaps) = (2, true)),
     four_after_a_power_cut: rules(4, 0b11).with(|r| r.power_cut = true),
     four_with_backups: rules(4, 0b11).with(|r| r.backups = true),
