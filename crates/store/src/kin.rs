@@ -4,10 +4,11 @@
 //! since that disk may have the rest of it. Then the host's keys tell, of which each directory keeps a trace.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
-use crate::Error;
 use crate::catalog::Version;
 use crate::disk::{Access, Disk};
+use crate::{Error, mounts};
 
 const KEY_PREFIX: &str = "key-";
 
@@ -41,10 +42,24 @@ impl Keys {
         !self.0.is_disjoint(&other.0)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn remember(&self, states: &[PathBuf]) {
+        (states.iter()).for_each(|state| mounts::add_markers(state, &self.0));
+    }
+
     /// A disk that takes no new file can still keep its journal.
     pub fn mark(&self, disk: &dyn Disk) {
         (self.0.iter()).for_each(|name| _ = disk.open(name, Access::Create));
     }
+}
+
+/// The keys that state directories [remember](Keys::remember).
+pub fn remembered(states: &[PathBuf]) -> Vec<String> {
+    let names = states.iter().flat_map(|state| mounts::names(state));
+    Vec::from_iter(names.filter_map(|name| Some(name.strip_prefix(KEY_PREFIX)?.to_owned())))
 }
 
 /// Admits a directory to the store, which takes its lineage if it has none.

@@ -2,9 +2,14 @@
 
 use std::fs;
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
+
+const BTRFS: u32 = 0x9123_683e;
+/// That of the top directory of every Btrfs subvolume.
+const SUBVOLUME_INODE: u64 = 256;
 
 pub struct Mount {
     /// Of its whole file system. Each Btrfs subvolume has another in its files' metadata.
@@ -25,19 +30,51 @@ impl Mount {
         let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_fd().as_raw_fd()));
         let info = info.ok()?;
         let id = info.lines().find_map(|line| line.strip_prefix("mnt_id:"))?;
-        let table = fs::read("/proc/self/mountinfo").ok()?;
-        let table = String::from_utf8_lossy(&table);
-        let mut lines = table.lines().map(|line| Vec::from_iter(line.split(' ')));
-        let [_, _, device, root, point, ..] = lines.find(|it| it[0] == id.trim())?[..] else {
+        let mut all = table().into_iter();
+        all.find(|it| it.0 == id.trim()).map(|it| it.1)
+    }
+
+    /// Where the directory that it shows lies in mounts of a whole file system or subvolume, which
+    /// may include this one. A container sees none for a volume that is part of a disk.
+    pub fn sources(&self) -> Vec<PathBuf> {
+        let source = |(_, other): (String, Self)| {
+            let rest = self.root.strip_prefix(&other.root).ok()?;
+            let path = other.point.join(rest);
+            (other.device == self.device && other.is_whole() && are_same(&path, &self.point))
+                .then_some(path)
+        };
+        table().into_iter().filter_map(source).collect()
+    }
+
+    fn is_whole(&self) -> bool {
+        let is_btrfs = || rustix::fs::statfs(&self.point).is_ok_and(|it| it.f_type as u32 == BTRFS);
+        let is_top = || (self.point.metadata()).is_ok_and(|it| it.ino() == SUBVOLUME_INODE);
+        self.root.parent().is_none() || (is_btrfs() && is_top())
+    }
+}
+
+/// Every mount, with its id.
+fn table() -> Vec<(String, Mount)> {
+    let parse = |line: &str| {
+        let [id, _, device, root, point, ..] = Vec::from_iter(line.split(' '))[..] else {
             return None;
         };
         let (major, minor) = device.split_once(':')?;
-        Some(Self {
+        let mount = Mount {
             device: rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?),
             root: unescape(root),
             point: unescape(point),
-        })
-    }
+        };
+        Some((id.to_owned(), mount))
+    };
+    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    Vec::from_iter(String::from_utf8_lossy(&table).lines().filter_map(parse))
+}
+
+/// Whether both paths lead to one file.
+pub fn are_same(one: &Path, other: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().map(|m| (m.dev(), m.ino())).ok();
+    identity(one).is_some_and(|it| Some(it) == identity(other))
 }
 
 /// A path as fstab and mountinfo write it.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use crate::errand::{self, Errands};
 use crate::frame;
-use crate::mountinfo::{Mount, unescape};
+use crate::mountinfo::{Mount, are_same, unescape};
 use crate::watch::HUNG_TICKS;
 
 /// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
@@ -46,12 +46,13 @@ impl Mounts {
         {
             let is_known = has_store(directory);
             let mut awaited = Vec::new();
-            for path in spellings(directory) {
+            let volume = volume_of(directory);
+            for path in spellings(directory).chain(volume.iter().flat_map(Mount::sources)) {
                 let nearest = path.ancestors().find(|point| is_mounted(point));
                 remembered.extend(nearest.map(marker));
                 awaited.extend(path.ancestors().map(marker));
             }
-            if let Some(mount) = volume_of(directory) {
+            if let Some(mount) = volume {
                 remembered.insert(volume_marker(&mount.point, &mount.root));
                 awaited.extend(deeper_markers(&mount));
             }
@@ -79,6 +80,12 @@ impl Mounts {
         present.for_each(|state| remember(state, &self.remembered));
     }
 
+    /// Those of the `states` that are neither on a missing disk nor one of a store's directories.
+    pub fn apart(&self, states: &[PathBuf]) -> Vec<PathBuf> {
+        let is_apart = |state: &&PathBuf| self.awaited(state).is_none() && !has_store(state);
+        states.iter().filter(is_apart).cloned().collect()
+    }
+
     /// Where a disk must be mounted before a store may be made in `directory`, if anywhere.
     pub fn awaited(&self, directory: &Path) -> Option<PathBuf> {
         let mut paths = spellings(directory);
@@ -91,7 +98,12 @@ impl Mounts {
         let was_deeper = deeper_markers(&mount)
             .iter()
             .any(|it| self.remembered.contains(it));
-        was_deeper.then_some(mount.point)
+        // A new disk may be mounted by a longer path too. Where its source is in sight, that tells.
+        let may_be_bare = || {
+            let sources = mount.sources();
+            sources.is_empty() || sources.iter().any(|it| self.bare_point(it).is_some())
+        };
+        (was_deeper && may_be_bare()).then_some(mount.point)
     }
 
     fn bare_point(&self, path: &Path) -> Option<PathBuf> {
@@ -105,12 +117,9 @@ impl Mounts {
 
     /// A bind mount above `path` that has not been made, or the empty mount point that it shows.
     fn behind_bind(&self, path: &Path) -> Option<PathBuf> {
-        let identity = |path: &Path| path.metadata().map(|m| (m.dev(), m.ino())).ok();
         for point in path.ancestors() {
-            let shows =
-                |source: &Path| identity(source).is_some_and(|s| Some(s) == identity(point));
             match self.binds.iter().rfind(|bind| bind.1 == point) {
-                Some((source, _)) if shows(source) => {
+                Some((source, _)) if are_same(source, point) => {
                     let shown = source.join(path.strip_prefix(point).ok()?);
                     return spellings(&shown).find_map(|shown| self.bare_point(&shown));
                 }
@@ -174,13 +183,18 @@ fn remember(state: &Path, markers: &BTreeSet<String>) {
     for old in kept.difference(markers) {
         let _ = fs::remove_file(state.join(old));
     }
-    for new in markers.difference(&kept) {
+    add_markers(state, markers);
+}
+
+/// Creates those of the empty files that a state directory lacks, if it can.
+pub fn add_markers(state: &Path, markers: &BTreeSet<String>) {
+    for new in markers.difference(&names(state).collect()) {
         let created = fs::File::create(state.join(new));
         let _ = created.and_then(|_| fs::File::open(state)?.sync_all());
     }
 }
 
-fn names(directory: &Path) -> impl Iterator<Item = String> + use<> {
+pub fn names(directory: &Path) -> impl Iterator<Item = String> + use<> {
     let entries = fs::read_dir(directory).into_iter().flatten();
     (entries.map_while(Result::ok)).map(|entry| entry.file_name().to_string_lossy().into_owned())
 }

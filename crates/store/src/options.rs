@@ -23,7 +23,9 @@ pub struct Options {
     pub host: HostId,
     /// Its public keys, present and former, in a form that can be part of a file's name.
     pub keys: Vec<String>,
-    /// Directories on the system's own disk, which remember where the others are mounted.
+    /// Those that its store had at earlier starts. [`crate::Store::open`] reads them from the state directories.
+    pub remembered_keys: Vec<String>,
+    /// Directories on the system's own disk, which remember where the others are mounted, and their keys.
     pub state_directories: Vec<PathBuf>,
     /// Obey each directory's [`Switches`](crate::faults::Switches), which can destroy data.
     pub fault_switches: bool,
@@ -62,6 +64,7 @@ impl Default for Options {
             keep_free_bytes: None,
             host: 0,
             keys: Vec::new(),
+            remembered_keys: Vec::new(),
             state_directories: Vec::new(),
             fault_switches: false,
             buffer_bytes: 96 << 20,

@@ -61,7 +61,7 @@ pub fn recover(
     let (pool, mut recovered) = (Pool::default(), Recovered::default());
     let opened = (disks.iter()).map(|disk| Opened::new(&**disk, &pool, disks.len() == 1));
     let mut opened = opened.collect::<Result<Vec<_>, _>>()?;
-    let (lead, version, keys) = latest(&disks, &mut opened, &Keys::new(&options.keys))?;
+    let (lead, version, keys) = latest(&disks, &mut opened, &options)?;
     let writable = disks
         .iter()
         .zip(&opened)
@@ -201,8 +201,12 @@ pub fn recover(
 fn latest(
     disks: &[Box<dyn Disk>],
     opened: &mut [Opened],
-    own: &Keys,
+    options: &Options,
 ) -> Result<(VolumeId, Version, Keys), Error> {
+    let (own, remembered) = (
+        &Keys::new(&options.keys),
+        Keys::new(&options.remembered_keys),
+    );
     let count = |volume: &VolumeId| opened[*volume].found.version.map(|version| version.count);
     let readable = (0..opened.len()).rev().filter(|&v| opened[v].readable);
     let Some(lead) = readable.max_by_key(count) else {
@@ -212,6 +216,16 @@ fn latest(
     // Those that have this host's key come first, so that it is another that is named.
     let mut used = Vec::from_iter((0..opened.len()).filter(|&v| opened[v].found.version.is_some()));
     used.sort_by_key(|&volume| (!opened[volume].keys.overlap(own), volume != lead));
+    // A missing disk cannot speak against another store's, so the keys of earlier starts do. The
+    // host's own are not enough, since they can all be replaced between two starts.
+    let is_known = |one: &Opened| one.keys.overlap(own) || one.keys.overlap(&remembered);
+    if opened.iter().any(|one| !one.readable)
+        && !remembered.is_empty()
+        && !used.iter().any(|&volume| is_known(&opened[volume]))
+        && let Some(&volume) = used.iter().find(|&&volume| !opened[volume].keys.is_empty())
+    {
+        return Err(Error::OtherKey(disks[volume].name()));
+    }
     let (mut store, mut keys) = (Version::default(), Keys::default());
     for volume in used {
         let (found, theirs) = (opened[volume].found.version, &opened[volume].keys);

@@ -23,7 +23,7 @@ use crate::seat::Part;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
 use crate::watch::HUNG_TICKS;
-use crate::{Error, Event, Options, Reader, Recovered, crew, faults, jobs, recover};
+use crate::{Error, Event, Options, Reader, Recovered, crew, faults, jobs, kin, recover};
 
 /// How long a record or discard that nobody waits for may stay unsynced.
 const RECORD_LINGER: Duration = Duration::from_millis(100);
@@ -90,12 +90,14 @@ impl Store {
     /// called, with no lock held, when events appear where [`Store::poll`] had left none.
     pub fn open(
         directories: &[impl AsRef<Path>],
-        options: Options,
+        mut options: Options,
         notify: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
         let paths: Vec<_> = directories.iter().map(AsRef::as_ref).collect();
         let mounts = Mounts::of_system(&paths, &options.state_directories);
         mounts.remember(&options.state_directories);
+        let states = mounts.apart(&options.state_directories);
+        options.remembered_keys = kin::remembered(&states);
         let disk = |path: &Path| {
             let disk = Directory::new(path, options.host, options.direct_io, mounts.clone());
             match options.fault_switches {
@@ -104,7 +106,9 @@ impl Store {
             }
         };
         let disks = paths.into_iter().map(disk).collect();
-        Self::open_on(disks, options, notify)
+        let (store, recovered) = Self::open_on(disks, options, notify)?;
+        store.storage.keys.remember(&states);
+        Ok((store, recovered))
     }
 
     /// The same on any disks, such as those that a test controls.

@@ -242,3 +242,24 @@ fn a_store_that_began_with_a_disk_missing_takes_only_its_own_hosts() {
     assert!(matches!(refusal, Err(Error::OtherKey(_))));
     open(&[new, own], "a").unwrap();
 }
+
+#[test]
+fn another_stores_disk_is_refused_while_the_hosts_own_is_missing() {
+    let open = |disks: &[MemoryDisk], key: &str, remembered: &[&str]| {
+        let options = Options {
+            keys: vec![key.into()],
+            remembered_keys: remembered.iter().map(|&key| key.into()).collect(),
+            ..Options::default()
+        };
+        Host::on_all(disks, options).map(drop)
+    };
+    let [own, second, foreign, dead] = [(); 4].map(|()| MemoryDisk::default());
+    open(&[own.clone(), second], "a", &[]).unwrap();
+    open(std::slice::from_ref(&foreign), "b", &[]).unwrap();
+    dead.state().dead = true;
+    let refusal = open(&[dead.clone(), foreign], "a", &["a"]);
+    assert!(matches!(refusal, Err(Error::OtherKey(_))));
+    // Its own still serves after a change of keys, whether or not the old ones are remembered.
+    open(&[dead.clone(), own.clone()], "c", &["a"]).unwrap();
+    open(&[dead, own], "d", &[]).unwrap();
+}

@@ -1,0 +1,15 @@
+# Another store's directory was adopted while the host's own disk was away
+
+**Found by** a tester of the store's fixes.
+
+**How it showed.** A host started with its own disk unmounted, and another cluster's disk in its second slot. It served that cluster's flow, denied its own coflow, and at the next start named its own disk as the one to empty.
+
+**Cause.** Directories were compared only with each other, so a lone one always passed. It was then given the host's key.
+
+**Fix.** The state directories remember the store's keys. A start with a disk missing refuses directories that have neither one of those nor a present key, before it marks them. The present keys alone would not do: `rekey` replaces them with no restart, so a host with a dead disk would then refuse its sound ones.
+
+**Cost.** Disks that are moved to a machine with other keys and a used state directory are refused while one of them is missing. The message says what to do.
+
+**Left.** With no `$STATE_DIRECTORY`, which the package's service sets, the directory is still adopted: `foreign_directory_passes_with_no_state_directory.py` shows it. To close that, a reload would have to mark the directories with new keys. It is also adopted if no disk is missing and the others are empty.
+
+**Tests.** `foreign_directory_ousts_own_disk.py`, and `another_stores_disk_is_refused_while_the_hosts_own_is_missing`.
