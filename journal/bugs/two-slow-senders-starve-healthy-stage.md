@@ -24,6 +24,17 @@ Senders behind a busy core are passed by rack-mates too, and then escape the dow
 We first measured "much later" by the downlink's loss limit, where it had one. Senders behind a standing queue in the core then lagged all the time, and `scripts/holds.py` found it: at 100 Mbit/s in racks, three seeds' means were 3 to 5% worse, and
 control bytes went from 0.99, 0.93 and 0.80% to 1.05, 0.97 and 0.92. One shared limit for all that lag did not help. Measuring by the whole window did: 0.99, 0.92 and 0.81.
 
-**Cost.** A stage that ranks behind slow senders may wait one or two turns before it has the link. Senders that lag can bring more than a window at once. `docs/performance/core.md` has the simulated means.
+**Cost.** A stage that ranks behind slow senders may wait one or two turns before it has the link. Senders that lag can bring more than a window at once. Simulated means in ms, before [the last change](lagging-senders-overflow-full-core.md):
+
+| Workload | 0.3.0 | Now |
+|---|---|---|
+| rack, seeds 201 to 203 | 485.7, 472.5, 479.1 | 485.7, 472.5, 480.5 |
+| Seed 201 under `fifo-lm`, and `fair` | 828.6, 1,168 | 829.6, 1,168 |
+| Seed 201 in racks of 12 at 4:1 | 2,231 | 2,272 |
+| crowd | 1,097 | 1,096 |
+| hall in racks of 40 at 4:1, seeds 701 to 703 | 276, 262, 291 | 254, 266, 307 |
+
+Runs in racks move by 5% with any change. Crowd in racks took 2,690 under 0.3.0, and the new run had not ended after 30 minutes. `scripts/holds.py` misses the same one bound as 0.3.0, stale views in racks:
+1.13, 1.07, 1.06 and 1.05 on four seeds, against 1.09, 1.08, 1.03 and 1.07. Shallow queues in racks went from 1.31 to 1.59 at 25 Gbps and from 1.06 to 1.13 at 1, on one seed.
 
 **Test.** The script `two_slow_senders_starve_healthy_stage.py`, and `slow_senders_leave_the_rest_of_a_downlink` and `throttled_senders_leave_the_rest_of_a_downlink` in `transport/tests/starving.rs`.

@@ -15,8 +15,9 @@ const AHEAD: Nanos = 500 * MILLISECOND;
 const MOST_OWED: Nanos = 2 * SECOND;
 /// A slower link has the budget of this one, 100 Mbit/s.
 const LEAST_RATE: u64 = 12_500_000;
-/// However much others spend, chatty coflows may ask once in the link's time for so many bytes.
-const LINK_BYTES_PER_ASK: u64 = 100_000;
+/// Chatty coflows may always ask once in the link's time for so many bytes. Where others spend far
+/// beyond the budget, waiting saves little, and they may once for `ASK_BYTES`.
+const LINK_BYTES_PER_ASK: u32 = 100_000;
 
 /// The flow bytes beside which a flow's messages stay within the budget. It is under any quantum.
 const ASK_BYTES: u32 = 16_000;
@@ -69,10 +70,20 @@ impl Budget {
         self.asked_at[side as usize] = now;
     }
 
+    /// Whether a chatty coflow has lately been kept to the budget, so that this link may idle on purpose.
+    pub fn holds_back(&self, now: Nanos, side: Side) -> bool {
+        let asked_at = self.asked_at[side as usize];
+        asked_at > 0 && now < asked_at + AHEAD
+    }
+
     /// When a chatty coflow may next ask. The answer takes the other link.
-    pub fn opens_at(&self, side: Side) -> Nanos {
-        let least = (LINK_BYTES_PER_ASK as f64 * self.nanos_per_byte) as Nanos;
+    pub fn opens_at(&self, now: Nanos, side: Side) -> Nanos {
         let paid_at = self.paid_at[0].max(self.paid_at[1]);
+        let bytes = match paid_at > now + 2 * AHEAD {
+            true => ASK_BYTES,
+            false => LINK_BYTES_PER_ASK,
+        };
+        let least = (f64::from(bytes) * self.nanos_per_byte) as Nanos;
         (paid_at.saturating_sub(AHEAD)).min(self.asked_at[side as usize] + least)
     }
 }

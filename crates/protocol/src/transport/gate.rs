@@ -135,7 +135,7 @@ impl Common {
         side: Side,
         has_room: impl Fn(&Paths, HostId) -> bool,
     ) -> (Option<Handle>, Option<Nanos>) {
-        let (queue, budget_at) = (self.coflows.queue(side), self.budget.opens_at(side));
+        let (queue, budget_at) = (self.coflows.queue(side), self.budget.opens_at(now, side));
         let opens_at = Cell::new(None);
         let wait_for = |at| opens_at.set(opens_at.get().into_iter().chain(at).min());
         let has_room = |peer| has_room(&self.paths, peer);

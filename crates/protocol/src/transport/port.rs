@@ -13,6 +13,7 @@ use self::gait::Stride;
 use super::Transport;
 use super::coflows::SavedFlows;
 use super::pieces::{FlowCopy, Piece, StoredFlow};
+use super::side::Side;
 use super::types::{Counters, Event, Gait, Offered, Outgoing, Profile, Stake};
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
@@ -346,7 +347,7 @@ impl Port {
         self.links.loss_bound
     }
 
-    /// Whether it waits for its rack's link, in sending and in receiving.
+    /// Whether it waits for its rack's link or for the budget of control bytes, in sending and in receiving.
     pub fn rack_bound(&self) -> [bool; 2] {
         self.links.rack_bound
     }
@@ -539,7 +540,9 @@ impl Port {
         }
         self.links.counters = net.counters();
         self.links.loss_bound = net.loss_bound();
-        self.links.rack_bound = net.common.rack.holds_back();
+        let (by_rack, budget) = (net.common.rack.holds_back(), &net.common.budget);
+        self.links.rack_bound = [Side::Sends, Side::Receives]
+            .map(|side| by_rack[side as usize] || budget.holds_back(now, side));
         self.links.stalled = net.sender.stalled_sources().collect();
         self.links.unheard = net.common.paths.unheard(now).collect();
         self.links.suspects = net.common.paths.suspects().collect();

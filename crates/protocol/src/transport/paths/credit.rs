@@ -49,8 +49,17 @@ impl Paths {
         limit.is_none_or(|limit| {
             let granted = granted();
             let fits = granted + self.grant_within(limit) <= limit;
-            fits && (!lags || granted == 0 || apart < MOST_IN_FLIGHT)
+            fits && (!lags || self.has_room_apart(sender, granted, apart))
         })
+    }
+
+    /// Senders that lag and lose bytes may all stand in one queue, as in the core. So they share one limit.
+    fn has_room_apart(&self, sender: HostId, granted: u64, apart: u64) -> bool {
+        let (most, path) = (self.most_credit(), self.table.get(&sender));
+        match most < self.window() || path.is_some_and(|path| path.limit.is_some()) {
+            true => apart + self.grant_within(most) <= most,
+            false => granted == 0 || apart < MOST_IN_FLIGHT,
+        }
     }
 
     /// The most in one grant to a sender, if a limit is too low for whole quanta.

@@ -92,6 +92,19 @@ fn a_late_answer_to_an_earlier_offer_does_not_undo_a_refusal() {
     net.assert_each_byte_stored_once();
 }
 
+#[test]
+fn short_stages_that_use_up_the_budget_do_not_starve_a_chatty_one() {
+    let mut net = Net::new(Policy::FifoTiers, 3, 1);
+    net.basis.priority = 3;
+    let chatty = net.start(&[2], &[0; 3_000], 1_000);
+    net.basis.priority = -3;
+    for _ in 0..50 {
+        net.start(&[1], &[0; 400], 1_000);
+        net.run_until(net.now + 100 * MILLISECOND);
+    }
+    assert_eq!(net.hosts[0].saved(chatty.ticket).0, 3_000);
+}
+
 /// At this rate the budget allows enough tiny flows to fill the link.
 const FAST: u64 = 625_000_000;
 
