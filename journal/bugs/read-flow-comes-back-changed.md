@@ -23,6 +23,6 @@ each write adds an entry to their logs. Each receiver is sent one more order aft
 
 **Tests.** `read_flow_comes_back_changed.py`, and `readings.rs` in the protocol's tests.
 
-**What Spark pays.** Each task reads before the verdict, so the driver's host makes one more write for each. In `small_blocks` it sent 2,458 to 2,602 control bytes a flow in five
-runs, where 0.3.0 sent 1,830, and the scenario's limit of 2,500 failed in four. The difference is 1,440 bytes a task, which is that write. The scenario now allows 1,500 a task for it and keeps
-its limit for the rest. Recording a receiver's unread flows along with the read ones would not help, since a task's flows are added when it starts.
+**What Spark pays.** Each task reads before the verdict. Each flow that is read so costs at most one write, often shared. In `small_blocks` the driver's host sent 2,458 to 2,602
+control bytes a flow in five runs, where 0.3.0 sent 1,830, and the scenario's limit of 2,500 failed in four. We put the difference, 1,256 to 1,544 bytes a task, down to those writes, but did not
+count them. The scenario now allows 1,500 a task and keeps its limit for the rest, which a second reader found as strict about costs that grow with the maps.

@@ -195,8 +195,7 @@ def many_reads_in_a_task(ordeal: Ordeal) -> None:
         return "EXITED (Command exited with code 52)" in app.log()
 
     app.start(("coalesced", rows))
-    while app.running() and not has_died():
-        time.sleep(0.5)
+    await_true("the job", lambda: not app.running() or has_died(), 1200)
     require(not has_died(), "an executor ran out of memory")
     counted(app.finish(), rows)
 

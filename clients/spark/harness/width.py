@@ -15,7 +15,7 @@ SMALL_COFLOWS = {"spark.tagflow.manifestBytes": "64k"}
 DAEMON_MEMORY_MAX = 256 << 20
 # What the driver's host may send for each flow, to its keepers and its two ends together.
 CONTROL_BYTES_PER_FLOW_MAX = 2500
-# And for each task: it reads before the verdict, which takes a write to the keepers.
+# And for each task: it reads before the verdict, and such reads take about one write to the keepers.
 READING_BYTES = 1500
 
 

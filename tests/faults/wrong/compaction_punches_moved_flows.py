@@ -52,10 +52,6 @@ with rig.Cluster(4) as c:
     def complete(_):
         url = "/v1/coflows/" + rig.new_id()
         _, body = c.call(0, "PUT", url + "?wait_ms=30000", manifest)
-        # How many fit depends on how many flows share a write.
-        if body.get("failure", body).get("code") == "no_space":
-            c.call(0, "DELETE", url)
-            return None
         assert body.get("state") == "complete", body
         return url
 
@@ -65,14 +61,10 @@ with rig.Cluster(4) as c:
 
     for round in range(1, 3 if control else 5):
         source = c.file("data", data)
-        urls = []
-        while len(urls) < COFLOWS and None not in urls:
-            urls += each(3, complete, range(60))
-        urls = list(filter(None, urls))
-        assert len(urls) > COFLOWS // 4, "only %d coflows fit" % len(urls)
+        urls = each(3, complete, range(COFLOWS))
         os.unlink(source)
-        rest = random.sample(urls[1::2], len(urls) // 2)
-        kept, later = rest[: len(urls) // 8], rest[len(urls) // 8 :]
+        rest = random.sample(urls[1::2], COFLOWS // 2)
+        kept, later = rest[: COFLOWS // 8], rest[COFLOWS // 8 :]
         if control:
             c.kill(1)
         each(4, release, urls[::2])

@@ -34,9 +34,11 @@ fn a_disk_that_hangs_holds_no_caller_and_counts_again_once_it_answers() {
     assert_eq!(host.store.stats().disks[0].fault, None);
     assert!(is_damaged(&host, flows[0]));
     assert!(host.store.reader().stalled_disk().is_some());
+    let stalled_at = std::time::Instant::now();
     eventually("it is named", || {
         host.store.stats().disks[0].fault.is_some()
     });
+    assert!(stalled_at.elapsed().as_secs() < 2);
     host.assert_holds(flows[1]);
     host.save(Flow::new(2, 0, 10));
     disks[0].hold_syncs(None);

@@ -36,8 +36,14 @@ fn thin_out(host: &mut Host, count: u32, kept_bytes: u64, released_bytes: u64) -
     }
     host.store.discard(Flow::new(2, 0, 0).key.ticket);
     host.set("key", None);
+    // No punch can free the space between tiny flows.
+    let waste = if kept_bytes < 1_000 {
+        LEAST_COMPACTED_BYTES
+    } else {
+        50_000
+    };
     eventually("the space is free", || {
-        host.store.stats().disk_bytes < 2 * u64::from(count) * kept_bytes + LEAST_COMPACTED_BYTES
+        host.store.stats().disk_bytes < 2 * u64::from(count) * kept_bytes + waste
     });
     kept
 }
