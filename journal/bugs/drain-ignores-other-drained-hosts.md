@@ -6,6 +6,6 @@
 
 **Cause.** The gate took other draining hosts to be staying.
 
-**Fix.** While any host is silent, they count as gone too. With none silent the gate is open, as a reload refuses to remove too many at once.
+**Fix.** They count as gone too. At first they did so only while a host was silent, [which was too little](drain-forgets-removed-and-leaving-hosts.md).
 
 **Test.** `tests/faults/wrong/drain_ignores_other_drained_hosts.py`.

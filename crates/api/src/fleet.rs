@@ -49,6 +49,10 @@ pub struct Vitals {
     pub disk_fault: Option<String>,
     pub live_coflows: u64,
     pub handovers_left: u64,
+    /// The hosts that have been taken off its list, and still count as keepers that are down.
+    #[schema(value_type = Vec<u16>)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub removed_hosts: Vec<HostId>,
     pub stored_bytes: u64,
     pub free_bytes: u64,
     pub link_bytes_per_s: u64,

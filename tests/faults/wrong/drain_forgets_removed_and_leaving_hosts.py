@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/operating.md: `drain --wait` "returns when the host's coflows are released and the other keepers can do without it".
 
 Hosts 0 and 1 of eight hold complete coflows. Hosts 6 and 7 are drained, stopped and removed, as the manual says. Then host 5 is drained. If that says

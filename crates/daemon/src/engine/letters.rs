@@ -130,6 +130,7 @@ impl Node {
             uptime: Duration::from_nanos(now),
             transport,
             control: self.plane.stats(),
+            previous_list: self.plane.previous_list().cloned(),
             disk_failures: store.failures,
             store,
             uplink: uplink.into_iter().map(entry).collect(),

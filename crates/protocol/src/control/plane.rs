@@ -148,6 +148,11 @@ impl Plane {
         self.control.stats()
     }
 
+    /// The host list before this one, while coflows need a quorum under that too.
+    pub fn previous_list(&self) -> Option<&control::Roster> {
+        self.control.cx.placement().previous()
+    }
+
     /// The ID of a coflow that this host sends or receives for.
     pub fn coflow_of(&self, ticket: Ticket) -> Option<CoflowId> {
         self.control.coflow_of(ticket)

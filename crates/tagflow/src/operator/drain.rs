@@ -1,10 +1,11 @@
 //! `tagflow drain`: empties a host, so that it can leave the cluster.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tagflow_api::{Condition, FleetHost, HostId, HostInfo};
+use tagflow_api::{Condition, FleetHost, HostId, HostInfo, PreviousHost};
 use tagflow_daemon::ops::host_ranges;
 use tagflow_protocol::control::Roster;
 
@@ -38,19 +39,20 @@ pub fn run(args: Args) -> Result<()> {
                 draining,
                 live_coflows,
                 handovers_left,
+                previous_hosts,
                 ..
             } = session.client.host().await?;
             let empty = live_coflows == 0 && handovers_left == 0;
-            let dead = match draining && empty {
-                true => dead_in_the_way(host, &session.client.fleet(&[]).await?),
+            let steps = match draining && empty {
+                true => obstacles(host, &session.client.fleet(&[]).await?, &previous_hosts),
                 false => Vec::new(),
             };
             let line = match (draining, empty) {
                 (false, _) => format!("Host {host} takes new coflows."),
-                (true, true) if !dead.is_empty() => format!(
+                (true, true) if !steps.is_empty() => format!(
                     "Host {host} holds no coflow, but without it some would have too few keepers. \
-                     First start, replace or remove {}.",
-                    host_ranges(&dead)
+                     First {}.",
+                    steps.join("; or ")
                 ),
                 (true, true) => format!("Host {host} is drained, and can be removed."),
                 (true, false) => format!(
@@ -66,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
                 }
             }
             last = line;
-            if (draining && empty && dead.is_empty()) || !args.wait {
+            if (draining && empty && steps.is_empty()) || !args.wait {
                 return Ok(());
             }
             anyhow::ensure!(draining, "the drain was cancelled");
@@ -75,23 +77,105 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-/// The silent hosts, if coflows would lack a quorum without this one too, and any others that
-/// are draining and may go with it. Keepers follow from the host
-/// list alone, so no drain can give its records to another.
-fn dead_in_the_way(host: HostId, fleet: &[FleetHost]) -> Vec<HostId> {
-    let is_dead = |peer: &&FleetHost| peer.condition == Condition::Silent && peer.host != host;
-    let dead = Vec::from_iter(fleet.iter().filter(is_dead).map(|peer| peer.host));
-    let is_leaving = |peer: &&FleetHost| {
-        peer.host != host && peer.vitals.as_ref().is_some_and(|vitals| vitals.draining)
+/// What must change before the other keepers can do without this host, each as a phrase. Keepers follow
+/// from the host list alone, so no drain can give its records to another.
+fn obstacles(host: HostId, fleet: &[FleetHost], previous: &[PreviousHost]) -> Vec<String> {
+    let peers = |is: fn(&FleetHost) -> bool| {
+        let chosen = fleet.iter().filter(|peer| peer.host != host && is(peer));
+        Vec::from_iter(chosen.map(|peer| peer.host))
     };
-    let leaving = fleet.iter().filter(is_leaving).map(|peer| peer.host);
-    let gone = Vec::from_iter(leaving.chain(dead.iter().copied()));
-    let racks = (fleet.iter()).filter_map(|peer| Some((peer.host, peer.rack.clone()?)));
-    let hosts = fleet.iter().map(|peer| peer.host).collect();
-    let share = Roster::new(hosts, &Arc::new(racks.collect())).share_that_needs(host, &gone);
-    if share < NEGLIGIBLE_SHARE {
-        Vec::new()
-    } else {
-        dead
+    let dead = peers(|peer| peer.condition <= Condition::Faulty);
+    let leaving = peers(|peer| peer.condition == Condition::Draining);
+    let behind = peers(|peer| (peer.vitals.as_ref()).is_some_and(|it| it.handovers_left > 0));
+    let vitals = fleet.iter().filter_map(|peer| peer.vitals.as_ref());
+    let removed = BTreeSet::from_iter(vitals.flat_map(|it| &it.removed_hosts).copied());
+    let removed = Vec::from_iter(removed);
+    let gone = BTreeSet::from_iter([&*dead, &leaving, &behind, &removed].concat());
+
+    let present = || fleet.iter().map(|peer| (peer.host, peer.rack.clone()));
+    let before = match previous {
+        // Other hosts may still count a list that this one has left.
+        [] => roster(present().chain(removed.iter().map(|&host| (host, None)))),
+        all => roster(all.iter().map(|it| (it.host, Some(it.rack.to_string())))),
+    };
+    let needs = |list: &Roster| {
+        let down = Vec::from_iter(gone.iter().copied().filter(|&peer| list.contains(peer)));
+        list.contains(host) && list.share_that_needs(host, &down) >= NEGLIGIBLE_SHARE
+    };
+    if !needs(&roster(present())) && !needs(&before) {
+        return Vec::new();
+    }
+    let steps = [
+        ("start, replace or remove", dead, ""),
+        ("remove", leaving, ", or cancel the drain there"),
+        ("let", behind, " catch up"),
+        (
+            "wait out `limits.retention_ms` from the removal of",
+            removed,
+            "",
+        ),
+    ];
+    let steps = steps.into_iter().filter(|(_, hosts, _)| !hosts.is_empty());
+    Vec::from_iter(steps.map(|(verb, hosts, end)| format!("{verb} {}{end}", host_ranges(&hosts))))
+}
+
+fn roster(hosts: impl Iterator<Item = (HostId, Option<String>)>) -> Roster {
+    let hosts = BTreeMap::from_iter(hosts);
+    let racks = (hosts.iter()).filter_map(|(&host, rack)| Some((host, rack.clone()?)));
+    Roster::new(hosts.keys().copied().collect(), &Arc::new(racks.collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tagflow_api::Vitals;
+
+    use super::*;
+
+    /// Hosts in racks of `rack` hosts, of which the last ones are in these conditions.
+    fn fleet(hosts: HostId, rack: HostId, last: &[Condition]) -> Vec<FleetHost> {
+        let peer = |host: HostId| FleetHost {
+            host,
+            address: String::new(),
+            rack: Some((host / rack).to_string()),
+            condition: *(last.get(usize::from(hosts - 1 - host))).unwrap_or(&Condition::Ok),
+            remarks: Vec::new(),
+            vitals: Some(Vitals::default()),
+        };
+        (0..hosts).map(peer).collect()
+    }
+
+    fn previous(hosts: HostId, rack: HostId) -> Vec<PreviousHost> {
+        Vec::from_iter((0..hosts).map(|host| PreviousHost {
+            host,
+            rack: host / rack * rack,
+        }))
+    }
+
+    #[test]
+    fn every_host_that_may_not_vote_counts_as_gone() {
+        use Condition::*;
+        for other in [Silent, Faulty, Draining] {
+            assert!(obstacles(5, &fleet(8, 1, &[other]), &[]).is_empty());
+            assert_eq!(obstacles(5, &fleet(8, 1, &[other; 2]), &[]).len(), 1);
+            assert!(obstacles(6, &fleet(9, 3, &[other; 2]), &[]).is_empty());
+        }
+        let mut hosts = fleet(8, 1, &[Silent]);
+        hosts[0].vitals.as_mut().unwrap().handovers_left = 1;
+        let steps = ["start, replace or remove host 7", "let host 0 catch up"];
+        assert_eq!(obstacles(5, &hosts, &[]), steps);
+    }
+
+    #[test]
+    fn the_previous_list_counts_while_any_host_has_it() {
+        let mut hosts = fleet(6, 1, &[]);
+        hosts[0].vitals.as_mut().unwrap().removed_hosts = vec![6, 7];
+        assert_eq!(obstacles(5, &hosts, &previous(8, 1)).len(), 1);
+        assert_eq!(obstacles(5, &hosts, &[]).len(), 1);
+
+        let mut grown = fleet(8, 1, &[]);
+        grown[1].condition = Condition::Silent;
+        assert!(obstacles(0, &grown, &[]).is_empty());
+        assert_eq!(obstacles(0, &grown, &previous(4, 1)).len(), 1);
+        assert!(obstacles(7, &grown, &previous(4, 1)).is_empty());
     }
 }

@@ -75,15 +75,19 @@ async fn vitals(app: &App) -> Result<Vitals, Refusal> {
     let rate = |count: fn(&Snapshot) -> u64| {
         (count(&now).saturating_sub(count(&before)) as f64 / seconds) as u64
     };
+    let list = app.engine.hosts();
+    let previous = now.previous_list.iter().flat_map(|it| it.hosts.iter());
+    let removed = previous.copied().filter(|&host| list.get(host).is_none());
     Ok(Vitals {
         version: env!("CARGO_PKG_VERSION").into(),
         uptime_ms: now.uptime.as_millis() as u64,
         clock_micros: clock().as_micros() as u64,
-        host_list: digest(&app.engine.hosts()),
+        host_list: digest(&list),
         draining: now.control.draining,
         disk_bound: before.disk_bound && now.disk_bound,
         live_coflows: now.control.coflows_joined,
         handovers_left: now.control.handovers_left,
+        removed_hosts: removed.collect(),
         stored_bytes: now.store.disk_bytes,
         free_bytes: now.store.free_bytes,
         link_bytes_per_s: app.engine.config().link.bytes_per_s(),
