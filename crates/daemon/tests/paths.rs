@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tagflow_daemon::Engine;
 use tagflow_daemon::config::{Link, provision};
@@ -170,10 +170,19 @@ async fn lanes_send_a_cold_file_and_every_byte_on_the_wire_is_counted() {
         lanes: 3,
         ..Link::default()
     };
-    let [sender, _] = Pair::start(link, None).transfer().await;
-    let flow_bytes = sender.sent.bytes - sender.sent.overhead_bytes;
+    let (pair, begun) = (Pair::start(link, None), Instant::now());
+    let [mut sender, _] = pair.transfer().await;
+    let flow_bytes = |sender: &Snapshot| sender.sent.bytes - sender.sent.overhead_bytes;
+    // A thread counts a burst once it has left, and may lose its core in between.
+    while flow_bytes(&sender) < FILE_BYTES as u64 {
+        assert!(begun.elapsed() < HANG, "{:?}", sender.sent);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        sender = pair.engines[0].snapshot(0).await.unwrap();
+    }
+    let spent = sender.transport.bytes_sent + sender.stalls.bytes_taken_over;
     assert!(
-        (FILE_BYTES as u64..=sender.transport.bytes_sent - FILE_BYTES as u64).contains(&flow_bytes)
+        flow_bytes(&sender) <= spent - FILE_BYTES as u64,
+        "{sender:?}"
     );
     assert!(sender.sent.overhead_bytes >= 32 * sender.sent.datagrams);
 }
@@ -216,6 +225,21 @@ async fn altered_and_repeated_datagrams_are_counted_and_change_nothing() {
     let [_, receiver] = Pair::start(slow(), Some(noisy)).transfer().await;
     assert!(receiver.sealing.rejected > 300 && receiver.sealing.replayed > 300);
     assert_met(&receiver, "host 0 and wire version 1");
+}
+
+#[tokio::test]
+async fn data_that_is_altered_or_repeated_counts_as_no_control_bytes() {
+    let noisy: Path = |datagram| {
+        let mut altered = datagram.to_vec();
+        altered[datagram.len() / 2] ^= 2;
+        vec![altered, datagram.into(), datagram.into()]
+    };
+    let [_, receiver] = Pair::start(slow(), Some(noisy)).transfer().await;
+    let (received, file) = (receiver.received, FILE_BYTES as u64);
+    assert!(
+        received.control_bytes < file / 4 && received.overhead_bytes > file,
+        "{received:?}"
+    );
 }
 
 #[tokio::test]

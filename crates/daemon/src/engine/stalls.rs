@@ -60,6 +60,8 @@ pub struct Stalls {
     pub holds: Spans,
     /// Between flow bytes on the uplink, and on the downlink, while it had more to move.
     pub gaps: [Spans; 2],
+    /// Of bursts whose workers had lost their cores. These bytes may have left twice.
+    pub bytes_taken_over: u64,
     /// What each link had moved, and since when, unless it has had no work meanwhile.
     moved: [(u64, Option<Nanos>); 2],
 }

@@ -197,6 +197,7 @@ fn take_errands(now: Nanos, hub: &Hub, state: &mut State) -> Vec<Errand> {
     if let Some(errand) = abandoned
         && let Some(rest) = errand.progress.take_over(errand.burst)
     {
+        state.stalls.bytes_taken_over += u64::from(rest.length);
         return vec![Errand::new(rest)];
     }
     let (mut errands, mut taken) = (Vec::new(), 0);

@@ -17,9 +17,14 @@ pub struct Count {
 impl Count {
     /// Adds a datagram without flow bytes.
     pub fn message(&mut self, bytes: usize) {
+        self.dropped_data(bytes);
+        self.spent.control += bytes as u64;
+    }
+
+    /// Adds a data datagram that came twice, or could not be opened. It is all overhead.
+    pub fn dropped_data(&mut self, bytes: usize) {
         self.datagrams += 1;
         self.bytes += bytes as u64;
-        self.spent.control += bytes as u64;
         self.spent.overhead += bytes as u64;
     }
 

@@ -80,8 +80,9 @@ impl Reader {
         });
         let mut counted = Count::default();
         let count = |bytes, flow_bytes| match flow_bytes {
-            0 => counted.message(bytes),
-            _ => counted.data(1, bytes, flow_bytes),
+            None => counted.dropped_data(bytes),
+            Some(0) => counted.message(bytes),
+            Some(flow_bytes) => counted.data(1, bytes, flow_bytes),
         };
         self.keyring.open(datagrams, &mut self.batch, count);
         (marked.into_iter()).for_each(|(from, bytes)| self.batch.mark(from, bytes));

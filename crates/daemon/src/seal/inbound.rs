@@ -142,7 +142,11 @@ impl Inbound {
     }
 
     /// Turns the datagrams of the run that are no replays into items.
-    fn end_run(&mut self, session: Option<Arc<Session>>, count: &mut impl FnMut(usize, usize)) {
+    fn end_run(
+        &mut self,
+        session: Option<Arc<Session>>,
+        count: &mut impl FnMut(usize, Option<usize>),
+    ) {
         let Some(session) = session.filter(|_| !self.run.is_empty()) else {
             return;
         };
@@ -152,11 +156,12 @@ impl Inbound {
         }
         let (from, mut window) = (session.peer, session.window.lock());
         for datagram in self.run.drain(..) {
-            let (is_new, mut flow_bytes) = (window.accept(datagram.number), 0);
+            let is_new = window.accept(datagram.number);
+            let mut flow_bytes = (!matches!(datagram.body, Body::Data(..))).then_some(0);
             match datagram.body {
                 _ if !is_new => self.items.push(refused(true)),
                 Body::Data(header, bytes) => {
-                    flow_bytes = bytes.len();
+                    flow_bytes = Some(bytes.len());
                     add_data(&mut self.items, from, header, bytes);
                 }
                 Body::Message(bytes) => {
@@ -196,16 +201,18 @@ fn add_data(items: &mut Vec<Item>, from: HostId, header: DataHeader, bytes: Rang
 
 impl Keyring {
     /// Opens the datagrams at these rising places of `batch`, and tells `count` each one's size and
-    /// its flow bytes.
+    /// its flow bytes, or `None` for data that is dropped.
     pub fn open(
         &self,
         datagrams: impl Iterator<Item = Range<usize>>,
         batch: &mut Inbound,
-        mut count: impl FnMut(usize, usize),
+        mut count: impl FnMut(usize, Option<usize>),
     ) {
         let mut current: Option<Arc<Session>> = None;
         for datagram in datagrams {
-            let item = match self.sealed_header(&batch.plain[datagram.clone()]) {
+            let header = self.sealed_header(&batch.plain[datagram.clone()]);
+            let is_data = header.as_ref().is_ok_and(|it| it.kind == Kind::Data);
+            let item = match header {
                 Ok(header) => {
                     if (current.as_ref()).is_none_or(|session| session.id != header.session) {
                         batch.end_run(current, &mut count);
@@ -225,7 +232,7 @@ impl Keyring {
                 Err(item) => item,
             };
             batch.end_run(current.take(), &mut count);
-            count(datagram.len(), 0);
+            count(datagram.len(), (!is_data).then_some(0));
             batch.items.push(item);
         }
         batch.end_run(current, &mut count);

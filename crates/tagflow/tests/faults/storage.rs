@@ -32,6 +32,21 @@ fn disk_usage(cluster: &Cluster, host: u16) -> u64 {
     files.map(|file| file.blocks() * 512).sum()
 }
 
+/// Hosts that have just started all ask each other what they keep, and calls wait for that. Among
+/// hundreds on a few cores it takes longer than `HANG`, so only a standstill counts.
+async fn await_recalls(cluster: &Cluster) {
+    for host in 0..cluster.options().hosts {
+        let (client, mut least, mut since) = (client(cluster, host), u64::MAX, Instant::now());
+        while let left @ 1.. = client.host().await.unwrap().handovers_left {
+            if left < least {
+                (least, since) = (left, Instant::now());
+            }
+            assert!(since.elapsed() < HANG, "host {host} awaits {left} others");
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
 /// Flips a bit as bad hardware would, leaving the file's time of change alone.
 fn flip(path: &Path, offset: u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
@@ -265,6 +280,7 @@ async fn many_senders_and_duplicates_do_not_fill_the_memory_of_a_slow_receiver()
         ..Options::new(SENDERS + 1)
     })
     .unwrap();
+    await_recalls(&cluster).await;
     let receiver = client(&cluster, 0);
     let (unit, bytes) = flow(&cluster, 1, 0, 1, 1_600_000);
     let flows = (1..=SENDERS)

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use rustix::process::Signal;
@@ -33,7 +33,16 @@ fn check_passes_beside_a_dead_peer_and_a_survey_names_it() {
     assert_says(&found, &["clock", "buffers", "mtu", "disk", passed]);
     let counters = block_on(site.client(0).host()).unwrap().counters;
     assert!(counters.bytes_saved == 3 * FILLER_BYTES && counters.bytes_sent >= 3 * FILLER_BYTES);
-    assert_eq!(site.run(0, "list --ids").unwrap(), "");
+    // A member hears of a release after the caller may have. The probes' leases last 30 s.
+    let ended = Instant::now();
+    until("the probes are freed", || {
+        let listed = site.run(0, "list --ids").unwrap();
+        assert!(
+            listed.is_empty() || ended.elapsed().as_secs() < 15,
+            "{listed}"
+        );
+        listed.is_empty()
+    });
 
     site.stop(2, Signal::KILL);
     let passed = "2 of 3 peers asked answer, and data passes to and from hosts 1, 3";

@@ -35,7 +35,7 @@ impl Prober {
             _ => return Outcome::Untried("too many other hosts are down".into(), None),
         };
         let outcome = self.run(id, peer).await;
-        let _ = timeout(PATIENCE / 8, self.client.release(id)).await;
+        let _ = timeout(PATIENCE / 2, self.client.release(id)).await;
         outcome
     }
 
