@@ -6,6 +6,13 @@
 
 **Cause.** An empty flow has no extent, so nothing keeps its frame from a punch or a removal, and it then exists only in the journal.
 
-**Still open,** and not yet tried. Its entry could hold its frame as an extent does, and be moved with the others. Or a receiver could take a missing flow for empty if the verdict's sum then comes out right.
+**Fix.** An empty flow has an *anchor*: the place of its piece, as an extent of no bytes. That keeps its frame's header and table, and a compaction moves it with the other pieces.
+A snapshot records it as a `Move` onto itself, which 0.3.0 ignores, so the format is the same. Among the flow's extents it would have made 0.3.0 panic after a roll-back.
 
-**Test.** `empty_flow_lost_with_journal.py`.
+The other way was to take missing flows for empty if the verdict's sum then comes out right. That fails as soon as one flow with bytes is lost too.
+
+**Cost.** An empty flow holds up to 80 bytes of disk until its release, and 40 more of memory. Every flow takes 8 more.
+
+**Left.** An empty flow that 0.3.0 saved has an anchor only if the journal still has its frame.
+
+**Tests.** `empty_flow_lost_with_journal.py`, and `empty_flows_are_found_without_the_journal_and_freed_with_their_coflow`.

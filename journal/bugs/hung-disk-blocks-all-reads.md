@@ -17,7 +17,7 @@
 
 To time reads out in the API instead would have spared the hand-over, but there are four kinds of caller, each with its own threads.
 
-**Cost.** Each read from a disk, of up to 2 MiB, takes two more wake-ups. Reads from tmpfs and from recent frames take none. Where a read hangs for over a minute and the source is gone, a reader now gets `data_lost` until the disk answers, and used to wait.
+**Cost.** Each read from a disk, of up to 2 MiB, takes two more wake-ups. Reads from tmpfs and from recent frames take none. The minute's limit on `unavailable` [was wrong](long-hang-gives-data-lost.md).
 
 **Left.** A mend waits for the jobs on its disk, so a disk that hangs for good is replaced only at a restart. `hung_disk_is_not_replaced.py` shows it. A fix must abandon those jobs, whose late end would else be taken for the new disk's.
 

@@ -115,7 +115,8 @@ pub enum Change<'a> {
     },
     /// Starts each frame of the journal, with the state that the frame leads to.
     Version(Version),
-    /// A copy of an extent takes its place.
+    /// A copy of an extent takes its place. One of no bytes is an [anchor](Flow::anchor), which a flow
+    /// with none takes too. 0.3.0 ignores those.
     Move {
         key: FlowKey,
         from: Extent,
@@ -157,6 +158,15 @@ impl Change<'_> {
     pub fn record(key: Vec<u8>, value: Vec<u8>) -> Self {
         let (key, value) = (key.into(), Some(value.into()));
         Self::Record { key, value }
+    }
+
+    pub fn moved(key: FlowKey, from: Extent, to: Extent) -> Self {
+        Self::Move {
+            key,
+            from,
+            segment: to.segment,
+            position: to.position,
+        }
     }
 
     /// What the journal must hold of a flow's sums. Its extents give the CRC alone.
@@ -239,7 +249,12 @@ impl Catalog {
                     position,
                     ..from
                 };
-                if self.index.relocate(key, from, to) {
+                let takes = |flow: &Flow| {
+                    flow.meta.length == 0 && flow.anchor.as_deref().is_none_or(|it| *it == from)
+                };
+                if from.length == 0 && self.index.get(key).is_some_and(takes) {
+                    self.anchor(key, to);
+                } else if self.index.relocate(key, from, to) {
                     self.space.relocate(&from, &to);
                 }
             }
@@ -299,6 +314,9 @@ impl Catalog {
                 extents,
             }
             .encode(&mut out);
+            if let Some(&at) = flow.anchor.as_deref() {
+                Change::moved(key, at, at).encode(&mut out);
+            }
             Change::sums(key, flow.sums).inspect(|sums| sums.encode(&mut out));
             count += flow.extents.len().max(1);
             if count >= STEP_ITEMS {
@@ -317,6 +335,7 @@ impl Catalog {
             + 64 * large
             + 32 * self.index.extent_count
             + 64 * self.index.flow_count()
+            + 96 * self.index.anchor_count
     }
 
     /// Its segments are numbered far from those that any other life may have, unknown to this catalog.
@@ -375,7 +394,18 @@ impl Catalog {
         }
         let extent = (at.length > 0).then_some(at);
         self.index.add(entry.key, meta, extent.as_slice(), sum);
+        if meta.length == 0 {
+            self.anchor(entry.key, at);
+        }
         true
+    }
+
+    fn anchor(&mut self, key: FlowKey, at: Extent) {
+        match self.index.anchor(key, at) {
+            Some(old) if old == at => {}
+            Some(old) => self.space.relocate(&old, &at),
+            None => self.space.occupy(&at),
+        }
     }
 
     /// Removes what `key` has if bytes under `meta` cannot join it. Returns what they make together.

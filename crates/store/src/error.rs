@@ -59,6 +59,10 @@ impl Error {
         matches!(self, Self::Io { .. } | Self::Sync { .. })
     }
 
+    pub(crate) fn is_hang(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::TimedOut)
+    }
+
     /// Whether trying again can succeed once space is freed.
     pub fn is_full(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if is_full(cause))

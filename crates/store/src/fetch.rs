@@ -20,7 +20,7 @@ use crate::index::{Extent, SegmentId};
 use crate::stall::{Progress, Spot};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::watch::{self, DEAD_TICKS, HUNG_TICKS};
+use crate::watch::{self, HUNG_TICKS, PATIENT_TICKS};
 use crate::{frame, segment};
 
 /// How often a read that takes long looks whether its disk hangs.
@@ -224,12 +224,13 @@ fn hung(storage: &Storage, need: &Need) -> ReadError {
 
 /// How many looks a read may spend in one spot. On a disk that has long answered none it gets few.
 fn patience(storage: &Storage, volume: VolumeId) -> u32 {
-    let ticks = if storage.volumes.len() == 1 {
-        DEAD_TICKS
+    let watch = &storage.volumes[volume].watch;
+    let ticks = if storage.volumes.len() == 1 || watch.is_slow() {
+        PATIENT_TICKS
     } else {
         HUNG_TICKS
     };
-    let is_silent = storage.volumes[volume].watch.unread_ticks() >= ticks;
+    let is_silent = watch.unread_ticks() >= ticks;
     LOOKS_PER_TICK * if is_silent { PROBE_TICKS } else { ticks }
 }
 

@@ -68,6 +68,9 @@ pub struct Flow {
     pub meta: FlowMeta,
     /// By offset. Those of different boots may overlap, and then the first of them counts.
     pub extents: SmallVec<[Extent; 1]>,
+    /// Of an empty flow: where a frame names it, as an extent of no bytes. That frame is kept, so that
+    /// the flow can be found without the journal.
+    pub anchor: Option<Box<Extent>>,
     /// Of all its bytes, once they are here.
     pub sums: Option<Checksums>,
     /// Its replacement has [had](crate::salvage) what could be had of it.
@@ -84,6 +87,11 @@ impl Flow {
 
     pub fn is_whole(&self) -> bool {
         self.durable() >= self.meta.length
+    }
+
+    /// All that it holds in the segments.
+    pub fn places(&self) -> impl Iterator<Item = &Extent> {
+        self.extents.iter().chain(self.anchor.as_deref())
     }
 
     pub fn stored_as(&self, key: FlowKey) -> StoredFlow {
@@ -185,6 +193,7 @@ pub struct Index {
     /// Boxed, since keys come in order and so leave the nodes half empty.
     flows: BTreeMap<FlowKey, Box<Flow>>,
     pub extent_count: u64,
+    pub anchor_count: u64,
     edge_count: usize,
     /// Coflows whose flows count as gone, and are still to be swept out.
     discarded: BTreeSet<Ticket>,
@@ -258,6 +267,13 @@ impl Index {
         found.map(|extent| *extent = to).is_some()
     }
 
+    /// Gives an empty flow this anchor, and returns the one that it had.
+    pub fn anchor(&mut self, key: FlowKey, at: Extent) -> Option<Extent> {
+        let old = self.flows.get_mut(&key)?.anchor.replace(at.into());
+        self.anchor_count += u64::from(old.is_none());
+        old.map(|old| *old)
+    }
+
     pub fn add(
         &mut self,
         key: FlowKey,
@@ -268,6 +284,7 @@ impl Index {
         let empty = || Flow {
             meta,
             extents: SmallVec::new(),
+            anchor: None,
             sums: None,
             salvaged: false,
             partial: (partial.is_some() || meta.length == 0).then(Box::default),
@@ -305,7 +322,8 @@ impl Index {
         for (_, flow) in self.flows.extract_if(target.keys(), |_, _| true) {
             self.extent_count -= flow.extents.len() as u64;
             self.edge_count -= flow.edge_count();
-            flow.extents.iter().for_each(&mut freed);
+            self.anchor_count -= u64::from(flow.anchor.is_some());
+            flow.places().for_each(&mut freed);
             count += flow.extents.len().max(1);
             if let Target::Coflow(ticket) = target
                 && count >= STEP_ITEMS

@@ -12,7 +12,6 @@ use crate::digest::Partial;
 use crate::fetch::{Need, ReadError, fetch};
 use crate::index::{Extent, Index};
 use crate::storage::Storage;
-use crate::watch::{DEAD_TICKS, HUNG_TICKS};
 use crate::{crc, frame};
 
 /// A run of one flow's bytes.
@@ -118,11 +117,9 @@ impl Reader {
         Ok(found)
     }
 
-    /// A disk on which reads have begun to hang, if any. What cannot be read meanwhile may not be lost.
+    /// A disk that has stopped answering reads, if any. What cannot be read meanwhile may not be lost.
     pub fn stalled_disk(&self) -> Option<String> {
-        let mut volumes = self.storage.volumes.iter();
-        let stalled =
-            volumes.find(|it| (HUNG_TICKS / 2..DEAD_TICKS).contains(&it.watch.read_ticks()));
+        let stalled = self.storage.volumes.iter().find(|it| it.watch.is_stalled());
         stalled.map(|volume| volume.disk.name())
     }
 

@@ -176,6 +176,8 @@ pub fn recover(
     storage.post(news);
     let mut queue = storage.settle(storage.ledger.lock());
     for (volume, opened) in opened.iter().enumerate() {
+        let hangs = opened.fault.as_ref().is_some_and(Error::is_hang);
+        storage.volumes[volume].watch.set_left_out(hangs);
         for (fault, part) in opened
             .fault
             .iter()

@@ -1,5 +1,6 @@
 //! Which parts of the segments are in use, and which can go back to the file system.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Range;
@@ -44,6 +45,8 @@ struct Segment {
     moved_bytes: u64,
     /// The bytes that the index points at.
     live: RangeSet<u32>,
+    /// How many [anchors](crate::index::Flow::anchor) lie in the blocks that start here.
+    anchors: BTreeMap<u32, u32>,
     live_bytes: u64,
     live_extents: u64,
     /// Bytes from here on may be flows that the index has lost, and are never freed.
@@ -58,6 +61,10 @@ struct Segment {
 }
 
 impl Segment {
+    fn is_unused(&self) -> bool {
+        self.live.is_empty() && self.anchors.is_empty()
+    }
+
     /// The unused ranges that still take some space. They include the holes in them, so that a frame
     /// which is freed in parts is at last seen to be wholly unused.
     fn holes(&self) -> Vec<Range<u32>> {
@@ -66,7 +73,9 @@ impl Segment {
             let free: usize = self.held.gaps(gap).map(|hole| hole.len()).sum();
             gap.len() - free >= LEAST_HOLE as usize
         };
-        (self.live.gaps(&(0..end.min(self.kept_from.unwrap_or(end)))))
+        let mut used = Cow::Borrowed(&self.live);
+        (self.anchors.keys()).for_each(|&at| used.to_mut().insert(at..at + 1));
+        (used.gaps(&(0..end.min(self.kept_from.unwrap_or(end)))))
             .map(|gap| gap.start.next_multiple_of(block)..gap.end - gap.end % block)
             .filter(|gap| !gap.is_empty() && takes_space(gap))
             .collect()
@@ -91,6 +100,17 @@ impl Segment {
     fn is_sparse(&self) -> bool {
         self.waste() > self.live_bytes
     }
+}
+
+fn block_of(extent: &Extent) -> u32 {
+    extent.position - extent.position % BLOCK as u32
+}
+
+/// Returns whether there was a count to lower.
+fn count_down(counts: &mut BTreeMap<u32, u32>, at: u32) -> bool {
+    let count = counts.remove(&at);
+    counts.extend(count.filter(|count| *count > 1).map(|it| (at, it - 1)));
+    count.is_some()
 }
 
 #[derive(Default)]
@@ -156,8 +176,11 @@ impl Space {
     /// The segments of a volume that are in use, each with the last of those bytes.
     pub fn in_use_on(&self, volume: VolumeId) -> Vec<(SegmentId, u32)> {
         let own = (self.segments.iter()).filter(|(_, segment)| segment.volume == Some(volume));
-        own.filter_map(|(id, segment)| Some((*id, segment.live.last()?.end - 1)))
-            .collect()
+        let last = |it: &Segment| {
+            let anchor = it.anchors.keys().next_back().copied();
+            it.live.last().map(|run| run.end - 1).or(anchor)
+        };
+        Vec::from_iter(own.filter_map(|(id, segment)| Some((*id, last(segment)?))))
     }
 
     pub fn held_bytes(&self, volume: VolumeId) -> u64 {
@@ -215,7 +238,7 @@ impl Space {
 
     /// Forgets the segments that no disk has and nothing points at.
     pub fn forget_absent(&mut self) {
-        let is_void = |segment: &Segment| segment.volume.is_none() && segment.live.is_empty();
+        let is_void = |segment: &Segment| segment.volume.is_none() && segment.is_unused();
         let void = self.segments.iter().filter(|(_, segment)| is_void(segment));
         (Vec::from_iter(void.map(|(id, _)| *id)).into_iter()).for_each(|id| self.forget(id));
     }
@@ -229,7 +252,7 @@ impl Space {
     /// to be punched, which would hold up its writes.
     pub fn retire(&mut self, id: SegmentId, punching: bool, squeezing: bool) -> bool {
         let retired = self.segments.get(&id).is_none_or(|segment| {
-            segment.live.is_empty()
+            segment.is_unused()
                 || (segment.is_sparse() && segment.waste() >= LEAST_COMPACTED_WASTE)
                 || (punching && self.thinned.contains(&id))
                 || (squeezing && self.padded.contains_key(&id))
@@ -242,11 +265,14 @@ impl Space {
 
     pub fn occupy(&mut self, extent: &Extent) {
         let segment = self.segments.entry(extent.segment).or_default();
-        if segment.live.contains(&extent.position) {
+        if extent.length == 0 {
+            *segment.anchors.entry(block_of(extent)).or_default() += 1;
+        } else if segment.live.contains(&extent.position) {
             *segment.shared.entry(extent.position).or_default() += 1;
             return;
+        } else {
+            segment.live.insert(extent.place());
         }
-        segment.live.insert(extent.place());
         segment.live_bytes += u64::from(extent.length);
         segment.live_extents += 1;
     }
@@ -270,11 +296,13 @@ impl Space {
 
     pub fn vacate(&mut self, extent: &Extent) {
         if let Some(segment) = self.segments.get_mut(&extent.segment) {
-            if let Some(others) = segment.shared.remove(&extent.position) {
-                (segment.shared).extend((others > 1).then(|| (extent.position, others - 1)));
+            if extent.length == 0 {
+                count_down(&mut segment.anchors, block_of(extent));
+            } else if count_down(&mut segment.shared, extent.position) {
                 return;
+            } else {
+                segment.live.remove(extent.place());
             }
-            segment.live.remove(extent.place());
             segment.live_bytes = segment.live_bytes.saturating_sub(extent.length.into());
             segment.live_extents = segment.live_extents.saturating_sub(1);
             self.changed.insert(extent.segment);
@@ -319,7 +347,7 @@ impl Space {
         let mut reclaims = Vec::new();
         for id in take(&mut self.changed) {
             let segment = &self.segments[&id];
-            if !segment.live.is_empty() || segment.open || segment.kept_from.is_some() {
+            if !segment.is_unused() || segment.open || segment.kept_from.is_some() {
                 self.thinned.insert(id);
             } else if let Some(volume) = segment.volume {
                 // An absent one stays known, or its frames would be news when its disk returns.
@@ -333,7 +361,7 @@ impl Space {
                 && let Some(id) = self.thinned.pop_first()
             {
                 let segment = &self.segments[&id];
-                walked += segment.live.len();
+                walked += segment.live.len() + segment.anchors.len();
                 match (segment.volume, segment.holes()) {
                     (Some(volume), holes) if !holes.is_empty() => {
                         reclaims.push((volume, Reclaim::Punch(id, holes)));
@@ -418,7 +446,7 @@ impl Space {
 
     fn squeezable(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
         let padded = self.padded.keys().map(|id| (*id, &self.segments[id]));
-        padded.filter(|(_, it)| !it.open && !it.live.is_empty())
+        padded.filter(|(_, it)| !it.open && !it.is_unused())
     }
 
     pub fn can_squeeze(&self) -> bool {

@@ -22,22 +22,32 @@ pub type Parts = BTreeMap<FlowKey, Vec<Part>>;
 pub struct Part {
     pub meta: FlowMeta,
     extents: Vec<Extent>,
+    anchor: Option<Extent>,
 }
 
 impl Part {
     pub fn new(meta: FlowMeta, extents: &[Extent]) -> Self {
-        let extents = extents.to_vec();
-        Self { meta, extents }
+        Self {
+            meta,
+            extents: extents.to_vec(),
+            anchor: None,
+        }
     }
 
     pub fn of(flow: &Flow) -> Self {
-        Self::new(flow.meta, &flow.extents)
+        Self {
+            anchor: flow.anchor.as_deref().copied(),
+            ..Self::new(flow.meta, &flow.extents)
+        }
     }
 
     /// Adds a piece that a segment was found to have.
     pub fn gather(parts: &mut Parts, entry: &Entry, extent: Extent) {
-        let extent = (extent.length > 0).then_some(extent);
-        Self::new(entry.meta, extent.as_slice()).add_to(parts.entry(entry.key).or_default());
+        let part = Self {
+            anchor: (entry.meta.length == 0).then_some(extent),
+            ..Self::new(entry.meta, (extent.length > 0).then_some(extent).as_slice())
+        };
+        part.add_to(parts.entry(entry.key).or_default());
     }
 
     /// Whether `flow` has all its bytes, and in its places.
@@ -48,6 +58,7 @@ impl Part {
 
     /// Where both have the same bytes, its own count.
     pub fn with(mut self, other: &Self) -> Self {
+        self.anchor = other.anchor.or(self.anchor);
         for extent in &other.extents {
             let place = self.extents.partition_point(|e| e.offset <= extent.offset);
             let before = self.extents[..place].iter().rev();
@@ -111,6 +122,9 @@ pub fn keep(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<StoredFlo
     };
     let (meta, extents) = (part.meta, extents.into());
     ledger.record(Change::Flow { key, meta, extents });
+    if let Some(at) = part.anchor {
+        ledger.record(Change::moved(key, at, at));
+    }
     Some(ledger.catalog.index.get(key)?.stored_as(key))
 }
 

@@ -59,15 +59,12 @@ pub fn index(ledger: &mut Ledger, tails: Vec<Tail>, count: u64, doubted: bool) -
 /// has those bytes.
 fn follow(ledger: &mut Ledger, &Entry { key, meta, .. }: &Entry, to: Extent) -> bool {
     let flow = ledger.catalog.index.get(key).filter(|it| it.meta == meta);
-    let Some(&from) = flow.and_then(|flow| flow.twins(&to).next()) else {
-        return false;
-    };
-    ledger.record(Change::Move {
-        key,
-        from,
-        segment: to.segment,
-        position: to.position,
+    let from = flow.and_then(|flow| match meta.length {
+        0 => flow.anchor.as_deref().or(Some(&to)),
+        _ => flow.twins(&to).next(),
     });
+    let Some(&from) = from else { return false };
+    ledger.record(Change::moved(key, from, to));
     true
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use crate::Error;
 use crate::buffer::Pool;
@@ -17,8 +18,14 @@ use crate::latch::Latch;
 /// time, so that a paused process does not blame its disks.
 pub const HUNG_TICKS: u32 = 10;
 
-/// Until then a disk whose reads hang may well return.
-pub const DEAD_TICKS: u32 = 60;
+/// The longest that a read is waited for: on a lone disk, or on one that is known to be slow.
+pub const PATIENT_TICKS: u32 = 60;
+
+/// A read has stalled after this many, which is well before anyone gives up on it.
+const STALLED_TICKS: u32 = HUNG_TICKS / 2;
+
+/// For so long after a stall, news of a read that it has failed may be on its way.
+const AFTERMATH: Duration = Duration::from_secs(3);
 
 /// A file system that is frozen can still be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +37,12 @@ enum Kind {
     Other,
 }
 
+impl Kind {
+    fn reads(self) -> bool {
+        matches!(self, Self::Read | Self::Open)
+    }
+}
+
 #[derive(Default)]
 struct Calls {
     tick: u32,
@@ -37,6 +50,10 @@ struct Calls {
     running: Vec<(Kind, u32)>,
     wrote_at: u32,
     read_at: u32,
+    /// When a stall last ended.
+    stalled_at: Option<Instant>,
+    /// A start has gone on without the disk, which has not been read since.
+    is_left_out: bool,
 }
 
 #[derive(Default)]
@@ -57,6 +74,10 @@ impl Calls {
         let oldest = self.running.iter().find(|(kind, _)| of(*kind));
         oldest.map_or(0, |(_, began)| self.tick - began)
     }
+
+    fn has_stalled_within(&self, time: Duration) -> bool {
+        self.stalled_at.is_some_and(|at| at.elapsed() < time)
+    }
 }
 
 impl Watch {
@@ -75,6 +96,27 @@ impl Watch {
         self.read_ticks().min(calls.tick - calls.read_at)
     }
 
+    /// Whether what cannot be read now may be readable once the disk answers, however long that takes.
+    pub fn is_stalled(&self) -> bool {
+        let calls = self.calls.lock();
+        self.read_ticks() >= STALLED_TICKS
+            || calls.is_left_out
+            || calls.has_stalled_within(AFTERMATH)
+    }
+
+    /// Whether a read has lately stalled and then ended, so that the next is worth waiting for.
+    pub fn is_slow(&self) -> bool {
+        let lately = Duration::from_secs(PATIENT_TICKS.into());
+        self.calls.lock().has_stalled_within(lately)
+    }
+
+    pub fn set_left_out(&self, is_left_out: bool) {
+        let mut calls = self.calls.lock();
+        if std::mem::replace(&mut calls.is_left_out, is_left_out) && !is_left_out {
+            calls.stalled_at = Some(Instant::now());
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.calls.lock().running.is_empty()
     }
@@ -90,10 +132,7 @@ impl Watch {
     fn judge(&self, calls: &Calls) {
         let silence = calls.age(|_| true).min(calls.tick - calls.wrote_at);
         self.hung.store(silence >= HUNG_TICKS, Relaxed);
-        (self.read_ticks).store(
-            calls.age(|kind| matches!(kind, Kind::Read | Kind::Open)),
-            Relaxed,
-        );
+        self.read_ticks.store(calls.age(Kind::reads), Relaxed);
     }
 
     fn note<T>(&self, kind: Kind, call: impl FnOnce() -> T) -> T {
@@ -105,6 +144,9 @@ impl Watch {
         let mut calls = self.calls.lock();
         let at = calls.running.iter().position(|it| *it == own);
         calls.running.remove(at.expect("it was added"));
+        if kind.reads() && calls.tick - own.1 >= STALLED_TICKS {
+            calls.stalled_at = Some(Instant::now());
+        }
         match kind {
             Kind::Write => calls.wrote_at = calls.tick,
             Kind::Read => calls.read_at = calls.tick,
@@ -304,5 +346,24 @@ impl File for Watched<dyn File> {
 
     fn punch(&self, offset: u64, length: u64) -> io::Result<()> {
         self.call(Kind::Other, move |file| file.punch(offset, length))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_counts_as_stalled_however_long_it_lasts_and_as_it_ends() {
+        let watch = Watch::default();
+        watch.note(Kind::Read, || watch.tick());
+        assert!(!watch.is_stalled() && !watch.is_slow());
+        watch.note(Kind::Read, || {
+            (0..100 * PATIENT_TICKS).for_each(|_| _ = watch.tick());
+            assert!(watch.is_stalled() && !watch.is_slow());
+        });
+        assert!(watch.is_slow());
+        watch.calls.lock().stalled_at = Some(Instant::now() - AFTERMATH);
+        assert!(!watch.is_stalled());
     }
 }

@@ -2,8 +2,8 @@
 """`data_lost` needs the copy to be gone, and a bad spot costs only the flow that lies on it.
 
 On one of a receiver's two disks, the read of one block never ends, as on a network volume that has lost one shard. All its other
-reads and writes work. The sources have been cleaned up. The other flows on that disk must stay readable. `--lone` gives the
-receiver only that disk. With `--control` the block does not hang. Needs root, FUSE and a loop device.
+reads and writes work. The sources have been cleaned up. The other flows on that disk must stay readable, and that one must
+give `unavailable` until the disk answers. `--lone` gives the receiver only that disk. With `--control` the block does not hang. Needs root, FUSE and a loop device.
 """
 
 import ctypes
@@ -179,13 +179,19 @@ with Cluster(4) as c:
             got = [(c.call(1, "GET", url, timeout=8)[1], data) for url, data in others]
             seen.append({"ok" if a == data else a["code"] for a, data in got})
         stuck = len(bad.held)
+        own = [c.call(1, "GET", first[0], timeout=40)[1]]
+        bad.let_go()
+        time.sleep(1)
+        own.append(c.call(1, "GET", first[0], timeout=40)[1])
+        own = ["ok" if it == first[1] else it["code"] for it in own]
     finally:
         bad.let_go()
         for host in list(c.daemons):
             c.kill(host)
         bad.remove()
 finish(
-    all(codes == {"ok"} for codes in seen),
-    "with %d reads stuck, 5 other flows of that disk give %s after 4 s, %s after 15 s and %s after 68 s"
-    % (stuck, *seen),
+    all(codes == {"ok"} for codes in seen)
+    and own == ["ok" if "--control" in sys.argv else "unavailable", "ok"],
+    "with %d reads stuck, 5 other flows of that disk give %s after 4 s, %s after 15 s and %s after 68 s; "
+    "the stuck flow then gives %s, and %s once the disk answers" % (stuck, *seen, *own),
 )

@@ -159,7 +159,9 @@ impl Engine {
         }
         let reader = self.environment.reader.read().unwrap().clone();
         match reader.and_then(|reader| reader.stalled_disk()) {
-            Some(disk) => self.unavailable(format!("the disk of {disk} has stopped answering")),
+            Some(disk) => self.unavailable(format!(
+                "the disk of {disk} has stopped answering, and unless that is the cause, {error}"
+            )),
             None => error,
         }
     }

@@ -93,7 +93,7 @@ fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Found {
         let (ledger, mut last) = (storage.ledger.lock_last(), None);
         found.count = ledger.catalog.version.count;
         for (key, flow) in ledger.catalog.index.flows_after(after).take(STEP_ITEMS) {
-            for extent in (flow.extents.iter()).filter(|e| segments.contains(&e.segment)) {
+            for extent in flow.places().filter(|e| segments.contains(&e.segment)) {
                 bytes += u64::from(extent.length);
                 let entry = Entry {
                     key,
@@ -135,8 +135,10 @@ fn copy(
         let count = extents.iter().take_while(fits).count();
         let group = extents.split_off(..count).expect("they were counted");
         let (mut end, mut starts) = (HEADER_BYTES, Vec::new());
+        let (empty, filled): (Vec<_>, Vec<_>) = group.iter().partition(|it| it.1.length == 0);
+        starts.extend(empty.into_iter().map(|(entry, at)| (entry, at, end as u32)));
         // A damaged extent stays where it is, for its reader to find.
-        for (entry, from, bytes) in fetch::read_sound(storage, &errands, group) {
+        for (entry, from, bytes) in fetch::read_sound(storage, &errands, &filled) {
             buffer[end..][..bytes.len()].copy_from_slice(&bytes);
             starts.push((entry, from, end as u32));
             end += bytes.len();

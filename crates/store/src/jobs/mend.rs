@@ -33,6 +33,7 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
 
     let read = read(storage, volume);
     let is_ours = read.as_ref().err().is_none_or(Error::is_fault);
+    let answers = !read.as_ref().is_err_and(Error::is_hang);
     let trial = read.is_ok().then(|| try_segment(storage, disk));
     let works = trial.as_ref().is_some_and(Result::is_ok);
     let mut has_any = survey(storage, volume, is_ours, works);
@@ -48,6 +49,9 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     }
     if journal.is_err() && !works && !has_any {
         disk.detach();
+    }
+    if answers {
+        storage.volumes[volume].watch.set_left_out(false);
     }
     storage.volumes[volume].measure();
     storage.volumes[volume].down.store(!works, Relaxed);

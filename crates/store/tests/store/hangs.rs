@@ -70,9 +70,20 @@ fn a_start_goes_on_without_a_disk_that_hangs_and_takes_it_up_later() {
     host.assert_holds(flows[1]);
     host.set("key", None);
     assert_eq!(host.lost, [flows[0].key]);
+    assert!(host.store.reader().stalled_disk().is_some());
     disks[0].hold_syncs(None);
     host.wait(|host| host.notices.iter().any(|it| it.contains("works again")));
     host.assert_holds(flows[0]);
+    eventually("no loss is doubted", || {
+        host.store.reader().stalled_disk().is_none()
+    });
+}
+
+#[test]
+fn a_disk_whose_reads_take_longer_than_the_patience_can_be_read() {
+    let (host, disks, flows) = start();
+    disks[0].state().read_time = Duration::from_secs(12);
+    eventually("it is read", || host.read(flows[0], 0..1).is_ok());
 }
 
 #[test]

@@ -269,3 +269,35 @@ fn another_stores_disk_is_refused_while_the_hosts_own_is_missing() {
     open(&[dead.clone(), own.clone()], "c", &["a"]).unwrap();
     open(&[dead, own], "d", &[]).unwrap();
 }
+
+#[test]
+fn empty_flows_are_found_without_the_journal_and_freed_with_their_coflow() {
+    for cannot_punch in [false, true] {
+        let disks = [MemoryDisk::default()];
+        disks[0].state().cannot_punch = cannot_punch;
+        let (mut host, mut kept) = (start(&disks), Vec::new());
+        for index in 0..3 {
+            kept.push(Flow::new(1, index, 0));
+            host.append(kept[index as usize], 0..0);
+            save_ballast(&mut host, index);
+        }
+        // The journal starts again from a snapshot, which the next start has to go by.
+        (0..40).for_each(|_| host.set("key", None));
+        host.store.close();
+        let host = start(&disks);
+        host.store.discard(Flow::new(2, 0, 0).key.ticket);
+        host.store.commit();
+        eventually("the space is free", || {
+            host.store.stats().disk_bytes < 100_000
+        });
+        host.store.close();
+        for _ in 0..2 {
+            JOURNALS.iter().for_each(|it| disks[0].remove(it).unwrap());
+            assert_starts_with(&disks, &kept);
+        }
+        let host = start(&disks);
+        (1..=2).for_each(|coflow| host.store.discard(Flow::new(coflow, 0, 0).key.ticket));
+        host.store.commit();
+        eventually("all is freed", || segments(&disks[0]).is_empty());
+    }
+}

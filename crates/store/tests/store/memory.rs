@@ -69,6 +69,8 @@ pub struct State {
     pub errno: Option<Errno>,
     /// How long each block of a segment takes to write.
     pub block_time: std::time::Duration,
+    /// How long each read takes.
+    pub read_time: std::time::Duration,
 }
 
 impl State {
@@ -316,6 +318,8 @@ fn assert_aligned(bytes: &[u8], offset: u64) {
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         assert_aligned(buffer, offset);
+        let read_time = self.disk.state().read_time;
+        std::thread::sleep(read_time);
         let mut state = self.disk.state();
         self.disk.0.1.wait_while(&mut state, |state| state.hangs);
         state.answer()?;
