@@ -10,6 +10,6 @@
 
 **Cost.** Disks that are moved to a machine with other keys and a used state directory are refused while one of them is missing. The message says what to do.
 
-**Left.** With no `$STATE_DIRECTORY`, which the package's service sets, the directory is still adopted: `foreign_directory_passes_with_no_state_directory.py` shows it. To close that, a reload would have to mark the directories with new keys. It is also adopted if no disk is missing and the others are empty.
+That left [hosts with no state directory](foreign-directory-passes-with-no-state-directory.md).
 
 **Tests.** `foreign_directory_ousts_own_disk.py`, and `another_stores_disk_is_refused_while_the_hosts_own_is_missing`.

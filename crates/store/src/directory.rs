@@ -17,7 +17,7 @@ use tagflow_protocol::HostId;
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
 use crate::latch::Latch;
-use crate::mountinfo::Mount;
+use crate::mountinfo::{Mount, is_mounted};
 use crate::mounts::{FORMAT_PREFIX, MOUNT_PREFIX, Mounts};
 use crate::{FORMAT_VERSION, carry};
 
@@ -70,7 +70,8 @@ impl Directory {
         let name = self.name();
         let path = std::path::absolute(&self.path).to("find", &name)?;
         let devices = |path: &Path| -> Vec<u64> {
-            let found = path.ancestors().filter_map(|path| path.metadata().ok());
+            let points = path.ancestors().filter(|path| is_mounted(path));
+            let found = points.filter_map(|point| point.metadata().ok());
             found.map(|metadata| metadata.dev()).collect()
         };
         let beneath = self.beneath.lock().clone();
@@ -94,7 +95,8 @@ impl Directory {
         }
         let metadata = handle.metadata().to("open", &name)?;
         let mut beneath = devices(&path.canonicalize().to("find", &name)?);
-        beneath.retain(|device| *device != metadata.dev());
+        let own = beneath.first().copied();
+        beneath.retain(|device| Some(*device) != own);
         *self.beneath.lock() = beneath;
         let kind = rustix::fs::fstatfs(&handle).map(|stats| stats.f_type as u32);
         let mut attached = Attached {

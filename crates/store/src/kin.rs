@@ -34,6 +34,10 @@ impl Keys {
         )
     }
 
+    pub fn include(&self, other: &Self) -> bool {
+        self.0.is_superset(&other.0)
+    }
+
     pub fn add(&mut self, more: &Self) {
         self.0.extend(more.0.iter().cloned());
     }

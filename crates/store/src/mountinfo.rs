@@ -46,6 +46,13 @@ impl Mount {
         table().into_iter().filter_map(source).collect()
     }
 
+    /// Whether its file system has the root, or the files that a container is given from outside.
+    pub fn is_on_system_disk(&self) -> bool {
+        let is_on =
+            |path: &str| Self::under(path.as_ref()).is_some_and(|it| it.device == self.device);
+        is_on("/") || is_on("/etc/hosts")
+    }
+
     fn is_whole(&self) -> bool {
         let is_btrfs = || rustix::fs::statfs(&self.point).is_ok_and(|it| it.f_type as u32 == BTRFS);
         let is_top = || (self.point.metadata()).is_ok_and(|it| it.ino() == SUBVOLUME_INODE);
@@ -69,6 +76,26 @@ fn table() -> Vec<(String, Mount)> {
     };
     let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
     Vec::from_iter(String::from_utf8_lossy(&table).lines().filter_map(parse))
+}
+
+/// By device, because a service's sandbox binds even an empty mount point onto itself. A Btrfs
+/// subvolume has its own even where it only lies in its parent.
+pub fn is_mounted(point: &Path) -> bool {
+    let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+    let lies_in = |parent: &Path| {
+        let ((device, own), (parents, above)) = (place(point)?, place(parent)?);
+        Some(device == parents && own == above.join(point.file_name()?))
+    };
+    point.parent().is_none_or(|parent| {
+        device(point).is_some_and(|it| Some(it) != device(parent)) && lies_in(parent) != Some(true)
+    })
+}
+
+/// A file's file system, and its path there.
+fn place(path: &Path) -> Option<(u64, PathBuf)> {
+    let (mount, path) = (Mount::under(path)?, path.canonicalize().ok()?);
+    let rest = path.strip_prefix(&mount.point).ok()?;
+    Some((mount.device, mount.root.join(rest)))
 }
 
 /// Whether both paths lead to one file.

@@ -4,12 +4,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::errand::{self, Errands};
 use crate::frame;
-use crate::mountinfo::{Mount, are_same, unescape};
+use crate::mountinfo::{Mount, are_same, is_mounted, unescape};
 use crate::watch::HUNG_TICKS;
 
 /// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
@@ -100,7 +99,11 @@ impl Mounts {
             .any(|it| self.remembered.contains(it));
         // A new disk may be mounted by a longer path too. Where its source is in sight, that tells.
         let may_be_bare = || {
-            let sources = mount.sources();
+            let mut sources = mount.sources();
+            // A subvolume of the system's disk may be an empty mount point too.
+            if mount.is_on_system_disk() && !self.listed.contains(&marker(&mount.point)) {
+                sources.retain(|source| *source != mount.point);
+            }
             sources.is_empty() || sources.iter().any(|it| self.bare_point(it).is_some())
         };
         (was_deeper && may_be_bare()).then_some(mount.point)
@@ -223,12 +226,6 @@ fn spellings(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
         })
     });
     given.into_iter().chain(followed)
-}
-
-/// By device, because a service's sandbox binds even an empty mount point onto itself.
-fn is_mounted(point: &Path) -> bool {
-    let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
-    (point.parent()).is_none_or(|parent| device(point).is_some_and(|d| Some(d) != device(parent)))
 }
 
 /// Whether a line of fstab is a bind mount, its source, and its mount point.

@@ -154,7 +154,7 @@ pub fn recover(
     }
     let storage = Arc::new(Storage {
         options,
-        keys,
+        keys: Latch::new(keys),
         volumes: Vec::from_iter(
             (disks.into_iter().zip(watches)).map(|(it, watch)| Volume::new(it, watch)),
         ),
@@ -218,11 +218,10 @@ fn latest(
     // Those that have this host's key come first, so that it is another that is named.
     let mut used = Vec::from_iter((0..opened.len()).filter(|&v| opened[v].found.version.is_some()));
     used.sort_by_key(|&volume| (!opened[volume].keys.overlap(own), volume != lead));
-    // A missing disk cannot speak against another store's, so the keys of earlier starts do. The
-    // host's own are not enough, since they can all be replaced between two starts.
+    // A disk that is missing, or passes for an empty one, cannot speak against another store's. So the
+    // host's keys do.
     let is_known = |one: &Opened| one.keys.overlap(own) || one.keys.overlap(&remembered);
-    if opened.iter().any(|one| !one.readable)
-        && !remembered.is_empty()
+    if (used.len() < opened.len() || opened.iter().any(|one| !one.readable))
         && !used.iter().any(|&volume| is_known(&opened[volume]))
         && let Some(&volume) = used.iter().find(|&&volume| !opened[volume].keys.is_empty())
     {

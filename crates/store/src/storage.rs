@@ -67,7 +67,7 @@ pub struct Outbox {
 /// their fields.
 pub struct Storage {
     pub options: Options,
-    pub keys: Keys,
+    pub keys: Latch<Keys>,
     pub volumes: Vec<Volume>,
     pub ledger: Latch<Ledger>,
     pub queue: Latch<Queue>,

@@ -98,6 +98,7 @@ impl Store {
         mounts.remember(&options.state_directories);
         let states = mounts.apart(&options.state_directories);
         options.remembered_keys = kin::remembered(&states);
+        options.state_directories.clone_from(&states);
         let disk = |path: &Path| {
             let disk = Directory::new(path, options.host, options.direct_io, mounts.clone());
             match options.fault_switches {
@@ -107,7 +108,7 @@ impl Store {
         };
         let disks = paths.into_iter().map(disk).collect();
         let (store, recovered) = Self::open_on(disks, options, notify)?;
-        store.storage.keys.remember(&states);
+        store.storage.keys.lock().remember(&states);
         Ok((store, recovered))
     }
 
@@ -123,6 +124,29 @@ impl Store {
         crew::start(&store.storage).to("start", "a disk thread")?;
         store.storage.announce();
         Ok((store, recovered))
+    }
+
+    /// Marks the directories with keys that the host has been given since the start, so that the next
+    /// start knows them for its own. A disk that is out of use gets them when it is mended.
+    pub fn add_keys(&self, keys: &[String]) {
+        let (new, mut known) = (kin::Keys::new(keys), self.storage.keys.lock());
+        if known.include(&new) {
+            return;
+        }
+        known.add(&new);
+        drop(known);
+        for volume in 0..self.storage.volumes.len() {
+            let (storage, new) = (self.storage.clone(), new.clone());
+            self.storage.gauges.run(move || {
+                let volume = &storage.volumes[volume];
+                if !volume.down.load(Relaxed) {
+                    new.mark(&*volume.disk);
+                    let _ = volume.disk.sync();
+                }
+            });
+        }
+        let states = self.storage.options.state_directories.clone();
+        self.storage.gauges.run(move || new.remember(&states));
     }
 
     /// Whether the buffers can take more. If not, drop data before the protocol sees it.

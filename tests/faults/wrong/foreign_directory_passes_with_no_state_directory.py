@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A host with no STATE_DIRECTORY must refuse another store's directory while its own disk is away. Needs root."""
 
 import os

@@ -119,8 +119,8 @@ class Device:
 
     def let_go(self):
         self.stuck = None
-        for reply in self.held:
-            os.write(self.fuse, reply)
+        while self.held:
+            os.write(self.fuse, self.held.pop())
 
     def remove(self):
         subprocess.run(["umount", self.point], check=False)

@@ -179,6 +179,12 @@ impl PrivateKeys {
         &self.former
     }
 
+    /// The starts of the public keys, present and former, by which the host's directories are known.
+    pub(crate) fn names(&self) -> Vec<String> {
+        let all = self.iter().chain(self.former());
+        Vec::from_iter(all.map(|key| hex::encode(&key.public().0[..8])))
+    }
+
     pub fn has(&self, public: PublicKey) -> bool {
         self.iter().any(|key| key.public() == public)
     }

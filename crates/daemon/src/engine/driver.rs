@@ -40,7 +40,6 @@ const CONTROL_RATION: (u64, Nanos) = (60, 200 * MILLISECOND);
 pub struct Driver {
     environment: Arc<Environment>,
     outside: Outside,
-    /// The starts of the host's public keys, by which its directories are known.
     key_names: Vec<String>,
     transport: transport::Config,
     sizing: Sizing,
@@ -80,8 +79,7 @@ impl Driver {
         if link.as_next_version {
             settings.versions = Versions::NEXT;
         }
-        let own = keys.iter().chain(keys.former());
-        let key_names = Vec::from_iter(own.map(|key| hex::encode(&key.public().0[..8])));
+        let key_names = keys.names();
         let peers = Peers::new(settings, keys, hosts, random() as u32);
         let mut wall = WallClock::new(&config.storage.dir[0], environment.fault_switches);
         let driver = Self {

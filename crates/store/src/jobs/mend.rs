@@ -89,14 +89,15 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, (Returned
     if !opened.readable {
         return Err(opened.fault.expect("it has a reason"));
     }
+    let keys = storage.keys.lock().clone();
     let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
     if let Some(found) = found {
-        let ours = (&mut ledger.catalog.version, &storage.keys);
+        let ours = (&mut ledger.catalog.version, &keys);
         kin::admit(ours, (found, &opened.keys), disk)?;
     }
     let (ours, heard) = (ledger.catalog.version, ledger.heard[volume]);
     drop(ledger);
-    storage.keys.mark(disk);
+    keys.mark(disk);
     let end_if_new = |id| {
         let space = &storage.ledger.lock().catalog.space;
         space.volume_of(id).is_none().then(|| space.end(id))

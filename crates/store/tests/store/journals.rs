@@ -263,10 +263,16 @@ fn another_stores_disk_is_refused_while_the_hosts_own_is_missing() {
     open(&[own.clone(), second], "a", &[]).unwrap();
     open(std::slice::from_ref(&foreign), "b", &[]).unwrap();
     dead.state().dead = true;
-    let refusal = open(&[dead.clone(), foreign], "a", &["a"]);
-    assert!(matches!(refusal, Err(Error::OtherKey(_))));
-    // Its own still serves after a change of keys, whether or not the old ones are remembered.
+    for (other, remembered) in [(&dead, &["a"][..]), (&MemoryDisk::default(), &[])] {
+        let refusal = open(&[other.clone(), foreign.clone()], "a", remembered);
+        assert!(matches!(refusal, Err(Error::OtherKey(_))));
+    }
+    // Its own still serves after a change of keys, if the old ones are remembered or it was told.
     open(&[dead.clone(), own.clone()], "c", &["a"]).unwrap();
+    let host = start(std::slice::from_ref(&own));
+    host.store.add_keys(&["d".into()]);
+    eventually("it is marked", || own.state().names.contains_key("key-d"));
+    drop(host);
     open(&[dead, own], "d", &[]).unwrap();
 }
 
