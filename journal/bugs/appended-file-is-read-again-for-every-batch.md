@@ -6,6 +6,11 @@
 
 **Cause.** It is the cost of [keeping two versions of one file out of a coflow](rewritten-source-completes-with-old-bytes.md): each batch finds the file changed.
 
-**Still open.** To skip the check for a file that has only grown would miss one that was rewritten in place with more bytes. One check at the seal would be right and linear, but senders do not hear of the seal. Neither was tried.
+**Fix.** A source keeps the lengths that its files first had. A new source, or a doubt, has it checked only if that names bytes which it may have seen. Bytes past the old end were in no earlier
+version, so each flow has what its file held when it was named. The sender remembers below which offset a check is still owed, for a later source that goes back there.
 
-**Test.** The script `appended_file_is_read_again_for_every_batch.py`, which is expected to fail.
+To skip the check for any file that has grown would miss one that was rewritten with more bytes. One check at the seal would be linear too, but a sender that died before it would leave two versions unchecked.
+
+**Cost.** 8 bytes for each extent, and 16 more for each path. A producer that is several batches ahead of its calls has each of them checked that many times.
+
+**Tests.** The script `appended_file_is_read_again_for_every_batch.py`, in which the sender now reads 200 MiB to send 200, and `a_batch_that_goes_back_in_a_grown_file_has_the_earlier_ones_checked`.

@@ -14,6 +14,6 @@ A source that has a writer from the start has digests, which show whether it is 
 **Cost.** A file that was closed at its submission, and then gains a writer that stays (an appender, say), fails its coflow after the host timeout if it had bytes left to send. So does a file with a
 lasting writer on a stand-in, or on a sender that cannot tell whether an earlier boot opened it.
 
-**Limit.** A sender that first opens a file after the rewrite has begun, because it was paused, cannot tell it from a file that always had a writer. Writers on other hosts of a network file system cannot be seen at all.
+**Limit.** A sender that first opens a file after the rewrite has begun needed [another fix](restarted-sender-sends-half-written-source.md). Writers on other hosts of a network file system cannot be seen at all.
 
 **Tests.** The script `half_written_source_completes.py`, `a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left`, and `a_source_that_always_had_a_writer_resumes_after_its_sender_restarts`.

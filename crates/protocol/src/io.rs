@@ -47,10 +47,9 @@ pub enum Output {
         late: bool,
         /// Give its digests, of a state that it really had, because some of it may have been sent.
         check: bool,
-        /// Wait until its files have no writer, who may be half-way through another version.
-        closed: bool,
-        /// Nothing is known of an earlier opening, so a writer that has long been idle may stay.
-        first_look: bool,
+        /// A file that was written after this Unix time is taken only once it has no writer, who may
+        /// be half-way through another version. With 0 that is every file.
+        finished_ns: u64,
     },
     CloseSource {
         token: u64,
@@ -84,8 +83,17 @@ pub struct SourceInfo {
     pub digests: Vec<Digest>,
     /// What disk format 2 made of its files' times, if it is quiet and no write can have left them as they were.
     pub format_2_stamp: Option<u64>,
-    /// For each of its files, a hash of the path, and one that changes when the file may have.
-    pub files: Vec<(u64, u64)>,
+    /// In the order in which it names them.
+    pub files: Vec<FileState>,
+}
+
+/// A file as an opening found it.
+#[derive(Clone, Copy, Debug)]
+pub struct FileState {
+    /// A hash of its path, and one that changes when the file may have.
+    pub path: u64,
+    pub state: u64,
+    pub length: u64,
 }
 
 /// What a host starts from. After a failed write or sync the driver drops its `Host`, recovers

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A closed file "is read once, however new it is", and one with a writer twice.
 
 A producer appends 1 MiB to its spill file, closes it, and adds that extent as a batch, 200 times. No byte that was named ever changes. The sender must

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read gives "one whole version of the source, or an error: never short, empty or mixed data".
 
 A finished, closed file is submitted while its receiver restarts. A second run of its job rewrites half of it in place, and stalls for longer than the

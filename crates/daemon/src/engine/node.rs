@@ -273,8 +273,7 @@ impl Node {
                 parts,
                 late,
                 check,
-                closed,
-                first_look,
+                finished_ns,
             } => {
                 // With no tenant, the coflow has been released since it asked.
                 let tenant = self.plane.tenant_of(ticket)?.to_owned();
@@ -287,8 +286,7 @@ impl Node {
                     roots: Box::new(move || confined.read().unwrap().get(&tenant, user)),
                     patience: self.host_timeout(),
                     check,
-                    closed,
-                    first_look,
+                    finished_ns,
                     token,
                     source,
                     parts,

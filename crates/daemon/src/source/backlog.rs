@@ -25,10 +25,8 @@ pub struct Wanted {
     pub late: bool,
     /// Some of it may have been sent before.
     pub check: bool,
-    /// It is to be taken only once its files have no writer.
-    pub closed: bool,
-    /// Or have not changed for all of `patience`.
-    pub first_look: bool,
+    /// A file that was written after this Unix time is taken only once it has no writer.
+    pub finished_ns: u64,
     /// Gives what the caller who named the source may send now.
     pub roots: Box<dyn Fn() -> Arc<Roots> + Send + Sync>,
     /// For how long it may hang, or keep changing.
@@ -260,8 +258,7 @@ impl Openings {
 
 fn attempt(wanted: Arc<Wanted>, pins: Arc<Pins>) -> Attempt {
     Box::pin(async move {
-        let mut measure = Measure::new(pins, wanted.check, wanted.closed, wanted.patience);
-        measure.first_look = wanted.first_look;
+        let mut measure = Measure::new(pins, wanted.check, wanted.finished_ns, wanted.patience);
         let outcome = measure.open(&wanted.source, wanted.parts).await;
         (outcome, measure.path)
     })

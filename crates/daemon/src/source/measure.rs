@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::manifest::{Extent, MAX_PATH_BYTES, MAX_SOURCE_BYTES, Source};
@@ -54,10 +54,8 @@ pub(super) struct Measure {
     pins: Arc<Pins>,
     /// An earlier opening may have sent some of the source.
     check: bool,
-    /// Its files must have no writer.
-    closed: bool,
-    /// Unless they have not changed for all of `patience`.
-    pub first_look: bool,
+    /// A file that was written after this Unix time must have no writer.
+    finished_ns: u64,
     patience: Nanos,
     opened: Opened,
     stamper: Stamper,
@@ -67,12 +65,11 @@ pub(super) struct Measure {
 }
 
 impl Measure {
-    pub fn new(pins: Arc<Pins>, check: bool, closed: bool, patience: Nanos) -> Self {
+    pub fn new(pins: Arc<Pins>, check: bool, finished_ns: u64, patience: Nanos) -> Self {
         Self {
             pins,
             check,
-            closed,
-            first_look: false,
+            finished_ns,
             patience,
             opened: Opened::default(),
             stamper: Stamper::new(),
@@ -111,20 +108,24 @@ impl Measure {
                 outcome => return outcome,
             }
         }
+        // A writer that is found while the submission is still unanswered is the caller's own.
+        let is_late =
+            SystemTime::UNIX_EPOCH + Duration::from_nanos(self.finished_ns) < SystemTime::now();
         let digests = self.pass(declared, false).await;
-        if !self.check && !quiet {
-            return digests;
-        }
+        let reads_twice = self.check || quiet;
         for at in 0..self.opened.runs.len() {
             let file = self.opened.runs[at].file.clone();
-            if self.must_be_closed(&file) || file.is_quiet() {
+            if reads_twice && (self.finished_ns == 0 || file.is_quiet()) {
                 let _visit = self.visit(&file, || ()).await?;
                 file.is_at_rest(&self.pins.roots)?;
+            } else if file.is_quiet() || (is_late && file.had_writer()) {
+                let _visit = self.visit(&file, || ()).await?;
+                file.is_finished(&self.pins.roots, self.finished_ns)?;
             }
             self.pause_if_due().await;
         }
         let digests = digests?;
-        if self.pass(declared, false).await? != digests {
+        if reads_twice && self.pass(declared, false).await? != digests {
             return Err(self.opened.runs[0].file.changed());
         }
         Ok(digests)
@@ -200,7 +201,10 @@ impl Measure {
             }
             Source::Partitioned { path, index } => {
                 let (parts, mut bounds) = (self.opened.parts, Vec::new());
-                let (file, index) = self.pin_with("", index, self.closed).await?;
+                let (file, index) = match self.pin_with("", index, false).await? {
+                    (_, found) if self.must_be_closed(&found) => self.pin("", index).await?,
+                    unguarded => unguarded,
+                };
                 if index.length != (u64::from(parts) + 1) * ENTRY_BYTES {
                     let cause = format!("is not an index of exactly {parts} partitions");
                     return Err(unusable(Code::BadManifest, &index.path, cause));
@@ -275,7 +279,7 @@ impl Measure {
                 (Some(file), pinned)
             }
         };
-        self.opened.files.push(pinned.hashes());
+        self.opened.files.push(pinned.state());
         match pinned.had_writer() && self.must_be_closed(&pinned) {
             true => Err(pinned.unfinished()),
             false => Ok((file, pinned)),
@@ -341,7 +345,7 @@ impl Measure {
                 at,
                 &mut [IoSliceMut::new(&mut bytes)],
                 Wait::AsNeeded,
-                self.closed && index.is_quiet(),
+                self.must_be_closed(index) && index.is_quiet(),
             )?;
             for bound in bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes) {
                 if bound < std::mem::replace(&mut previous, bound) {
@@ -387,7 +391,7 @@ impl Measure {
     }
 
     fn must_be_closed(&self, file: &Pinned) -> bool {
-        self.closed && !(self.first_look && file.had_rested(self.patience))
+        file.written_ns > self.finished_ns
     }
 
     fn is_pause_due(&self) -> bool {

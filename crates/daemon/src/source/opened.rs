@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tagflow_protocol::Digest;
-use tagflow_protocol::io::SourceInfo;
+use tagflow_protocol::io::{FileState, SourceInfo};
 
 use super::Roots;
 use super::cuts::Index;
@@ -47,7 +47,7 @@ pub struct Opened {
     pub(super) digests: Vec<Digest>,
     pub(super) format_2_stamp: Option<u64>,
     /// [`SourceInfo::files`], until they are taken.
-    pub files: Vec<(u64, u64)>,
+    pub files: Vec<FileState>,
 }
 
 /// A range of one file, which is not empty.

@@ -8,13 +8,14 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
+use tagflow_protocol::io::FileState;
 use tagflow_protocol::request::Code;
 
 use super::format_2::{Stamper, Times};
-use super::quiet::{Guard, Unrest, changed_ns, lacks_writer};
+use super::quiet::{Guard, Unrest, changed_ns, lacks_writer, written_ns};
 use super::roots::{Roots, io_fault};
 use super::{Fault, Wait, error};
 
@@ -48,6 +49,8 @@ pub(super) struct Pinned {
     identity: Identity,
     times: Times,
     changed_ns: u64,
+    /// See [`written_ns`].
+    pub written_ns: u64,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
@@ -95,6 +98,7 @@ impl Pinned {
                 Times::UNSOUND
             },
             changed_ns: changed_ns(&meta),
+            written_ns: written_ns(&meta),
             medium,
             guard,
             shows_writers,
@@ -117,6 +121,17 @@ impl Pinned {
         self.has_its_length(&file).map(drop)
     }
 
+    /// Succeeds unless it has been written since `finished_ns`, and has a writer.
+    pub fn is_finished(&self, roots: &Roots, finished_ns: u64) -> Result<(), Fault> {
+        let file = self.reopen(roots, Wait::AsNeeded)?;
+        let meta = file.metadata();
+        let meta = meta.map_err(|cause| io_fault(&self.path, cause))?;
+        match written_ns(&meta) > finished_ns && lacks_writer(&file) == Err(Unrest::Writer) {
+            true => Err(self.unfinished()),
+            false => Ok(()),
+        }
+    }
+
     /// Succeeds if `file` is this one, at its old length. Says whether its times are the same too.
     pub fn has_its_length(&self, file: &File) -> Result<bool, Fault> {
         let meta = file.metadata();
@@ -131,11 +146,13 @@ impl Pinned {
         self.identity.0
     }
 
-    /// Hashes of its path, and of all that its last change is likely to have moved.
-    pub fn hashes(&self) -> (u64, u64) {
+    pub fn state(&self) -> FileState {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        let state = (self.identity, self.length, self.changed_ns);
-        (hasher.hash_one(&self.path), hasher.hash_one(state))
+        FileState {
+            path: hasher.hash_one(&self.path),
+            state: hasher.hash_one((self.identity, self.length, self.changed_ns)),
+            length: self.length,
+        }
     }
 
     pub fn stamp(&self, stamper: &mut Stamper, range: &Range<u64>) {
@@ -144,12 +161,6 @@ impl Pinned {
 
     pub fn is_quiet(&self) -> bool {
         self.guard.is_ok()
-    }
-
-    /// Whether its last change before it was pinned is this long ago.
-    pub fn had_rested(&self, nanos: u64) -> bool {
-        let since = Duration::from_nanos(self.changed_ns.saturating_add(nanos));
-        SystemTime::UNIX_EPOCH + since <= SystemTime::now()
     }
 
     pub fn had_writer(&self) -> bool {

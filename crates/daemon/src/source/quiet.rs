@@ -98,13 +98,25 @@ pub(super) fn changed_ns(meta: &Metadata) -> u64 {
     seconds.wrapping_add(meta.ctime_nsec()) as u64
 }
 
-/// Whether the next change will get another status-change time.
-pub(super) fn is_old(meta: &Metadata) -> bool {
-    let tick = match meta.ctime_nsec() {
+/// The latest time at which its bytes can last have been written, by its times. A new name, mode or
+/// link moves only one of the two, and the other can be set to anything.
+pub(super) fn written_ns(meta: &Metadata) -> u64 {
+    let modified = meta.mtime().max(0).saturating_mul(1_000_000_000);
+    let modified = modified.saturating_add(meta.mtime_nsec()) as u64;
+    modified.min(changed_ns(meta)) + tick(meta).as_nanos() as u64
+}
+
+/// How far a file's times can be behind the clock.
+fn tick(meta: &Metadata) -> Duration {
+    match meta.ctime_nsec() {
         0 => Duration::from_secs(2),
         _ => Duration::from_millis(20),
-    };
-    SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns(meta)) + tick < SystemTime::now()
+    }
+}
+
+/// Whether the next change will get another status-change time.
+pub(super) fn is_old(meta: &Metadata) -> bool {
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns(meta)) + tick(meta) < SystemTime::now()
 }
 
 pub(super) fn lacks_writer(file: &File) -> Result<(), Unrest> {

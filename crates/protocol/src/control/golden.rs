@@ -312,14 +312,20 @@ fn additions() -> [(&'static str, String); 1] {
         flows: read.clone(),
     };
     let op = Op::Locate(FLOW, Standing::Receives, Some(readings.into()));
-    let (parts, poll) = (Vec::new(), Order::Poll(vec![(152, Run::cover([FLOW]))]));
+    let poll = Order::Poll(vec![(152, Run::cover([FLOW]))]);
+    let mut survey = Survey::of(&record(), Some(&batch()));
+    let mut parts = shares::split(&mut survey, 60, batch(), |_| true).into_values();
+    let mut part = parts.find(|part| !part.sends.is_empty()).unwrap();
+    part.after_ms = 167;
+    let (upto, parts) = (153, vec![part]);
+    let share = Share { upto, parts };
     let join = ToMember::Join(
         Brief {
             read: Some(read),
             ..brief()
         }
         .into(),
-        Share { upto: 153, parts },
+        share.clone(),
     );
     let (tally, reopened) = (TALLY, true);
     let delivered = ToSteward::Delivered(TICKET, 154, vec![(155, Delivery { tally, reopened })]);
@@ -343,6 +349,7 @@ fn additions() -> [(&'static str, String); 1] {
             },
         ),
         Message::Member(TICKET, join),
+        Message::Member(TICKET, ToMember::Order(168, Order::Add(share))),
         Message::Member(TICKET, ToMember::Order(156, poll)),
         Message::Steward(ID, delivered),
         Message::Steward(ID, ToSteward::Report(TICKET, report)),

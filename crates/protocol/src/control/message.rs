@@ -74,8 +74,13 @@ impl Message {
                     ..
                 },
             ) => additions::append(bytes, readings, as_next_version),
-            Self::Member(_, ToMember::Join(brief, _)) if let Some(read) = &brief.read => {
-                additions::append(bytes, read, as_next_version)
+            Self::Member(_, ToMember::Join(brief, share))
+                if brief.read.is_some() || share.is_dated() =>
+            {
+                additions::append(bytes, &(&brief.read, share.dates()), as_next_version)
+            }
+            Self::Member(_, ToMember::Order(_, Order::Add(share))) if share.is_dated() => {
+                additions::append(bytes, &share.dates(), as_next_version)
             }
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) if !senders.is_empty() => {
                 additions::append(bytes, senders, as_next_version)
@@ -112,8 +117,13 @@ impl Message {
                     ..
                 },
             ) => *readings = additions::added(bytes, length),
-            Self::Member(_, ToMember::Join(brief, _)) => {
-                brief.read = additions::added(bytes, length)
+            Self::Member(_, ToMember::Join(brief, share)) => {
+                let (read, dates) = additions::added(bytes, length).unwrap_or_default();
+                brief.read = read;
+                share.set_dates(dates);
+            }
+            Self::Member(_, ToMember::Order(_, Order::Add(share))) => {
+                share.set_dates(additions::added(bytes, length).unwrap_or_default())
             }
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) => {
                 *senders = additions::added(bytes, length).unwrap_or_default()
@@ -523,4 +533,20 @@ pub struct Decision {
 pub struct Share {
     pub upto: u32,
     pub parts: Vec<Part>,
+}
+
+impl Share {
+    fn is_dated(&self) -> bool {
+        self.parts.iter().any(|part| part.after_ms > 0)
+    }
+
+    fn dates(&self) -> Vec<u32> {
+        let parts = self.parts.iter().filter(|part| !part.sends.is_empty());
+        parts.map(|part| part.after_ms).collect()
+    }
+
+    fn set_dates(&mut self, dates: Vec<u32>) {
+        let parts = self.parts.iter_mut().filter(|part| !part.sends.is_empty());
+        parts.zip(dates).for_each(|(part, ms)| part.after_ms = ms);
+    }
 }

@@ -473,11 +473,13 @@ impl Cluster {
                         lengths,
                         opening: self.now,
                         format_2_stamp: Some(version),
-                        files: vec![(
-                            path.bytes()
+                        files: vec![tagflow_protocol::io::FileState {
+                            path: path
+                                .bytes()
                                 .fold(0, |hash, byte| hash << 8 | u64::from(byte)),
-                            version,
-                        )],
+                            state: version,
+                            length: self.flow_bytes,
+                        }],
                         digests: digests.take(parts as usize).collect(),
                     }
                 });

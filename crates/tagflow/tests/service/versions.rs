@@ -357,6 +357,35 @@ fn a_source_that_always_had_a_writer_resumes_after_its_sender_restarts() {
 }
 
 #[test]
+fn a_batch_that_goes_back_in_a_grown_file_has_the_earlier_ones_checked() {
+    let site = Site::running(3, 10.0);
+    let (client, path) = (site.client(1), site.source("a", 0).0);
+    for (grown, state) in [("oldmore", State::Complete), ("newmore", State::Failed)] {
+        let id = new_id();
+        block_on(client.submit(id, &Submission::open(None))).unwrap();
+        for (batch, offset) in [(0, 0), (1, 3), (2, 1)] {
+            if batch < 2 {
+                fs::write(&path, ["old", grown][batch as usize]).unwrap();
+            }
+            let extent = serde_json::json!({"path": path, "offset": offset, "length": 2});
+            let flows = serde_json::json!({"flows": [{"from": 0, "to": 1, "extents": [extent]}]});
+            let flows: Batch = serde_json::from_value(flows).unwrap();
+            let sent = block_on(async {
+                client.add(id, batch, &flows).await?;
+                client
+                    .read(id, FlowId { batch, index: 0 })
+                    .await?
+                    .bytes()
+                    .await
+            });
+            assert!(sent.is_ok() || batch == 2);
+        }
+        let _ = block_on(client.seal(id));
+        assert_eq!(block_on(client.wait(id)).unwrap().state, state);
+    }
+}
+
+#[test]
 fn a_source_with_the_same_crc_is_not_taken_for_the_verdicts() {
     let mut site = Site::running(4, 10.0);
     let path = site.path("in/a");

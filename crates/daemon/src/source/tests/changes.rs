@@ -134,7 +134,7 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
         open().set_len(LENGTH).unwrap();
         let early = (!opens_late).then(open);
         let source = disk.whole("in/a");
-        let mut measure = Measure::new(Pins::new(disk.roots.clone()), true, false, PATIENCE);
+        let mut measure = Measure::new(Pins::new(disk.roots.clone()), true, u64::MAX, PATIENCE);
         let mut opening = std::pin::pin!(measure.open(&source, 1));
         let mut poll = || {
             opening

@@ -24,7 +24,7 @@ struct Disk {
     opener: Opener,
     reports: mpsc::Receiver<(u64, Result<Opened, Error>)>,
     check: bool,
-    closed: bool,
+    finished_ns: u64,
 }
 
 /// Each token has a coflow of its own.
@@ -61,7 +61,7 @@ impl Disk {
             opener,
             reports,
             check: false,
-            closed: false,
+            finished_ns: u64::MAX,
         }
     }
 
@@ -105,8 +105,7 @@ impl Disk {
             parts,
             late,
             check: self.check,
-            closed: self.closed,
-            first_look: false,
+            finished_ns: self.finished_ns,
             roots: Box::new(move || roots.clone()),
             patience: PATIENCE,
         }

@@ -45,7 +45,7 @@ fn a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left() {
     for mut disk in Disk::each() {
         let path = disk.write("in/a", "old old");
         let open = || fs::File::options().write(true).open(&path).unwrap();
-        (disk.check, disk.closed) = (true, true);
+        (disk.check, disk.finished_ns) = (true, 0);
         let writer = open();
         writer.write_all_at(b"new", 0).unwrap();
         let error = disk.open(disk.whole("in/a"), 1).unwrap_err();
@@ -58,6 +58,36 @@ fn a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left() {
         drop(writer);
         let digest = tagflow_store::digest::of(b"new new");
         assert_eq!(disk.answer(1).unwrap().info().digests, [digest]);
+    }
+}
+
+#[test]
+fn a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission() {
+    for name in ["in/data", "in/index"] {
+        let mut disk = Disk::new();
+        disk.write("in/data", "0123456789");
+        disk.write_index("in/index", &[0, 4, 10]);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        disk.finished_ns = now.as_nanos() as u64;
+        let writer = fs::File::options()
+            .write(true)
+            .open(disk.path(name))
+            .unwrap();
+        fs::hard_link(disk.path(name), disk.path("in/link")).unwrap();
+        for (source, parts) in cut_sources(&disk) {
+            disk.open(source, parts).unwrap();
+        }
+        writer.write_all_at(&[0], 0).unwrap();
+        for (source, parts) in cut_sources(&disk) {
+            assert_eq!(
+                disk.open(source, parts).unwrap_err().code,
+                Code::SourceChanged
+            );
+        }
+        drop(writer);
+        for (source, parts) in cut_sources(&disk) {
+            disk.open(source, parts).unwrap();
+        }
     }
 }
 

@@ -136,6 +136,10 @@ impl Context {
         self.clock.wall_ms(self.now)
     }
 
+    pub fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
     pub fn running_ms(&self) -> u64 {
         self.running.ms(self.now)
     }

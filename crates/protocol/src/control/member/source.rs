@@ -1,5 +1,6 @@
 //! One source on its sending host, and the flows that it feeds.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use crate::control::message::ToMember;
 use crate::control::shares::{Feed, Targets};
 use crate::control::sums::MOST_NARROW_FLOWS;
 use crate::control::tally::{Tally, content_term, format_2_term};
-use crate::io::{Output, SourceInfo, SourceRef};
+use crate::io::{FileState, Output, SourceInfo, SourceRef};
 use crate::request::{Code, Error};
 use crate::transport::{Outgoing, Port};
 use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Stamp, manifest};
@@ -113,6 +114,10 @@ pub struct Source {
     checked: bool,
     /// And to wait until it has no writer.
     closed: bool,
+    /// On the wall clock. What was written by then was not written after the submission's answer.
+    pub submitted_ns: u64,
+    /// The lengths that the files of its extents had at first.
+    first_lengths: Box<[u64]>,
     /// A receiver asked for it again, and must hear if it cannot have it.
     asked: bool,
     /// A receiver then had no room for it.
@@ -138,6 +143,8 @@ impl Source {
             recorded: None,
             checked: false,
             closed: false,
+            submitted_ns: 0,
+            first_lengths: Box::default(),
             asked: false,
             declined: false,
             again: false,
@@ -148,17 +155,37 @@ impl Source {
         self.wanted.len()
     }
 
-    pub fn paths(&self) -> Vec<String> {
+    pub fn paths(&self) -> Vec<Cow<'_, str>> {
         match self.files.unwrapped() {
             manifest::Source::Extents { extents, .. } => {
-                extents.iter().map(|extent| extent.path.clone()).collect()
+                extents.iter().map(|it| it.path.as_str().into()).collect()
             }
-            manifest::Source::Partitioned { path, index } => vec![path.clone(), index.clone()],
+            manifest::Source::Partitioned { path, index } => vec![path.into(), index.into()],
             manifest::Source::Slices { prefix, files, .. } => {
                 let names = files.iter().flat_map(|(data, index)| [data, index]);
-                names.map(|name| prefix.clone() + name).collect()
+                names.map(|name| (prefix.clone() + name).into()).collect()
             }
             manifest::Source::AsUser { .. } => Vec::new(),
+        }
+    }
+
+    /// Where the bytes that it takes from its `nth` path start, or 0 if an index says.
+    pub fn start_in(&self, nth: usize) -> u64 {
+        match self.files.unwrapped() {
+            manifest::Source::Extents { extents, .. } => extents.get(nth).map_or(0, |it| it.offset),
+            _ => 0,
+        }
+    }
+
+    /// Whether the file of its `nth` path may have had a byte at `offset` when it was first opened.
+    pub fn has_seen(&self, nth: usize, offset: u64) -> bool {
+        offset == 0 || self.first_lengths.get(nth).is_none_or(|&it| offset < it)
+    }
+
+    pub fn note_lengths(&mut self, files: &[FileState]) {
+        let has_extents = matches!(self.files.unwrapped(), manifest::Source::Extents { .. });
+        if has_extents && self.first_lengths.is_empty() {
+            self.first_lengths = files.iter().map(|file| file.length).collect();
         }
     }
 
@@ -275,7 +302,8 @@ impl Source {
             return;
         }
         // With no digest to compare, only a writer's leaving shows that a version is whole.
-        self.closed = phase == Phase::Undecided && self.again && self.content().is_none();
+        let has_no_digest = self.fingerprint.is_some_and(|it| it.content.is_none());
+        self.closed = phase == Phase::Undecided && has_no_digest;
         self.ask_driver(cx, tokens, net, phase);
     }
 
@@ -308,8 +336,12 @@ impl Source {
             parts: self.parts() as u32,
             late: self.late && phase == Phase::Undecided && self.fingerprint.is_none(),
             check: self.checked,
-            closed: self.closed,
-            first_look: self.fingerprint.is_none(),
+            finished_ns: match (self.closed, phase, self.fingerprint) {
+                (true, ..) => 0,
+                (_, Phase::Undecided, None) => self.submitted_ns,
+                // A digest shows whether it is the same.
+                _ => u64::MAX,
+            },
         });
     }
 

@@ -1,9 +1,10 @@
 //! A member's sending side: opens its sources, and offers their flows until they are delivered.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::intake::Intake;
 use super::source::{Fingerprint, Phase, Source, Tokens};
@@ -14,7 +15,7 @@ use crate::control::earlier;
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
 use crate::control::tally::Tally;
-use crate::io::SourceInfo;
+use crate::io::{FileState, SourceInfo};
 use crate::on_demand::{Blank, OnDemand};
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -53,10 +54,18 @@ struct Own {
     reopening: u32,
     /// How many owe the steward a sum that they do not know yet.
     unsummed: u32,
-    /// [`SourceInfo::files`], as they were last found before the verdict.
-    files: FxHashMap<u64, u64>,
+    /// [`SourceInfo::files`], by path, until the verdict.
+    files: FxHashMap<u64, Seen>,
     /// Sources that may have been written to, and when to open them again.
     shaken: Option<Box<(Vec<FlowId>, Nanos)>>,
+}
+
+/// A file as it was last found.
+struct Seen {
+    state: u64,
+    length: u64,
+    /// Some source may have taken it in another state, which had the bytes before this offset.
+    stale_below: u64,
 }
 
 impl Blank for Own {
@@ -217,6 +226,7 @@ impl Sources {
         start: Option<u32>,
         again: bool,
     ) {
+        let submitted_ns = (cx.clock()).unanswered_until(cx.now(), self.ticket, part.after_ms);
         for sends in part.sends {
             for feed in sends.feeds {
                 let flow = FlowId {
@@ -243,6 +253,7 @@ impl Sources {
                 let stored = self.own.stored.edit(|all| all.remove(&flow));
                 self.with(flow, |source| {
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
+                    source.submitted_ns = submitted_ns;
                     if start.is_some() {
                         source.open(cx, tokens, net, Phase::Undecided);
                     }
@@ -301,17 +312,47 @@ impl Sources {
         self.own.absent.edit(|all| all.remove(&first));
         accepted?;
         // An earlier source may be delivered and closed, so that no read can see its file change.
-        let mut has_changed = false;
-        for (path, state) in files.into_iter().flatten() {
-            has_changed |= (self.own.files.insert(path, state)).is_some_and(|old| old != state);
-        }
-        if has_changed && is_new {
+        if files.is_some_and(|files| self.note_files(first, &files, is_new)) {
             self.check_files_of(cx, (net, tokens), &[first]);
             return Ok(());
         }
         self.own.intake.push(first, parts);
         self.offer_opened(cx, net);
         Ok(())
+    }
+
+    /// Says whether a new source names bytes that another may have seen in another version. One that
+    /// names only what has been appended does not.
+    fn note_files(&mut self, first: FlowId, files: &[FileState], is_new: bool) -> bool {
+        let own = &mut *self.own;
+        let Some(source) = own.sources.get_mut(&first) else {
+            return false;
+        };
+        source.note_lengths(files);
+        let mut is_due = false;
+        for (
+            nth,
+            &FileState {
+                path,
+                state,
+                length,
+            },
+        ) in files.iter().enumerate()
+        {
+            let seen = own.files.entry(path).or_insert(Seen {
+                state,
+                length,
+                stale_below: 0,
+            });
+            if seen.state != state {
+                seen.stale_below = seen.stale_below.max(seen.length).max(1);
+                (seen.state, seen.length) = (state, length);
+            }
+            if is_new && source.start_in(nth) < seen.stale_below {
+                (is_due, seen.stale_below) = (true, source.start_in(nth));
+            }
+        }
+        is_due
     }
 
     /// Offers the flows of the opened sources whose slice has come.
@@ -341,15 +382,23 @@ impl Sources {
         self.check_files_of(cx, (net, tokens), &firsts);
     }
 
-    /// Checks these sources. What other flows have taken from the same files must still be there too.
+    /// Checks these sources, and the others that may have seen another version of their bytes.
     fn check_files_of(&mut self, cx: &mut Context, (net, tokens): Links, firsts: &[FlowId]) {
-        let sources = firsts
-            .iter()
-            .filter_map(|first| self.own.sources.get(first));
-        let paths: FxHashSet<String> = sources.flat_map(|source| source.paths()).collect();
-        let shares_a_file =
-            |source: &Source| source.paths().iter().any(|path| paths.contains(path));
-        self.check_again(cx, (net, tokens), shares_a_file);
+        let mut starts = FxHashMap::<String, u64>::default();
+        for source in firsts.iter().filter_map(|it| self.own.sources.get(it)) {
+            for (nth, path) in source.paths().into_iter().enumerate() {
+                let start = starts.entry(path.into_owned()).or_insert(u64::MAX);
+                *start = source.start_in(nth).min(*start);
+            }
+        }
+        let firsts = BTreeSet::from_iter(firsts);
+        let is_due = |first, source: &Source| {
+            let has_seen = |(nth, path): (_, &Cow<str>)| {
+                (starts.get(&**path)).is_some_and(|&start| source.has_seen(nth, start))
+            };
+            firsts.contains(&first) || source.paths().iter().enumerate().any(has_seen)
+        };
+        self.check_again(cx, (net, tokens), is_due);
     }
 
     /// When to call [`Self::on_timer`].
@@ -365,14 +414,15 @@ impl Sources {
         &mut self,
         cx: &mut Context,
         (net, tokens): Links,
-        chosen: impl Fn(&Source) -> bool,
+        chosen: impl Fn(FlowId, &Source) -> bool,
     ) {
         let sources = self
             .own
             .sources
             .iter()
             .filter(|_| self.phase == Phase::Undecided);
-        let sources = sources.filter(|(_, source)| source.fingerprint.is_some() && chosen(source));
+        let sources = sources
+            .filter(|(first, source)| source.fingerprint.is_some() && chosen(**first, source));
         for first in sources.map(|(&first, _)| first).collect::<Vec<_>>() {
             self.with(first, |source| {
                 source.open(cx, tokens, net, Phase::Undecided)

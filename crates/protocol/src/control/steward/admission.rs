@@ -8,6 +8,7 @@ use super::crew::{Crew, Farewell, Phase};
 use super::quota::check_quota;
 use super::{Asked, Steward};
 use crate::Nanos;
+use crate::control::config::SENDERS_GRACE;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Full, Op};
 use crate::control::record::{self, Leases, Log, Record, Saved, Tip};
@@ -27,6 +28,8 @@ pub struct Draft {
     pub log: Log,
     /// Members that have not answered by then cannot hold up admission.
     pub until: Nanos,
+    /// Nor can silent senders after this.
+    pub grace_until: Nanos,
     /// Until then its caller can do without word of the admission.
     quiet_until: Nanos,
 }
@@ -60,7 +63,7 @@ impl Steward {
             (None, None) => {}
         }
         self.crew = Some(crew);
-        let until = cx.now() + cx.link().patience();
+        let until = cx.now() + cx.link().patience().max(SENDERS_GRACE);
         let quiet_until = (cx.now() + cx.link().patience() / QUIET_DIVISOR).min(ask.waits_until);
         self.draft = Some(Box::new(Draft {
             quiet_until,
@@ -68,6 +71,7 @@ impl Steward {
             record,
             log,
             until,
+            grace_until: cx.now() + SENDERS_GRACE,
         }));
     }
 
@@ -111,7 +115,8 @@ impl Steward {
             {
                 self.deny(cx, &asked, error);
             }
-        } else if (crew.has_waited(cx, draft.until) || crew.checked(cx) == crew.shared)
+        } else if (crew.has_waited(cx, draft.until)
+            || crew.checked(cx, cx.now() < draft.grace_until) == crew.shared)
             && let Some(draft) = self.draft.take()
         {
             assert!(self.term.value.is_none(), "an ID is admitted once");

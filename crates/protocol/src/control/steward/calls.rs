@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::crew::{Crew, Phase, Stocktaking};
 use super::quota::check_quota;
 use super::{Asked, Steward};
-use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES};
+use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, SENDERS_GRACE};
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Op, Readings, Standing};
 use crate::control::record::expired;
@@ -43,6 +43,7 @@ pub enum Hold {
     /// For members to check the batch at this position in the log.
     Added {
         position: u32,
+        since: Nanos,
         until: Nanos,
     },
     Verdict {
@@ -80,6 +81,16 @@ impl Held {
 
     pub fn has_readings(&self) -> bool {
         matches!(self.hold, Hold::Readings(_))
+    }
+
+    /// Where its batch or reroute is in the log, and when the call came.
+    pub fn addition(&self) -> Option<(u32, Nanos)> {
+        match self.hold {
+            Hold::Added {
+                position, since, ..
+            } => Some((position, since)),
+            _ => None,
+        }
     }
 
     pub fn awaits_checks(&self) -> bool {
@@ -157,8 +168,12 @@ impl Steward {
                     Some(number) => self.add(cx, record, number, entry)?,
                     None => self.reroute(cx, record, &ask.caller, entry)?,
                 };
-                let until = cx.now() + cx.link().patience();
-                return Ok(Hold::Added { position, until });
+                let (since, until) = (cx.now(), cx.now() + cx.link().patience().max(SENDERS_GRACE));
+                return Ok(Hold::Added {
+                    position,
+                    since,
+                    until,
+                });
             }
             Op::Wait | Op::Watch(_) if record.verdict.is_some() => {}
             Op::Wait => return Ok(wait(cx, record, None)),
@@ -293,7 +308,7 @@ impl Steward {
     /// Answers the held calls that can be.
     pub(super) fn answer_held(&mut self, cx: &mut Context) {
         self.share_with_rejoiners(cx);
-        let mut checked = None;
+        let mut checked = [None; 2];
         let mut calls = self.held.take();
         calls.retain_mut(|held| {
             let chosen = held.write <= self.term.chosen.number;
@@ -327,7 +342,7 @@ impl Steward {
         &mut self,
         cx: &mut Context,
         held: &mut Held,
-        checked: &mut Option<u32>,
+        checked: &mut [Option<u32>; 2],
     ) -> Option<Answer> {
         if let Hold::Error(error) = &held.hold {
             return Some(Answer::Error(error.clone()));
@@ -367,8 +382,17 @@ impl Steward {
             (Hold::Progress { until }, Some(crew)) if !decided => {
                 (*until <= cx.now() || crew.has_answered(cx)).then_some(Ok(()))?
             }
-            (Hold::Added { position, until }, Some(crew)) if !decided => {
-                let checked = *checked.get_or_insert_with(|| crew.checked(cx));
+            (
+                Hold::Added {
+                    position,
+                    since,
+                    until,
+                },
+                Some(crew),
+            ) if !decided => {
+                let in_grace = cx.now() < *since + SENDERS_GRACE;
+                let checked = *checked[usize::from(in_grace)]
+                    .get_or_insert_with(|| crew.checked(cx, in_grace));
                 let settled = checked > *position || crew.has_waited(cx, *until);
                 (settled && crew.fault().is_none()).then_some(Ok(()))?
             }

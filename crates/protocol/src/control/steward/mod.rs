@@ -29,6 +29,7 @@ use self::lease::Lease;
 use self::readings::Recording;
 use self::receivers::Receivers;
 use self::term::{Outcome, Term};
+use super::config::SENDERS_GRACE;
 use super::context::{Context, Stewardship, Timer};
 use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
@@ -335,7 +336,8 @@ impl Steward {
             return;
         };
         let crew = self.crew.get_or_insert_with(|| {
-            let mut crew = Crew::resume(cx, self.id, &self.term, record);
+            let calls = self.held.iter().filter_map(Held::addition);
+            let mut crew = Crew::resume(cx, self.id, &self.term, record, calls);
             let poll = |held: &mut Held| held.poll_new_crew(cx, &mut crew);
             self.held.edit(|all| all.iter_mut().for_each(poll));
             crew
@@ -349,6 +351,9 @@ impl Steward {
             self.term.log.starts_with(record.tip),
             "chosen batches stay in the log"
         );
+        if crew.shared < record.tip.len {
+            crew.note_calls(cx, self.held.iter().filter_map(Held::addition));
+        }
         // Two clients may race for one batch number, so a batch moves only once it is chosen.
         while crew.shared < record.tip.len {
             let entry = self.term.log.get(crew.shared);
@@ -456,6 +461,7 @@ impl Steward {
         let checking = self.draft.is_some() || self.held.iter().any(Held::awaits_checks);
         let own = [
             self.draft.as_ref().map(|draft| draft.until),
+            self.draft.as_ref().map(|draft| draft.grace_until),
             self.next_look_at_lease(cx),
             self.recording.next_at,
             self.crew.as_ref().and_then(|crew| crew.note_at),
@@ -469,10 +475,12 @@ impl Steward {
             .held
             .iter()
             .map(|held| held.deadline(self.term.chosen.number));
+        let graces = self.held.iter().filter_map(Held::addition);
         let ahead = own
             .into_iter()
             .chain(held)
             .flatten()
+            .chain(graces.map(|(_, since)| since + SENDERS_GRACE))
             .filter(|&at| at > cx.now());
         earlier(ahead.min(), self.term.deadline(cx))
     }

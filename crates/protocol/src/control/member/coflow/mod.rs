@@ -304,7 +304,7 @@ impl Member {
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
             Order::Recheck if !self.is_decided() => {
-                (self.sources).check_again(cx, (net, &mut all.tokens), |_| true);
+                (self.sources).check_again(cx, (net, &mut all.tokens), |_, _| true);
             }
             Order::Resend(..) | Order::Recheck => {}
             Order::Retell => {

@@ -181,6 +181,8 @@ pub struct Crew {
     members: Vec<MemberView>,
     /// How much of the log has been shared out.
     pub shared: u32,
+    /// [`Part::after_ms`] by position in the log, for the calls that this term has taken.
+    dates: Sparse<BTreeMap<u32, u32>>,
     /// Why the coflow cannot complete, in the order heard: by each member's word, or by the log's.
     faults: Sparse<Vec<(Option<HostId>, Error)>>,
     /// For each silent sender, what its receivers have been asked.
@@ -218,6 +220,7 @@ impl Crew {
             survey: Survey::of(record, whole),
             members: Vec::new(),
             shared: 0,
+            dates: Sparse::default(),
             faults: Sparse::default(),
             rounds: Sparse::default(),
             gathering: (record.sums == SourceSums::Unknown).then(Box::default),
@@ -234,10 +237,17 @@ impl Crew {
     }
 
     /// Gathers the crew of a coflow that an earlier term admitted.
-    pub fn resume(cx: &mut Context, id: CoflowId, term: &Term, record: &Record) -> Self {
+    pub fn resume(
+        cx: &mut Context,
+        id: CoflowId,
+        term: &Term,
+        record: &Record,
+        calls: impl Iterator<Item = (u32, Nanos)>,
+    ) -> Self {
         let first = (record.whole.is_some() && term.log.len() > 0).then(|| term.log.get(0));
         let whole = first.and_then(Entry::unpack);
         let mut crew = Self::new(cx, id, term.ballot(), record, whole.as_ref());
+        crew.note_calls(cx, calls);
         crew.shared = record.tip.len;
         crew.announced = record.verdict.is_some();
         crew.share_again(cx, &term.log, record, Phase::Admitted, |_| true);
@@ -245,6 +255,21 @@ impl Crew {
         (crew.members.iter_mut()).for_each(|member| member.awaited_since = 0);
         crew.recall_tallies(&term.log);
         crew
+    }
+
+    /// Takes the positions and times of the calls that wait for batches and reroutes.
+    pub fn note_calls(&mut self, cx: &Context, calls: impl Iterator<Item = (u32, Nanos)>) {
+        for (position, at) in calls.filter(|call| call.0 >= self.shared) {
+            let ms = cx.clock().ms_after(self.survey.profile.ticket, at);
+            self.dates.edit(|all| _ = all.entry(position).or_insert(ms));
+        }
+    }
+
+    /// Dates a part of the batch at this position.
+    fn date(&self, part: &mut Part, position: u32) {
+        let position = part.change.as_ref().map_or(position, |it| it.position);
+        let date = self.dates.get(&position).filter(|_| !part.sends.is_empty());
+        part.after_ms = date.copied().unwrap_or(0);
     }
 
     pub fn ticket(&self) -> Ticket {
@@ -307,7 +332,8 @@ impl Crew {
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
         self.members
             .reserve_exact(parts.len().saturating_sub(self.members.len()));
-        for (host, part) in parts {
+        for (host, mut part) in parts {
+            self.date(&mut part, position);
             let Some(at) = self.find(host) else {
                 self.join(
                     cx,
@@ -399,7 +425,8 @@ impl Crew {
                     }
                 }
             }
-            for (host, part) in parts {
+            for (host, mut part) in parts {
+                self.date(&mut part, position);
                 shares.entry(host).or_default().push(part);
             }
         }
@@ -633,14 +660,16 @@ impl Crew {
         hosts.find(|&host| cx.link().silence(host) >= span)
     }
 
-    /// How many of the log's batches every member that answers has checked.
-    pub fn checked(&self, cx: &Context) -> u32 {
+    /// How many of the log's batches every member that answers has checked. `in_grace`, a silent
+    /// sender counts too.
+    pub fn checked(&self, cx: &Context, in_grace: bool) -> u32 {
         let lagging = self
             .members
             .iter()
             .filter(|member| member.checked < member.shared);
         lagging.fold(self.shared, |least, member| {
-            let lower = member.checked < least && !cx.link().is_silent(member.host);
+            let lower = member.checked < least
+                && ((in_grace && member.sends > 0) || !cx.link().is_silent(member.host));
             if lower { member.checked } else { least }
         })
     }
