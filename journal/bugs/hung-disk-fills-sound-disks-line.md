@@ -6,6 +6,11 @@
 
 **Cause.** A burst waits in the line of its first cold device, and can hang on its second. Sixteen such fill the sound disk's line.
 
-**Still open.** One line for all bursts of several disks would cut a host of twelve disks from 24 reads at once to two. A line for each set of disks would let one dead disk take all 64 threads. Neither was tried. A stuck read should instead be charged to the device that it is in, which needs the cursor to say so.
+**Fix.** A cursor shows which device it is in, and since when. A read that has been in one file for 250 ms moves to that device's line. A burst whose turn comes, and that needs a disk on which more reads hang than
+on its own, goes to that disk's line. Without that second rule the sound line would feed the dead disk all 64 threads.
 
-**Test.** The script `hung_disk_fills_sound_disks_line.py`, which is expected to fail.
+One line for all bursts of several disks would cut a host of twelve disks from 24 reads at once to two. A line for each set of disks would let one dead disk take every thread.
+
+**Cost.** A clock reading for each extent. While 16 reads hang on a disk, fragmented bursts that need it wait too, even if their bytes are cached.
+
+**Tests.** The script `hung_disk_fills_sound_disks_line.py`, and `bursts_that_hang_on_their_second_disk_count_against_that_one`.

@@ -8,7 +8,7 @@
 
 **Fix.** Each load keeps the hold until the socket has it, and the hold then lasts until the socket is empty. It also ends at the connection's next call, and when the client leaves, so keep-alive cannot prolong it. A connection that is to close after a read shuts its sending side, and stays until it has drained.
 
-Over TCP the daemon sees only what the client's kernel has acknowledged. A client that spends longer than the lease on bytes that it already has must make calls meanwhile, as [the command does](lease-lapses-under-stalled-read-command.md).
+TCP needed [more](lease-lapses-under-tcp-reader.md). A client that spends longer than the lease on bytes that it already has must make calls meanwhile, as [the command does](lease-lapses-under-stalled-read-command.md).
 
 **Cost.** A lease can end 100 ms later. Each read's timer task lives until the connection's next call, or for 20 ms.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The path is kept as far as it was resolved.
 
-**Limit.** A further link that lies on the slow mount itself is not followed until a restart. The log says so, but `check` does not.
+A link on the slow mount itself needed [more](link-on-slow-mount-is-not-followed.md).
 
 **Test.** The script `slow_mount_at_start_loses_linked_root.py`.

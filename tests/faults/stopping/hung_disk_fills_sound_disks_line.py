@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A source whose read hangs is set aside after 250 ms, and stops no other.
 
 A sender has two disks, and one stops answering. One coflow has 20 flows that each join a block from the sound disk and one from

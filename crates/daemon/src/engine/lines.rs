@@ -25,6 +25,13 @@ pub struct Task {
     token: u64,
     serial: u64,
     since: Nanos,
+    /// When it was last seen to reach another file.
+    stepped_at: Nanos,
+}
+
+pub trait Burst {
+    /// Whether it may have to wait for this device.
+    fn needs(&self, device: u64) -> bool;
 }
 
 struct Line<J> {
@@ -100,7 +107,7 @@ impl<J> Line<J> {
     }
 }
 
-impl<J> Lines<J> {
+impl<J: Burst> Lines<J> {
     /// `burst` is the time that one takes on the link.
     pub fn new(depth: usize, burst: Nanos) -> Self {
         Self {
@@ -144,35 +151,85 @@ impl<J> Lines<J> {
     }
 
     pub fn take(&mut self, now: Nanos) -> Option<(Task, J)> {
-        let (depth, lines) = (self.depth, self.lines.iter_mut());
-        let open = lines.filter(|(obstacle, line)| line.openings(now, **obstacle, depth) > 0);
-        let (&obstacle, line) = open.min_by_key(|(_, line)| line.tasks.len())?;
-        let place = match line.is_turn(0) {
-            true => *line.jobs.keys().min_by_key(|place| place.1)?,
-            false => *line.jobs.keys().next()?,
+        let found = loop {
+            let (depth, lines) = (self.depth, self.lines.iter_mut());
+            let open = lines.filter(|(obstacle, line)| line.openings(now, **obstacle, depth) > 0);
+            let Some((&obstacle, line)) = open.min_by_key(|(_, line)| line.tasks.len()) else {
+                break None;
+            };
+            let place = match line.is_turn(0) {
+                true => *line.jobs.keys().min_by_key(|place| place.1)?,
+                false => *line.jobs.keys().next()?,
+            };
+            let ((token, job), (rank, serial)) = (line.jobs.remove(&place)?, place);
+            line.moved_at = now;
+            if let Some(worse) = self.worse_line(now, obstacle, &job) {
+                self.push(now, worse, (rank, token), job);
+                continue;
+            }
+            let task = Task {
+                obstacle,
+                token,
+                serial,
+                since: now,
+                stepped_at: now,
+            };
+            self.lines.get_mut(&obstacle)?.tasks.push(task);
+            break Some((task, job));
         };
-        let ((token, job), serial, since) = (line.jobs.remove(&place)?, place.1, now);
-        let task = Task {
-            obstacle,
-            token,
-            serial,
-            since,
-        };
-        line.tasks.push(task);
-        line.moved_at = now;
         self.resume(now);
-        Some((task, job))
+        found
+    }
+
+    /// Of the disks that a burst needs, the one where most reads hang, unless that is its `own` line.
+    fn worse_line(&self, now: Nanos, own: Obstacle, job: &J) -> Option<Obstacle> {
+        let hung = |line: &Line<J>| {
+            line.stuck(now)
+                .filter(|task| task.stepped_at + PATIENCE <= now)
+                .count()
+        };
+        let least = match own {
+            Obstacle::Disk(_) => hung(self.lines.get(&own)?),
+            _ => 0,
+        };
+        let worse = self.lines.iter().filter(|(obstacle, line)| {
+            hung(line) > least && matches!(obstacle, Obstacle::Disk(device) if job.needs(*device))
+        });
+        Some(*worse.max_by_key(|(_, line)| hung(line))?.0)
+    }
+
+    fn remove(&mut self, task: Task) -> Option<(&mut Line<J>, Task)> {
+        self.lines.values_mut().find_map(|line| {
+            let at = line.tasks.iter().position(|it| it.serial == task.serial)?;
+            let task = line.tasks.remove(at);
+            Some((line, task))
+        })
+    }
+
+    /// A burst has been in a file on `device` since `at`. If it hangs there, it counts against that disk.
+    pub fn locate(&mut self, now: Nanos, task: Task, (device, at): (u64, Nanos)) {
+        let Some((line, mut task)) = self.remove(task) else {
+            return;
+        };
+        task.stepped_at = task.stepped_at.max(at);
+        line.moved_at = line.moved_at.max(at);
+        if task.stepped_at + PATIENCE <= now && task.obstacle != Obstacle::Disk(device) {
+            // The other line pauses it.
+            line.paused.retain(|source| source.1 != task.token);
+            task.obstacle = Obstacle::Disk(device);
+        }
+        let line = self.lines.entry(task.obstacle);
+        line.or_insert_with(|| Line::new(now)).tasks.push(task);
     }
 
     pub fn finish(&mut self, now: Nanos, task: Task) {
-        if let Some(line) = self.lines.get_mut(&task.obstacle) {
-            line.tasks.retain(|other| *other != task);
+        if let Some((line, task)) = self.remove(task) {
             line.service = (3 * line.service + (now - task.since).min(PATIENCE)) / 4;
         }
         self.resume(now);
     }
 
-    /// The sources that have waited for `timeout`: in a read, or in a line that has not moved. A pause
+    /// The sources that have waited for `timeout`: in one file, or in a line that has not moved. A pause
     /// of the process starts the time afresh.
     pub fn give_up(&mut self, now: Nanos, timeout: Nanos) -> Vec<u64> {
         let mut tokens = Vec::new();
@@ -183,7 +240,7 @@ impl<J> Lines<J> {
         }
         let is_over = |since: Nanos| since.max(self.awake_since) + timeout <= now;
         for line in self.lines.values_mut() {
-            let hung = line.tasks.iter().filter(|task| is_over(task.since));
+            let hung = line.tasks.iter().filter(|task| is_over(task.stepped_at));
             tokens.extend(hung.map(|task| task.token));
             if !line.jobs.is_empty() && is_over(line.moved_at) {
                 tokens.extend(std::mem::take(&mut line.jobs).into_values().map(|it| it.0));
@@ -270,6 +327,51 @@ mod tests {
     use super::*;
 
     const BURST: Nanos = 100 * MICROSECOND;
+    const SOUND: Obstacle = Obstacle::Disk(0);
+
+    impl Burst for () {
+        fn needs(&self, _: u64) -> bool {
+            false
+        }
+    }
+
+    impl Burst for usize {
+        fn needs(&self, _: u64) -> bool {
+            false
+        }
+    }
+
+    impl Burst for &[u64] {
+        fn needs(&self, device: u64) -> bool {
+            self.contains(&device)
+        }
+    }
+
+    #[test]
+    fn bursts_that_hang_on_their_second_disk_count_against_that_one() {
+        let mut lines = Lines::<&[u64]>::new(2, BURST);
+        (0..100).for_each(|token| lines.push(0, SOUND, (1, token), &[0, 1]));
+        let mut hung = Vec::new();
+        for now in (0..40).map(|turn| turn * PATIENCE) {
+            (hung.iter()).for_each(|&(task, at)| lines.locate(now, task, (1, at)));
+            hung.extend(std::iter::from_fn(|| lines.take(now)).map(|(task, _)| (task, now)));
+        }
+        assert_eq!(hung.len(), MOST_IN_HAND);
+        lines.push(40 * PATIENCE, SOUND, (2, 100), &[0]);
+        assert_eq!(lines.take(40 * PATIENCE).unwrap().1, [0]);
+    }
+
+    #[test]
+    fn a_burst_that_goes_from_file_to_file_does_not_hang() {
+        let mut lines = Lines::new(2, BURST);
+        (0..2).for_each(|token| lines.push(0, Obstacle::Shreds, (1, token), ()));
+        let (task, ()) = lines.take(0).unwrap();
+        for now in (1..20).map(|seconds| seconds * SECOND) {
+            lines.locate(now, task, (0, now.min(14 * SECOND)));
+            assert!(lines.give_up(now, 6 * SECOND).is_empty());
+        }
+        assert!(lines.give_up(20 * SECOND, 6 * SECOND).contains(&0));
+    }
 
     /// Sources with ranks 1, 2 and so on, and each a disk's time for a burst. A link takes bursts of
     /// the best that is not paused, 200 us after it resumes. Returns how many each gets in a second.

@@ -12,24 +12,38 @@ use std::time::Duration;
 use tagflow_protocol::Nanos;
 
 use super::hub::Hub;
-use super::lines::Lines;
+use super::lines::{Burst, Lines, Task};
 use super::{Mail, clock, tuning};
 use crate::latch::Latch;
 use crate::net::{Job, Progress, Shipper, Sockets};
 use crate::priority;
-use crate::source::{Obstacle, Roots, Wait, unanswered};
+use crate::source::{Obstacle, Place, Roots, Wait, unanswered};
 
 /// The most threads, those stuck in a read included.
 const MOST_THREADS: usize = 64;
 /// A thread with nothing to do ends after this long, unless it is the last.
 const LINGER: Duration = Duration::from_secs(2);
 
+impl Job {
+    fn obstacle(&self) -> Obstacle {
+        let burst = self.burst;
+        (self.source).obstacle(burst.source.part, burst.offset, burst.length)
+    }
+}
+
+impl Burst for Job {
+    fn needs(&self, device: u64) -> bool {
+        let burst = self.burst;
+        (self.source).needs(device, burst.source.part, burst.offset, burst.length)
+    }
+}
+
 struct Desk {
     lines: Lines<Job>,
     idle: Vec<Thread>,
     threads: usize,
-    /// Threads that have a burst in hand.
-    busy: usize,
+    /// The bursts that threads have in hand.
+    busy: Vec<(Task, Arc<Place>)>,
     closed: bool,
 }
 
@@ -57,7 +71,7 @@ impl Waiters {
             lines,
             idle: Vec::new(),
             threads: 0,
-            busy: 0,
+            busy: Vec::new(),
             closed: false,
         });
         Self {
@@ -85,7 +99,7 @@ impl Waiters {
     pub fn push(&self, hub: &Hub, job: Job, untried: bool) {
         let (burst, now) = (job.burst, clock::now());
         let part = burst.source.part;
-        let obstacle = match job.source.obstacle(part, burst.offset, burst.length) {
+        let obstacle = match job.obstacle() {
             Obstacle::Other if untried => job.source.disk(part, burst.offset),
             obstacle => obstacle,
         };
@@ -102,11 +116,15 @@ impl Waiters {
     /// fail. Returns when to look again.
     pub fn look(&self, now: Nanos, hub: &Hub, timeout: Nanos) -> Option<Nanos> {
         let mut desk = self.shared.desk.lock();
+        let Desk { lines, busy, .. } = &mut *desk;
+        for (task, place) in busy {
+            place.get().inspect(|&at| lines.locate(now, *task, at));
+        }
         let hung = desk.lines.give_up(now, timeout);
         let next = desk.lines.look(now);
         self.shared.publish(hub, &mut desk);
         let openings = desk.lines.openings(now);
-        let short = (desk.busy + openings)
+        let short = (desk.busy.len() + openings)
             .min(MOST_THREADS)
             .saturating_sub(desk.threads);
         let still_idle = desk.idle.len().saturating_sub(openings);
@@ -167,12 +185,12 @@ impl Shared {
             desk.idle.retain(|thread| thread.id() != me.id());
             if let Some(task) = done.take() {
                 desk.lines.finish(now, task);
-                desk.busy -= 1;
+                desk.busy.retain(|other| other.0 != task);
             }
             let next = (!desk.closed).then(|| desk.lines.take(now)).flatten();
             let ends = next.is_none() && (desk.closed || (lingered && desk.threads > 1));
             match next {
-                Some(_) => desk.busy += 1,
+                Some((task, _)) => desk.busy.push((task, shipper.cursor.place.clone())),
                 None if ends => desk.threads -= 1,
                 None => desk.idle.push(me.clone()),
             }
@@ -195,7 +213,7 @@ impl Shared {
                 lingered = clock::now() >= now + LINGER.as_nanos() as Nanos;
                 continue;
             };
-            let lowered = self.realtime && task.obstacle == Obstacle::Shreds;
+            let lowered = self.realtime && job.obstacle() == Obstacle::Shreds;
             let shipped =
                 priority::lowered_if(lowered, || shipper.ship(&job, &Progress::default()));
             if let Some(hub) = self.hub.upgrade() {

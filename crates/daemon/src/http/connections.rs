@@ -163,6 +163,10 @@ impl Connection {
         self.0.origin
     }
 
+    pub fn is_tcp(&self) -> bool {
+        matches!(self.0.origin, Origin::Tcp(_))
+    }
+
     pub fn client(&self) -> Client {
         *self.0.client.lock().unwrap()
     }

@@ -42,10 +42,10 @@ impl Hold {
             }
         };
         let (writing, written) = oneshot::channel();
-        let socket = connection.socket();
+        let (socket, is_tcp) = (connection.socket(), connection.is_tcp());
         let taken = async move {
             let _ = written.await;
-            drained(socket).await;
+            drained(socket, is_tcp).await;
         };
         let task = tokio::spawn(rationed(async move {
             sleep(FIRST_PAUSE).await;

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use axum::body::Body;
 use futures_util::TryFutureExt;
 use http_body_util::BodyExt;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -201,7 +202,15 @@ async fn serve(
             request.extensions_mut().insert(connection.clone());
             // The call lasts as long as its answer's body.
             let hold = |body: Body| body.map_err(move |error| (&call, error).1);
-            router.call(request).map_ok(|answer| answer.map(hold))
+            let connection = connection.clone();
+            router.call(request).map_ok(move |mut answer| {
+                // Only its closing shows that a TCP client, and not just its kernel, has the bytes.
+                if connection.is_tcp() && connection.last_call_was_read() {
+                    let close = HeaderValue::from_static("close");
+                    answer.headers_mut().insert(CONNECTION, close);
+                }
+                answer.map(hold)
+            })
         });
         // When the client goes, its call's future is dropped, and that abandons the call.
         let serving = http.serve_connection(stream, service);

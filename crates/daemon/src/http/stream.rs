@@ -104,7 +104,7 @@ impl Ending {
         }
         if self.1.last_call_was_read() {
             // Closing would hide whether the client has taken its bytes.
-            drained(Arc::downgrade(&self.0)).await;
+            drained(Arc::downgrade(&self.0), self.1.is_tcp()).await;
         }
         if in_good_order {
             let _ = timeout(DISCARD_TIME, self.discard_input()).await;
@@ -125,24 +125,35 @@ impl Ending {
     }
 }
 
-/// Returns once the client has taken all that was written, or never will. Over TCP, it is the
-/// client's kernel that takes it.
-pub async fn drained(socket: Weak<OwnedFd>) {
+/// Returns once the client has taken all that was written, or never will. Over TCP, that is when
+/// it closes its end.
+pub async fn drained(socket: Weak<OwnedFd>, is_tcp: bool) {
+    // A TCP client makes its next read on a new connection, so the last must soon give up its place.
+    let mut pause = if is_tcp { DRAIN_POLL / 64 } else { DRAIN_POLL };
     while socket
         .upgrade()
-        .is_some_and(|socket| awaits_client(&socket))
+        .is_some_and(|socket| awaits_client(&socket, is_tcp))
     {
-        sleep(DRAIN_POLL).await;
+        sleep(pause).await;
+        pause = DRAIN_POLL.min(2 * pause);
     }
 }
 
-fn awaits_client(socket: &OwnedFd) -> bool {
+fn awaits_client(socket: &OwnedFd, is_tcp: bool) -> bool {
     let mut bytes: libc::c_int = 0;
     // SAFETY: the kernel writes one integer, which outlives the call.
     unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
     // A TCP socket that was reset still counts its bytes. Its hang-up is told unasked.
-    let mut broken = [PollFd::new(socket, PollFlags::empty())];
-    bytes > 0 && !matches!(poll(&mut broken, Some(&Timespec::default())), Ok(1))
+    let has_had = |event| {
+        poll(
+            &mut [PollFd::new(socket, event)],
+            Some(&Timespec::default()),
+        ) == Ok(1)
+    };
+    match bytes {
+        0 => is_tcp && !has_had(PollFlags::RDHUP),
+        _ => !has_had(PollFlags::empty()),
+    }
 }
 
 /// Returns once a TCP client's machine has stopped answering. Keepalive runs only on a socket with

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use tagflow_protocol::request::Error;
 
 use super::pinned::{Pinned, length_of};
-use super::{Fault, Obstacle, Opened, Roots, Wait};
+use super::{Fault, Obstacle, Opened, Place, Roots, Wait};
 
 pub struct Cursor {
     roots: Arc<Roots>,
     wait: Wait,
     /// The file read last, which is likely to be read next.
     open: Option<(Arc<Pinned>, File)>,
+    pub place: Arc<Place>,
 }
 
 impl Cursor {
@@ -22,6 +23,7 @@ impl Cursor {
             roots,
             wait,
             open: None,
+            place: Arc::default(),
         }
     }
 
@@ -62,12 +64,14 @@ impl Cursor {
                 if self.wait == Wait::Never && source.obstacle_in(0..bytes.end) != Obstacle::Other {
                     return Err(Fault::Busy);
                 }
-                source.check_slices(at, &self.roots, self.wait)?;
+                source.check_slices(at, &self.roots, self.wait, &self.place)?;
             }
             self.read_runs(source, at, buffers, source.digests.is_empty())?;
-            cut.map_or(Ok(()), |cut| cut.check(&self.roots, self.wait))
+            cut.map_or(Ok(()), |cut| cut.check(&self.roots, self.wait, &self.place))
         };
-        match read() {
+        let outcome = read();
+        self.place.leave();
+        match outcome {
             Ok(()) => Ok(true),
             Err(Fault::Busy) => Ok(false),
             Err(Fault::Absent(error) | Fault::Passing(error) | Fault::Unusable(error)) => {
@@ -91,6 +95,7 @@ impl Cursor {
         }
         while at < bytes.end {
             let run = runs.next().expect("the bytes are the source's");
+            self.place.enter(&run.file);
             let left = run.end - at;
             let count = left.min(bytes.end - at);
             let open = match self

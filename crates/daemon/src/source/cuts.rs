@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tagflow_protocol::{MILLISECOND, Nanos};
 
 use super::pinned::Pinned;
-use super::{Fault, Opened, Roots, Wait};
+use super::{Fault, Opened, Place, Roots, Wait};
 use crate::clock;
 
 /// The size of an index file's entries.
@@ -62,7 +62,13 @@ impl Opened {
 
     /// Succeeds if the files of the slices that start before `at` are as they were. Those of the
     /// later ones are about to be read.
-    pub(super) fn check_slices(&self, at: u64, roots: &Roots, wait: Wait) -> Result<(), Fault> {
+    pub(super) fn check_slices(
+        &self,
+        at: u64,
+        roots: &Roots,
+        wait: Wait,
+        place: &Place,
+    ) -> Result<(), Fault> {
         let earlier = self.runs.len() - self.runs_from(at).len();
         for (number, run) in self
             .runs
@@ -80,8 +86,9 @@ impl Opened {
                     guarded: self.digests.is_empty(),
                     fresh_until: None,
                 }
-                .check(roots, wait)?,
+                .check(roots, wait, place)?,
                 None => {
+                    place.enter(&run.file);
                     let file = run.file.reopen(roots, wait)?;
                     (run.file).read(&file, 0, &mut [], wait, self.digests.is_empty())?
                 }
@@ -93,10 +100,11 @@ impl Opened {
 
 impl Cut<'_> {
     /// Succeeds if the index is still the same file, and still says so.
-    pub fn check(&self, roots: &Roots, wait: Wait) -> Result<(), Fault> {
+    pub fn check(&self, roots: &Roots, wait: Wait, place: &Place) -> Result<(), Fault> {
         if wait == Wait::Never && !self.index.seems_cached() {
             return Err(Fault::Busy);
         }
+        place.enter(self.index);
         let (began, file) = (clock::now(), self.index.reopen(roots, wait)?);
         for (at, bound) in self.entries {
             let mut entry = [0; ENTRY_BYTES as usize];

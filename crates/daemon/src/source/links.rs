@@ -3,7 +3,7 @@
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -49,40 +49,52 @@ fn resolve_in_steps(
     }
 }
 
-/// Resolves each path on a thread of its own. One on a mount that does not answer is resolved up to there.
-pub fn resolve_all(paths: &[PathBuf], follow: fn(&Metadata) -> bool) -> Vec<PathBuf> {
+/// A path that is resolved up to a mount that does not answer, and the rest of the way once it does.
+#[derive(Clone, Debug)]
+pub struct Resolved {
+    so_far: PathBuf,
+    whole: Arc<OnceLock<PathBuf>>,
+}
+
+impl Resolved {
+    pub fn path(&self) -> &Path {
+        self.whole().unwrap_or(&self.so_far)
+    }
+
+    pub fn whole(&self) -> Option<&Path> {
+        self.whole.get().map(PathBuf::as_path)
+    }
+}
+
+/// Resolves each path on a thread of its own.
+pub fn resolve_all(paths: &[PathBuf], follow: fn(&Metadata) -> bool) -> Vec<Resolved> {
     let start = |path: &PathBuf| {
-        let (path, (report, found)) = (path.clone(), mpsc::channel());
+        let (path, (report, steps)) = (path.clone(), mpsc::channel());
+        let (so_far, whole) = (path.clone(), Arc::<OnceLock<_>>::default());
+        let result = whole.clone();
         let work = move || {
-            let step = |path| drop(report.send((path, false)));
-            drop(report.send((resolve_in_steps(&path, |_, link| follow(link), step), true)));
+            let step = |path| drop(report.send(path));
+            result.get_or_init(|| resolve_in_steps(&path, |_, link| follow(link), step));
         };
         if thread::Builder::new().spawn(work.clone()).is_err() {
             work();
         }
-        found
+        (Resolved { so_far, whole }, steps)
     };
     let (started, until) = (
         Vec::from_iter(paths.iter().map(start)),
         Instant::now() + PATIENCE,
     );
-    let finish = |(found, path): (mpsc::Receiver<_>, &PathBuf)| {
-        let mut path = path.clone();
-        while let Ok((next, is_last)) =
-            found.recv_timeout(until.saturating_duration_since(Instant::now()))
-        {
-            if is_last {
-                return next;
-            }
-            path = next;
+    let finish = |(mut found, steps): (Resolved, mpsc::Receiver<_>)| {
+        while let Ok(next) = steps.recv_timeout(until.saturating_duration_since(Instant::now())) {
+            found.so_far = next;
         }
-        tracing::warn!(
-            ?path,
-            "this path does not answer, so until a restart no further link in it is followed"
-        );
-        path
+        if found.whole().is_none() {
+            tracing::warn!(path = ?found.so_far, "this path does not answer yet");
+        }
+        found
     };
-    started.into_iter().zip(paths).map(finish).collect()
+    started.into_iter().map(finish).collect()
 }
 
 /// Whether root or the daemon's user made a link.

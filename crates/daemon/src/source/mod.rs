@@ -12,6 +12,7 @@ mod measure;
 mod opened;
 mod opener;
 mod pinned;
+mod place;
 mod private;
 mod quiet;
 mod rights;
@@ -29,6 +30,7 @@ pub use cursor::Cursor;
 pub use links::resolve;
 pub use opened::{Obstacle, Opened};
 pub use opener::Opener;
+pub use place::Place;
 pub use private::Private;
 pub use roots::Roots;
 

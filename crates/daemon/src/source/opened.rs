@@ -102,6 +102,17 @@ impl Opened {
         (runs.first()).map_or(Obstacle::Other, |run| Obstacle::Disk(run.file.device()))
     }
 
+    /// Whether a burst may have to wait for this device.
+    pub fn needs(&self, device: u64, part: u32, offset: u64, length: u32) -> bool {
+        let at = self.part(part).start.saturating_add(offset);
+        let bytes = at..at.saturating_add(length.into());
+        let runs = self.runs_from(if self.ends_slices(&bytes) { 0 } else { at });
+        let count = runs.partition_point(|run| run.end < bytes.end) + 1;
+        let index = self.cut_ended_by(part, &bytes).map(|cut| cut.index);
+        let files = runs.iter().take(count).map(|run| &*run.file);
+        files.chain(index).any(|file| file.device() == device)
+    }
+
     pub(super) fn obstacle_in(&self, bytes: Range<u64>) -> Obstacle {
         let (mut work, mut disk) = (0, None);
         for run in self.runs_from(bytes.start) {

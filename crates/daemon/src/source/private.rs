@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use super::links::{resolve, resolve_all};
+use super::links::{Resolved, resolve, resolve_all};
 use super::rights::proc_path;
 
 #[derive(Clone, Debug, Default)]
@@ -14,7 +14,7 @@ pub struct Private {
     /// As they are configured. A link among them may come to lead elsewhere.
     files: Vec<PathBuf>,
     /// Where the files and the directories were at the start.
-    places: Vec<PathBuf>,
+    places: Vec<Resolved>,
     /// For a file that is a link: its directory, and the name that it leads to. A mounted secret
     /// keeps its earlier and later versions under those.
     versions: Vec<(PathBuf, PathBuf)>,
@@ -38,7 +38,8 @@ impl Private {
 
     /// Forgets the places that no root leads to.
     pub(super) fn keep_near(&mut self, is_near: impl Fn(&Path) -> bool) {
-        self.places.retain(|place| is_near(place));
+        self.places
+            .retain(|place| place.whole().is_none_or(&is_near));
         self.versions.retain(|(directory, _)| is_near(directory));
     }
 
@@ -53,7 +54,10 @@ impl Private {
         let real = proc_path(file.as_fd()).read_link()?;
         let is_version =
             |(directory, name): &(_, _)| real.starts_with(directory) && real.ends_with(name);
-        Ok(self.places.iter().any(|place| real.starts_with(place))
+        Ok(self
+            .places
+            .iter()
+            .any(|place| real.starts_with(place.path()))
             || self.versions.iter().any(is_version))
     }
 }

@@ -1,5 +1,6 @@
 //! Opens files under the configured roots, and nowhere else.
 
+use std::borrow::Cow;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -13,7 +14,7 @@ use rustix::io::{Errno, retry_on_intr};
 use tagflow_protocol::request::Code;
 
 use super::late::Looks;
-use super::links::{is_operators, resolve, resolve_all};
+use super::links::{Resolved, is_operators, resolve, resolve_all};
 use super::private::Private;
 use super::rights::Rights;
 use super::users::{NO_DIRECTORY, UNKNOWN_USER};
@@ -26,15 +27,24 @@ const READING: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK).union(OFlags::NOC
 #[derive(Clone, Debug)]
 struct Root {
     /// The directory as configured, and with the operator's links resolved. A client may use
-    /// either. Any other link in `real` makes the root unusable, for as long as it is there.
+    /// either. Any other link in the latter makes the root unusable, for as long as it is there.
     written: PathBuf,
-    real: PathBuf,
+    hosts: Resolved,
+    /// The way from the host's root to a tenant's.
+    descent: Option<PathBuf>,
 }
 
 impl Root {
+    fn real(&self) -> Cow<'_, Path> {
+        match &self.descent {
+            Some(descent) => PathBuf::from_iter(self.hosts.path().iter().chain(descent)).into(),
+            None => self.hosts.path().into(),
+        }
+    }
+
     fn below<'a>(&self, path: &'a Path) -> Option<&'a Path> {
-        let under = |name| path.strip_prefix(name).ok();
-        under(&self.written).or(under(&self.real))
+        let under = |name: &Path| path.strip_prefix(name).ok();
+        under(&self.written).or_else(|| under(&self.real()))
     }
 
     /// The kernel keeps the walk inside the root, so no race can swap a link in.
@@ -47,7 +57,8 @@ impl Root {
         let below = Some(below).filter(|path| !path.as_os_str().is_empty());
         let (below, flags) = (below.unwrap_or(Path::new(".")), flags | OFlags::CLOEXEC);
         let direct = cached | ResolveFlags::NO_SYMLINKS;
-        let root = retry_on_intr(|| openat2(CWD, &self.real, DIRECTORY, Mode::empty(), direct))?;
+        let real = self.real();
+        let root = retry_on_intr(|| openat2(CWD, &*real, DIRECTORY, Mode::empty(), direct))?;
         retry_on_intr(|| openat2(&root, below, flags, Mode::empty(), beneath))
     }
 }
@@ -72,12 +83,18 @@ impl Roots {
         let probe = openat2(CWD, "/", DIRECTORY, Mode::empty(), ResolveFlags::empty());
         probe.context("cannot confine sources without the openat2 call of Linux 5.6 or later")?;
         let paths = roots.iter().cloned().zip(resolve_all(roots, is_operators));
-        let mut roots = Vec::from_iter(paths.map(|(written, real)| Root { written, real }));
+        let mut roots = Vec::from_iter(paths.map(|(written, hosts)| Root {
+            written,
+            hosts,
+            descent: None,
+        }));
         // Of nested roots the outer one comes first, and so allows links between them.
         roots.sort_by_key(|root| root.written.components().count());
         private.keep_near(|path| {
             let overlaps = |real: &Path| path.starts_with(real) || real.starts_with(path);
-            roots.iter().any(|root| overlaps(&root.real))
+            roots
+                .iter()
+                .any(|root| root.hosts.whole().is_none_or(overlaps))
         });
         Ok(Self {
             is_listed: true,
@@ -100,7 +117,8 @@ impl Roots {
             })?;
             Ok(Root {
                 written: written.clone(),
-                real: root.real.iter().chain(below).collect(),
+                hosts: root.hosts.clone(),
+                descent: Some(root.descent.iter().flatten().chain(below).collect()),
             })
         };
         let roots = directories.iter().map(narrow).collect::<Result<_>>()?;
@@ -129,7 +147,11 @@ impl Roots {
 
     /// Whether these allow all that `others` do.
     pub(super) fn cover(&self, others: &Self) -> bool {
-        let has = |other: &Root| self.roots.iter().any(|it| other.real.starts_with(&it.real));
+        let has = |other: &Root| {
+            self.roots
+                .iter()
+                .any(|it| other.real().starts_with(it.real()))
+        };
         [others.rights, Rights::Daemon].contains(&self.rights) && others.roots.iter().all(has)
     }
 
@@ -197,7 +219,7 @@ impl Roots {
         // The kernel refuses every absolute link, even one that stays inside.
         if matches!(opened, Err(Errno::XDEV)) && wait == Wait::AsNeeded {
             let follow = |at: &Path, link: &Metadata| self.find(at).is_some() || is_operators(link);
-            resolved = resolve(&root.real.join(below), follow);
+            resolved = resolve(&root.real().join(below), follow);
             if let Some(inside) = self.find(&resolved) {
                 (root, below) = inside;
                 opened = root.open(below, READING, wait);
@@ -205,7 +227,7 @@ impl Roots {
         }
         let allows = |file: &OwnedFd| {
             self.rights
-                .allow(&root.real, file.as_fd(), wait)
+                .allow(&root.real(), file.as_fd(), wait)
                 .map_err(fault)
         };
         let file = match opened {
