@@ -9,7 +9,7 @@
 //!
 //! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
-use super::{Event, Link, PROBE, Peer};
+use super::{EAGER_REPEATS, Event, Link, PROBE, Peer};
 use crate::{HostId, MILLISECOND, Nanos, SECOND};
 
 /// Ticks between probes for each kind of [`Watch`].
@@ -202,14 +202,17 @@ impl Link {
     /// A silent peer that is heard from is alive, and its answer is late. When nearly everything is
     /// lost, this is the only sign of overload.
     pub(super) fn on_heard(&mut self, now: Nanos, from: HostId) {
-        let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.silent >= 2) else {
+        let Some(peer) = self.peers.get_mut(&from) else {
             return;
         };
-        if let Some((_, sent_at)) = peer.timed {
+        let is_silent = peer.silent >= 2;
+        if let Some((_, sent_at)) = peer.timed.filter(|_| is_silent) {
             self.strain.on_answer(now, from, now - sent_at);
         }
-        // A repeat that rides on the acknowledgement costs no datagram.
-        if peer.ack_at.is_some() {
+        // A repeat that rides on the acknowledgement costs no datagram. Under strain, the ticks of
+        // silence are as slow to come as the next repeat.
+        let is_put_off = self.strained_tick > self.tick && peer.retries > EAGER_REPEATS;
+        if peer.ack_at.is_some() && (is_silent || is_put_off) {
             peer.outbound.rewind();
         }
     }

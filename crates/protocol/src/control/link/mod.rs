@@ -545,3 +545,26 @@ fn only_a_repeat_and_its_acknowledgement_are_retries() {
     }
     assert_eq!(retries, [false, true, true, false, false]);
 }
+
+#[test]
+fn a_repeat_that_strain_has_put_off_rides_on_an_acknowledgement() {
+    use crate::{MILLISECOND, SECOND};
+    let mut links = [1, 2].map(|boot| Link::new(0, boot, 1 << 30, 1_200, 60 * SECOND));
+    links[0].send(0, 1, b"message");
+    // Host 0 is not heard for 20 s, and takes that for overload. Then it is called.
+    for now in (0..20_100).map(|ms| ms * MILLISECOND) {
+        (links[0].strained_tick, links[0].review_at) = (16 * SECOND, Some(now + SECOND));
+        if now == 20 * SECOND {
+            links[1].send(now, 0, b"call");
+        }
+        for from in [0, 1] {
+            links[from].handle_timeout(now);
+            while let Some((_, bytes)) = links[from].poll_transmit(now, &Clock::new(0, 0)) {
+                if now >= 20 * SECOND {
+                    links[1 - from].receive(now, from as HostId, &bytes);
+                }
+            }
+        }
+    }
+    assert_eq!(links[0].backlog, 0);
+}
