@@ -268,3 +268,18 @@ fn no_verdict_counts_a_copy_while_it_is_known_to_have_failed_a_read() {
         assert!(cluster.ok(5, id, Call::Status).verdict.is_some());
     }
 }
+
+#[test]
+fn a_receiver_that_was_out_of_reach_does_not_blame_its_sender_when_it_is_back() {
+    let (mut cluster, id) = complete(&[1]);
+    cluster.network.data_delay = SECOND;
+    damage(&mut cluster, id);
+    let request = cluster.start(2, id, locate(0, 0));
+    cluster.sleep(SECOND / 2);
+    // It is paused, with the sender's offer open.
+    let paused = cluster.hosts.remove(&2).unwrap();
+    cluster.sleep(110 * SECOND);
+    cluster.hosts.insert(2, paused);
+    let read = cluster.finish(request);
+    assert!(matches!(read, Response::Located { .. }), "{read:?}");
+}

@@ -210,6 +210,11 @@ fn one_true_verdict(history: &History) -> Breaches {
 fn resumes(history: &History) -> Breaches {
     let mut breaches = stored_twice(history, Since::EarlierBoot);
     let mut receivers = BTreeMap::new();
+    // A reroute is recorded when it is asked for, and taken back if it comes after the verdict.
+    let last_ends = BTreeMap::from_iter(history.events().filter_map(|(_, event)| match event {
+        Event::Written { flow, from, to, .. } => Some((*flow, (*from, *to))),
+        _ => None,
+    }));
     let mut complete = BTreeSet::new();
     // Until when each host's reads have failed.
     let mut misreading = BTreeMap::new();
@@ -246,7 +251,7 @@ fn resumes(history: &History) -> Breaches {
                 flow,
                 result: Err(cause),
             } if complete.contains(&flow.coflow) && !excuses.left.contains(&flow.coflow) => {
-                let excused = receivers.get(flow).is_some_and(|&(from, to)| {
+                let excused = last_ends.get(flow).is_some_and(|&(from, to)| {
                     let no_source = excuses.is_spoiled(*flow)
                         || excuses.out_of_reach(at, flow.coflow, Some(from));
                     excuses.forgetful.contains(&to) && no_source && *cause != Cause::NoSpace

@@ -130,13 +130,14 @@ impl Member {
         }
     }
 
-    /// After the verdict only the receiver's readers wait, and a detour may still reach them.
+    /// After the verdict only the receiver's readers wait, and a detour may still reach them. One
+    /// that answers on no path would hear of it only when it is back, and it is no longer true.
     fn lose_receiver(&mut self, cx: &mut Context, receiver: HostId, error: Error) {
-        if self.is_complete() {
+        if !self.is_complete() {
+            self.blame(error);
+        } else if !cx.link().is_suspect(receiver) {
             let lost = ToMember::Lost(self.sources.offered_to(receiver), error.at(cx.host()));
             cx.tell_member(receiver, self.ticket, lost);
-        } else {
-            self.blame(error);
         }
     }
 }
