@@ -10,10 +10,7 @@ receiver's flows.
 sum as an addition to its record. After a restart the list is checked against the verdict's sum, and then proves each copy alone. A flow that was read before the verdict is also
 proved by its [reading](read-flow-comes-back-changed.md).
 
-Storing the list before the verdict would rewrite it after every batch of an open coflow.
-
-**What is left.** A receiver that loses a flow before it has stored the list, as when it is down at the verdict or its whole disk is from before then, still needs the sources
-of its unread flows. Nothing else can tell its copies from an earlier version's.
+That left out a receiver which is down at the verdict, so the list is [now stored before it](receiver-down-at-verdict-loses-intact-copies.md).
 
 **Cost.** In those coflows, 16 bytes a flow on the receiver's disk and in its memory, and about 50 more in memory after a restart.
 

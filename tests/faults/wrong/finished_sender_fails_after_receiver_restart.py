@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A silent host that "has no work left fails nothing". Host 3 has delivered its one source. It is restarted, and then so is receiver 1
 (not with --control), as in a rollout. Seconds later host 3 dies. Another mapper is late, and then delivers. The host timeout is 6 s.
 With --stand-in, host 3 is not restarted but has taken over from host 6. With --after, the receiver restarts once host 3 is dead."""

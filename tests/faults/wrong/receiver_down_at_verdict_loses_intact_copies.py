@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "An intact copy is served when another flow and the sources are gone, also after restarts or reroutes before the verdict."
 
 A receiver saves 20 flows on two disks. Their sender is rerouted to a stand-in with the same files. The receiver dies, the coflow is sealed and completes, and the

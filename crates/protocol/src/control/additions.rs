@@ -11,7 +11,7 @@ use serde_bytes::ByteBuf;
 
 use super::disk;
 
-/// Those of a record that passes from host to host. They are kept, and never read.
+/// Those of a record that passes from host to host. The ones that this release does not know are kept.
 pub type Additions = Option<Arc<ByteBuf>>;
 
 /// What a host that plays the next release adds, and a message of a kind that it has made up.
@@ -42,6 +42,17 @@ pub fn append(bytes: &mut Vec<u8>, added: &impl Serialize, as_next_version: bool
     if !added.is_empty() {
         bytes.extend(disk::encode(&ByteBuf::from(added)));
     }
+}
+
+/// The first of a record's additions.
+pub fn first<T: DeserializeOwned>(all: &Additions) -> Option<T> {
+    Some(postcard::take_from_bytes(all.as_ref()?).ok()?.0)
+}
+
+pub fn set_first<T: Serialize + DeserializeOwned>(all: &mut Additions, first: &T) {
+    let old = all.as_ref().map_or(&[][..], |bytes| bytes);
+    let rest = postcard::take_from_bytes::<T>(old).map_or(old, |it| it.1);
+    *all = Some(Arc::new([&disk::encode(first), rest].concat().into()));
 }
 
 pub fn made_up() -> Additions {

@@ -7,6 +7,8 @@ use crate::{CoflowId, FlowId, Ticket};
 
 /// Starts every key. Those of formats 1 and 2 start with a byte below 12.
 const KEY_MARK: u8 = 0x30;
+/// Far past the index of any flow.
+const FIRST_PAGE: u32 = 1 << 31;
 
 /// Names a record. The store's format version covers these and their values. Variants are stored
 /// by position, so new ones go last.
@@ -25,7 +27,7 @@ pub enum Key {
     Final(CoflowId),
     /// The ID of a coflow that this host takes part in.
     Member(Ticket),
-    /// The fingerprint of a source, under its first flow.
+    /// The fingerprint of a source, under its first flow. See also [`Key::proofs`].
     Stamp(Ticket, FlowId),
     /// The tenant of a coflow that this host takes part in, and the room promised to it.
     Charge(Ticket),
@@ -40,6 +42,20 @@ pub enum Key {
 }
 
 impl Key {
+    /// A numbered page of a receiver's proofs. It is the addition to an empty fingerprint of a flow
+    /// that no batch can have, which the release before keeps until the coflow is released.
+    pub fn proofs(ticket: Ticket, page: u32) -> Self {
+        let (batch, index) = (u32::MAX, FIRST_PAGE + page);
+        Self::Stamp(ticket, FlowId { batch, index })
+    }
+
+    pub fn as_proofs(self) -> Option<(Ticket, u32)> {
+        match self {
+            Self::Stamp(ticket, flow) => Some((ticket, flow.index.checked_sub(FIRST_PAGE)?)),
+            _ => None,
+        }
+    }
+
     pub fn to_bytes(self) -> Vec<u8> {
         encode(&(KEY_MARK, self))
     }

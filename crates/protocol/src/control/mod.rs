@@ -162,7 +162,9 @@ impl Control {
     }
 
     pub fn handle_persisted(&mut self, token: u64) {
-        self.keeper.on_persisted(&mut self.cx, token);
+        if !self.members.on_persisted(&mut self.cx, token) {
+            self.keeper.on_persisted(&mut self.cx, token);
+        }
     }
 
     pub fn handle_source(&mut self, net: &mut Port, token: u64, result: Result<SourceInfo, Error>) {

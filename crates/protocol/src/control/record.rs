@@ -54,6 +54,7 @@ pub struct Record {
     /// releases did not record it.
     pub revised: Option<bool>,
     pub released: bool,
+    /// The first lists the receivers that `revised` is true of, unless it is empty.
     pub additions: Additions,
 }
 

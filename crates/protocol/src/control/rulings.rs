@@ -1,5 +1,6 @@
 //! What a record says to a call, and to a member.
 
+use super::additions;
 use super::message::{Decision, Op};
 use super::record::{Record, not_found, permit_owner, released};
 use crate::HostId;
@@ -35,10 +36,14 @@ impl Record {
 
     pub fn decision_for(&self, host: HostId) -> Option<Decision> {
         let at = self.contents.binary_search_by_key(&host, |entry| entry.0);
+        let concerns_host = || {
+            let listed: Vec<HostId> = additions::first(&self.additions).unwrap_or_default();
+            listed.is_empty() || listed.contains(&host)
+        };
         Some(Decision {
             verdict: self.verdict.clone()?,
             content: at.ok().map(|at| self.contents[at].1),
-            revised: self.revised,
+            revised: self.revised.map(|any| any && concerns_host()),
         })
     }
 }

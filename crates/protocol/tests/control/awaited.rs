@@ -65,16 +65,20 @@ fn only_the_unsaved_entries_of_a_dead_sender_need_a_stand_in() {
 /// Host 4 may have the former sender's bytes and host 3 the stand-in's.
 #[test]
 fn nobody_can_speak_for_a_dead_stand_in() {
-    let mut cluster = Cluster::new(8);
-    let id = saved_and_open(&mut cluster);
-    cluster.files.insert("rerun".into(), Some(9));
-    cluster.network.cuts.extend([(6, 4), (4, 6)]);
-    cluster.ok(5, id, rerun(0, 0, 1, 6));
-    cluster.sleep(3 * SECOND);
-    cluster.kill(6);
-    cluster.boot(0);
-    cluster.ok(5, id, Call::Seal);
-    assert_eq!(fails(&mut cluster, id), Code::HostLost);
+    for (seconds, steward_restarts) in [(2, false), (3, true)] {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        cluster.files.insert("rerun".into(), Some(9));
+        cluster.network.cuts.extend([(6, 4), (4, 6)]);
+        cluster.ok(5, id, rerun(0, 0, 1, 6));
+        cluster.sleep(seconds * SECOND);
+        cluster.kill(6);
+        if steward_restarts {
+            cluster.boot(0);
+        }
+        cluster.ok(5, id, Call::Seal);
+        assert_eq!(fails(&mut cluster, id), Code::HostLost);
+    }
 }
 
 #[test]
@@ -101,6 +105,24 @@ fn bytes_that_have_moved_count_once() {
     assert_eq!(cluster.ok(5, id, Call::Status).bytes_saved, 2 * FLOW_BYTES);
     cluster.ok(5, id, Call::Seal);
     assert_eq!(cluster.ok(5, id, Call::Wait).bytes_saved, 2 * FLOW_BYTES);
+}
+
+#[test]
+fn so_do_those_of_a_host_that_sent_to_itself_whether_or_not_it_lives() {
+    for dies in [false, true] {
+        let mut cluster = Cluster::new(8);
+        let (id, batch) = (cluster.id(), shuffle(&[3], &[3]));
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.sleep(2 * SECOND);
+        let senders: &[_] = if dies { &[(3, 6)] } else { &[] };
+        if dies {
+            cluster.kill(3);
+        }
+        cluster.ok(5, id, reroute(0, senders, &[(3, 6)]));
+        cluster.ok(5, id, Call::Seal);
+        assert_eq!(cluster.ok(5, id, Call::Wait).bytes_saved, FLOW_BYTES);
+    }
 }
 
 /// Host 3 stays a receiver, so its reports still count.
@@ -218,6 +240,41 @@ fn a_finished_sender_may_die_with_its_steward_though_it_has_restarted_or_stands_
         cluster.sleep(3 * SECOND);
         cluster.kill(sender);
         cluster.boot(0);
+        cluster.sleep(200 * SECOND);
+        cluster.ok(5, id, Call::Seal);
+        completes(&mut cluster, id);
+    }
+}
+
+#[test]
+fn so_it_may_if_a_receiver_restarts_after_it() {
+    for (sender, dies_first, steward_restarts) in (0..8).map(|n| ([1, 6][n % 2], n & 2 > 0, n > 3))
+    {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        match sender {
+            1 => cluster.boot(1),
+            _ => _ = cluster.ok(5, id, rerun(0, 0, 1, 6)),
+        }
+        // Its next source is opened only once.
+        let mut batch = shuffle(&[sender], &[3, 4]);
+        batch.groups.extend(shuffle(&[7], &[3]).groups);
+        batch.groups[1].senders[0].late = true;
+        cluster.files.insert("data-7".into(), None);
+        cluster.sleep(3 * SECOND);
+        cluster.ok(5, id, Call::Add { number: 1, batch });
+        cluster.sleep(3 * SECOND);
+        if dies_first {
+            cluster.kill(sender);
+        }
+        cluster.boot(3);
+        cluster.sleep(10 * SECOND);
+        cluster.kill(sender);
+        if steward_restarts {
+            cluster.boot(0);
+        }
+        cluster.files.remove("data-7");
+        cluster.boot(7);
         cluster.sleep(200 * SECOND);
         cluster.ok(5, id, Call::Seal);
         completes(&mut cluster, id);

@@ -158,12 +158,21 @@ fn a_later_batch_that_finds_a_file_changed_has_the_delivered_flows_checked() {
 
 #[test]
 fn a_check_that_a_receiver_forgot_is_made_again() {
-    let (mut cluster, id) = half_sent();
-    cluster.boot(1);
-    cluster.sleep(10 * SECOND);
-    cluster.boot(2);
-    cluster.sleep(10 * SECOND);
-    assert_eq!((outcome(&mut cluster, id), cluster.checks), (Ok(()), 2));
+    for (has_old_disk, checks) in [(false, 1), (true, 2)] {
+        let (mut cluster, id) = half_sent();
+        let backup = cluster.disks[&2].clone();
+        cluster.boot(1);
+        cluster.sleep(10 * SECOND);
+        if has_old_disk {
+            cluster.disks.insert(2, backup);
+        }
+        cluster.boot(2);
+        cluster.sleep(10 * SECOND);
+        assert_eq!(
+            (outcome(&mut cluster, id), cluster.checks),
+            (Ok(()), checks)
+        );
+    }
 }
 
 #[test]

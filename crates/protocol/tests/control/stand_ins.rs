@@ -294,8 +294,8 @@ fn a_copy_is_proved_alone_when_another_and_every_source_are_gone() {
         if was_read {
             assert_eq!(read_first(&mut cluster, id), Ok(9));
         }
-        // A disk from before the verdict has no proofs.
-        let records = cluster.disks[&3].records.clone();
+        // A disk from before the reroute has no proofs.
+        let records = backup.records;
         cluster.ok(5, id, Call::Seal);
         completes(&mut cluster, id);
         cluster.sleep(MILLISECOND);
@@ -332,4 +332,69 @@ fn an_old_disk_of_a_failed_coflow_does_not_vouch_that_a_reader_began_with_its_co
         ),
         "{read:?}"
     );
+}
+
+/// Has host 3 come back with only its first flow, when no source is left.
+fn lose_all_but_the_first(cluster: &mut Cluster) {
+    for path in ["rerun", "data-1", "data-2"] {
+        cluster.files.insert(path.into(), None);
+    }
+    let mut disk = cluster.disks[&3].clone();
+    disk.flows.retain(|key, _| key.with_copy(0).flow.index == 0);
+    boot_from(cluster, 3, disk);
+}
+
+#[test]
+fn so_it_is_on_a_receiver_that_was_down_at_the_verdict() {
+    let (mut cluster, id, _) = rerun_with_backup();
+    cluster.kill(3);
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+    lose_all_but_the_first(&mut cluster);
+    assert_eq!(read_first(&mut cluster, id), Ok(9));
+    cluster.ok(5, id, Call::Release);
+    cluster.sleep(SECOND);
+    let is_a_members = |key: &&Vec<u8>| (6..10).contains(&key[1]);
+    assert_eq!(cluster.disks[&3].records.keys().find(is_a_members), None);
+}
+
+/// Host 4 restarts and takes a flow from a second opening. Host 3 has nothing from that source.
+#[test]
+fn another_receivers_versions_cast_no_doubt_on_a_copy() {
+    let mut cluster = Cluster::new(8);
+    let (id, mut batch) = (cluster.id(), shuffle(&[1, 2], &[3]));
+    batch.groups.extend(shuffle(&[6], &[4]).groups);
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    let (records, backup) = (cluster.disks[&3].records.clone(), cluster.disks[&4].clone());
+    cluster.files.insert("data-6".into(), Some(9));
+    [4, 6].into_iter().for_each(|host| cluster.replace(host));
+    cluster.sleep(10 * SECOND);
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+    cluster.disks.get_mut(&3).unwrap().records = records;
+    lose_all_but_the_first(&mut cluster);
+    assert_eq!(read_first(&mut cluster, id), Ok(0));
+    boot_from(&mut cluster, 4, backup);
+    let read = cluster.call(4, id, locate(0, 2));
+    assert!(
+        matches!(read, Response::Located { digest, .. } if digest == sums_of(9).digest),
+        "{read:?}"
+    );
+}
+
+#[test]
+fn the_proofs_of_many_batches_are_each_stored_once() {
+    let (mut cluster, id, _) = rerun_with_backup();
+    let mut written = 0;
+    for number in 1..=100 {
+        let (before, batch) = (cluster.disks[&3].records.clone(), shuffle(&[2], &[3]));
+        cluster.ok(0, id, Call::Add { number, batch });
+        cluster.sleep(20 * MILLISECOND);
+        let records = cluster.disks[&3].records.iter();
+        let new = records.filter(|&(key, value)| key[1] == 7 && before.get(key) != Some(value));
+        written += new.map(|(_, value)| value.len()).sum::<usize>();
+    }
+    assert!((1_600..3_200).contains(&written), "{written}");
 }

@@ -31,6 +31,7 @@ use std::ops::RangeBounds;
 use smallvec::SmallVec;
 
 use self::coflow::Member;
+pub use self::coflow::ProofPage;
 use self::resources::Resources;
 pub use self::room::Reservation;
 use self::room::Room;
@@ -46,7 +47,7 @@ use super::shares;
 use crate::io::{Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
-use crate::{Checksums, CoflowId, Digest, FlowId, FlowKey, HostId, Nanos, Ticket};
+use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
 
 #[derive(Default)]
 pub struct Members {
@@ -79,6 +80,7 @@ impl Members {
         for (key, bytes) in records {
             if let Key::Stamp(ticket, first) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
+                    Some(_) if key.as_proofs().is_some() => {}
                     Some((member, fingerprint)) => member.sources.restore(first, fingerprint),
                     None => cx.erase(*key),
                 }
@@ -112,10 +114,22 @@ impl Members {
     }
 
     /// Takes what the disk has to prove each coflow's copies by.
-    pub fn restore_proofs(&mut self, proofs: Vec<(Ticket, Vec<Digest>)>) {
-        for (ticket, terms) in proofs {
-            (self.members.entry(ticket)).and_modify(|member| member.restore_proofs(terms));
+    pub fn restore_proofs(&mut self, proofs: BTreeMap<(Ticket, u32), ProofPage>) {
+        for ((ticket, number), page) in proofs {
+            (self.members.entry(ticket)).and_modify(|member| member.restore_proofs(number, page));
         }
+    }
+
+    /// Returns whether the token was a member's.
+    pub fn on_persisted(&mut self, cx: &mut Context, token: u64) -> bool {
+        let Some(ticket) = self.all.unsynced.remove(&token) else {
+            return false;
+        };
+        if let Some(member) = self.members.get_mut(&ticket) {
+            member.on_proofs_synced(cx, token);
+            cx.set_timer(Timer::Member(ticket), member.deadline(cx));
+        }
+        true
     }
 
     fn enrol(&mut self, cx: &Context, id: CoflowId, ticket: Ticket) -> &mut Member {
@@ -204,7 +218,7 @@ impl Members {
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
         member.note_admission(cx);
-        member.store_proofs(cx);
+        member.store_proofs(cx, &mut self.all);
         member.tell_summands(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::crew::{Crew, Phase, Stocktaking};
 use super::quota::check_quota;
 use super::{Asked, Steward};
+use crate::control::additions;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, SENDERS_GRACE};
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Op, Readings, Standing};
@@ -280,12 +281,15 @@ impl Steward {
     pub(super) fn complete(&mut self, cx: &mut Context) {
         let Some(crew) = &mut self.crew else { return };
         if let Some(sums) = crew.take_sums(cx) {
-            let (contents, revised) = (crew.contents_beside(&[]), crew.is_revised());
+            let (contents, revised) = (crew.contents_beside(&[]), crew.revised());
             let sums = SourceSums::new(sums, &mut self.term.log);
             let tip = self.term.log.tip();
             self.change(|record| {
                 (record.sums, record.tip) = (sums, tip);
-                (record.contents, record.revised) = (contents, Some(revised));
+                (record.contents, record.revised) = (contents, Some(!revised.is_empty()));
+                if !revised.is_empty() {
+                    additions::set_first(&mut record.additions, &revised);
+                }
             });
             self.decide(cx, Verdict::Complete);
         }

@@ -18,13 +18,13 @@ pub use self::returned::missed_records;
 use super::context::{Context, Records};
 use super::disk::{self, Key};
 use super::keeper::TombstonePage;
-use super::member::{Fingerprint, Reservation};
+use super::member::{Fingerprint, ProofPage, Reservation};
 use super::message::{Final, Mark};
 use super::record::{Entry, Value};
 use super::register::Slot;
 use super::{Lists, additions};
 use crate::request::{Code, Error};
-use crate::{CoflowId, Digest, Ticket};
+use crate::{CoflowId, Ticket};
 
 /// The store has checked these bytes, so a record that does not decode is not damage. Another
 /// version wrote it, and dropping it would forget a verdict or a vote.
@@ -123,16 +123,15 @@ pub fn stamps(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeMap<Key, u64> {
     records.iter().filter_map(stamped).collect()
 }
 
-/// The terms of a receiver's sum, which may follow the running time in its record.
-pub fn proofs(records: &[(Vec<u8>, Vec<u8>)]) -> Vec<(Ticket, Vec<Digest>)> {
-    let terms = |(key, value): &(Vec<u8>, Vec<u8>)| {
-        let key @ Key::Admitted(ticket) = Key::from_bytes(key)? else {
-            return None;
-        };
-        let (_, terms): (u64, _) = additions::added(value, known_length(key, value)?)?;
-        Some((ticket, terms))
+/// The pages of receivers' proofs, by ticket and number.
+pub fn proofs(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeMap<(Ticket, u32), ProofPage> {
+    let page = |(key, value): &(Vec<u8>, Vec<u8>)| {
+        let key = Key::from_bytes(key)?;
+        let name = key.as_proofs()?;
+        let page = additions::added(value, known_length(key, value)?);
+        Some((name, page.unwrap_or_default()))
     };
-    records.iter().filter_map(terms).collect()
+    records.iter().filter_map(page).collect()
 }
 
 /// Names the records, and rewrites those of earlier formats. The new one is written before the old

@@ -19,6 +19,7 @@ use crate::{Digest, FlowId, FlowMeta, HostId, MILLISECOND, Stamp};
 impl Member {
     /// Sets which copy of a flow counts as saved, and returns the one that did.
     pub(super) fn count(&mut self, flow: FlowId, new: Option<FlowCopy>) -> Option<FlowCopy> {
+        let new = new.map(|copy| self.note_copy(flow, copy));
         let old = std::mem::replace(self.incoming.get_mut(&flow)?, new);
         if let Some(old) = old {
             self.saved = self.saved.minus(Tally::of(flow, old.meta));
@@ -185,6 +186,9 @@ impl Member {
                     ..copy
                 }),
             );
+            if matches!(meta.stamp, Stamp::Again(_)) {
+                self.store_proofs_soon(cx);
+            }
             if !self.lacks_flows() {
                 self.report_at.get_or_insert(cx.now() + MILLISECOND);
             }
@@ -215,11 +219,12 @@ impl Member {
     }
 
     /// The sum of its digests, unless its flows may not be those that a verdict counted, or one that
-    /// is still to come would count a copy that may be lost.
+    /// is still to come would count a copy that may be lost, or that could not be proved.
     pub(super) fn sound_sum(&self) -> Option<Digest> {
         let in_doubt = (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty());
         self.content_sum().filter(|_| match self.content.recorded {
             _ if (in_doubt && self.is_complete()) || self.holds_up_verdict() => false,
+            _ if self.awaits_proofs() => false,
             Some(ContentSum::Crcs(recorded)) => self.crc_sum() == Some(recorded),
             _ => true,
         })

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use self::given_up::GivenUp;
 use self::lease::Lease;
+pub use self::proofs::ProofPage;
 use self::proofs::Proofs;
 use self::readings::Read;
 use self::repair::refetch_interval;
@@ -589,6 +590,7 @@ impl Member {
             self.ask_for_verdict_at(),
             self.sources.deadline(),
             self.content.deadline(),
+            self.proofs_deadline(),
             self.room.deadline(),
             self.tie.ask_at(),
             check_at,
@@ -605,6 +607,7 @@ impl Member {
         net.close(self.ticket);
         self.sources.close_all(cx, (net, &mut all.tokens));
         self.sources.erase(cx);
+        self.erase_proofs(cx);
         all.stored.remove(&self.ticket);
         all.damaged.remove(&self.ticket);
         all.rejoining.remove(&self.ticket);

@@ -1,60 +1,101 @@
 //! Proves each copy on its own, where the verdict may have counted another version than a disk has.
 //!
 //! The verdict's sum proves a receiver's flows only all together, so one lost flow would cost all
-//! their proof. A receiver that has them all therefore stores the terms of that sum, which can be
+//! their proof. A receiver therefore stores the terms of that sum before it reports it, and they can be
 //! checked against it whatever else is lost. A flow that was read before the verdict has its reading.
+//!
+//! With each term goes whether a later opening of the source had the same bytes. The copy itself
+//! keeps its first stamp, and the sender may not live to say so again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use super::Member;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::member::content::term;
+use crate::control::member::resources::Resources;
+use crate::control::member::source::Fingerprint;
 use crate::control::record::Reading;
 use crate::control::tally::ContentSum;
 use crate::io::FlowCopy;
-use crate::{Digest, FlowId};
+use crate::{Digest, FlowId, Nanos, Stamp};
+
+const PAGE_TERMS: usize = 4_096;
+
+/// The terms that have changed since the page before, and whether each was counted under [`Stamp::Again`].
+pub type ProofPage = Vec<(FlowId, (Digest, bool))>;
 
 #[derive(Default)]
 pub struct Proofs {
-    /// What the disk had, in order of flow, until it has been checked.
-    found: Vec<Digest>,
-    terms: BTreeMap<FlowId, Digest>,
-    is_stored: bool,
+    /// What the pages on the disk come to, and how many there are.
+    stored: BTreeMap<FlowId, (Digest, bool)>,
+    pages: u32,
+    /// Those terms make the verdict's sum.
+    are_sound: bool,
+    /// The flows whose copies may have other terms, and when to store those at the latest.
+    changed: BTreeSet<FlowId>,
+    store_at: Option<Nanos>,
+    /// The token of the last page until it is synced, and for how long a report waits for that.
+    unsynced: Option<(u64, Nanos)>,
+    read: BTreeMap<FlowId, Digest>,
 }
 
 impl Member {
-    pub fn restore_proofs(&mut self, found: Vec<Digest>) {
-        self.proofs.get_or_insert_default().found = found;
+    /// Pages come in order.
+    pub fn restore_proofs(&mut self, number: u32, page: ProofPage) {
+        let proofs = self.proofs.get_or_insert_default();
+        proofs.stored.extend(page);
+        proofs.pages = number + 1;
+    }
+
+    fn proofs(&mut self) -> &mut Proofs {
+        self.proofs.get_or_insert_with(|| {
+            let changed = self.incoming.iter().map(|(&flow, _)| flow).collect();
+            Box::new(Proofs {
+                changed,
+                ..Proofs::default()
+            })
+        })
+    }
+
+    /// A copy is about to be counted. One from the disk gets the stamp that it was last counted under.
+    pub(super) fn note_copy(&mut self, flow: FlowId, mut copy: FlowCopy) -> FlowCopy {
+        let Some(proofs) = self.proofs.as_mut().filter(|it| !it.are_sound) else {
+            return copy;
+        };
+        proofs.changed.insert(flow);
+        if let (None, Stamp::Quiet(_) | Stamp::First(_)) = (copy.sender, copy.meta.stamp)
+            && let Some((term, digest)) = term(flow, copy).zip(copy.digest())
+            && proofs.stored.get(&flow) == Some(&(term, true))
+        {
+            copy.meta.stamp = Stamp::Again(digest);
+        }
+        copy
+    }
+
+    /// A copy has been counted under a later opening's stamp. Such claims come in crowds.
+    pub(super) fn store_proofs_soon(&mut self, cx: &Context) {
+        (self.proofs().store_at).get_or_insert(cx.now() + cx.link().patience() / 10);
     }
 
     /// The coflow is complete. [`Member::settle`] must follow.
     pub(super) fn take_proofs(&mut self, read: Vec<Reading>) {
-        if self.proofs.is_none() && !self.may_have_had_others() {
+        if self.proofs.is_none() && self.content.revised != Some(true) && !self.has_inherited() {
             return;
         }
-        let proofs = self.proofs.get_or_insert_default();
-        let (before, found) = (proofs.terms.len(), std::mem::take(&mut proofs.found));
-        proofs.terms.extend(read);
-        let sum = found.iter().copied().reduce(Digest::plus);
-        if sum.is_some_and(|sum| self.content.recorded == Some(ContentSum::Digests(sum))) {
-            let mut flows = Vec::from_iter(self.incoming.iter().map(|(&flow, _)| flow));
-            flows.sort_unstable();
-            proofs.terms.extend(flows.into_iter().zip(found));
-            proofs.is_stored = true;
-        }
-        if let Some(doubts) = self
-            .content
-            .doubts
-            .as_mut()
-            .filter(|_| proofs.terms.len() > before)
-        {
+        let before = (self.proofs().read.len(), self.proofs().are_sound);
+        self.proofs().read.extend(read);
+        let Some(proofs) = &mut self.proofs else {
+            return;
+        };
+        let add = |sum: Digest, (flow, _)| Some(sum.plus(proofs.stored.get(flow)?.0));
+        let sum = self.incoming.iter().try_fold(Digest::default(), add);
+        proofs.are_sound = sum.is_some() && sum.map(ContentSum::Digests) == self.content.recorded;
+        let has_more = (proofs.read.len(), proofs.are_sound) != before;
+        if let Some(doubts) = self.content.doubts.as_mut().filter(|_| has_more) {
             doubts.due.extend(&doubts.unproven);
         }
-    }
-
-    fn may_have_had_others(&self) -> bool {
-        self.content.revised == Some(true) || self.has_inherited()
     }
 
     /// Whether an unproven flow's digest is all that it takes to settle it.
@@ -68,31 +109,73 @@ impl Member {
     }
 
     fn proof(&self, flow: FlowId) -> Option<Digest> {
-        let proofs = self
-            .proofs
-            .as_ref()
-            .filter(|_| self.content.is_unproven(flow))?;
-        proofs.terms.get(&flow).copied()
+        let proofs = (self.proofs.as_ref()).filter(|_| self.content.is_unproven(flow))?;
+        let stored = proofs.stored.get(&flow).filter(|_| proofs.are_sound);
+        (stored.map(|it| it.0)).or(proofs.read.get(&flow).copied())
     }
 
-    /// Stores the terms, once they make the verdict's sum.
-    pub fn store_proofs(&mut self, cx: &mut Context) {
-        if self.proofs.as_ref().is_none_or(|it| it.is_stored)
-            || !self.admission.is_stored()
-            || self.content.recorded.is_none()
-            || self.content.recorded != self.content_sum().map(ContentSum::Digests)
-        {
+    /// Stores the terms that have changed: before a report that a verdict may rest on, and after
+    /// the verdict once they make its sum.
+    pub fn store_proofs(&mut self, cx: &mut Context, all: &mut Resources) {
+        if self.proofs.is_none() && !self.content.reopened && !self.has_inherited() {
             return;
         }
-        let saved = self.incoming.iter();
-        let terms = BTreeMap::from_iter(saved.filter_map(|(&f, &copy)| Some((f, term(f, copy?)?))));
-        let added = (self.since_ms, Vec::from_iter(terms.values()));
-        cx.persist_with(
-            Key::Admitted(self.ticket),
-            Some(disk::encode(&self.id)),
-            &added,
-            None,
-        );
-        self.proofs.get_or_insert_default().is_stored = true;
+        let now = cx.now();
+        if (self.proofs().unsynced.take_if(|it| it.1 <= now)).is_some() {
+            self.report_at = Some(now);
+        }
+        let is_late = self.proofs().store_at.take_if(|at| *at <= now).is_some();
+        let sum = self.content_sum().map(ContentSum::Digests);
+        let is_due = match self.is_decided() {
+            true => sum.is_some() && sum == self.content.recorded,
+            false => is_late || (sum.is_some() && self.is_report_due(now)),
+        };
+        let (ticket, is_decided) = (self.ticket, self.is_decided());
+        let Some(proofs) = self.proofs.as_mut().filter(|it| is_due && !it.are_sound) else {
+            return;
+        };
+        let row = |flow| {
+            let copy = (*self.incoming.get(&flow)?)?;
+            let row = (
+                term(flow, copy)?,
+                matches!(copy.meta.stamp, Stamp::Again(_)),
+            );
+            (proofs.stored.insert(flow, row) != Some(row)).then_some((flow, row))
+        };
+        let rows = ProofPage::from_iter(take(&mut proofs.changed).into_iter().filter_map(row));
+        for page in rows.chunks(PAGE_TERMS) {
+            let (key, token) = (Key::proofs(ticket, proofs.pages), all.await_sync(ticket));
+            let (tally, content) = Default::default();
+            let known = disk::encode(&Fingerprint { tally, content });
+            cx.persist_with(key, Some(known), &page, Some(token));
+            proofs.pages += 1;
+            // A disk that does not sync must not keep the coflow from its verdict.
+            let until = proofs
+                .unsynced
+                .map_or(now + cx.link().patience(), |it| it.1);
+            proofs.unsynced = (!is_decided).then_some((token, until));
+        }
+        proofs.are_sound = is_decided;
+    }
+
+    pub fn on_proofs_synced(&mut self, cx: &Context, token: u64) {
+        let is_last = |it: &mut Proofs| it.unsynced.take_if(|it| it.0 == token).is_some();
+        if self.proofs.as_deref_mut().is_some_and(is_last) && !self.lacks_flows() {
+            self.report_at = Some(cx.now());
+        }
+    }
+
+    pub(super) fn awaits_proofs(&self) -> bool {
+        (self.proofs.as_ref()).is_some_and(|it| it.unsynced.is_some())
+    }
+
+    pub(super) fn proofs_deadline(&self) -> Option<Nanos> {
+        let proofs = self.proofs.as_ref()?;
+        crate::control::earlier(proofs.store_at, proofs.unsynced.map(|it| it.1))
+    }
+
+    pub(super) fn erase_proofs(&self, cx: &mut Context) {
+        let pages = self.proofs.as_ref().map_or(0, |it| it.pages);
+        (0..pages).for_each(|page| cx.erase(Key::proofs(self.ticket, page)));
     }
 }

@@ -86,8 +86,10 @@ impl Crew {
         self.recheck_at.take_if(|at| *at <= cx.now()).is_some()
     }
 
-    pub fn is_revised(&self) -> bool {
-        self.members.iter().any(|member| member.revised)
+    /// The receivers that may have had a flow in two versions.
+    pub fn revised(&self) -> Vec<HostId> {
+        let revised = self.members.iter().filter(|member| member.revised);
+        revised.map(|member| member.host).collect()
     }
 
     /// Tells the verdict to the members that must act on it, and a little later to all receivers.
@@ -101,7 +103,7 @@ impl Crew {
                 .for_each(|member| member.tell_verdict(cx, record));
             // Such a receiver serves readers with no quorum. This waits so as not to hold up
             // the verdict, and by then many have asked, or been released.
-            // One that must store its proofs is told at once.
+            // One whose copies may need proof is told at once.
             let delay = if may_have_versions(log, record) {
                 0
             } else {
