@@ -19,6 +19,6 @@ To time reads out in the API instead would have spared the hand-over, but there 
 
 **Cost.** Each read from a disk, of up to 2 MiB, takes two more wake-ups. Reads from tmpfs and from recent frames take none. The minute's limit on `unavailable` [was wrong](long-hang-gives-data-lost.md).
 
-**Left.** A mend waits for the jobs on its disk, so a disk that hangs for good is replaced only at a restart. `hung_disk_is_not_replaced.py` shows it. A fix must abandon those jobs, whose late end would else be taken for the new disk's.
+**Left.** A disk that hung for good [could not be replaced](hung-disk-is-not-replaced.md).
 
 **Tests.** `hung_disk_blocks_all_reads.py`, and `a_disk_that_hangs_holds_no_caller_and_counts_again_once_it_answers`.

@@ -12,4 +12,7 @@ a rewritten source can match both, and `old_formats::a_copy_that_was_lost_before
 
 We considered taking a file whose status-change time is before the coflow's ticket. But that compares two hosts' wall clocks, and a directory or link on the path can be swapped for one with older files, which changes no file's time.
 
+A second look found no way either. The times of the sender's own journal are on its own clock, but show only that the file has not changed since the stop, and it may have been rewritten between the verdict and then.
+The declared `crc32c` is the same 32 bits as the stored one.
+
 **Test.** `tests/faults/wrong/upgrade_loses_flow_with_source_intact.py`, which is expected to fail.

@@ -93,9 +93,15 @@ fn work(storage: &Arc<Storage>) {
                 // That is what notices if this job hangs.
                 queue.tidy_soon();
             }
+            let volume = job.volume();
+            volume.inspect(|&volume| queue.seats[volume].jobs += 1);
             schedule(storage, queue);
-            jobs::run(storage, job);
+            match volume {
+                Some(volume) => (storage.volumes[volume].watch).work(|| jobs::run(storage, job)),
+                None => jobs::run(storage, job),
+            }
             (last_job, queue) = (Instant::now(), storage.queue.lock());
+            volume.inspect(|&volume| queue.seats[volume].jobs -= 1);
             continue;
         }
         if storage.pool.take_lack() {

@@ -42,7 +42,7 @@ struct Attached {
     handle: fs::File,
     /// Its device and inode.
     identity: (u64, u64),
-    file_system: u64,
+    mount: Option<Mount>,
     direct: bool,
     in_memory: bool,
 }
@@ -65,17 +65,15 @@ impl Directory {
         self.attached.lock().clone().ok_or_else(missing)
     }
 
+    fn shows_beneath(&self, path: &Path) -> bool {
+        (devices(path).first()).is_some_and(|device| self.beneath.lock().contains(device))
+    }
+
     /// Creates the directory if needed, locks it, and checks that it is this program's and host's.
     fn claim(&self) -> Result<Attached, Error> {
         let name = self.name();
         let path = std::path::absolute(&self.path).to("find", &name)?;
-        let devices = |path: &Path| -> Vec<u64> {
-            let points = path.ancestors().filter(|path| is_mounted(path));
-            let found = points.filter_map(|point| point.metadata().ok());
-            found.map(|metadata| metadata.dev()).collect()
-        };
-        let beneath = self.beneath.lock().clone();
-        if (devices(&path).first()).is_some_and(|device| beneath.contains(device)) {
+        if self.shows_beneath(&path) {
             return Err(io::Error::other("its disk is not mounted")).to("use", &name);
         }
         if let Some(point) = self.mounts.awaited(&path) {
@@ -100,7 +98,7 @@ impl Directory {
         *self.beneath.lock() = beneath;
         let kind = rustix::fs::fstatfs(&handle).map(|stats| stats.f_type as u32);
         let mut attached = Attached {
-            file_system: Mount::of(&handle).map_or(metadata.dev(), |mount| mount.device),
+            mount: Mount::of(&handle),
             handle,
             identity: (metadata.dev(), metadata.ino()),
             direct: self.wants_direct,
@@ -192,6 +190,12 @@ impl Drop for Attached {
     }
 }
 
+/// Of the file systems that are mounted on a path, from its own outwards.
+fn devices(path: &Path) -> Vec<u64> {
+    let points = path.ancestors().filter(|path| is_mounted(path));
+    Vec::from_iter(points.filter_map(|point| Some(point.metadata().ok()?.dev())))
+}
+
 /// Creates a directory and its missing parents so that they outlast a power cut.
 fn create_durably(path: &Path) -> io::Result<()> {
     let missing = path
@@ -230,6 +234,16 @@ impl Disk for Directory {
         attached.map(|attached| attached.handle.unlock());
     }
 
+    fn is_replaced(&self) -> bool {
+        let (Ok(attached), Ok(path)) = (self.attached(), std::path::absolute(&self.path)) else {
+            return false;
+        };
+        // On the same disk mounted again, a late write could undo what has been written since.
+        let is_other = |old: &Mount| Mount::under(&path).is_some_and(|it| it.device != old.device);
+        (attached.mount.as_ref()).is_some_and(|old| old.is_unmounted() && is_other(old))
+            && !self.shows_beneath(&path)
+    }
+
     fn leave(&self) {
         // Where files cannot have two names, the operator has to move the journal's own.
         let _ = self
@@ -265,7 +279,8 @@ impl Disk for Directory {
     }
 
     fn file_system(&self) -> Option<u64> {
-        self.attached().ok().map(|attached| attached.file_system)
+        let attached = self.attached().ok()?;
+        Some((attached.mount.as_ref()).map_or(attached.identity.0, |mount| mount.device))
     }
 
     fn is_direct(&self) -> bool {

@@ -32,6 +32,10 @@ pub trait Disk: Send + Sync {
     }
     /// Lets go of the directory, so that another store can have it or it can be unmounted.
     fn detach(&self) {}
+    /// Whether it has been unmounted, and another disk mounted in its place. This does not ask it.
+    fn is_replaced(&self) -> bool {
+        false
+    }
     /// The store is stopping, and this copy of the journal is [current](crate::carry).
     fn leave(&self) {}
     fn list(&self) -> io::Result<Vec<String>>;

@@ -167,6 +167,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.disk.detach();
     }
 
+    fn is_replaced(&self) -> bool {
+        self.disk.is_replaced()
+    }
+
     fn leave(&self) {
         self.disk.leave();
     }

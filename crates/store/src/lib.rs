@@ -47,6 +47,7 @@ mod read;
 mod recent;
 mod records;
 mod recover;
+mod replace;
 mod returned;
 mod roll;
 mod salvage;

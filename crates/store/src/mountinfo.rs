@@ -12,6 +12,8 @@ const BTRFS: u32 = 0x9123_683e;
 const SUBVOLUME_INODE: u64 = 256;
 
 pub struct Mount {
+    /// No other mount has it while a file of this one is open.
+    id: String,
     /// Of its whole file system. Each Btrfs subvolume has another in its files' metadata.
     pub device: u64,
     /// The directory of that file system that it shows, and where.
@@ -30,14 +32,18 @@ impl Mount {
         let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_fd().as_raw_fd()));
         let info = info.ok()?;
         let id = info.lines().find_map(|line| line.strip_prefix("mnt_id:"))?;
-        let mut all = table().into_iter();
-        all.find(|it| it.0 == id.trim()).map(|it| it.1)
+        table().into_iter().find(|it| it.id == id.trim())
+    }
+
+    pub fn is_unmounted(&self) -> bool {
+        let all = table();
+        !all.is_empty() && all.iter().all(|it| it.id != self.id)
     }
 
     /// Where the directory that it shows lies in mounts of a whole file system or subvolume, which
     /// may include this one. A container sees none for a volume that is part of a disk.
     pub fn sources(&self) -> Vec<PathBuf> {
-        let source = |(_, other): (String, Self)| {
+        let source = |other: Self| {
             let rest = self.root.strip_prefix(&other.root).ok()?;
             let path = other.point.join(rest);
             (other.device == self.device && other.is_whole() && are_same(&path, &self.point))
@@ -60,19 +66,19 @@ impl Mount {
     }
 }
 
-/// Every mount, with its id.
-fn table() -> Vec<(String, Mount)> {
+/// Every mount.
+fn table() -> Vec<Mount> {
     let parse = |line: &str| {
         let [id, _, device, root, point, ..] = Vec::from_iter(line.split(' '))[..] else {
             return None;
         };
         let (major, minor) = device.split_once(':')?;
-        let mount = Mount {
+        Some(Mount {
+            id: id.to_owned(),
             device: rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?),
             root: unescape(root),
             point: unescape(point),
-        };
-        Some((id.to_owned(), mount))
+        })
     };
     let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
     Vec::from_iter(String::from_utf8_lossy(&table).lines().filter_map(parse))

@@ -3,11 +3,16 @@
 //! Its table is empty, so that they never pass for new pieces. Its data ends with a list of them
 //! instead, whose length is the header's sequence. Those of 0.3.0 have none.
 
+use crate::buffer::Pool;
 use crate::catalog::Entry;
+use crate::disk::{BLOCK, File};
 use crate::frame::{self, HEADER_BYTES, Header};
 use crate::index::SegmentId;
 
 const EMPTY_TABLE: [u8; 1] = [0];
+
+/// No compaction of 0.3.0 wrote a longer segment.
+const MOST_UNLISTED_BYTES: u64 = 40 << 20;
 
 /// The most that a frame takes besides its pieces and their entries.
 pub const LEAD_BYTES: usize = HEADER_BYTES + 32;
@@ -37,4 +42,13 @@ pub fn read_list(header: &Header, data: &[u8]) -> Option<(u64, Vec<Entry>)> {
     let (list, checksum) = listed.split_last_chunk()?;
     (frame::checksum(list) == u32::from_le_bytes(*checksum)).then_some(())?;
     postcard::from_bytes(list).ok()
+}
+
+/// Whether a segment of this `size` has moved bytes with no list.
+pub fn is_unlisted(file: &dyn File, pool: &Pool, size: u64) -> bool {
+    let mut block = pool.take(BLOCK, false);
+    let lacks_list = |it: Header| it.table_bytes() == EMPTY_TABLE.len() && list_bytes(&it) == 0;
+    size <= MOST_UNLISTED_BYTES
+        && (file.read_at(&mut block[..BLOCK], 0))
+            .is_ok_and(|filled| Header::read(&block[..filled]).is_some_and(lacks_list))
 }

@@ -11,7 +11,7 @@ use crate::index::SegmentId;
 use crate::journal::{Found, Journal};
 use crate::kin::Keys;
 use crate::scan::{Tail, scan};
-use crate::segment;
+use crate::{moved, segment};
 
 /// How a disk's copy of the journal was found.
 #[derive(Default)]
@@ -34,6 +34,8 @@ pub struct Listed {
     pub tail: Tail,
     /// Its bytes from here on are [never freed](segment::hold_name).
     pub kept_from: Option<u32>,
+    /// 0.3.0 or earlier has punched or compacted it, so that only the journal can find its flows.
+    pub is_opaque: bool,
 }
 
 impl Listed {
@@ -109,6 +111,8 @@ impl Opened {
     ) -> Result<Files, Error> {
         let (mut files, names) = (Files::new(), disk.list().to("list", &disk.name())?);
         let holds = Vec::from_iter(names.iter().filter_map(|name| segment::parse_hold(name)));
+        // Those releases left no keys, and this start has.
+        let is_upgraded = self.keys.is_empty() && !Keys::among(names.clone()).is_empty();
         for name in names {
             let Some((id, start)) =
                 segment::parse_name(&name).and_then(|id| Some((id, heard(id)?)))
@@ -128,7 +132,9 @@ impl Opened {
             let end = allocated.last().map_or(0, |last| last.end);
             tail.unknown_from.take_if(|from| u64::from(*from) >= end);
             let own = holds.iter().filter(|(of, _)| *of == id);
+            let has_hole = allocated.iter().map(|it| it.end - it.start).sum::<u64>() < size;
             let listed = Listed {
+                is_opaque: is_upgraded && (has_hole || moved::is_unlisted(&*file, pool, size)),
                 size,
                 allocated,
                 tail,

@@ -48,6 +48,20 @@ pub enum Job {
     Tidy,
 }
 
+impl Job {
+    pub fn volume(&self) -> Option<VolumeId> {
+        match *self {
+            Self::Write(volume, ..)
+            | Self::Commit(volume, ..)
+            | Self::Renew(volume, _)
+            | Self::Reclaim(volume, _)
+            | Self::Mend(volume, _)
+            | Self::Compact(volume) => Some(volume),
+            Self::Sweep | Self::Tidy => None,
+        }
+    }
+}
+
 /// Pieces that have their numbers, and are not yet indexed.
 pub struct Flight {
     pub first_piece: u64,

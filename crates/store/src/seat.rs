@@ -24,6 +24,8 @@ pub enum Part {
 pub struct Seat {
     pub pace: Pace,
     pub in_memory: bool,
+    /// How many of the store's threads are doing a job of it.
+    pub jobs: usize,
     pub wrote_at: Option<Instant>,
     /// The segments that no write has.
     pub writers: Vec<Writer>,
@@ -64,6 +66,7 @@ impl Seat {
         Self {
             pace: Pace::new(disk.writes_by_copying()),
             in_memory: disk.is_memory(),
+            jobs: 0,
             wrote_at: None,
             writers: Vec::new(),
             writing: 0,

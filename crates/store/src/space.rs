@@ -51,6 +51,8 @@ struct Segment {
     live_extents: u64,
     /// Bytes from here on may be flows that the index has lost, and are never freed.
     kept_from: Option<u32>,
+    /// [Only the journal](Listed::is_opaque) can find its flows, until a compaction has moved them.
+    is_opaque: bool,
     /// How many more extents than one start at each of these positions.
     shared: BTreeMap<u32, u32>,
     /// The bytes that take disk space.
@@ -229,6 +231,7 @@ impl Space {
         let ranges = file.allocated.iter().map(|r| fit(r.start)..fit(r.end));
         self.edit(id, |segment| {
             (segment.volume, segment.kept_from) = (Some(volume), file.kept_from);
+            segment.is_opaque = file.is_opaque && file.kept_from.is_none();
             segment.held = ranges.filter(|range| !range.is_empty()).collect();
             segment.held_bytes = segment.held.iter().map(|range| range.len() as u64).sum();
         });
@@ -246,6 +249,11 @@ impl Space {
     pub fn close(&mut self, id: SegmentId) {
         self.segments.entry(id).or_default().open = false;
         self.changed.insert(id);
+    }
+
+    pub fn close_all_on(&mut self, volume: VolumeId) {
+        let own = (self.segments.iter()).filter(|(_, segment)| segment.volume == Some(volume));
+        (Vec::from_iter(own.map(|(id, _)| *id)).into_iter()).for_each(|id| self.close(id));
     }
 
     /// Closes an idle writer's segment if it has nothing in use, is worth compacting, or is about
@@ -398,7 +406,8 @@ impl Space {
 
     /// Offers a segment for compaction, if it is worth that.
     pub fn offer(&mut self, id: SegmentId) {
-        let is_due = |it: &Segment| it.volume.is_some() && !it.open && it.is_sparse();
+        let is_due =
+            |it: &Segment| it.volume.is_some() && !it.open && (it.is_sparse() || it.is_opaque);
         if self.segments.get(&id).is_some_and(is_due) {
             self.sparse.insert(id);
         }
@@ -408,7 +417,7 @@ impl Space {
         let mut waste = 0;
         self.sparse.iter().any(|id| {
             waste += self.segments[id].waste();
-            waste >= LEAST_COMPACTED_WASTE
+            waste >= LEAST_COMPACTED_WASTE || self.segments[id].is_opaque
         })
     }
 

@@ -32,6 +32,11 @@ impl Stuck {
         self.0.lock().push(Arc::downgrade(read));
     }
 
+    pub fn forget(&self, volume: VolumeId) {
+        let is_other = |read: Progress| read.lock().volume != volume;
+        (self.0.lock()).retain(|read| read.upgrade().is_some_and(is_other));
+    }
+
     /// Whether a read of `spot` would only join them.
     pub fn bars(&self, spot: &Spot) -> bool {
         let mut reads = self.0.lock();

@@ -47,11 +47,8 @@ pub struct Meters {
     pub reported: AtomicU64,
     /// Changes whenever saved bytes are moved.
     pub compactions: AtomicU64,
-    /// What compactions are writing, and what they have moved from places that are not yet free.
-    pub moving_bytes: AtomicU64,
+    /// What compactions have moved from places that are not yet free.
     pub moved_bytes: AtomicU64,
-    /// What the other writes under way will add.
-    pub writing_bytes: AtomicU64,
     /// The padding that compactions can win back.
     pub padded_bytes: AtomicU64,
 }
@@ -90,9 +87,20 @@ pub struct Storage {
 }
 
 impl Storage {
+    fn total(&self, of: impl Fn(&Volume) -> &AtomicU64) -> u64 {
+        self.volumes.iter().map(|it| of(it).load(Relaxed)).sum()
+    }
+
     pub fn held_bytes(&self) -> u64 {
-        let held = self.volumes.iter().map(|v| v.held_bytes.load(Relaxed));
-        held.sum()
+        self.total(|volume| &volume.held_bytes)
+    }
+
+    fn moving_bytes(&self) -> u64 {
+        self.total(|volume| &volume.moving_bytes)
+    }
+
+    pub fn writing_bytes(&self) -> u64 {
+        self.total(|volume| &volume.writing_bytes)
     }
 
     /// Asks the file systems afresh. An answer that takes longer than `patience` counts when it comes.
@@ -126,14 +134,14 @@ impl Storage {
     /// What `max_bytes` leaves.
     pub fn under_cap(&self) -> u64 {
         let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        cap.saturating_sub(self.held_bytes() + self.meters.moving_bytes.load(Relaxed))
+        cap.saturating_sub(self.held_bytes() + self.moving_bytes())
     }
 
     /// Promised bytes fit, unless a compaction has borrowed their room.
     pub fn is_under_cap(&self) -> bool {
         match self.borrowed_bytes() {
             0 => self.under_cap() > 0,
-            _ => self.under_cap() >= self.meters.writing_bytes.load(Relaxed),
+            _ => self.under_cap() >= self.writing_bytes(),
         }
     }
 
@@ -152,12 +160,12 @@ impl Storage {
     /// What one of them needs, with the writes that are under way.
     fn squeezing_bytes(&self) -> u64 {
         let segment = u64::from(self.options.segment_bytes) + BUFFER_BYTES as u64;
-        segment + self.meters.writing_bytes.load(Relaxed)
+        segment + self.writing_bytes()
     }
 
     /// What compactions hold twice, and are about to give back.
     pub fn borrowed_bytes(&self) -> u64 {
-        self.meters.moving_bytes.load(Relaxed) + self.meters.moved_bytes.load(Relaxed)
+        self.moving_bytes() + self.meters.moved_bytes.load(Relaxed)
     }
 
     /// What a volume's file system may be promised.

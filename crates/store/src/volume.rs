@@ -31,6 +31,9 @@ pub struct Volume {
     pub file_system: AtomicU64,
     pub held_bytes: AtomicU64,
     pub bytes_written: AtomicU64,
+    /// What compactions onto it are writing, and what its other writes under way will add.
+    pub moving_bytes: AtomicU64,
+    pub writing_bytes: AtomicU64,
     /// Its last write was refused for lack of space.
     pub full: AtomicBool,
     /// Its segments cannot be written.
@@ -38,6 +41,8 @@ pub struct Volume {
     pub watch: Arc<Watch>,
     /// A thread is asking its file system for these figures.
     pub measuring: AtomicBool,
+    /// A thread is looking whether it has been [replaced](crate::replace).
+    pub probing: AtomicBool,
 }
 
 pub const UNSHARED: u64 = u64::MAX;
@@ -52,10 +57,13 @@ impl Volume {
             file_system: UNSHARED.into(),
             held_bytes: 0.into(),
             bytes_written: 0.into(),
+            moving_bytes: 0.into(),
+            writing_bytes: 0.into(),
             full: false.into(),
             down: false.into(),
             watch,
             measuring: false.into(),
+            probing: false.into(),
         };
         volume.measure();
         volume

@@ -1,6 +1,7 @@
 //! Notes every call on a disk, so that one which hangs is known by any of them, and is known to work
 //! again as soon as it answers.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -43,8 +44,17 @@ impl Kind {
     }
 }
 
+thread_local! {
+    /// The watch of the volume whose job this thread is doing.
+    static WORKS_FOR: Cell<*const Watch> = const { Cell::new(std::ptr::null()) };
+}
+
 #[derive(Default)]
 struct Calls {
+    /// How often the running ones have been [written off](Watch::write_off).
+    era: u32,
+    /// How many of them are made by the volume's own jobs.
+    of_jobs: usize,
     tick: u32,
     /// With the tick at which each began, oldest first.
     running: Vec<(Kind, u32)>,
@@ -129,6 +139,26 @@ impl Watch {
         self.is_hung() && !was_hung
     }
 
+    /// Does one of its volume's jobs.
+    pub fn work(&self, job: impl FnOnce()) {
+        WORKS_FOR.set(self);
+        job();
+        WORKS_FOR.set(std::ptr::null());
+    }
+
+    /// Forgets the running calls, if the disk hangs and each of the volume's `jobs` is in one. Those
+    /// jobs never go on, so the volume can start afresh.
+    pub fn write_off(&self, jobs: usize) -> bool {
+        let mut calls = self.calls.lock();
+        let all_hang = self.is_hung() && calls.of_jobs == jobs;
+        if all_hang {
+            (calls.era, calls.of_jobs, calls.running) = (calls.era + 1, 0, Vec::new());
+            self.abandoned.store(false, Relaxed);
+            self.judge(&calls);
+        }
+        all_hang
+    }
+
     fn judge(&self, calls: &Calls) {
         let silence = calls.age(|_| true).min(calls.tick - calls.wrote_at);
         self.hung.store(silence >= HUNG_TICKS, Relaxed);
@@ -138,10 +168,22 @@ impl Watch {
     fn note<T>(&self, kind: Kind, call: impl FnOnce() -> T) -> T {
         let mut calls = self.calls.lock();
         let own = (kind, calls.tick);
+        let (era, is_job) = (calls.era, std::ptr::eq(WORKS_FOR.get(), self));
         calls.running.push(own);
+        calls.of_jobs += usize::from(is_job);
         drop(calls);
         let result = call();
         let mut calls = self.calls.lock();
+        if calls.era != era {
+            drop(calls);
+            if !is_job {
+                return result;
+            }
+            loop {
+                std::thread::park();
+            }
+        }
+        calls.of_jobs -= usize::from(is_job);
         let at = calls.running.iter().position(|it| *it == own);
         calls.running.remove(at.expect("it was added"));
         if kind.reads() && calls.tick - own.1 >= STALLED_TICKS {
@@ -191,12 +233,16 @@ pub struct Watched<T: ?Sized> {
     /// Until it is dropped.
     inner: Option<Arc<T>>,
     closing: Kind,
+    /// That of the watch when it was opened.
+    era: u32,
     watch: Arc<Watch>,
 }
 
 impl<T: Send + Sync + ?Sized + 'static> Watched<T> {
     pub fn new(inner: Box<T>, watch: Arc<Watch>) -> Self {
+        let era = watch.calls.lock().era;
         Self {
+            era,
             inner: Some(inner.into()),
             closing: Kind::Other,
             watch,
@@ -220,7 +266,9 @@ impl<T: Send + Sync + ?Sized + 'static> Watched<T> {
 impl<T: ?Sized> Drop for Watched<T> {
     /// Some file systems are asked even to close a file.
     fn drop(&mut self) {
-        self.watch.note(self.closing, || drop(self.inner.take()));
+        if self.watch.calls.lock().era == self.era {
+            self.watch.note(self.closing, || drop(self.inner.take()));
+        }
     }
 }
 
@@ -240,6 +288,10 @@ impl Disk for Watched<dyn Disk> {
             Ok(())
         };
         let _ = self.call(Kind::Other, detach);
+    }
+
+    fn is_replaced(&self) -> bool {
+        self.inner().is_replaced()
     }
 
     fn leave(&self) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A new disk that is mounted at a dead one's path is taken up with no restart.
 
 One of a receiver's two disks hangs for good while coflows arrive. It is unmounted, and an empty one is mounted there.
@@ -119,10 +118,11 @@ def save(data, name):
         0, {"flows": [{"from": 0, "to": 1, "path": c.file(name, data)}]}
     )
     assert c.outcome(0, url, 20) == "complete"
-    return url + "/flows/0/0"
+    flows[url + "/flows/0/0"] = data
 
 
 run("ip", "link", "set", "lo", "up")
+flows = {}
 with Cluster(4) as c:
     good, bad = c.dir + "/good", Device(c.dir + "/bad", c.dir + "/bad", 256 * MIB)
     try:
@@ -145,12 +145,16 @@ with Cluster(4) as c:
         ):
             save(os.urandom(2 * MIB), "later%f" % time.time())
             time.sleep(1)
+        bad.answers.set()
+        save(os.urandom(2 * MIB), "last")
+        unread = sum(c.call(1, "GET", url)[1] != data for url, data in flows.items())
     finally:
         bad.answers.set()
         for host in list(c.daemons):
             c.kill(host)
         bad.remove()
 finish(
-    bool(files),
-    "20 s after it was mounted, the new disk has %d files of the journal" % len(files),
+    files and not unread,
+    "20 s after it was mounted, the new disk has %d files of the journal; once the old one answers, %d flows cannot be read"
+    % (len(files), unread),
 )

@@ -31,7 +31,7 @@ struct Found {
 }
 
 pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
-    let (meters, onto) = (&storage.meters, &storage.volumes[volume]);
+    let onto = &storage.volumes[volume];
     onto.measure_free();
     // The journal, and other programs, need some of a disk that is nearly full.
     let available = onto.available_bytes.load(Relaxed) / 2;
@@ -42,7 +42,7 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     if storage.is_squeezed() {
         space.squeeze(room, answers);
     }
-    let writing = meters.writing_bytes.load(Relaxed);
+    let writing = storage.writing_bytes();
     let enough = u64::from(storage.options.segment_bytes);
     let (mut segments, mut bytes) =
         space.take_sparse(room.saturating_sub(writing), enough, answers);
@@ -51,7 +51,7 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
         // for a moment is the one way to get its space back.
         (segments, bytes) = space.take_sparse(available, 1, answers);
     }
-    meters.moving_bytes.fetch_add(bytes, Relaxed);
+    onto.moving_bytes.fetch_add(bytes, Relaxed);
     drop(ledger);
     let (found, mut writer) = (find(storage, &segments), None);
     // After an error the old places stand, and the volume's next write meets the cause.
@@ -81,7 +81,7 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     // If it could do nothing, the next tidying has it try again.
     let more = is_done && bytes > 0 && (space.is_worth_compacting() || storage.is_squeezed());
     let mut queue = storage.settle(ledger);
-    meters.moving_bytes.fetch_sub(bytes, Relaxed);
+    onto.moving_bytes.fetch_sub(bytes, Relaxed);
     queue.seats[volume].end_write();
     queue.compacting.take_if(|onto| *onto == volume);
     queue.compaction_wanted = more;

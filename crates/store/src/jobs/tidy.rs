@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use super::apply_queued;
 use crate::buffer::BUFFER_BYTES;
-use crate::crew;
 use crate::ledger::Ledger;
 use crate::punch::punch;
 use crate::queue::Queue;
@@ -14,6 +13,7 @@ use crate::segment::{self, Writer};
 use crate::space::Reclaim;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
+use crate::{crew, replace};
 
 /// A punch is slow and holds up the file's other I/O. So holes wait this many tidyings, in which
 /// most merge or go with their whole segment.
@@ -81,6 +81,7 @@ pub fn tidy(storage: &Arc<Storage>) {
             let mut ledger = storage.ledger.lock();
             ledger.catalog.space.forget_padding(number);
             drop(storage.settle(ledger));
+            replace::probe(storage, number);
         }
         busy |= !volume.watch.is_idle();
         low |= volume.available_bytes.load(Relaxed) < LOW_SPACE;

@@ -40,7 +40,10 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
         }
     };
     let images = copies.as_ref().unwrap_or(&load.images);
-    let (bytes, writing) = (load.frame_bytes() as u64, &storage.meters.writing_bytes);
+    let (bytes, writing) = (
+        load.frame_bytes() as u64,
+        &storage.volumes[volume].writing_bytes,
+    );
     writing.fetch_add(bytes, Relaxed);
     let yields = bytes > 0 && storage.awaits_squeeze();
     let outcome = match yields {

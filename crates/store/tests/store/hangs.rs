@@ -111,3 +111,38 @@ fn a_segment_that_is_put_back_is_read_and_in_time_freed() {
     host.store.commit();
     eventually("it is removed", || disks[0].state().names.len() == 2);
 }
+
+#[test]
+fn a_disk_that_hangs_is_replaced_and_its_late_jobs_do_no_harm() {
+    let run = |count: usize| {
+        let disks = Vec::from_iter((0..count).map(|_| MemoryDisk::default()));
+        let mut host = Host::on_all(&disks, Options::default()).unwrap();
+        host.set("first", Some(b""));
+        disks[0].hold_syncs(Some(""));
+        let flows = Vec::from_iter((1..40).map(|coflow| Flow::new(coflow, 0, 5_000)));
+        flows.iter().for_each(|flow| host.append(*flow, 0..5_000));
+        host.store.persist(b"second".into(), Some(vec![]), None);
+        host.wait(|host| host.notices.iter().any(|it| it.contains("stopped")));
+        let mut state = disks[0].state();
+        (state.holds_left, state.mounted) = (Some(0), Some(Default::default()));
+        drop(state);
+        host.wait(|host| host.notices.iter().any(|it| it.contains("works again")));
+        host.wait_for_pieces();
+        assert_eq!(host.store.stats().disks[0].fault, None);
+
+        let failures = host.store.stats().failures;
+        disks[0].hold_syncs(None);
+        eventually("the old calls end", || disks[0].state().holding == 0);
+        host.set("third", Some(b""));
+        assert_eq!(host.store.stats().failures, failures);
+        assert_eq!(host.store.close(), [""; 0]);
+        let host = Host::on_all(&disks, Options::default()).unwrap();
+        flows.iter().for_each(|flow| host.assert_holds(*flow));
+        drop(host);
+        assert_eq!(
+            Host::on(&disks[0], Options::default()).found.records.len(),
+            3
+        );
+    };
+    std::thread::scope(|scope| (1..=2).for_each(|count| _ = scope.spawn(move || run(count))));
+}

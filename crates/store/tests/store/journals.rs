@@ -1,6 +1,6 @@
 //! Starts from a journal that is damaged, absent or behind the segments.
 
-use tagflow_store::disk::{BLOCK, Disk};
+use tagflow_store::disk::{Access, BLOCK, Disk};
 
 use super::memory::Image;
 use super::*;
@@ -306,4 +306,31 @@ fn empty_flows_are_found_without_the_journal_and_freed_with_their_coflow() {
         host.store.commit();
         eventually("all is freed", || segments(&disks[0]).is_empty());
     }
+}
+
+#[test]
+fn what_lies_behind_an_old_hole_is_moved_at_the_upgrade_and_then_needs_no_journal() {
+    let disks = [MemoryDisk::default()];
+    let (disk, mut host) = (&disks[0], start(&disks));
+    let [released, kept] = [2, 1].map(|coflow| Flow::new(coflow, 0, 100_000));
+    disk.state().cannot_punch = true;
+    host.save(released);
+    host.save(kept);
+    host.store.discard(released.key.ticket);
+    host.store.close();
+    disk.state().cannot_punch = false;
+    let old = segments(disk).remove(0);
+    // As 0.3.0 punches.
+    let file = disk.open(&old, Access::Write).unwrap();
+    file.punch(0, 20 * BLOCK as u64).unwrap();
+    let options = Options {
+        keys: vec!["a".into()],
+        ..Options::default()
+    };
+    let host = Host::on(disk, options);
+    eventually("it is moved", || !segments(disk).contains(&old));
+    drop(host);
+    JOURNALS.iter().for_each(|name| disk.remove(name).unwrap());
+    let host = start(&disks);
+    assert!(serves(&host, kept));
 }

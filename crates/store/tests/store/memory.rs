@@ -233,6 +233,10 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn is_replaced(&self) -> bool {
+        self.state().mounted.is_some()
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         self.state().answer()?;
         // A real directory has no order, so nothing may count on the oldest coming first.
