@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rustix::process::geteuid;
@@ -25,7 +25,7 @@ pub fn create(path: &Path, text: &str) -> Result<()> {
 pub fn replace(path: &Path, text: &str, mode: impl Fn(Option<&fs::Metadata>) -> u32) -> Result<()> {
     let replace = || {
         let path = path.canonicalize().unwrap_or_else(|_| path.into());
-        let (staged, old) = (path.with_extension("new"), path.metadata().ok());
+        let (staged, old) = (staged_name(&path), path.metadata().ok());
         let _ = fs::remove_file(&staged);
         let file = written(&staged, text, mode(old.as_ref()))?;
         if let Some(old) = &old {
@@ -40,6 +40,11 @@ pub fn replace(path: &Path, text: &str, mode: impl Fn(Option<&fs::Metadata>) -> 
         sync_name(&path)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Where [`replace`] writes a file before it takes this name.
+pub fn staged_name(path: &Path) -> PathBuf {
+    path.with_extension("new")
 }
 
 /// The `mode` for a file that keeps the one it has.

@@ -77,6 +77,7 @@ impl Opened {
             .take(earlier + usize::from(at > 0))
         {
             match self.runs.get(number + 1).filter(|data| data.is_slice) {
+                _ if run.file.is_plainly_unchanged() => {}
                 Some(data) => Cut {
                     index: &run.file,
                     entries: [

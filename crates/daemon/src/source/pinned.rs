@@ -5,18 +5,22 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
+use rustix::fs::makedev;
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
+use tagflow_protocol::SECOND;
 use tagflow_protocol::io::FileState;
 use tagflow_protocol::request::Code;
 
 use super::format_2::{Stamper, Times};
-use super::quiet::{Guard, Unrest, changed_ns, lacks_writer, written_ns};
+use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer, written_ns};
 use super::roots::{Roots, io_fault};
+use super::visits::cached;
 use super::{Fault, Wait, error};
 
 /// File system types, from `statfs(2)`: ext4, XFS and Btrfs, and then others.
@@ -49,6 +53,8 @@ pub(super) struct Pinned {
     identity: Identity,
     times: Times,
     changed_ns: u64,
+    /// Its next change would move that time.
+    was_old: bool,
     /// See [`written_ns`].
     pub written_ns: u64,
     medium: Medium,
@@ -98,6 +104,7 @@ impl Pinned {
                 Times::UNSOUND
             },
             changed_ns: changed_ns(&meta),
+            was_old: is_old(&meta),
             written_ns: written_ns(&meta),
             medium,
             guard,
@@ -110,6 +117,19 @@ impl Pinned {
     /// Opens whatever has the file's name now.
     pub fn reopen(&self, roots: &Roots, wait: Wait) -> Result<File, Fault> {
         roots.open(&self.path, wait)
+    }
+
+    /// Whether the name is seen to have this file still, with its old times. It opens nothing, and
+    /// never waits.
+    pub fn is_plainly_unchanged(&self) -> bool {
+        let found = (self.is_quiet() && self.was_old).then(|| cached(Path::new(&*self.path)));
+        found.flatten().is_some_and(|(.., it)| {
+            let (device, time) = (makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ctime);
+            let changed_ns = (time.tv_sec as u64)
+                .wrapping_mul(SECOND)
+                .wrapping_add(time.tv_nsec.into());
+            (device, it.stx_ino, changed_ns) == (self.identity.0, self.identity.1, self.changed_ns)
+        })
     }
 
     /// Succeeds if the name still has this file, at its old length, and no writer is to be seen.

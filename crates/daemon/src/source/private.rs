@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use super::links::{Resolved, resolve, resolve_all};
 use super::rights::proc_path;
+use crate::config::files::staged_name;
 
 #[derive(Clone, Debug, Default)]
 pub struct Private {
@@ -52,12 +53,13 @@ impl Private {
             return Ok(false);
         }
         let real = proc_path(file.as_fd()).read_link()?;
-        let is_version =
-            |(directory, name): &(_, _)| real.starts_with(directory) && real.ends_with(name);
-        Ok(self
-            .places
-            .iter()
-            .any(|place| real.starts_with(place.path()))
+        let is_version = |(directory, name): &(_, PathBuf)| {
+            real.starts_with(directory)
+                && (real.ends_with(name) || real.ends_with(staged_name(name)))
+        };
+        // A new key lies beside the old one until its rename, or for good after a crash.
+        let is_at = |place: &Path| real.starts_with(place) || real == staged_name(place);
+        Ok(self.places.iter().any(|place| is_at(place.path()))
             || self.versions.iter().any(is_version))
     }
 }

@@ -66,11 +66,11 @@ impl Drop for Visit {
 }
 
 /// What has this name, if that can be told without asking a disk or a server.
-fn cached(path: &Path) -> Option<(&Path, OwnedFd, Statx)> {
+pub(super) fn cached(path: &Path) -> Option<(&Path, OwnedFd, Statx)> {
     let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let file = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
     let at_hand = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let found = statx(&file, "", at_hand, StatxFlags::TYPE).ok()?;
+    let found = statx(&file, "", at_hand, StatxFlags::BASIC_STATS).ok()?;
     Some((path, file, found))
 }
 

@@ -144,3 +144,28 @@ fn a_read_before_the_verdict_can_be_resumed_after_a_restart() {
         cluster.boot(3);
     }
 }
+
+#[test]
+fn a_paced_read_is_answered_within_a_short_call_timeout() {
+    use tagflow_protocol::{control, transport};
+
+    let limits = control::Config {
+        call_timeout: 2 * SECOND,
+        ..control::Config::default()
+    };
+    let slow = transport::Config::new(transport::Policy::FifoTiers, 12_500_000, 1_472);
+    let mut cluster = Cluster::starting(6, limits, slow);
+    cluster.flow_bytes = 1;
+    cluster.sleep(SECOND);
+    let (id, mut batch) = (cluster.id(), shuffle(&[1], &[3; 3_001]));
+    batch.groups[0].senders[0].bytes = None;
+    (batch.groups[0].receivers.iter_mut()).for_each(|it| it.bytes = None);
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(10 * SECOND);
+    let reads = Vec::from_iter((1..=3_000).map(|index| cluster.start(3, id, locate(0, index))));
+    for request in reads {
+        assert!(matches!(cluster.finish(request), Response::Located { .. }));
+    }
+    read(&mut cluster, 3, id).unwrap();
+}

@@ -90,6 +90,63 @@ fn read_writes_through_links_and_keeps_a_files_mode() {
 }
 
 #[test]
+fn read_gives_a_file_the_acl_of_the_one_that_it_replaces() {
+    const NAME: &str = "system.posix_acl_access";
+    let site = Site::running(2, 1.0);
+    let ((id, bytes), dir) = (
+        saved(&site, 1, 1_000, None),
+        tempfile::tempdir_in("/dev/shm").unwrap(),
+    );
+    let path = dir.path().join("out");
+    fs::write(&path, "old").unwrap();
+    // Tags, rights and IDs: the owner and user 7 may write, so the mask allows what the group may not.
+    let entries = [
+        (1, 6, u32::MAX),
+        (2, 6, 7),
+        (4, 0, u32::MAX),
+        (16, 6, u32::MAX),
+        (32, 0, u32::MAX),
+    ];
+    let words = entries
+        .into_iter()
+        .flat_map(|(tag, rights, id)| [tag | rights << 16, id]);
+    let acl = Vec::from_iter([2].into_iter().chain(words).flat_map(u32::to_le_bytes));
+    rustix::fs::setxattr(&path, NAME, &acl, rustix::fs::XattrFlags::empty()).unwrap();
+    site.run(1, &format!("read {id} 0 -o {}", path.display()))
+        .unwrap();
+    let mut found = [0; 100];
+    let length = rustix::fs::getxattr(&path, NAME, &mut found[..]).unwrap();
+    assert_eq!(found[..length], acl);
+    assert!(fs::read(&path).unwrap() == bytes);
+}
+
+#[test]
+fn a_next_flow_that_is_dropped_inside_a_header_loses_none_of_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let socket = dir.path().join("api.sock");
+    let listener = UnixListener::bind(&socket).unwrap();
+    let daemon = thread::spawn(move || {
+        let mut stream = listener.accept().unwrap().0;
+        assert!(stream.read(&mut [0; 4_096]).unwrap() > 0);
+        let (flow, length) = (FIRST, 4);
+        let head = b"HTTP/1.1 200 OK\r\nContent-Length: 40\r\n\r\n";
+        let header = Header { flow, length }.encode();
+        stream.write_all(&[&head[..], &header].concat()).unwrap();
+        stream
+    });
+    block_on(async {
+        let (client, flows) = (Client::unix(socket), [FlowRange::single(FIRST)]);
+        let mut reader = client.read_many(new_id(), &flows).await.unwrap();
+        let waited = tokio::time::timeout(Duration::from_millis(100), reader.next_flow()).await;
+        assert!(waited.is_err());
+        let rest = [&[0; 20][..], b"flow"].concat();
+        daemon.join().unwrap().write_all(&rest).unwrap();
+        assert_eq!(reader.next_flow().await.unwrap(), Some((FIRST, 4)));
+        assert_eq!(reader.bytes().await.unwrap(), b"flow");
+    });
+}
+
+#[test]
 fn a_reader_that_fails_or_is_dropped_loses_no_byte() {
     let dir = tempfile::tempdir().unwrap();
     let socket = dir.path().join("api.sock");

@@ -22,6 +22,8 @@ fn an_index_that_changes_while_its_data_is_sent_is_seen() {
         disk.write_index("in/index", &[0, 4, 10]);
         let (source, parts) = cut_sources(&disk)[which].clone();
         disk.check = check;
+        // Its times can then vouch for it.
+        std::thread::sleep(Duration::from_millis(30));
         let opened = disk.open(source, parts).unwrap();
         let (mut cursor, length) = (
             Cursor::new(disk.roots.clone(), Wait::AsNeeded),
@@ -134,6 +136,17 @@ fn a_key_stays_private_when_its_link_leads_to_a_new_version() {
         let refusal = disk.open(disk.whole(&format!("in/{name}")), 1).unwrap_err();
         assert_eq!(refusal.code, Code::SourceForbidden);
     }
+}
+
+#[test]
+fn a_new_key_is_private_before_its_rename() {
+    let mut disk = Disk::new();
+    let key = disk.write("in/host.key", "old");
+    let private = Private::new(&[&key], &[]);
+    disk.roots = Arc::new(Roots::new(&[disk.path("in").into()], private).unwrap());
+    fs::write(crate::config::files::staged_name(&key), "new").unwrap();
+    let refusal = disk.open(disk.whole("in/host.new"), 1).unwrap_err();
+    assert_eq!(refusal.code, Code::SourceForbidden);
 }
 
 #[test]

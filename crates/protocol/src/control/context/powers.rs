@@ -133,7 +133,9 @@ impl Stewardship for Context {
 
     fn charge_readings(&mut self, bytes: u64) {
         let cost = self.link.pace().time_of(LINK_PER_READINGS * bytes);
-        let latest = self.now + LONGEST_READINGS_WAIT * self.link.patience();
+        let longest = LONGEST_READINGS_WAIT * self.link.patience();
+        // The reader's call must outlast the wait.
+        let latest = self.now + longest.min(self.config.call_timeout / 2);
         self.readings_paid_at = latest.min(self.readings_paid_at.max(self.now) + cost);
     }
 }

@@ -1,0 +1,13 @@
+# An early read gave `unavailable` under a short call timeout
+
+**Found by** the developer of sources, from a lead.
+
+**How it showed.** In the protocol's tests, with `call_timeout_ms` at 2 s and a link of 100 Mbit/s, a read that followed 3,000 others gave `unavailable` with every host up.
+
+**Cause.** A steward paces the writes of readings, and could hold one for 4 s.
+
+**Fix.** It holds one for at most half the call timeout.
+
+**Cost.** With a call timeout under 8 s, many early reads can take more of a slow link.
+
+**Test.** `a_paced_read_is_answered_within_a_short_call_timeout`.
