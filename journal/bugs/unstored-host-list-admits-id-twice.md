@@ -17,4 +17,7 @@ It then closed its peers' gaps, and one promise without a gap made older, empty 
 **Cost.** If every host starts with a changed list and one stays down, all older coflows wait until it is back or removed. Before, only those that it keeps did. A reload has no such cost.
 A term with a gapped keeper takes one more round trip.
 
+**The script** at first missed the bug in about half of its tries, and once in all five. Only IDs whose six keepers are all added hosts are at risk, 2.6% of them, and only until the intact host's registers arrive. It now asks about 400,
+holds the registers up behind 7 MB of manifests, and waits for the old hosts' repair where it slept. One try then showed the bug in 8 runs of 8 on 0.3.0, with 9 to 15 IDs each. By chance no ID is at risk in about one run of 40,000.
+
 **Tests.** `tests/faults/wrong/unstored_host_list_admits_id_twice.py`, `lineage::a_keeper_that_has_voted_knows_its_list_though_its_repair_never_ended`, `model::keepers_that_do_not_know_the_old_list_decide_nothing_by_themselves`.

@@ -3,9 +3,10 @@
 
 A new cluster of six starts with hosts 4 and 5 down, and in its first minute coflows complete under issued IDs. The hosts are
 stopped, and ten are added in one change of the list. Hosts 0, 2 and 3 come back with empty disks, and host 1, whose disk is
-intact, is late. Calls wait for it, as they should. It starts while the added hosts are paused for 0.3 s, which only widens a
-race. Submissions of another manifest under those IDs must get `conflict` or `unavailable`, and no read may give their bytes.
-With --status the calls are lookups, which must not get `not_found`. No clock is wrong. There are up to 5 tries.
+intact, is late. Calls wait for it, as they should. It starts while the added hosts are paused, so it hears from the old ones first, and a few
+large manifests then hold up its registers on their way to the added hosts. Both only widen a race. Submissions of another manifest under
+those IDs must get `conflict` or `unavailable`, and no read may give their bytes.
+With --status the calls are lookups, which must not get `not_found`. No clock is wrong.
 With --control hosts 4 and 5 run for the cluster's first seconds, and are down from then on. Needs root, for ports of its own."""
 
 import collections
@@ -27,7 +28,7 @@ if "FAULT_ISOLATED" not in os.environ:
         dict(os.environ, FAULT_ISOLATED="1"),
     )
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-ADDED, COFLOWS, CALLS, CONTROL = 10, 2000, 200, "--control" in sys.argv
+ADDED, CALLS, LARGE, CONTROL = 10, 400, 24, "--control" in sys.argv
 
 
 def stop(c, hosts):
@@ -62,9 +63,17 @@ def add_hosts(c):
     )
 
 
+def kept_on(c, host):
+    return c.call(host, "GET", "/v1/host")[1]["kept_coflows"]
+
+
 def attempt(c, pool):
     start, c.start = c.start, lambda host: (host < 4 or CONTROL) and start(host)
-    c.boot(lambda host, text: text.replace("gbps = 1.0", "gbps = 0.1"))
+    c.boot(
+        lambda host, text: text.replace("gbps = 1.0", "gbps = 0.1").replace(
+            "host_timeout_ms = 60000", "host_timeout_ms = 600000"
+        )
+    )
     c.start = start
     time.sleep(3)
     stop(c, (4, 5) if CONTROL else ())
@@ -72,10 +81,18 @@ def attempt(c, pool):
         {"flows": [{"from": 0, "to": 2, "path": c.file(name, name.encode())}]}
         for name in ("first", "rival")
     )
-    urls = [
-        "/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"] for _ in range(COFLOWS)
-    ]
-    for at in range(0, COFLOWS, 20):
+    urls = sorted(
+        "/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"]
+        for _ in range(LARGE + CALLS)
+    )
+    for _ in range(LARGE):
+        names = ["/".join(os.urandom(100).hex() for _ in range(15)) for _ in range(100)]
+        late = [
+            {"from": 0, "to": 2, "path": c.root + "/" + name, "late": True}
+            for name in names
+        ]
+        assert c.call(0, "PUT", urls.pop(0), {"flows": late})[0] == 200
+    for at in range(0, CALLS, 20):
         assert all(
             pool.map(
                 lambda url: (
@@ -85,7 +102,6 @@ def attempt(c, pool):
                 urls[at : at + 20],
             )
         )
-    urls = urls[-CALLS:]
     time.sleep(1)
     stop(c, range(4))
     add_hosts(c)
@@ -95,7 +111,7 @@ def attempt(c, pool):
     time.sleep(3)
 
     def call(number):
-        time.sleep(number * 0.01)
+        time.sleep(number * 0.005)
         host, url = (0, 2, 3, 4, 5)[number % 5], urls[number]
         if "--status" in sys.argv:
             return c.outcome(host, url, 0)
@@ -108,7 +124,9 @@ def attempt(c, pool):
     for daemon in added:
         daemon.send_signal(signal.SIGSTOP)
     c.start(1)
-    time.sleep(0.3)
+    kept = None
+    while kept != (kept := [kept_on(c, host) for host in range(6)]) or not all(kept):
+        time.sleep(1)
     for daemon in added:
         daemon.send_signal(signal.SIGCONT)
     answers = collections.Counter(answers)
@@ -120,16 +138,10 @@ def attempt(c, pool):
     )
 
 
-for _ in range(5):
-    with Cluster(6) as cluster, ThreadPoolExecutor(CALLS) as threads:
-        answers, reads = attempt(cluster, threads)
-    good = (
-        set(answers) <= {"complete", "conflict", "unavailable"} and "rival" not in reads
-    )
-    if not good:
-        break
+with Cluster(6) as cluster, ThreadPoolExecutor(CALLS) as threads:
+    answers, reads = attempt(cluster, threads)
 finish(
-    good,
+    set(answers) <= {"complete", "conflict", "unavailable"} and "rival" not in reads,
     "calls on the IDs of complete coflows get %s, and reads then give %s"
     % (dict(answers), dict(reads)),
 )
