@@ -13,7 +13,7 @@ Raising the mark over future IDs would have let one fast client shut out all oth
 
 Two first versions were wrong. One went by the keeper's own clock, so a slow keeper would have found all IDs ahead, and filled up. It now also goes by the latest tickets. The other refused to release an unused ID that is over a day ahead, and the soak found that in 22 seeds of 2,000.
 
-**What is left.** With 131,072 tombstones ahead on a keeper, a further ID that is over a day ahead leaves none. It is refused until the day before its date, and could then be used again. State is bounded, so something must give: holding its record would let
+**What is left.** With 131,072 tombstones ahead on a keeper, a further ID that is over a day ahead leaves none, [unless it was admitted](id-of-fast-clocks-is-admitted-again.md). It is refused until the day before its date, and could then be used for the first time. State is bounded, so something must give: holding its record would let
 one wild clock fill the keepers for years, and a mark for its date would let any tenant shut out all clients' own IDs from then on.
 
 **Cost.** Tombstones have an index, and take about 17 MiB where they took 8. A tenant with over 131,072 expired IDs that are still ahead holds their records, up to its portion of `max_records`.

@@ -222,6 +222,25 @@ fn an_expired_id_is_not_admitted_again_whatever_its_date_or_the_clocks() {
 }
 
 #[test]
+fn an_id_that_fast_clocks_admitted_leaves_a_tombstone_however_many_are_ahead() {
+    let mut cluster = forgetful(3);
+    bury(&mut cluster, TOMBSTONES, 9_000 * HOUR_MS);
+    let fast = || (0..3).map(|host| (host, 48 * HOUR_MS * MILLISECOND as i64));
+    let (id, made) = (dated(&mut cluster, 48 * HOUR_MS), cluster.now);
+    cluster.clock_jumps = fast().collect();
+    cluster.ok(0, id, open());
+    cluster.clock_jumps.clear();
+    (0..3).for_each(|host| cluster.boot(host));
+    cluster.ok(0, id, Call::Release);
+    bury(&mut cluster, 9, 0);
+    drop_tombstones(&mut cluster);
+    complete(&mut cluster, 1);
+    let back = made as i64 - cluster.now as i64;
+    cluster.clock_jumps = fast().map(|(host, lead)| (host, lead + back)).collect();
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+}
+
+#[test]
 fn no_number_of_ids_that_are_dated_ahead_shuts_out_new_ones() {
     let mut cluster = forgetful(3);
     for _ in 0..3 {

@@ -157,9 +157,11 @@ impl Archive {
             }
             // To hold it for days would let one wild clock fill the keepers for as long.
             if (fits || lead_ms > MAX_ID_LEAD_MS) && self.retire(cx, queued.id, last.round) {
+                // Any tenant can release unused IDs, but only a wrong clock admits one so far ahead.
+                let is_buried = fits || !last.record.is_void();
                 self.records.remove(&queued.id);
                 usage.replace(Some(charge(&last)), None);
-                gone.push((queued.id, queued.ticket, fits));
+                gone.push((queued.id, queued.ticket, is_buried));
             } else {
                 let came_ms = now_ms + 1;
                 self.queue.push_back(Queued { came_ms, ..queued });
