@@ -12,8 +12,8 @@
 At first that held up every client's ID in a new cluster until all its hosts had been up, as each host has a gap till then. The tester who tried to break the fix found that too wide, and the tests that we had changed for it too weak.
 An ID's keepers can have been others only if one of the present ones was added, and so has `joins`, or if racks have moved it. So all its keepers together now stand in for a closed gap, where neither is so. The date must still fit, which only narrows that.
 
-**Cost.** After a power cut or in a new cluster, a client's own ID waits while any of its keepers is down. It waits for every listed host if all started with a changed list, or in a new cluster if racks bear on its keepers. Issued IDs wait for none of this.
+**Cost.** After a power cut or in a new cluster, a client's own ID waits while any of its keepers is down. It waits for every listed host if all started with a changed list. Issued IDs wait for none of this.
 
-**What is left.** A client's ID could be admitted twice if hosts were moved between racks or added without `joins`, every live host then lost its disk, a former keeper is down, and the clocks went back to the ID's date.
+That left a hole where racks had moved or `joins` was not set, so the list itself now [says that it is the first](reracked-empty-hosts-admit-id-twice.md).
 
 **Tests.** `tests/faults/wrong/client_id_admitted_twice.py`, `restored::no_clocks_make_restored_keepers_admit_an_id_twice`.

@@ -10,6 +10,6 @@
 if its tombstone may have been dropped, or if the host list has changed. The promise is the higher of the two. A lone host's two histories have unrelated ballots, so there a verdict comes first, and then the longer log.
 A disk that returns while the daemon runs hands the same to the keeper, which takes only registers for which it has no value.
 
-**Left.** While a disk is away, a lone host cannot know what only that disk has, and answers as from an older one. If it then gives the same coflow another verdict, the latest journal's stands. To wait for the disk would stop every host with a dead one.
+While a disk was away, a lone host still answered as from an older one: see [lone-host-answers-without-its-later-disk](lone-host-answers-without-its-later-disk.md).
 
 **Tests.** `lone_host_forgets_disk_in_turns.py`, `lone_host_forgets_disk_that_returns.py`, and `a_register_returns_unless_it_was_released_handed_over_or_overtaken`.

@@ -109,6 +109,8 @@ pub struct Boot {
     /// Every host starts now, for the first time, so no keeper has anything to recall. Only a
     /// simulator can know that.
     pub founding: bool,
+    /// One of its disks that could not be read, and so may have later records than these.
+    pub missing_disk: Option<String>,
 }
 
 /// No later piece of what a record concerns is reported saved until the record is synced.

@@ -84,6 +84,7 @@ impl Host {
                     news @ (Event::Lost(_)
                     | Event::Found(_)
                     | Event::Records(_)
+                    | Event::AllRead
                     | Event::Salvaged(..)
                     | Event::Notice(_)) => {
                         panic!("{news:?}")

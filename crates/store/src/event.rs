@@ -28,6 +28,8 @@ pub enum Event {
     Found(Vec<StoredFlow>),
     /// It has also brought these records. Those whose keys the store had are the owner's to write.
     Records(Vec<(Vec<u8>, Vec<u8>)>),
+    /// No disk that was [missing](crate::Recovered::missing_disk) has any more records to bring.
+    AllRead,
     /// For the log: a disk has failed, or works again.
     Notice(String),
 }

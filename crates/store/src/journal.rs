@@ -100,9 +100,20 @@ impl Journal {
         disk: &dyn Disk,
         access: Access,
         pool: &Pool,
+        catalog: Option<&mut Catalog>,
+    ) -> Result<(Self, Found), Error> {
+        Self::recover_from(disk, NAMES, access, pool, catalog)
+    }
+
+    /// The same for a copy whose files have these names.
+    pub fn recover_from(
+        disk: &dyn Disk,
+        names: [&str; 2],
+        access: Access,
+        pool: &Pool,
         mut catalog: Option<&mut Catalog>,
     ) -> Result<(Self, Found), Error> {
-        let [first, second] = NAMES.map(|name| open(disk, name, access));
+        let [first, second] = names.map(|name| open(disk, name, access));
         let files: [Arc<dyn File>; 2] = [first?.into(), second?.into()];
         let spare = Spare {
             file: files[0].clone(),

@@ -37,6 +37,9 @@ pub struct Options {
     pub direct_io: bool,
     /// The size at which a segment ends and the next begins. At most 1 GiB is used, and less under a small capacity.
     pub segment_bytes: u32,
+    /// The number of a new store's first segment. A random one keeps it from taking the names of those
+    /// that an operator has yet to move to its directory.
+    pub first_segment: u64,
     /// Called first by each of the store's threads, which would else inherit the priority of
     /// whichever thread happened to start it.
     pub on_thread_start: fn(),
@@ -71,6 +74,7 @@ impl Default for Options {
             batch_bytes: BUFFER_BYTES,
             direct_io: true,
             segment_bytes: 128 << 20,
+            first_segment: 0,
             on_thread_start: || {},
         }
     }

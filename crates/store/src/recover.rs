@@ -26,7 +26,7 @@ use crate::seat::{Part, Seat};
 use crate::storage::Storage;
 use crate::volume::{Volume, VolumeId};
 use crate::watch::{Watch, Watched};
-use crate::{Event, Options, segment, spare, tails};
+use crate::{Event, Options, carry, segment, spare, tails};
 
 /// More than the changes of any one boot, so a copy that missed a start is the older.
 const LEAP: u64 = 1 << 40;
@@ -40,6 +40,8 @@ pub struct Recovered {
     pub flows: Vec<StoredFlow>,
     /// What was lost to corruption, for the log.
     pub damage: Vec<String>,
+    /// A disk that could not be read, and so may have later records. [`Event::AllRead`] ends that.
+    pub missing_disk: Option<String>,
 }
 
 /// Every segment's file, and the volume that has it.
@@ -85,7 +87,7 @@ pub fn recover(
     // A disk that is new or has returned may stand in the place of one that is missing.
     let lacks = misses || is_lost || !returned.is_empty();
     if is_new && !misses && !is_lost {
-        version.lineage = random();
+        (version.lineage, version.first_segment) = (random(), options.first_segment);
     }
     (version.count, version.disks) = (count + LEAP, disks.len() as u32);
     let several = disks.len() > 1 || lacks || version.life != 0;
@@ -173,6 +175,10 @@ pub fn recover(
         stopped: false.into(),
         meters: Default::default(),
     });
+    for (volume, _) in (storage.volumes.iter().zip(&opened)).filter(|it| !it.1.readable) {
+        volume.unread.store(true, Relaxed);
+        recovered.missing_disk = Some(volume.disk.name());
+    }
     storage.post(news);
     let mut queue = storage.settle(storage.ledger.lock());
     for (volume, opened) in opened.iter().enumerate() {
@@ -193,6 +199,12 @@ pub fn recover(
         let journal = storage.queue.lock().seats[volume].journal.take();
         (journal.into_iter())
             .for_each(|it| jobs::run(&storage, Job::Commit(volume, it, next_piece)));
+    }
+    for (at, volume) in storage.volumes.iter().enumerate() {
+        let is_written = storage.queue.lock().seats[at].journal.is_some();
+        if is_written {
+            carry::drop_all(&*volume.disk);
+        }
     }
     (storage.volumes.iter()).for_each(|volume| volume.watch.impatient.store(false, Relaxed));
     storage.outbox.lock().free_bytes = storage.free_bytes();
@@ -283,6 +295,16 @@ fn list(
                 files
             }),
         };
+        let files = files.and_then(|mut files| {
+            for theirs in carry::others(&**disk, pool, catalog.version)? {
+                let is_moved = |id: &_| theirs.space.knows(*id) && !catalog.space.knows(*id);
+                let heard = |id| Some(id).filter(is_moved).map(|id| theirs.space.end(id));
+                let mut moved = opened.list(&**disk, pool, heard)?;
+                returned.push(Returned::of(theirs, &**disk, opened, &mut moved)?);
+                files.extend(moved);
+            }
+            Ok(files)
+        });
         match files {
             Ok(files) => {
                 for (id, file) in files {

@@ -38,6 +38,8 @@ pub struct Volume {
     pub full: AtomicBool,
     /// Its segments cannot be written.
     pub down: AtomicBool,
+    /// It was missing at the start, and has not been read since.
+    pub unread: AtomicBool,
     pub watch: Arc<Watch>,
     /// A thread is asking its file system for these figures.
     pub measuring: AtomicBool,
@@ -61,6 +63,7 @@ impl Volume {
             writing_bytes: 0.into(),
             full: false.into(),
             down: false.into(),
+            unread: false.into(),
             watch,
             measuring: false.into(),
             probing: false.into(),

@@ -54,9 +54,9 @@ with Cluster(1) as c:
         source = c.file("a", DATA)
         for disk in disks:
             restart_with(disks if "--control" in sys.argv else [disk])
-            urls.append(
-                c.submit(0, {"flows": [{"from": 0, "to": 0, "path": source}]})[0]
-            )
+            urls.append("/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"])
+            flows = [{"from": 0, "to": 0, "path": source}]
+            c.call(0, "PUT", urls[-1], {"flows": flows})
             assert c.outcome(0, urls[-1], 20) == "complete"
         restart_with(disks)
         time.sleep(5)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """ "disks that take turns lose no flow and no verdict". Disks may return "at a start or while the daemon runs".
 
-A cluster of one host has two disks, and opens a coflow. With only the first disk it takes a batch and a seal, and the coflow completes.
+A cluster of one host has two disks, and opens a coflow. With only the first disk on its list it takes a batch and a seal, and the coflow completes.
 It restarts twice with only the second, and then the first is mounted while it runs. The coflow must be complete and readable, at the latest after
 a restart with both. `--control` brings the first disk back at a restart instead. Needs root, for tmpfs.
 """
@@ -57,7 +57,11 @@ with Cluster(1) as c:
         c.boot(lambda host, text: text.replace('dir = "data"', both))
         url, status, body = c.submit(0, {"open": True})
         assert status < 300, body
+        path = c.home(0) + "/tagflow.toml"
+        config = open(path).read()
+        open(path, "w").write(config.replace(both, 'dir = "%s/d"' % disks[0]))
         restart_with(disks[:1])
+        open(path, "w").write(config)
         flows = [{"from": 0, "to": 0, "path": c.file("a", DATA)}]
         for call in (
             ("PUT", url + "/batches/0", {"flows": flows}),

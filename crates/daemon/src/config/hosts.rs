@@ -8,8 +8,9 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use aws_lc_rs::digest::{Context as Sha256, SHA256};
 use tagflow_protocol::HostId;
-use tagflow_protocol::control::Racks;
+use tagflow_protocol::control::{Racks, Roster};
 
 use super::PublicKey;
 
@@ -46,7 +47,14 @@ impl fmt::Display for HostEntry {
 
 /// The cluster's hosts, in ascending order. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HostList(Arc<[HostEntry]>, Racks);
+pub struct HostList {
+    entries: Arc<[HostEntry]>,
+    racks: Racks,
+    is_first: bool,
+}
+
+/// Starts the comment that marks a cluster's first list.
+pub(super) const FIRST_LIST: &str = "# first list ";
 
 impl HostList {
     pub fn load(path: &Path) -> Result<Self> {
@@ -55,20 +63,38 @@ impl HostList {
     }
 
     pub fn entries(&self) -> &[HostEntry] {
-        &self.0
+        &self.entries
     }
 
     pub fn get(&self, host: HostId) -> Option<&HostEntry> {
-        let at = self.0.binary_search_by_key(&host, |entry| entry.host);
-        at.ok().map(|at| &self.0[at])
+        let at = self.entries.binary_search_by_key(&host, |entry| entry.host);
+        at.ok().map(|at| &self.entries[at])
     }
 
     pub fn racks(&self) -> &Racks {
-        &self.1
+        &self.racks
     }
 
     pub fn ids(&self) -> Arc<[HostId]> {
-        self.0.iter().map(|entry| entry.host).collect()
+        self.entries.iter().map(|entry| entry.host).collect()
+    }
+
+    /// Whether it is marked as the cluster's first, and still has those hosts and racks.
+    pub fn is_first(&self) -> bool {
+        self.is_first
+    }
+
+    /// The line that would mark it so. It covers all that decides who a coflow's keepers are.
+    pub(super) fn first_mark(&self) -> String {
+        let roster = Roster::new(self.ids(), &self.racks);
+        let mut digest = Sha256::new(&SHA256);
+        for &host in roster.hosts.iter() {
+            digest.update(format!("{host} {}\n", roster.rack_of(host)).as_bytes());
+        }
+        format!(
+            "{FIRST_LIST}{}",
+            hex::encode(&digest.finish().as_ref()[..8])
+        )
     }
 }
 
@@ -102,7 +128,14 @@ impl FromStr for HostList {
             }
         }
         ensure!(!entries.is_empty(), "the host list is empty");
-        Ok(Self(entries.into_values().collect(), racks.into()))
+        let mut list = Self {
+            entries: entries.into_values().collect(),
+            racks: racks.into(),
+            is_first: false,
+        };
+        let mark = list.first_mark();
+        list.is_first = text.lines().any(|line| line.trim() == mark);
+        Ok(list)
     }
 }
 

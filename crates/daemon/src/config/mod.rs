@@ -348,6 +348,7 @@ impl Config {
             max_calls: limits.max_calls,
             racks: hosts.racks().clone(),
             joins: self.joins,
+            first_list: hosts.is_first(),
             default_quota: quota(None, None),
             quotas: tenants
                 .map(|t| (t.name.clone(), quota(t.max_bytes, t.max_coflows)))

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tagflow_protocol::HostId;
 
+use super::hosts::FIRST_LIST;
 use super::{Config, HostEntry, HostList, PrivateKey, files};
 
 /// The host list's name in a provisioned directory.
@@ -35,7 +36,8 @@ pub fn provision_as(
     mut adjust: impl FnMut(&mut Config),
 ) -> Result<Vec<PathBuf>> {
     let list_path = dir.join(HOSTS_FILE);
-    let mut list = match list_path.exists() {
+    let has_list = list_path.exists();
+    let mut list = match has_list {
         true => format!("{}\n", super::read_text(&list_path)?.trim_end()),
         false => "# host  address  public key\n".to_owned(),
     };
@@ -61,17 +63,45 @@ pub fn provision_as(
         // A configuration may hold tokens.
         files::create(path, text)?;
     }
-    write_host_list(dir, &list)?;
+    write_host_list(dir, &list, !has_list)?;
     Ok(homes.into_iter().map(|(path, ..)| path).collect())
 }
 
-pub(crate) fn write_host_list(dir: &Path, list: &str) -> Result<()> {
-    files::replace(&dir.join(HOSTS_FILE), list, files::same_mode)
+/// Marks it as the first if no host can have had other hosts or racks: the cluster `is_new`, or the
+/// list that it replaces was the first, and had the same.
+pub(crate) fn write_host_list(dir: &Path, list: &str, is_new: bool) -> Result<()> {
+    let (path, mark) = (dir.join(HOSTS_FILE), list.parse::<HostList>()?.first_mark());
+    let is_same = |old: HostList| old.is_first() && old.first_mark() == mark;
+    let is_first = is_new || is_same(HostList::load(&path)?);
+    let lines = list.lines().filter(|line| !line.starts_with(FIRST_LIST));
+    let lines = is_first.then_some(&*mark).into_iter().chain(lines);
+    let text = String::from_iter(lines.flat_map(|line| [line, "\n"]));
+    files::replace(&path, &text, files::same_mode)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_is_the_first_until_its_hosts_or_racks_change() {
+        let dir = tempfile::tempdir().unwrap();
+        let host = |host: HostId| (host, SocketAddr::from(([127, 0, 0, 1], 7_000 + host)));
+        provision(dir.path(), &[host(0), host(1)], |_| {}).unwrap();
+        let text = || std::fs::read_to_string(dir.path().join(HOSTS_FILE)).unwrap();
+        let is_first = |text: &str| text.parse::<HostList>().unwrap().is_first();
+        let first = text();
+        let racked = first.replace('\n', " rack=a\n").replacen(" rack=a", "", 1);
+        assert!(is_first(&first) && !is_first(&racked));
+        assert!(!is_first(&first.replace("\n1 ", "\n2 ")));
+
+        write_host_list(dir.path(), &first.replace(":7001", ":7009"), false).unwrap();
+        assert!(is_first(&text()));
+        for list in [racked, first] {
+            write_host_list(dir.path(), &list, false).unwrap();
+            assert!(!is_first(&text()));
+        }
+    }
 
     #[test]
     fn hosts_can_be_added_but_not_replaced() {

@@ -127,6 +127,7 @@ impl Driver {
             capacity_bytes: config.storage.max_bytes,
             keep_free_bytes: config.storage.keep_free_bytes,
             direct_io: config.storage.direct_io,
+            first_segment: random() >> 40,
             host: config.host,
             keys: self.key_names.clone(),
             state_directories: state_directories(),
@@ -165,6 +166,7 @@ impl Driver {
                 records: found.records,
                 flows: found.flows,
                 founding: false,
+                missing_disk: found.missing_disk,
             },
         );
         plane.handle_disk_capacity(now, store.capacity_bytes());

@@ -189,6 +189,7 @@ impl Node {
                 (flows.into_iter()).for_each(|flow| self.plane.handle_found(now, flow))
             }
             Event::Records(records) => self.plane.handle_returned(now, records),
+            Event::AllRead => self.plane.handle_all_disks_read(),
             Event::Notice(notice) => {
                 tracing::warn!("{notice}");
                 self.disk.watch();

@@ -131,9 +131,9 @@ pub fn init(
             add_tenants(config, plan)
         })?;
     }
-    let list = HostList::load(&list_path)?;
+    let (is_new, list) = (list.is_none(), HostList::load(&list_path)?);
     if **list.racks() != racks {
-        config::write_host_list(dir, &list_text(list.entries(), &racks))?;
+        config::write_host_list(dir, &list_text(list.entries(), &racks), is_new)?;
     }
     Ok(new)
 }
@@ -263,7 +263,7 @@ fn replace(
     for (path, from, to) in moves {
         hand_over(&path, (from, to), &mut warn)?;
     }
-    config::write_host_list(dir, &list)
+    config::write_host_list(dir, &list, false)
 }
 
 /// A line is an address, after the host's number if that is not one more than the last, and before

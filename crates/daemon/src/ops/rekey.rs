@@ -56,7 +56,7 @@ pub fn rekey(dir: &Path, hosts: &[HostId], step: Step) -> Result<usize> {
         PrivateKeys::new(keys.clone()).replace_file(path)?;
     }
     if switched > 0 {
-        config::write_host_list(dir, &list_text(&entries, list.racks()))?;
+        config::write_host_list(dir, &list_text(&entries, list.racks()), false)?;
     }
     Ok(files.len() + switched)
 }

@@ -56,6 +56,8 @@ pub struct Config {
     /// This host was added to a running cluster, or took another's place in it. With an empty disk it
     /// must hear from that cluster, and cannot take silence to mean that there is none.
     pub joins: bool,
+    /// The cluster has had no other hosts or racks than it has now. It changes as the host list does.
+    pub first_list: bool,
 }
 
 /// What both halves of a host are made from.
@@ -86,6 +88,7 @@ impl Default for Config {
             quotas: BTreeMap::new(),
             racks: Racks::default(),
             joins: false,
+            first_list: false,
         }
     }
 }

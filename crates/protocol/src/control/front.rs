@@ -461,6 +461,12 @@ impl Control {
                 hosts.join(", ")
             );
         }
+        if let Some(disk) = call.and_then(|call| self.keeper.awaited_disk(&self.cx, call.id)) {
+            message = format!(
+                "this host alone keeps the coflow, and its latest record may be in {disk}, which cannot be read. \
+                 Mount that disk. To give up what only it has, replace it, or take it off storage.dir and restart"
+            );
+        }
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
         self.end_call(net, number, Response::Error(error));
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
-use super::roster::{self, Roster};
+use super::roster::Roster;
 use crate::{CoflowId, HostId};
 
 /// The host list, and the one before it for as long as registers made under that may exist.
@@ -78,14 +78,6 @@ impl Placement {
         self.keepers_among(&self.lists.current, id)
     }
 
-    /// Whether it would have other keepers if no racks were named.
-    pub fn is_moved_by_racks(&self, id: CoflowId) -> bool {
-        let (list, key) = (self.roster(), xxh3_64(&id.0));
-        let keepers = list.keepers(key);
-        let best = roster::best(&list.hosts, key, keepers.len());
-        !best.iter().all(|host| keepers.contains(host))
-    }
-
     /// The keepers under the previous list, if they were other hosts.
     pub fn former_keepers(&self, id: CoflowId, now: &Keepers) -> Option<Keepers> {
         let former = self.keepers_among(self.lists.previous.as_ref()?, id);
@@ -121,7 +113,7 @@ impl Placement {
         })
     }
 
-    fn each_list(&self) -> impl Iterator<Item = &Roster> {
+    pub fn each_list(&self) -> impl Iterator<Item = &Roster> {
         [self.roster()].into_iter().chain(self.previous())
     }
 

@@ -79,6 +79,11 @@ impl Plane {
         self.control(now, |control, _| control.handle_returned(records));
     }
 
+    /// Each disk that was missing at boot has now brought its records, or been replaced.
+    pub fn handle_all_disks_read(&mut self) {
+        self.control.cx.missing_disk = None;
+    }
+
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
     pub fn handle_free_space(&mut self, now: Nanos, bytes: u64) {
         self.control(now, |control, net| control.handle_free_space(net, bytes));

@@ -41,6 +41,10 @@ pub struct Disk {
 pub struct Cluster {
     pub now: Nanos,
     pub list: Arc<[HostId]>,
+    /// The hosts and racks of the first boot.
+    first_list: Option<(Arc<[HostId]>, control::Racks)>,
+    /// What hosts start without.
+    pub missing_disk: Option<String>,
     pub limits: control::Config,
     pub transport: transport::Config,
     pub caller: Caller,
@@ -104,6 +108,8 @@ impl Cluster {
         let mut cluster = Self {
             now: 0,
             list: (0..hosts).collect(),
+            first_list: None,
+            missing_disk: None,
             limits,
             transport,
             caller: Caller::default(),
@@ -140,6 +146,8 @@ impl Cluster {
 
     pub fn boot(&mut self, host: HostId) {
         self.kill(host);
+        let list = (self.list.clone(), self.limits.racks.clone());
+        self.limits.first_list = *self.first_list.get_or_insert(list.clone()) == list;
         let config = control::HostConfig {
             host,
             hosts: self.list.clone(),
@@ -154,6 +162,7 @@ impl Cluster {
             records: disk.records.into_iter().collect(),
             flows: disk.flows.into_values().collect(),
             founding: false,
+            missing_disk: self.missing_disk.clone(),
         };
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);

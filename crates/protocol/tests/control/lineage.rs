@@ -68,10 +68,12 @@ fn empty_disks_under_a_new_list_deny_no_coflow_that_a_former_keeper_remembers() 
     power_cut(&mut cluster, 0);
     cluster.list = (0..16).collect();
     (1..16).for_each(|host| cluster.replace(host));
-    // They look just like a new cluster with a host down, and still do after a restart.
+    // Their disks look just like a new cluster's with a host down, and still do after a restart.
     for _ in 0..2 {
         cluster.sleep(70 * SECOND);
-        assert_new_ids_are_prompt(&mut cluster, 1);
+        let (start, issued) = (cluster.now, issue(&mut cluster, 1));
+        cluster.ok(1, issued, open());
+        assert!(cluster.now - start < 100 * MILLISECOND);
         for call in [Call::Status, open()] {
             assert_eq!(
                 ask(&mut cluster, 1, &ids, call),
@@ -386,6 +388,10 @@ fn a_host_that_has_never_started_holds_up_only_the_coflows_that_it_keeps() {
 
 #[test]
 fn no_clocks_make_empty_disks_admit_a_clients_id_twice_after_hosts_are_added() {
+    [true, false].into_iter().for_each(add_hosts_to_empty_disks);
+}
+
+fn add_hosts_to_empty_disks(with_joins: bool) {
     let mut cluster = Cluster::new(6);
     let (made, ids) = (cluster.now, Vec::from_iter((0..100).map(|_| cluster.id())));
     assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 100]);
@@ -395,7 +401,7 @@ fn no_clocks_make_empty_disks_admit_a_clients_id_twice_after_hosts_are_added() {
         .map(|host| (host, made as i64 - cluster.now as i64))
         .collect();
     for host in 1..9 {
-        cluster.limits.joins = host >= 6;
+        cluster.limits.joins = with_joins && host >= 6;
         cluster.replace(host);
     }
     cluster.sleep(5 * SECOND);
@@ -403,4 +409,32 @@ fn no_clocks_make_empty_disks_admit_a_clients_id_twice_after_hosts_are_added() {
         ask(&mut cluster, 1, &ids, open()),
         vec![Err(Code::Unavailable); 100]
     );
+}
+
+#[test]
+fn in_a_new_cluster_with_racks_a_clients_id_waits_only_for_its_keepers() {
+    let mut cluster = Cluster::starting(0, control::Config::default(), Cluster::new(1).transport);
+    cluster.list = (0..18).collect();
+    let rack = |host: HostId| (host, (host / 6).to_string());
+    cluster.limits.racks = std::sync::Arc::new((0..18).map(rack).collect());
+    (0..17).for_each(|host| cluster.boot(host));
+    cluster.sleep(70 * SECOND);
+    (0..5).for_each(|_| assert_new_ids_are_prompt(&mut cluster, 0));
+}
+
+#[test]
+fn a_lone_host_votes_on_no_older_id_while_a_disk_is_missing() {
+    let mut cluster = Cluster::new(1);
+    let mut ids = admit(&mut cluster, 0);
+    cluster.missing_disk = Some("/mnt/a".into());
+    cluster.boot(0);
+    ids.push(cluster.id());
+    for &id in &ids {
+        let error = cluster.refusal(0, id, Call::Status);
+        assert!(error.code == Code::Unavailable && error.message.contains("/mnt/a"));
+    }
+    let issued = issue(&mut cluster, 0);
+    cluster.ok(0, issued, open());
+    cluster.on(0, |host, _| host.handle_all_disks_read());
+    assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 9]);
 }

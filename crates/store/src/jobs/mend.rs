@@ -138,6 +138,10 @@ fn take_up(
         storage.post(Vec::from_iter(
             (!records.is_empty()).then_some(Event::Records(records)),
         ));
+        let was_unread = storage.volumes[volume].unread.swap(false, Relaxed);
+        if was_unread && !storage.volumes.iter().any(|it| it.unread.load(Relaxed)) {
+            storage.post(vec![Event::AllRead]);
+        }
         let spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
         // The disk that it stands in for must not pass for one of this life, nor share its numbers.
         if is_other_life && ledger.heard[volume].replace(found) != Some(found) {

@@ -336,3 +336,33 @@ fn the_journal_goes_along_with_the_segments_after_a_clean_stop() {
     assert_eq!(segments(new.path()).len(), 1);
     host.assert_holds(flow);
 }
+
+#[test]
+fn so_it_is_read_if_a_store_has_begun_in_the_new_directory() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let flows = [Flow::new(1, 0, 5_000), Flow::new(2, 0, 6_000)];
+    for (directory, flow, first_segment) in [(&old, flows[0], 0), (&new, flows[1], 7_000)] {
+        let options = Options {
+            first_segment,
+            ..Options::default()
+        };
+        let mut host = Host::in_directory(directory.path(), options).unwrap();
+        host.save(flow);
+        host.store.close();
+    }
+    let names = |directory: &std::path::Path, start: &str| {
+        let names = fs::read_dir(directory).unwrap();
+        let names = names.map(|it| it.unwrap().file_name().into_string().unwrap());
+        Vec::from_iter(names.filter(|name| name.starts_with(start)))
+    };
+    for name in names(old.path(), "segment-") {
+        fs::rename(old.path().join(&name), new.path().join(&name)).unwrap();
+    }
+    for _ in 0..2 {
+        let host = Host::in_directory(new.path(), Options::default()).unwrap();
+        let mut lengths = Vec::from_iter(host.found.flows.iter().map(|it| it.durable));
+        lengths.sort_unstable();
+        assert_eq!(lengths, [5_000, 6_000]);
+        assert!(names(new.path(), "segment-with-").is_empty());
+    }
+}

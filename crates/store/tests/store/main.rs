@@ -148,6 +148,7 @@ impl Host {
                 Event::Lost(keys) => self.lost.extend(keys),
                 Event::Found(flows) => self.found.flows.extend(flows),
                 Event::Records(records) => self.found.records.extend(records),
+                Event::AllRead => self.found.missing_disk = None,
                 Event::Salvaged(_, ranges) => self.salvaged.extend(ranges),
                 Event::Notice(notice) => self.notices.push(notice),
             }

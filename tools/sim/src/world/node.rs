@@ -188,7 +188,7 @@ impl World {
             host: id,
             hosts: node.list.clone(),
             transport,
-            control: control_of(setup, id, &node.racks),
+            control: control_of(setup, id, &node.list, &node.racks),
         };
         if setup.has_bug(Bug::LeasesCompleteCoflows) {
             config.control.complete_lease = Some(config.control.lease);
@@ -208,6 +208,7 @@ impl World {
             records: node.disk.image.records.clone().into_iter().collect(),
             flows,
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
+            missing_disk: None,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);
@@ -310,7 +311,7 @@ impl World {
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
             Input::Reload => {
-                let control = control_of(&self.setup, id, &node.racks);
+                let control = control_of(&self.setup, id, &node.list, &node.racks);
                 let changed = host.reconfigure(now, node.list.clone(), control);
                 changed.expect("one host or rack is removed at a time")
             }
@@ -502,8 +503,14 @@ impl World {
     }
 }
 
-fn control_of(setup: &Setup, host: HostId, racks: &Option<Racks>) -> control::Config {
+fn control_of(
+    setup: &Setup,
+    host: HostId,
+    list: &[HostId],
+    racks: &Option<Racks>,
+) -> control::Config {
     control::Config {
+        first_list: *list == *setup.listed && racks.is_none(),
         racks: racks.as_ref().unwrap_or(&setup.control.racks).clone(),
         joins: setup.listed.binary_search(&host).is_err(),
         ..setup.control.clone()

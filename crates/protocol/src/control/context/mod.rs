@@ -66,6 +66,8 @@ pub struct Context {
     config: Config,
     placement: Placement,
     draining: bool,
+    /// Until every disk has been read in this boot.
+    pub missing_disk: Option<String>,
     as_next_version: bool,
     clock: Clock,
     pub running: Running,
@@ -105,6 +107,7 @@ impl Context {
             config: config.control,
             placement,
             draining: false,
+            missing_disk: boot.missing_disk.clone(),
             as_next_version: config.transport.as_next_version,
             clock: Clock::new(boot.now, boot.unix_nanos),
             running: Running::new(boot.now, stored::stamps(&boot.records)),

@@ -83,16 +83,16 @@ impl Keeper {
             || (self.boot.recall.is_whole() && is_keeper())
     }
 
-    /// Whether this looks like a new cluster, in which no other list can have had other keepers for a
-    /// client's new ID. Those would take an added host among the present ones, which has `joins`, or racks.
-    /// The date proves nothing. It only narrows this to what programs that make their own IDs need.
+    /// Whether this is a new cluster, in which no other list can have had other keepers for a client's
+    /// new ID. Only the list itself can say so. The rest proves nothing: it narrows this to what programs
+    /// that make their own IDs need, in case a host was given a copy of the first list long after.
     pub(super) fn is_first_list(&self, cx: &Context, id: CoflowId) -> bool {
         let uptime_ms = (cx.now() - self.boot.at) / MILLISECOND;
         self.catch_up.lineage.gap
+            && cx.config().first_list
             && !(id.is_issued() || cx.config().joins)
             && id.created_ms().abs_diff(cx.wall_ms()) <= uptime_ms
             && cx.placement().previous().is_none()
-            && !cx.placement().is_moved_by_racks(id)
     }
 
     /// Takes in the lists that an answer shows.

@@ -219,7 +219,7 @@ impl Keeper {
         let (mut payer, mut slot) = (None, self.archive.empty_slot(cx, id));
         slot.blank &= !self.boot.has_issued(id);
         if let ToKeeper::Prepare(prepare) = message {
-            if self.postpone(cx, from, id, prepare) {
+            if self.awaited_disk(cx, id).is_some() || self.postpone(cx, from, id, prepare) {
                 return;
             }
             payer = Some(prepare.payer);

@@ -1,14 +1,26 @@
-//! Takes up what one of the host's own disks has brought back while it runs.
+//! Waits for one of the host's own disks, and takes up what that brings back while it runs.
 
 use super::Keeper;
-use super::copy::{RegisterCopy, StoredBatches};
+use super::copy::{Past, RegisterCopy, StoredBatches};
 use crate::CoflowId;
 use crate::control::additions;
 use crate::control::context::Context;
 use crate::control::disk::Key;
 use crate::control::message::Message;
 
+/// A disk that may have later votes than the others, on a host that has no peer to remember those.
+pub fn missing_witness(cx: &Context) -> Option<&str> {
+    let is_alone = || (cx.placement().each_list()).any(|list| list.hosts.len() == 1);
+    cx.missing_disk.as_deref().filter(|_| is_alone())
+}
+
 impl Keeper {
+    /// The disk that it needs before it can vote on this ID, as it would a keeper that is down.
+    pub fn awaited_disk<'a>(&self, cx: &'a Context, id: CoflowId) -> Option<&'a str> {
+        let is_known = || (self.copies.get(&id)).is_some_and(|copy| copy.past == Past::Known);
+        missing_witness(cx).filter(|_| !self.boot.has_issued(id) && !is_known())
+    }
+
     /// A register that has a value here stays as it is, unless the host is alone: a term may be
     /// counting on it. The store has written the batches, which come before their slot.
     pub fn on_returned(&mut self, cx: &mut Context, records: Vec<(Vec<u8>, Vec<u8>)>) {
