@@ -237,7 +237,7 @@ class Coflow:
         """A lease that nobody chose releases only a coflow with no flows."""
         chosen = any("lease_ms" in call.request for call in self.tries("submit"))
         empty = not any(call.answer["flows"] for call in self.statuses)
-        lapsed = (chosen or empty) and self.lease_may_be_over(at)
+        lapsed = (chosen or empty or self.record.ran_0_3) and self.lease_may_be_over(at)
         return self.tried(at, "release") or lapsed
 
     def may_have_expired(self, at: float) -> bool:

@@ -92,7 +92,9 @@ class Record:
     damage: list[tuple[int, str]] = field(default_factory=list)
     # The hosts' `limits.lease_ms`, in seconds.
     lease: float = 600.0
-    # And their `limits.retention_ms`.
+    # Whether some host ran 0.3.0, whose default lease releases any coflow that is not complete.
+    ran_0_3: bool = False
+    # The hosts' `limits.retention_ms`.
     retention: float = 3600.0
     link_gbps: float = 0.1
 
@@ -135,7 +137,7 @@ def read_record(paths: list[Path]) -> Record:
                 record.exits.append(entry)
             elif kind == "damage":
                 record.damage.append((entry[0], entry[1]))
-            elif kind in ("host_timeout", "lease", "retention", "link_gbps"):
+            elif kind in ("host_timeout", "lease", "ran_0_3", "retention", "link_gbps"):
                 setattr(record, kind, entry)
             else:
                 raise ValueError(f"{path}: unknown entry {kind}")

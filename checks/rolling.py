@@ -1,6 +1,7 @@
 """Rolls a new release out and back under load, one host at a time, and judges every call."""
 
 import argparse
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -44,6 +45,8 @@ def roll(
 
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
     client.recorder.write("link_gbps", LINK_GBPS)
+    old = subprocess.check_output([args.old, "--version"], text=True)
+    client.recorder.write("ran_0_3", old.startswith("tagflow 0.3."))
     for key, value in note_limits(client.recorder, args).items():
         for home in daemons.homes:
             configure(home, "limits", key, str(value))
