@@ -6,6 +6,20 @@
 
 **Cause.** The kernel counts unsent bytes by socket, and every peer's bursts take every socket. The sum is taken for one queue before the link, and holds all peers.
 
-**Fix.** None yet. The rule for peers that lag does not help, since the hold comes before any choice of peer. A fix must find which peers' bursts leave at once, as by reading a socket's count before and after a send, and then hold and hand back credit by peer. We did not build that.
+On a busy machine it took 28 and 50 s.
 
-**Test.** The script `one_queued_path_holds_whole_uplink.py`, and `a_queue_in_the_machine_to_one_receiver_holds_up_no_other`. Both are expected to fail.
+**Fix.** One queue keeps answers in order. So while the machine is backed up, the sender pings the receivers of its bursts (`paths/uplink.rs`). One whose pong is passed has a queue apart, and what it was sent since its last answered ping
+is allowed on top of the limit. Its receiver's window bounds that, as it does a queue in a switch. The stage now takes 1.0 s, against 0.9 alone.
+
+**What failed.**
+
+- On paper, reading a socket's count after a send: a real device frees a burst later, and a token bucket lets one leave at once.
+- On paper, ending the hold while a ping is unanswered: loss would end it on a link that is really slow, and the longer queue would lose more.
+- Repeating a ping after a second: behind a longer queue its pong was taken for the next one's, and the hold came back for 1 to 2 s.
+- Pinging others only while held: nothing then passed the slow receiver, so it was forgotten after 2 s.
+
+**Cost.** A few pings while the uplink is backed up. On a slow uplink, bytes to a receiver that answers late for other reasons wait in the machine, in no order.
+
+**What is left.** A queue for one receiver that lets small packets pass, such as `fq_codel` under a class, shows nothing. If a ping and its copies are lost, the next follows after 8 s.
+
+**Test.** The script `one_queued_path_holds_whole_uplink.py`, and `a_queue_in_the_machine_to_some_receivers_holds_up_no_other` and `a_queue_in_the_machine_to_all_receivers_stays_short` in `transport/tests/starving.rs`.

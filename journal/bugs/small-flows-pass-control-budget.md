@@ -10,6 +10,9 @@
 
 **Cost.** Beyond its first 512, a coflow moves about 1,500 tiny flows a second for each 100 Mbit/s. 5,000 flows of 1 kB at 100 Mbit/s take 3.1 s, where they took under 0.7 s.
 
-**What is left.** Each sender keeps to its own budget, and makes its first 512 offers unasked. 200 senders of 200 tiny flows take 1.24% of their receiver's 100 Mbit/s. To mend that, a receiver must be able to tell senders to wait, which is a new frame. `the_first_offers_of_many_senders_keep_control_bytes_under_a_hundredth` shows it, and is expected to fail.
+**Many senders.** Each kept to its own budget, so 200 senders of 200 tiny flows took 1.24% of their receiver's 100 Mbit/s. We first thought that needed a new frame. But a sender knows how many the coflow has,
+so its line begins with its part of what the receiver can afford, and grows as flows are served. An open coflow's senders are not known, and it is not covered.
 
-**Test.** The script `small_flows_pass_control_budget.py`, and `tiny_flows_keep_control_bytes_under_a_hundredth` in `transport/tests/budget.rs`.
+**Bulk flows.** The first rule counted every offer and grant. Under 60 Mbit/s a quantum is less than 16 kB, so a bulk flow turned chatty, and waited when other messages had spent the budget. A developer found that by reading. Only a flow's first offer and last grant count now.
+
+**Test.** The script `small_flows_pass_control_budget.py`, and `tiny_flows_keep_control_bytes_under_a_hundredth`, `the_first_offers_of_many_senders_keep_control_bytes_under_a_hundredth` and `a_spent_budget_holds_no_bulk_flow_on_a_slow_link` in `transport/tests/budget.rs`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """ "Stages that do not involve a dead, paused or slow host are not held up."
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Under `fifo-lm` a heavy coflow shares its link with the next, and a slow host holds up no other stage.
 

@@ -2,7 +2,8 @@
 //!
 //! A flow costs its messages however short it is. So a coflow that has sent many more offers or grants
 //! than its bytes are worth is *chatty*, and sends more only while all control bytes are within the
-//! budget. Other coflows have the link meanwhile. See `journal/bugs/small-flows-pass-control-budget.md`.
+//! budget. So do shorter coflows of *tiny* flows, once they have together used up the host's free asks.
+//! Other coflows have the link meanwhile. See `journal/bugs/small-flows-pass-control-budget.md`.
 
 use super::config::Config;
 use super::side::Side;
@@ -19,10 +20,35 @@ const LEAST_RATE: u64 = 12_500_000;
 /// beyond the budget, waiting saves little, and they may once for `ASK_BYTES`.
 const LINK_BYTES_PER_ASK: u32 = 100_000;
 
-/// The flow bytes beside which a flow's messages stay within the budget. It is under any quantum.
+/// The flow bytes beside which a flow's messages stay within the budget. A flow with fewer is tiny.
 const ASK_BYTES: u32 = 16_000;
-/// A coflow is chatty once so many of its offers or grants have not brought as much.
+/// A coflow is chatty once so many of its offers or grants have not brought as much. The host has as many
+/// for all its other coflows of tiny flows, and gets one back in the link's time for `LINK_BYTES_PER_ASK`.
 const FREE_ASKS: u32 = 512;
+/// A coflow's first so many never wait. They cost less than its admission.
+const FIRST_ASKS: u32 = 16;
+/// About what an offer takes.
+const OFFER_BYTES: f64 = 50.0;
+
+pub(super) fn is_tiny(length: u64) -> bool {
+    length < ASK_BYTES.into()
+}
+
+/// How many flows each of so many `senders` may offer a receiver before it has served any, if all have
+/// links like this host's.
+pub(super) fn first_offers(config: &Config, senders: u32) -> usize {
+    let rate = config.link_bytes_per_s.max(LEAST_RATE) as f64;
+    let ahead = rate * SHARE * AHEAD as f64 / SECOND as f64;
+    (ahead / OFFER_BYTES / f64::from(senders.max(1))).ceil() as usize
+}
+
+/// What a coflow's next offer or grant waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Toll {
+    Nothing,
+    FreeAsk,
+    Budget,
+}
 
 /// The bytes that a coflow's offers or grants on one link have yet to bring.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,8 +63,13 @@ impl Chatter {
         self.0 -= bytes.min(self.0.into()) as u32;
     }
 
-    pub fn is_chatty(self) -> bool {
-        self.0 > FREE_ASKS * ASK_BYTES
+    /// For a coflow whose unfinished flows have so much left, on average.
+    pub fn toll(self, mean_left: impl FnOnce() -> u64) -> Toll {
+        match self.0.div_ceil(ASK_BYTES) {
+            asks if asks > FREE_ASKS => Toll::Budget,
+            asks if asks > FIRST_ASKS && is_tiny(mean_left()) => Toll::FreeAsk,
+            _ => Toll::Nothing,
+        }
     }
 }
 
@@ -48,6 +79,8 @@ pub(super) struct Budget {
     paid_at: [Nanos; 2],
     /// When a chatty coflow last asked on each.
     asked_at: [Nanos; 2],
+    /// When each will have all its free asks again.
+    refilled_at: [Nanos; 2],
 }
 
 impl Budget {
@@ -56,6 +89,7 @@ impl Budget {
             nanos_per_byte: SECOND as f64 / config.link_bytes_per_s.max(LEAST_RATE) as f64,
             paid_at: [0; 2],
             asked_at: [0; 2],
+            refilled_at: [0; 2],
         }
     }
 
@@ -66,8 +100,34 @@ impl Budget {
         *paid_at = (now.max(*paid_at) + time).min(now + MOST_OWED);
     }
 
-    pub fn note_chatty_ask(&mut self, now: Nanos, side: Side) {
-        self.asked_at[side as usize] = now;
+    fn time_of(&self, bytes: u32) -> Nanos {
+        (f64::from(bytes) * self.nanos_per_byte) as Nanos
+    }
+
+    fn free_ask_at(&self, side: Side) -> Nanos {
+        self.refilled_at[side as usize].saturating_sub(self.time_of(FREE_ASKS * LINK_BYTES_PER_ASK))
+    }
+
+    /// Counts an offer or a grant.
+    pub fn pay(&mut self, now: Nanos, side: Side, toll: Toll) {
+        let at = side as usize;
+        match toll {
+            Toll::Nothing => {}
+            Toll::FreeAsk if self.free_ask_at(side) <= now => {
+                self.refilled_at[at] =
+                    self.refilled_at[at].max(now) + self.time_of(LINK_BYTES_PER_ASK);
+            }
+            Toll::FreeAsk | Toll::Budget => self.asked_at[at] = now,
+        }
+    }
+
+    /// When a coflow may next ask.
+    pub fn opens_at(&self, now: Nanos, side: Side, toll: Toll) -> Nanos {
+        match toll {
+            Toll::Nothing => now,
+            Toll::FreeAsk => self.free_ask_at(side).min(self.affords_at(now, side)),
+            Toll::Budget => self.affords_at(now, side),
+        }
     }
 
     /// Whether a chatty coflow has lately been kept to the budget, so that this link may idle on purpose.
@@ -76,14 +136,18 @@ impl Budget {
         asked_at > 0 && now < asked_at + AHEAD
     }
 
-    /// When a chatty coflow may next ask. The answer takes the other link.
-    pub fn opens_at(&self, now: Nanos, side: Side) -> Nanos {
+    /// Whether control bytes are far beyond the budget on either link.
+    pub fn is_overspent(&self, now: Nanos) -> bool {
+        self.paid_at.iter().any(|&at| at > now + 2 * AHEAD)
+    }
+
+    /// An ask's answer takes the other link.
+    fn affords_at(&self, now: Nanos, side: Side) -> Nanos {
         let paid_at = self.paid_at[0].max(self.paid_at[1]);
-        let bytes = match paid_at > now + 2 * AHEAD {
+        let bytes = match self.is_overspent(now) {
             true => ASK_BYTES,
             false => LINK_BYTES_PER_ASK,
         };
-        let least = (f64::from(bytes) * self.nanos_per_byte) as Nanos;
-        (paid_at.saturating_sub(AHEAD)).min(self.asked_at[side as usize] + least)
+        (paid_at.saturating_sub(AHEAD)).min(self.asked_at[side as usize] + self.time_of(bytes))
     }
 }

@@ -99,10 +99,15 @@ impl Common {
         true
     }
 
-    /// Counts an offer or a grant to `peer`.
-    pub fn ask(&mut self, now: Nanos, side: Side, slot: Slot, peer: HostId) {
-        if peer != self.host && self.coflows.queue_mut(side).ask(slot) {
-            self.budget.note_chatty_ask(now, side);
+    /// Counts an offer or a grant to `peer`. Those that a flow has only `for_length` do not make its coflow
+    /// chatty, however little of it a slow or lossy path lets each one bring.
+    pub fn ask(&mut self, now: Nanos, (side, peer): (Side, HostId), slot: Slot, for_length: bool) {
+        if peer != self.host {
+            let queue = self.coflows.queue_mut(side);
+            self.budget.pay(now, side, queue.toll(slot));
+            if !for_length {
+                queue.ask(slot);
+            }
         }
     }
 
@@ -135,20 +140,27 @@ impl Common {
         side: Side,
         has_room: impl Fn(&Paths, HostId) -> bool,
     ) -> (Option<Handle>, Option<Nanos>) {
-        let (queue, budget_at) = (self.coflows.queue(side), self.budget.opens_at(now, side));
+        let laggards = match side {
+            Side::Sends => &self.paths.lagging_receivers,
+            Side::Receives => &self.paths.lagging_senders,
+        };
+        (self.coflows.queue_mut(side)).pass_lingering(|peer| laggards.has(peer));
+        let queue = self.coflows.queue(side);
         let opens_at = Cell::new(None);
         let wait_for = |at| opens_at.set(opens_at.get().into_iter().chain(at).min());
         let has_room = |peer| has_room(&self.paths, peer);
         let is_open = |slot| {
-            let waits = now < budget_at && queue.is_chatty(slot);
-            wait_for(waits.then_some(budget_at));
-            !waits
+            let at = self.budget.opens_at(now, side, queue.toll(slot));
+            wait_for((now < at).then_some(at));
+            at <= now
         };
         if !self.rack.is_engaged(now, side) {
             return (queue.best(is_open, has_room), opens_at.get());
         }
-        let any_inside = (self.rack.mates().iter().chain([&self.host]))
-            .any(|&peer| queue.has_waiting_with(peer) && has_room(peer));
+        let inside = self.rack.mates().iter().copied().chain([self.host]);
+        let mut inside =
+            Vec::from_iter(inside.filter(|&peer| queue.has_waiting_with(peer) && has_room(peer)));
+        inside.sort_unstable();
         for class in queue.classes_in_order() {
             let mut passed = 0;
             for slot in class.filter(|&slot| is_open(slot)) {
@@ -165,11 +177,10 @@ impl Common {
                         at => wait_for(at),
                     }
                     passed += queue.waiting(slot).take(MOST_PASSED_IN_COFLOW).count();
-                } else if !any_inside {
+                } else if inside.is_empty() {
                     break;
                 }
-                let stays = |peer| !self.crosses(peer) && has_room(peer);
-                if any_inside && let Some((_, flow, _)) = queue.best_of(slot, stays) {
+                if let Some((_, flow, _)) = queue.best_with(slot, &inside) {
                     return (Some(flow), opens_at.get());
                 }
             }

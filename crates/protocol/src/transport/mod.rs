@@ -435,6 +435,7 @@ impl Transport {
             Frame::MakeWay { priority } => common.coflows.make_way(now, priority),
             Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
+                (common.paths.uplink).pong(now, &common.paths.sizes, from);
                 let Some(silent) = common.paths.reopen(now, from) else {
                     return;
                 };

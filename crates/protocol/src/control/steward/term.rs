@@ -421,7 +421,10 @@ impl Term {
             since,
             repeated_at: cx.now(),
         }));
-        self.repeat_to_all(cx);
+        // Too few keepers can decide nothing, and every coflow would keep asking them.
+        if self.hears_quorum(cx) {
+            self.repeat_to_all(cx);
+        }
         cx.now() < since + cx.config().call_timeout + cx.link().patience()
     }
 

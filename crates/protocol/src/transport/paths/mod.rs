@@ -75,7 +75,7 @@ pub(super) struct Paths {
     delay: Delay,
     /// The least timeout while overload lasts. The estimate is too slow to follow its end.
     pub strained: Nanos,
-    uplink: Uplink,
+    pub uplink: Uplink,
     /// That of the last burst.
     stripe: u8,
     downlink: Downlink,
@@ -99,7 +99,7 @@ impl Paths {
             silences: BTreeSet::new(),
             delay: Delay::new(0),
             strained: 0,
-            uplink: Uplink::SOUND,
+            uplink: Uplink::new(),
             stripe: 0,
             downlink: Downlink::SOUND,
             limit: Limit::NONE,
@@ -178,6 +178,7 @@ impl Paths {
         self.sweep(now);
         self.answered(now, receiver, now.saturating_sub(offered_at));
         if receiver != self.host {
+            self.uplink.answered(offered_at, receiver);
             let margin = self.sizes.least_timeout;
             (self.lagging_receivers).answered(now, &self.sizes, receiver, [offered_at, margin]);
         }
@@ -252,7 +253,7 @@ impl Paths {
             return;
         }
         self.sweep_at = now + MEMORY / 8;
-        self.uplink.gauge.forget_if_idle(now);
+        self.uplink.sweep(now);
         self.downlink.forget_if_idle(now);
         self.lagging_senders.sweep(now);
         self.lagging_receivers.sweep(now);

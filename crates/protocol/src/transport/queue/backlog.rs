@@ -16,6 +16,8 @@ pub(super) struct Unserved {
     pub seated: bool,
     /// It left its seat unused, and has none until it next waits or is served.
     pub absent: bool,
+    /// It has waited for a peer that lags, and counts as heavy under `fifo-lm`.
+    pub lingers: bool,
     /// Virtual time under `fifo-lm`.
     pub clock: u64,
     pub bytes_moved: u64,
@@ -49,6 +51,7 @@ impl Unserved {
             declared,
             seated: false,
             absent: false,
+            lingers: false,
             clock: 0,
             bytes_moved: 0,
             chatter: Chatter::default(),

@@ -55,4 +55,18 @@ impl ByPeer {
         let next = move |head: &Waiting| self.first_from(slot, head.2.checked_add(1)?);
         std::iter::successors(self.first_from(slot, 0), next)
     }
+
+    /// The same for those of its peers that are among these, which are in order.
+    pub fn heads_with(&self, slot: Slot, mut peers: &[HostId]) -> impl Iterator<Item = Waiting> {
+        std::iter::from_fn(move || {
+            loop {
+                let head = self.first_from(slot, *peers.first()?)?;
+                let passed;
+                (passed, peers) = peers.split_at(peers.partition_point(|&peer| peer <= head.2));
+                if passed.last() == Some(&head.2) {
+                    return Some(head);
+                }
+            }
+        })
+    }
 }

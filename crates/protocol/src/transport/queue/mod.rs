@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use self::backlog::Unserved;
 use self::by_peer::{ByPeer, Waiting};
 use self::classes::Classes;
+use super::budget::Toll;
 use super::config::{Config, PATIENCE, Policy};
 use super::rank::{HEAVY, Rank};
 use super::types::Queued;
@@ -206,7 +207,7 @@ impl Queue {
         let backlog = self.backlog(changed);
         let (entry, heavy, active) = (
             (backlog.ticket, changed),
-            backlog.rank.heavy,
+            backlog.rank.heavy || backlog.lingers,
             backlog.is_busy() && !backlog.absent,
         );
         self.by_weight
@@ -251,6 +252,17 @@ impl Queue {
         let is_unused = |it: &Unserved| it.listed().is_none() && it.last_served + HEAVY < now;
         while let Some(&slot) = (self.seated.iter()).find(|&&slot| is_unused(self.backlog(slot))) {
             self.set_absent(slot, true);
+        }
+    }
+
+    /// A light coflow keeps the later ones from their seats only because it will soon be gone. So one that
+    /// waits for a peer that `lags` counts as heavy here.
+    pub fn pass_lingering(&mut self, lags: impl Fn(HostId) -> bool) {
+        while let Some(&(_, slot)) = self.by_weight[0].first()
+            && self.waiting(slot).next().is_some_and(|flow| lags(flow.2))
+        {
+            self.backlog_mut(slot).lingers = true;
+            self.reseat(slot);
         }
     }
 
@@ -382,6 +394,11 @@ impl Queue {
         })
     }
 
+    /// A coflow's best waiting flow with any of these peers, which are in order.
+    pub fn best_with(&self, slot: Slot, peers: &[HostId]) -> Option<Waiting> {
+        self.by_peer.heads_with(slot, peers).min()
+    }
+
     pub fn has_waiting_with(&self, peer: HostId) -> bool {
         self.by_peer.has(peer)
     }
@@ -449,14 +466,20 @@ impl Queue {
         self.relist(place.slot);
     }
 
-    /// Counts an offer or a grant of a coflow, and says whether that is chatty.
-    pub fn ask(&mut self, slot: Slot) -> bool {
+    /// Counts an offer or a grant that a flow needs however short it is.
+    pub fn ask(&mut self, slot: Slot) {
         self.backlog_mut(slot).chatter.ask();
-        self.is_chatty(slot)
     }
 
-    pub fn is_chatty(&self, slot: Slot) -> bool {
-        self.backlog(slot).chatter.is_chatty()
+    pub fn toll(&self, slot: Slot) -> Toll {
+        let backlog = self.backlog(slot);
+        let flows = || backlog.unfinished.as_ref().map_or(1, |all| all.flows);
+        (backlog.chatter).toll(|| backlog.bytes_left() / u64::from(flows()))
+    }
+
+    /// Whether what the link carries of a coflow now is likely to be its turn.
+    pub fn has_starved(&self, now: Nanos, slot: Slot) -> bool {
+        now >= self.backlog(slot).last_served + PATIENCE / 2
     }
 
     /// Ends a coflow's wait for this link, which carried `new_bytes` of it for the first time.

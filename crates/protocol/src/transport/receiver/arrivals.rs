@@ -74,11 +74,12 @@ impl Receiver {
         }
         self.last_served = flow.place.slot;
         coflows.advance(&mut flow.place, Side::Receives, from, new_bytes);
+        let is_turn = coflows.downlink.has_starved(now, flow.place.slot);
         coflows.served(now, Side::Receives, flow.place.slot, from, new_bytes);
-        // Where coflows share the link, they share the disk too.
+        // Where coflows share the link, they share the disk too. A turn does not wait there again.
         let rank = match common.config.policy {
-            Policy::FifoTiers => coflows.downlink.rank_of(flow.place.slot),
-            Policy::Fair | Policy::FifoLm => 0,
+            Policy::FifoTiers if !is_turn => coflows.downlink.rank_of(flow.place.slot),
+            _ => 0,
         };
         let piece = Piece {
             key: flow.stored_as(),

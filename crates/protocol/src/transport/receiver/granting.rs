@@ -150,7 +150,8 @@ impl Receiver {
         common.counters.turns += u64::from(turn);
         let downlink = &mut common.coflows.downlink;
         downlink.charge(&mut flow.place, common.config.cost_of(length));
-        common.ask(now, Side::Receives, flow.place.slot, to);
+        let has_more = grant.end() < flow.meta.length;
+        common.ask(now, (Side::Receives, to), flow.place.slot, has_more);
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
         let issue = common.paths.issue(now, self.window.granted, length.into());
         let patience = common.paths.patience(to);

@@ -23,6 +23,7 @@ use self::lines::{Lines, MOST_FORWARD, Position};
 use self::recent::Recent;
 use self::refused::{LONGEST_PAUSE, Refused};
 use self::unanswered::{Asked, Unanswered};
+use super::budget;
 use super::coflows::unlist;
 use super::common::Common;
 use super::config::{Config, Policy};
@@ -39,7 +40,8 @@ use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer, Report};
 use crate::small_map::SmallMap;
 use crate::{FlowId, HostId, Nanos, SECOND};
 
-/// The pause before a refused offer is made again doubles so many times. The flow is then [`Refused`].
+/// The pause before a refused offer is made again doubles so many times, if the budget can afford that. The
+/// flow is then [`Refused`].
 const MOST_DOUBLINGS: u8 = 8;
 
 /// The demand of a flow within one host, which only has to keep a thread busy.
@@ -186,13 +188,16 @@ impl Sender {
             .place(slot, handle, spec.key.flow, spec.meta.length - sent);
         common.coflows.uplink.join(&place, spec.meta.length - sent);
         let demand = Demand { epoch, quanta: 0 };
-        // Under `fair` each flow has its own share of the link, so none may wait for another.
-        let has_line = common.config.policy != Policy::Fair
-            && common.coflows.all[slot].outgoing.len() > MOST_FORWARD;
+        let coflow = &common.coflows.all[slot];
+        let senders = coflow.progress.profile().senders;
+        let first = budget::first_offers(&common.config, senders).min(MOST_FORWARD);
+        // Under `fair` each flow has its own share of the link, so only tiny ones wait for others.
+        let has_line = (common.config.policy != Policy::Fair || budget::is_tiny(spec.meta.length))
+            && coflow.outgoing.len() > first;
         let position = has_line.then(|| {
             let odd = (spec.meta.length - sent) % common.config.quantum();
             let key = (common.coflows.uplink).key_in_line(&place, sent, spec.meta.length - odd);
-            self.lines.join((spec.to, slot), place.batch, key, handle)
+            (self.lines).join((spec.to, slot), first, place.batch, key, handle)
         });
         self.flows.insert(
             handle,
@@ -218,11 +223,15 @@ impl Sender {
         }
     }
 
-    /// Gives a flow's position to the next in its line.
+    /// Gives a flow's position to those next in its line.
     fn step_aside(&mut self, handle: Handle) {
-        if let Some(flow) = self.flows.get_mut(&handle)
-            && let (party, position) = ((flow.spec.to, flow.place.slot), take(&mut flow.position))
-            && let Some(next) = self.lines.leave(party, flow.place.batch, position, handle)
+        let Some(flow) = self.flows.get_mut(&handle) else {
+            return;
+        };
+        let (party, position) = ((flow.spec.to, flow.place.slot), take(&mut flow.position));
+        self.lines.leave(party, flow.place.batch, position, handle);
+        while position == Position::Forward
+            && let Some(next) = self.lines.advance(party)
         {
             let flow = self.flows.get_mut(&next).expect("a flow in a line exists");
             flow.position = Position::Forward;
@@ -307,7 +316,8 @@ impl Sender {
         let frame = flow.offer(common);
         common.outbox.push(flow.spec.to, frame);
         common.counters.offers += 1;
-        common.ask(now, Side::Sends, flow.place.slot, flow.spec.to);
+        let has_begun = flow.receiver.is_some();
+        common.ask(now, (Side::Sends, flow.spec.to), flow.place.slot, has_begun);
         let left = common.config.cost_of(flow.spec.meta.length - flow.sent);
         self.unanswered.add(Asked {
             key,
@@ -481,7 +491,12 @@ impl Sender {
             flow.receiver = None;
             flow.refusals = flow.refusals.saturating_add(1);
             let (refusals, party) = (flow.refusals, (flow.place.slot, from));
-            if refusals <= MOST_DOUBLINGS && !self.refused.refuses_all(party) {
+            let most = if common.budget.is_overspent(now) {
+                1
+            } else {
+                MOST_DOUBLINGS
+            };
+            if refusals <= most && !self.refused.refuses_all(party) {
                 return self.retries.push(Reverse((due, handle)));
             }
             self.flows

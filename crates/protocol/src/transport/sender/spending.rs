@@ -12,7 +12,7 @@ use crate::transport::queue::{Key, Pending};
 use crate::transport::side::Side;
 use crate::transport::timing::catch_up;
 use crate::transport::types::Outgoing;
-use crate::transport::wire::{DataHeader, Demand, ENVELOPE_BYTES, Grant, More, News};
+use crate::transport::wire::{DataHeader, Demand, ENVELOPE_BYTES, Frame, Grant, More, News};
 use crate::{HostId, Nanos};
 
 /// With fewer quanta expected ahead of it than this, the link could take more of a flow, and it asks
@@ -137,6 +137,9 @@ impl Sender {
             let demand = self.settle(now, common, grant);
             let flow = self.flows.get_mut(&grant.sender).expect("it has credit");
             let probe = (common.paths).send(now, &common.config, &mut burst, (grant, repeat));
+            if (common.paths.uplink).sound(now, burst.to, burst.length.into()) {
+                common.outbox.push(burst.to, Frame::Ping);
+            }
             burst.header.news = Some(News {
                 demand,
                 waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),

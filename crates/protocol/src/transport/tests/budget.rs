@@ -7,6 +7,10 @@ impl Net {
     fn control_percent(&mut self) -> f64 {
         self.control.clear();
         self.run_until(self.now + 10 * SECOND);
+        self.percent_so_far()
+    }
+
+    fn percent_so_far(&self) -> f64 {
         let most = self.control.values().flatten().max().unwrap_or(&0);
         10.0 * *most as f64 / self.config.link_bytes_per_s as f64
     }
@@ -33,11 +37,91 @@ fn tiny_flows_keep_control_bytes_under_a_hundredth() {
     assert_within_budget(Policy::FifoTiers, 4, 200);
 }
 
-/// An open bug: each sender keeps to its own budget, and nothing tells it of its receiver's.
 #[test]
-#[should_panic(expected = "fifo-tiers, 200, 200")]
 fn the_first_offers_of_many_senders_keep_control_bytes_under_a_hundredth() {
-    assert_within_budget(Policy::FifoTiers, 200, 200);
+    for policy in Policy::ALL {
+        let mut net = Net::new(policy, 201, 1);
+        net.start(&Vec::from_iter(1..=200), &[0; 200], 200);
+        let (percent, flows) = (net.control_percent(), net.saved_at.len());
+        assert!(
+            percent < 1.0 && flows > 4_000,
+            "{policy}: {percent}%, {flows}"
+        );
+    }
+}
+
+impl Net {
+    /// Runs stages of 484 tiny flows from host 1 to host 0, one after another, until `done`.
+    fn run_short_stages(&mut self, done: impl Fn(&Self) -> bool) {
+        while !done(self) {
+            let stage = self.start(&[1], &[0; 484], 200);
+            while self.hosts[0].saved(stage.ticket).0 < 484 && !done(self) {
+                self.run_until(self.now + MILLISECOND);
+            }
+        }
+    }
+}
+
+#[test]
+fn short_stages_of_tiny_flows_keep_control_bytes_under_a_hundredth() {
+    for policy in Policy::ALL {
+        let mut net = Net::new(policy, 2, 1);
+        net.run_short_stages(|net| net.now >= 10 * SECOND);
+        let (percent, flows) = (net.percent_so_far(), net.saved_at.len());
+        assert!(
+            percent < 1.0 && flows > 10_000,
+            "{policy}: {percent}%, {flows}"
+        );
+    }
+}
+
+#[test]
+fn the_budget_goes_to_the_higher_priority_and_holds_up_no_stage_of_few_flows() {
+    let mut net = Net::new(Policy::FifoTiers, 3, 1);
+    net.run_short_stages(|net| net.now >= 2 * SECOND);
+    net.basis.priority = 3;
+    let urgent = net.start(&[2], &[0; 1_500], 1_000);
+    net.basis.priority = 0;
+    net.run_short_stages(|net| net.now >= 2_500 * MILLISECOND);
+    net.basis.priority = -3;
+    let few = net.start(&[1], &[0; 10], 1_000);
+    net.basis.priority = 0;
+    net.run_short_stages(|net| net.hosts[0].saved(urgent.ticket).0 == 1_500);
+    let took = [net.finish_ms(urgent) - 2_000, net.finish_ms(few) - 2_500];
+    let others = net.saved_at.values().filter(|&&at| at > 2 * SECOND).count() - 1_500;
+    assert!(
+        took[0] < 2_000 && took[1] < 100 && others < 300,
+        "{took:?}, {others}"
+    );
+}
+
+#[test]
+fn a_spent_budget_holds_no_bulk_flow_on_a_slow_link() {
+    const SLOW: u64 = RATE / 4;
+    let mut net = Net::with(Config::new(Policy::FifoTiers, SLOW, 1_472), 2, 1);
+    let bulk = net.start(&[0], &[1], 100 * SLOW);
+    while net.now < 10 * SECOND {
+        // The control plane's messages, at 0.8% of 100 Mbit/s.
+        net.hosts[1].charge(net.now, 1_000 - ENVELOPE_BYTES);
+        net.run_until(net.now + 10 * MILLISECOND);
+    }
+    let percent = 10 * net.hosts[1].saved(bulk.ticket).1 / SLOW;
+    assert!(percent > 90, "{percent}");
+}
+
+#[test]
+fn refused_offers_of_many_coflows_keep_control_bytes_under_a_hundredth() {
+    for flows in [1, 4] {
+        let mut net = Net::new(Policy::FifoTiers, 2, 1);
+        let all = [(); 1_000].map(|()| net.start(&[0], &vec![1; flows], 20_000));
+        all.iter().for_each(|it| net.hosts[1].close(it.ticket));
+        let percents = [(); 6].map(|()| net.control_percent());
+        let is_within = percents.iter().all(|&percent| percent < 1.0);
+        assert!(is_within && percents[5] < 0.1, "{flows}: {percents:?}");
+        all.iter().for_each(|&it| net.hosts[1].open(net.now, it));
+        net.run_until(net.now + 20 * SECOND);
+        net.assert_each_byte_stored_once();
+    }
 }
 
 #[test]

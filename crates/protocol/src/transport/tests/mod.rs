@@ -43,6 +43,8 @@ struct Net {
     tenant: u32,
     flows: Vec<Outgoing>,
     stored: BTreeMap<FlowKey, Vec<(u64, u32)>>,
+    /// Of each flow's pieces.
+    disk_ranks: BTreeMap<FlowKey, Vec<u64>>,
     /// What the store finds that it has when the next piece comes.
     salvaged: Vec<std::ops::Range<u64>>,
     saved_at: BTreeMap<FlowKey, Nanos>,
@@ -76,6 +78,7 @@ impl Net {
             flows: Vec::new(),
             salvaged: Vec::new(),
             stored: BTreeMap::new(),
+            disk_ranks: BTreeMap::new(),
             saved_at: BTreeMap::new(),
             control: BTreeMap::new(),
         }
@@ -230,6 +233,7 @@ impl Net {
                 if let Some(Fresh { piece, .. }) = host.handle_data(self.now, from, header, length)
                 {
                     assert_eq!(piece.key, self.flows[source.part as usize].key);
+                    (self.disk_ranks.entry(piece.key).or_default()).push(piece.rank);
                     self.stored
                         .entry(piece.key)
                         .or_default()

@@ -85,26 +85,95 @@ fn slow_senders_that_lose_bytes_leave_the_rest_of_a_downlink() {
     });
 }
 
-/// An open bug: the kernel counts what waits in the machine by socket, and every peer's bytes take
-/// every socket. See `journal/bugs/one-queued-path-holds-whole-uplink.md`.
-#[test]
-#[should_panic(expected = "percent of the uplink")]
-fn a_queue_in_the_machine_to_one_receiver_holds_up_no_other() {
-    const STEP: Nanos = MILLISECOND / 4;
-    let mut net = net(Policy::FifoTiers, 3);
-    net.start(&[0], &[2], HALF_GIGABIT);
-    let (healthy, mut left) = (net.start(&[0], &[1], 100 * HALF_GIGABIT), 0);
-    while net.now < 2 * SECOND {
-        // Host 2's bytes leave the machine at a hundredth of the link's rate.
-        let sent = net.hosts[2].counters().bytes_received;
-        left = sent.min(left + net.config.bytes_in(STEP) / 100);
-        if sent - left > net.hosts[0].most_unsent() {
-            net.hosts[0].hold_uplink(net.now);
+impl Net {
+    /// Runs until `end`, while all that host 0 sends to the `slow` receivers leaves its machine through one
+    /// queue, at a part of the link's rate. Returns the most that waited there.
+    fn run_behind_queue(&mut self, queue: &mut MachineQueue, end: Nanos) -> u64 {
+        let mut most = 0;
+        while self.now < end {
+            (self.stopped).extend(queue.slow.iter().map(|&host| (host, Vec::new())));
+            let waiting = queue.packets.iter().map(|it| it.1).sum::<u64>();
+            most = most.max(waiting);
+            if waiting > self.hosts[0].most_unsent() {
+                self.hosts[0].hold_uplink(self.now);
+            }
+            self.run_until(self.now + MILLISECOND / 4);
+            for (to, socket) in std::mem::take(&mut self.stopped) {
+                for (_, packet) in socket {
+                    let bytes = match &packet {
+                        Packet::Data(burst) => burst.length.into(),
+                        Packet::Datagram(_) => 0,
+                    };
+                    let begins = queue.packets.back().map_or(self.now, |last| last.0);
+                    let leaves = begins + self.config.time_of(queue.times * bytes);
+                    queue.packets.push_back((leaves, bytes, to, packet));
+                }
+            }
+            while let Some((.., to, packet)) = queue.packets.pop_front_if(|it| it.0 <= self.now) {
+                self.deliver(0, to, packet);
+            }
+            queue.slow.iter().for_each(|&host| self.poll(host));
         }
-        net.run_until(net.now + STEP);
+        most
     }
-    let share = 50 * net.hosts[1].saved(healthy.ticket).1 / HALF_GIGABIT;
-    assert!(share > 30, "{share} percent of the uplink");
+}
+
+#[derive(Default)]
+struct MachineQueue {
+    slow: Vec<HostId>,
+    times: u64,
+    /// When each leaves, its flow bytes and its receiver.
+    packets: VecDeque<(Nanos, u64, HostId, Packet)>,
+}
+
+#[test]
+fn a_queue_in_the_machine_to_some_receivers_holds_up_no_other() {
+    for (slow, times) in [(vec![2], 100), (vec![2], 10), (vec![2, 3, 4], 100)] {
+        assert_shares(70, 5, |net| {
+            let mut queue = MachineQueue {
+                slow: slow.clone(),
+                times,
+                ..MachineQueue::default()
+            };
+            net.start(&[0], &slow, HALF_GIGABIT);
+            net.run_behind_queue(&mut queue, SECOND);
+            let healthy = net.start(&[0], &[1], 100 * HALF_GIGABIT);
+            net.run_behind_queue(&mut queue, 7 * SECOND);
+            100 * net.hosts[1].saved(healthy.ticket).1 / (6 * HALF_GIGABIT)
+        });
+    }
+}
+
+#[test]
+fn a_queue_in_the_machine_to_all_receivers_stays_short() {
+    let mut net = net(Policy::FifoTiers, 9);
+    let mut queue = MachineQueue {
+        slow: Vec::from_iter(1..9),
+        times: 10,
+        ..MachineQueue::default()
+    };
+    net.start(&[0], &queue.slow, HALF_GIGABIT);
+    net.run_behind_queue(&mut queue, SECOND);
+    let most = net.run_behind_queue(&mut queue, 5 * SECOND);
+    assert!(most <= net.config.margins().window / 2, "{most}");
+}
+
+#[test]
+fn light_coflows_of_a_throttled_peer_do_not_end_multiplexing() {
+    for (count, outward) in [(60, false), (60, true), (200, false)] {
+        let mut net = net(Policy::FifoLm, 4);
+        let start = |net: &mut Net, peer, length| match outward {
+            true => net.start(&[0], &[peer], length),
+            false => net.start(&[peer], &[0], length),
+        };
+        start(&mut net, 1, 100 * HALF_GIGABIT);
+        (0..count).for_each(|_| _ = start(&mut net, 3, 400_000));
+        net.run_second(&[3]);
+        let small = start(&mut net, 2, 400_000);
+        (0..20).for_each(|_| net.run_second(&[3]));
+        let took = net.finish_ms(small) - 1_000;
+        assert!(took < 1_000, "{count}, {outward}: {took} ms");
+    }
 }
 
 #[test]
@@ -216,6 +285,19 @@ fn a_turn_is_not_spent_on_a_dead_peer_or_a_hung_source() {
             net.run_until(net.now + bound);
             assert!(pieces(&net) > before, "{case} at {}", net.now);
         }
+    }
+}
+
+#[test]
+fn a_turn_does_not_wait_for_the_disk_behind_better_coflows() {
+    for sender in [1, 2] {
+        let mut net = Net::new(Policy::FifoTiers, 3, 1);
+        net.start(&[1], &[0], 10 * RATE);
+        net.start(&[sender], &[0], 100 * RATE);
+        net.run_until(4 * PATIENCE);
+        let ranks = |flow: usize| net.disk_ranks[&net.flows[flow].key].iter();
+        let turns = ranks(1).filter(|&rank| Some(rank) < ranks(0).min());
+        assert!(turns.count() >= 3, "from {sender}");
     }
 }
 
