@@ -29,7 +29,9 @@ it answers no call in under 100 ms. A sender that has restarted may itself have 
 
 A file that is left open and unchanged no longer waits for the host timeout after a restart or a takeover.
 
-**Limit.** On tmpfs a store through a map moves no time. A writer that has died half-way leaves a closed file, which only a declared `crc32c` can tell from a finished one.
+On tmpfs the times are [no guide](mapped-writer-passes-for-idle.md).
+
+**Limit.** A writer that has died half-way leaves a closed file, which only a declared `crc32c` can tell from a finished one.
 
 **Tests.** The scripts `restarted_sender_sends_half_written_source.py` and `takeover_fails_unchanged_open_file.py`, `a_call_is_dated_by_the_senders_own_clock`, and
 `a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission`.

@@ -82,13 +82,15 @@ impl Measure {
         (self.opened.parts, self.opened.roots) = (parts, self.pins.roots.clone());
         let source = source.unwrapped();
         self.lay_out(source).await?;
-        let declared = match source {
-            Source::Extents { crc32c, .. } => *crc32c,
-            _ => None,
+        let (declared, may_grow) = match source {
+            Source::Extents { crc32c, extents } => {
+                (*crc32c, extents.iter().all(|it| it.length.is_some()))
+            }
+            _ => (None, false),
         };
         let quiet = self.opened.runs.iter().all(|run| run.file.is_quiet());
         if self.check || declared.is_some() || !quiet {
-            self.opened.digests = self.digest(declared, quiet).await?;
+            self.opened.digests = self.digest(declared, quiet, may_grow).await?;
         } else {
             let first_bound = self.opened.bounds.first().copied().unwrap_or(0);
             self.opened.format_2_stamp = self.stamper.finish(first_bound);
@@ -100,8 +102,14 @@ impl Measure {
     /// A writer can overtake a pass, which then sees a mixture. Bytes that are sent after the pass
     /// will not match it, but those sent before might. So in a check, a pass counts only if no
     /// writer came, or if the next agrees. They may agree on what a writer has left half done, so
-    /// a file that should have none must have none between them.
-    async fn digest(&mut self, declared: Option<u32>, quiet: bool) -> Result<Vec<Digest>, Fault> {
+    /// a file that should have none must have none between them. Its files `may_grow` if their
+    /// lengths decide none of its bytes.
+    async fn digest(
+        &mut self,
+        declared: Option<u32>,
+        quiet: bool,
+        may_grow: bool,
+    ) -> Result<Vec<Digest>, Fault> {
         if quiet {
             match self.pass(declared, true).await {
                 Err(Fault::Passing(_)) => {}
@@ -117,7 +125,7 @@ impl Measure {
             let file = self.opened.runs[at].file.clone();
             if reads_twice && (self.finished_ns == 0 || file.is_quiet()) {
                 let _visit = self.visit(&file, || ()).await?;
-                file.is_at_rest(&self.pins.roots)?;
+                file.is_at_rest(&self.pins.roots, may_grow)?;
             } else if file.is_quiet() || (is_late && file.had_writer()) {
                 let _visit = self.visit(&file, || ()).await?;
                 file.is_finished(&self.pins.roots, self.finished_ns)?;

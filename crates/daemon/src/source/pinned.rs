@@ -105,7 +105,7 @@ impl Pinned {
             },
             changed_ns: changed_ns(&meta),
             was_old: is_old(&meta),
-            written_ns: written_ns(&meta),
+            written_ns: written_ns(&meta, medium != Medium::Memory),
             medium,
             guard,
             shows_writers,
@@ -132,13 +132,19 @@ impl Pinned {
         })
     }
 
-    /// Succeeds if the name still has this file, at its old length, and no writer is to be seen.
-    pub fn is_at_rest(&self, roots: &Roots) -> Result<(), Fault> {
+    /// Succeeds if the name still has this file, at its old length unless it `may_grow`, and no
+    /// writer is to be seen.
+    pub fn is_at_rest(&self, roots: &Roots, may_grow: bool) -> Result<(), Fault> {
         let file = self.reopen(roots, Wait::AsNeeded)?;
         if self.shows_writers && lacks_writer(&file) == Err(Unrest::Writer) {
             return Err(self.unfinished());
         }
-        self.has_its_length(&file).map(drop)
+        let has_grown =
+            |meta: Metadata| identity(&meta) == self.identity && meta.len() > self.length;
+        match may_grow && file.metadata().is_ok_and(has_grown) {
+            true => Ok(()),
+            false => self.has_its_length(&file).map(drop),
+        }
     }
 
     /// Succeeds unless it has been written since `finished_ns`, and has a writer.
@@ -146,7 +152,9 @@ impl Pinned {
         let file = self.reopen(roots, Wait::AsNeeded)?;
         let meta = file.metadata();
         let meta = meta.map_err(|cause| io_fault(&self.path, cause))?;
-        match written_ns(&meta) > finished_ns && lacks_writer(&file) == Err(Unrest::Writer) {
+        match written_ns(&meta, self.medium != Medium::Memory) > finished_ns
+            && lacks_writer(&file) == Err(Unrest::Writer)
+        {
             true => Err(self.unfinished()),
             false => Ok(()),
         }

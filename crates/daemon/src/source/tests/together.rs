@@ -65,8 +65,8 @@ fn a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left() {
 
 #[test]
 fn a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission() {
-    for name in ["in/data", "in/index"] {
-        let mut disk = Disk::new();
+    let cases = ["in/data", "in/index"].map(|name| Disk::each().map(move |disk| (name, disk)));
+    for (name, mut disk) in cases.into_iter().flatten() {
         disk.write("in/data", "0123456789");
         disk.write_index("in/index", &[0, 4, 10]);
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
@@ -76,8 +76,10 @@ fn a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission() 
             .open(disk.path(name))
             .unwrap();
         fs::hard_link(disk.path(name), disk.path("in/link")).unwrap();
+        // There a store through a map would not show.
+        let in_memory = rustix::fs::fstatfs(&writer).unwrap().f_type == 0x0102_1994;
         for (source, parts) in cut_sources(&disk) {
-            disk.open(source, parts).unwrap();
+            assert_eq!(disk.open(source, parts).is_err(), in_memory);
         }
         writer.write_all_at(&[0], 0).unwrap();
         for (source, parts) in cut_sources(&disk) {
