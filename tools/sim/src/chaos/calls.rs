@@ -269,7 +269,18 @@ impl Chaos<'_> {
                 verdict: Some(Verdict::Failed(error)),
                 flows: 1..,
                 ..
-            }) if error.code != Code::Released => true,
+            }) if error.code != Code::Released => {
+                // It must have failed for a cause that occurred. A rival's are not this job's.
+                if self.jobs[call.job].rival.is_none() {
+                    let verdict = Event::Verdict {
+                        coflow: call.job as Coflow,
+                        host: call.host,
+                        outcome: Outcome::Failed(cause(&error)),
+                    };
+                    self.recorder.record(now, verdict);
+                }
+                true
+            }
             Response::Error(error) if matches!(error.code, Code::NotFound | Code::Expired) => true,
             Response::Error(error)
                 if matches!(error.code, Code::Unavailable | Code::Overloaded) =>

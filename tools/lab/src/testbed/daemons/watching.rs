@@ -21,7 +21,7 @@ pub struct Watched {
     pub flows: Vec<Flow>,
     /// The host that it called first.
     pub front: HostId,
-    /// Its first submission had no answer.
+    /// Its first submission had no answer, and admitted nothing.
     pub resubmitted: bool,
     /// From when the stage was due, as is the time of each trouble.
     pub took: Duration,
@@ -119,7 +119,7 @@ async fn see_through(
                 id,
                 flows,
                 front: first,
-                resubmitted,
+                resubmitted: resubmitted && status.ticket.host != first,
                 took,
                 troubles,
             });
