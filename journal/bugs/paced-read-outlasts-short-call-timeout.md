@@ -6,8 +6,6 @@
 
 **Cause.** A steward paces the writes of readings, and could hold one for 4 s.
 
-**Fix.** It holds one for at most half the call timeout.
-
-**Cost.** With a call timeout under 8 s, many early reads can take more of a slow link.
+**Fix.** At first it held one for at most half the call timeout, which let many early reads take more of a slow link. It now [tells a call that it is queued](open-early-reads-pass-control-budget.md) that often.
 
 **Test.** `a_paced_read_is_answered_within_a_short_call_timeout`.

@@ -1,7 +1,7 @@
 # A receiver that had been paused gave `host_lost` for a healthy sender
 
 **Found by** the soak, with seed 80006864. A receiver was fetching a complete coflow's flow again, and was paused for longer than the host timeout. When it woke, a read
-named the sender as lost, and the flow arrived 6 ms later.
+named the sender as lost, and the flow arrived 6 ms later. In seed 7002660 the receiver had been down.
 
 **Cause.** A sender that cannot reach its receiver tells it so by a detour, [for its readers' sake](cut-link-hangs-read-of-lost-copy.md). It also told one that answered on no path.
 That message could only arrive once it had become untrue.

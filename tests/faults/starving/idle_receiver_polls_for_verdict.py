@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """With 50,000 live coflows on one host, control bytes stay under 1% of its link. No fault, one release, and links of 0.1 Gbps.
 Each of 12,000 coflows has one flow saved on host 1, and waits for a late source to another host. The saved flow is read once (not

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Control bytes stay under 1% of a link. No fault, and links of 0.1 Gbps. Host 0 admits 16 open coflows of 3,000 flows of 16 KiB, each between
 two other hosts. Each receiver streams its flows in one read call, and then the coflow is sealed. With --control it is sealed first, and

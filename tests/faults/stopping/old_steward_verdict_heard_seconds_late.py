@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from c847ee3
 """From 0.1 s after a verdict, a receiver serves its saved flows with no keeper at all, until it restarts.
 In the middle of a rollout, host 1 is upgraded and the steward, host 0, is not. An open coflow's batch is saved, and it is sealed 7 s

@@ -316,7 +316,7 @@ impl Control {
 
     /// Asks the steward to record the flows that this host's readers are waiting for.
     pub(super) fn record_readings(&mut self, ticket: Ticket) {
-        if let Some((id, readings)) = self.members.start_readings(ticket) {
+        if let Some((id, readings)) = self.members.start_readings(&self.cx, ticket) {
             let (first, _) = readings.flows[0];
             let op = Op::Locate(first, Standing::Receives, Some(readings.into()));
             self.start_call(id, own_caller(), op, Origin::Readings(ticket));
@@ -484,6 +484,10 @@ impl Control {
                 call.hops = 0;
                 call.renew_deadline(&self.cx);
                 self.retry_call(number);
+            }
+            Answer::Queued if current => {
+                call.renew_deadline(&self.cx);
+                self.cx.set_timer(Timer::Call(number), call.deadline);
             }
             Answer::Redirect(term) if current => {
                 call.via = Some(term);

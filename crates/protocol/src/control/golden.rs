@@ -241,7 +241,7 @@ fn orders() -> [(&'static str, String); 2] {
         Order::Add(share(Vec::new())),
         Order::Resend(vec![FLOW], vec![(FLOW, 62.into())]),
         Order::Retell,
-        Order::Confirm([0xee; 16]),
+        Order::Confirm([0xee; 16], false),
         Order::Decided(decision()),
         Order::TakeStock,
         Order::Add(share(changes.unwrap().into_values().collect())),
@@ -353,6 +353,11 @@ fn additions() -> [(&'static str, String); 1] {
         Message::Member(TICKET, ToMember::Order(156, poll)),
         Message::Steward(ID, delivered),
         Message::Steward(ID, ToSteward::Report(TICKET, report)),
+        Message::Member(
+            TICKET,
+            ToMember::Order(180, Order::Confirm([0xee; 16], true)),
+        ),
+        Message::Answer(181, Answer::Queued),
     ];
     let whole = |message: Message| {
         let mut bytes = super::disk::encode(&message);

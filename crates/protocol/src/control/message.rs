@@ -85,6 +85,9 @@ impl Message {
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) if !senders.is_empty() => {
                 additions::append(bytes, senders, as_next_version)
             }
+            Self::Member(_, ToMember::Order(_, Order::Confirm(_, tells @ true))) => {
+                additions::append(bytes, tells, as_next_version)
+            }
             Self::Hello(Hello {
                 old_until_ms: Some(ms),
                 ..
@@ -127,6 +130,9 @@ impl Message {
             }
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) => {
                 *senders = additions::added(bytes, length).unwrap_or_default()
+            }
+            Self::Member(_, ToMember::Order(_, Order::Confirm(_, tells))) => {
+                *tells = additions::added(bytes, length).unwrap_or_default()
             }
             Self::Hello(hello) => hello.old_until_ms = additions::added(bytes, length),
             Self::Steward(
@@ -296,6 +302,8 @@ pub enum Answer {
     Redirect(Ballot),
     NotSteward,
     Inventory(Vec<Inventory>),
+    /// The readings wait for their turn, and the answer will follow.
+    Queued,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -483,8 +491,9 @@ pub enum Order {
     Add(Share),
     /// After the verdict, with what the flows' sources must sum to.
     Resend(Vec<FlowId>, Vec<SourceSum>),
-    /// The ticket is admitted, and this is its owner's key.
-    Confirm([u8; 16]),
+    /// The ticket is admitted, and this is its owner's key. Before the verdict it also says that
+    /// the steward will tell that unasked, which one of the release before does not.
+    Confirm([u8; 16], #[serde(skip)] bool),
     Decided(Decision),
     /// Asks for a report, or else about these flows of senders that are silent.
     Poll(#[serde(skip)] Vec<(HostId, Vec<Run>)>),

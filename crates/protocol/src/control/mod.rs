@@ -46,6 +46,7 @@ mod sums;
 mod survey;
 mod tally;
 mod timers;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

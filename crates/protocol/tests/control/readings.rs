@@ -1,7 +1,8 @@
 //! A coflow completes with the bytes that any reader was given, or fails.
 
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
-use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
+use tagflow_protocol::transport::{self, Policy};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND, control};
 
 use crate::cluster::*;
 use crate::reroutes::*;
@@ -147,13 +148,11 @@ fn a_read_before_the_verdict_can_be_resumed_after_a_restart() {
 
 #[test]
 fn a_paced_read_is_answered_within_a_short_call_timeout() {
-    use tagflow_protocol::{control, transport};
-
     let limits = control::Config {
         call_timeout: 2 * SECOND,
         ..control::Config::default()
     };
-    let slow = transport::Config::new(transport::Policy::FifoTiers, 12_500_000, 1_472);
+    let slow = transport::Config::new(Policy::FifoTiers, 12_500_000, 1_472);
     let mut cluster = Cluster::starting(6, limits, slow);
     cluster.flow_bytes = 1;
     cluster.sleep(SECOND);
@@ -168,4 +167,64 @@ fn a_paced_read_is_answered_within_a_short_call_timeout() {
         assert!(matches!(cluster.finish(request), Response::Located { .. }));
     }
     read(&mut cluster, 3, id).unwrap();
+}
+
+#[test]
+fn a_receiver_that_has_served_an_early_read_waits_for_the_verdict_in_silence() {
+    let traffic = |is_read| {
+        let (mut cluster, mut batch) = (Cluster::new(6), shuffle(&[1], &[3]));
+        batch.groups.extend(shuffle(&[2], &[4]).groups);
+        batch.groups[1].senders[0].late = true;
+        cluster.files.insert("data-2".into(), None);
+        for _ in 0..100 {
+            let id = cluster.submit(0, batch.clone());
+            if is_read {
+                assert_eq!(read(&mut cluster, 3, id), Ok(0));
+            }
+        }
+        cluster.sleep(SECOND);
+        let before = cluster.hosts[&3].stats().bytes_sent;
+        cluster.sleep(20 * SECOND);
+        cluster.hosts[&3].stats().bytes_sent - before
+    };
+    assert!(traffic(true) < traffic(false) + 1_000);
+}
+
+/// The last reader's turn comes long after a call would have timed out.
+#[test]
+fn readings_keep_to_the_budget_however_many_wait_and_a_lone_one_passes_them() {
+    const LINK_BYTES_PER_S: u64 = 12_500_000;
+    const FLOWS: u32 = 130;
+    let transport = transport::Config::new(Policy::FifoTiers, LINK_BYTES_PER_S, 8972);
+    let mut cluster = Cluster::starting(8, control::Config::default(), transport);
+    cluster.sleep(SECOND);
+    let saved = |receiver: HostId| {
+        let (id, batch) = (cluster.id(), shuffle(&[1], &[receiver; FLOWS as usize]));
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        (receiver, id)
+    };
+    let mut coflows = Vec::from_iter((2..8).cycle().take(140).map(saved));
+    cluster.sleep(30 * SECOND);
+    let (lone, mut requests) = (coflows.pop().unwrap(), Vec::new());
+    let (start, before) = (cluster.now, cluster.hosts[&0].stats().bytes_sent);
+    for (receiver, id) in coflows {
+        requests.extend((0..FLOWS).map(|index| cluster.start(receiver, id, locate(0, index))));
+    }
+    cluster.sleep(SECOND);
+    assert_eq!(read(&mut cluster, lone.0, lone.1), Ok(0));
+    assert!(cluster.now - start < SECOND + 100 * MILLISECOND);
+    for request in requests {
+        let reply = cluster.finish(request);
+        assert!(matches!(reply, Response::Located { .. }), "{reply:?}");
+    }
+    let (sent, took) = (
+        cluster.hosts[&0].stats().bytes_sent - before,
+        cluster.now - start,
+    );
+    assert!(took < 40 * SECOND, "{took} ns");
+    assert!(
+        100 * sent < LINK_BYTES_PER_S * took / SECOND,
+        "{sent} bytes in {took} ns"
+    );
 }

@@ -21,6 +21,7 @@ use super::portion::Holders;
 use super::running::Running;
 use super::stewarded::Stewarded;
 use super::timers::Timers;
+use super::turns::Turns;
 use super::{Config, Stats, stored};
 use crate::io::{Boot, Output};
 use crate::request::{Code, Error, RequestId};
@@ -85,8 +86,7 @@ pub struct Context {
     stewarded: Stewarded,
     /// When the polls that its stewards made for watching clients will have been paid for.
     polls_paid_at: Nanos,
-    /// The same for the readings that they have recorded.
-    readings_paid_at: Nanos,
+    turns: Turns,
     stats: Stats,
 }
 
@@ -122,7 +122,7 @@ impl Context {
             requesters: Holders::default(),
             stewarded: Stewarded::default(),
             polls_paid_at: 0,
-            readings_paid_at: 0,
+            turns: Turns::default(),
             stats: Stats::default(),
         }
     }

@@ -11,10 +11,12 @@ use serde::Serialize;
 
 use super::Context;
 use crate::control::disk::{self, Key};
+use crate::control::link::Pace;
 use crate::control::placement::Placement;
 use crate::control::portion::Holders;
 use crate::control::roster::Roster;
 use crate::control::stewarded::Stewarded;
+use crate::control::turns::Turns;
 use crate::io::Output;
 use crate::request::{Code, RequestId, Response, Verdict};
 use crate::{CoflowId, MICROSECOND, Nanos, Ticket};
@@ -23,10 +25,6 @@ use crate::{CoflowId, MICROSECOND, Nanos, Ticket};
 const TIME_PER_POLL: Nanos = 200 * MICROSECOND;
 /// They also take at most 1% of the link.
 const LINK_BYTES_PER_POLL: u64 = 20_000;
-
-/// Readings take one part in so many of the link, unless a read would wait longer than so many patiences.
-const LINK_PER_READINGS: u64 = 150;
-const LONGEST_READINGS_WAIT: u64 = 4;
 
 /// The requests whose clients are still waiting.
 pub trait Clients {
@@ -80,8 +78,7 @@ pub trait Stewardship {
     fn stewarded_mut(&mut self) -> &mut Stewarded;
     /// Charges for polls of so many members, and returns when they will have been paid for.
     fn book_polls(&mut self, members: usize) -> Nanos;
-    fn readings_paid_at(&self) -> Nanos;
-    fn charge_readings(&mut self, bytes: u64);
+    fn turns(&mut self) -> (&mut Turns, &Pace);
 }
 
 impl Stewardship for Context {
@@ -127,16 +124,8 @@ impl Stewardship for Context {
         self.polls_paid_at
     }
 
-    fn readings_paid_at(&self) -> Nanos {
-        self.readings_paid_at
-    }
-
-    fn charge_readings(&mut self, bytes: u64) {
-        let cost = self.link.pace().time_of(LINK_PER_READINGS * bytes);
-        let longest = LONGEST_READINGS_WAIT * self.link.patience();
-        // The reader's call must outlast the wait.
-        let latest = self.now + longest.min(self.config.call_timeout / 2);
-        self.readings_paid_at = latest.min(self.readings_paid_at.max(self.now) + cost);
+    fn turns(&mut self) -> (&mut Turns, &Pace) {
+        (&mut self.turns, self.link.pace())
     }
 }
 

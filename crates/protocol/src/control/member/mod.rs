@@ -503,9 +503,9 @@ impl Members {
     }
 
     /// Returns the coflow's ID, if it has readings to record.
-    pub fn start_readings(&mut self, ticket: Ticket) -> Option<(CoflowId, Readings)> {
+    pub fn start_readings(&mut self, cx: &Context, ticket: Ticket) -> Option<(CoflowId, Readings)> {
         let member = self.members.get_mut(&ticket)?;
-        Some((member.id, member.start_readings(&self.all)?))
+        Some((member.id, member.start_readings(cx, &self.all)?))
     }
 
     pub fn end_readings(

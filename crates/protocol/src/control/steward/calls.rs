@@ -80,10 +80,6 @@ impl Held {
         matches!(self.hold, Hold::Admission { until } if now < until)
     }
 
-    pub fn has_readings(&self) -> bool {
-        matches!(self.hold, Hold::Readings(_))
-    }
-
     /// Where its batch or reroute is in the log, and when the call came.
     pub fn addition(&self) -> Option<(u32, Nanos)> {
         match self.hold {

@@ -463,7 +463,7 @@ impl Steward {
             self.draft.as_ref().map(|draft| draft.until),
             self.draft.as_ref().map(|draft| draft.grace_until),
             self.next_look_at_lease(cx),
-            self.recording.next_at,
+            self.recording.deadline(),
             self.crew.as_ref().and_then(|crew| crew.note_at),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
@@ -489,6 +489,7 @@ impl Steward {
     pub fn close(mut self, cx: &mut Context, end: &End) {
         cx.set_timer(Timer::Steward(self.id), None);
         self.set_holding(cx, Holding::default());
+        self.recording.end_turn(cx, 0);
         self.scrap_draft(cx);
         if let Some(crew) = self.crew.take() {
             let farewell = match end {

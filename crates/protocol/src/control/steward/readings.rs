@@ -4,64 +4,109 @@
 //! counts no copy that differs from one.
 
 use super::Steward;
-use super::calls::{Held, Hold};
+use super::calls::Hold;
 use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
+use crate::control::earlier;
+use crate::control::message::Answer;
 use crate::control::record::Entry;
+use crate::control::turns::{Turn, most_readings};
 use crate::request::{Code, Error};
 
 const PAGE_READINGS: usize = 65_536;
-/// About what a write to six keepers takes of the steward's link, and each reading in it.
-const WRITE_BYTES: u64 = 1_500;
-const READING_BYTES: u64 = 120;
 
 /// The last write of readings. Those that come meanwhile share the next.
 #[derive(Default)]
 pub struct Recording {
     write: u32,
     /// The next one's turn among those of this host's coflows.
-    pub next_at: Option<Nanos>,
+    turn: Option<Box<Turn>>,
+    /// When to tell the calls that wait for a turn not to give up.
+    remind_at: Option<Nanos>,
+}
+
+impl Recording {
+    pub fn deadline(&self) -> Option<Nanos> {
+        earlier(self.turn.as_ref().map(|turn| turn.at), self.remind_at)
+    }
+
+    pub fn end_turn(&mut self, cx: &mut Context, readings: usize) {
+        if let Some(turn) = self.turn.take() {
+            let (turns, pace) = cx.turns();
+            turns.end(pace, *turn, readings);
+        }
+    }
 }
 
 impl Steward {
-    pub(super) fn record_readings(&mut self, cx: &mut Context) {
-        let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
-        let is_wanted = undecided && self.held.iter().any(Held::has_readings);
-        let Some(crew) = self.crew.as_ref().filter(|_| is_wanted) else {
-            return self.recording.next_at = None;
-        };
-        if self.recording.write > self.term.chosen.number
-            || *self.recording.next_at.get_or_insert(cx.readings_paid_at()) > cx.now()
-            || crew.is_behind_on_reroutes(&self.term.log)
-        {
-            return;
+    /// The first calls that have at most `room` readings, or else the first alone, and how many they have.
+    fn next_readings(&self, room: usize) -> (usize, usize) {
+        let mut next = (0, 0);
+        for held in self.held.iter() {
+            match &held.hold {
+                Hold::Readings(it) if next.0 > 0 && next.1 + it.flows.len() > room => break,
+                Hold::Readings(it) => next = (next.0 + 1, next.1 + it.flows.len()),
+                _ => {}
+            }
         }
-        let mut flows = Vec::new();
+        next
+    }
+
+    pub(super) fn record_readings(&mut self, cx: &mut Context) {
+        while self.take_turn(cx) {}
+    }
+
+    /// Returns whether it has dealt with some calls.
+    fn take_turn(&mut self, cx: &mut Context) -> bool {
+        let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
+        let is_wanted = undecided && self.next_readings(0).0 > 0;
+        let Some(crew) = self.crew.as_ref().filter(|_| is_wanted) else {
+            self.recording.end_turn(cx, 0);
+            self.recording.remind_at = None;
+            return false;
+        };
+        if self.recording.write > self.term.chosen.number {
+            return false;
+        }
+        let (now, pause) = (cx.now(), cx.config().call_timeout / 2);
+        if *self.recording.remind_at.get_or_insert(now + pause) <= now {
+            self.recording.remind_at = Some(now + pause);
+            let queued = (self.held.iter()).filter(|it| matches!(it.hold, Hold::Readings(_)));
+            queued.for_each(|held| cx.answer(held.from, held.call, Answer::Queued));
+        }
+        if self.recording.turn.is_none() {
+            let (turns, pace) = cx.turns();
+            let (_, readings) = self.next_readings(most_readings(pace));
+            self.recording.turn = Some(Box::new(turns.book(now, pace, readings)));
+        }
+        let is_due = |turn: &&Turn| turn.at <= now && !crew.is_behind_on_reroutes(&self.term.log);
+        let Some(turn) = self.recording.turn.as_deref().filter(is_due) else {
+            return false;
+        };
+        let (calls, mut flows) = (self.next_readings(turn.room).0, Vec::new());
         self.held.edit(|all| {
-            for held in all {
-                let Hold::Readings(readings) = &mut held.hold else {
-                    continue;
-                };
-                held.hold = if crew.has_briefed(held.from, readings.brief) {
-                    flows.append(&mut readings.flows);
-                    held.write = self.term.touch();
-                    Hold::Confirm
-                } else {
+            let queued = (all.iter_mut()).filter(|it| matches!(it.hold, Hold::Readings(_)));
+            for held in queued.take(calls) {
+                held.hold = match &mut held.hold {
+                    Hold::Readings(readings) if crew.has_briefed(held.from, readings.brief) => {
+                        flows.append(&mut readings.flows);
+                        held.write = self.term.touch();
+                        Hold::Confirm
+                    }
                     // It may not know of a reroute, or of what an earlier boot gave its readers.
-                    Hold::Error(Error::new(Code::Conflict, "the host has an old share"))
+                    _ => Hold::Error(Error::new(Code::Conflict, "the host has an old share")),
                 };
             }
         });
-        if flows.is_empty() {
-            return;
+        self.recording.end_turn(cx, flows.len());
+        if !flows.is_empty() {
+            let log = &mut self.term.log;
+            (flows.chunks(PAGE_READINGS))
+                .for_each(|page| log.push(Entry::pack_readings(log.len(), page)));
+            let tip = log.tip();
+            self.change(|record| record.tip = tip);
+            self.recording.write = self.term.latest_write();
         }
-        let log = &mut self.term.log;
-        (flows.chunks(PAGE_READINGS))
-            .for_each(|page| log.push(Entry::pack_readings(log.len(), page)));
-        let tip = log.tip();
-        self.change(|record| record.tip = tip);
-        cx.charge_readings(WRITE_BYTES + READING_BYTES * flows.len() as u64);
-        let (write, next_at) = (self.term.latest_write(), None);
-        self.recording = Recording { write, next_at };
+        true
     }
 }

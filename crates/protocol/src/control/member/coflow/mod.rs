@@ -313,7 +313,8 @@ impl Member {
                 self.retell();
                 self.report_at = Some(cx.now());
             }
-            Order::Confirm(key) => {
+            Order::Confirm(key, tells_verdict) => {
+                self.is_told_verdict |= tells_verdict;
                 self.admission.hear(key);
                 self.expect_verdict(cx);
             }
@@ -564,7 +565,7 @@ impl Member {
         }
         self.sources.on_timer(cx, (net, &mut all.tokens));
         self.retry_if_due(cx, all);
-        self.ask_for_verdict_if_due(cx);
+        self.ask_for_verdict_if_due(cx, all);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
             self.fetch_missing(cx, all, net);
         }

@@ -5,17 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Member;
-use super::repair::refetch_interval;
+use super::{Member, check_interval};
 use crate::control::context::{Context, Timer};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::message::{Readings, ToSteward};
 use crate::control::record::Reading;
 use crate::control::register::Ballot;
+use crate::control::turns::most_readings;
 use crate::io::FlowCopy;
 use crate::request::{Code, Response};
 use crate::{Digest, FlowId, Nanos};
+
+/// Questions for the verdict take about a 400th of a link.
+const LINK_BYTES_PER_ASK: u64 = 50_000;
 
 #[derive(Default)]
 pub struct Read {
@@ -24,7 +27,7 @@ pub struct Read {
     /// Saved flows whose readers wait for the next call.
     waiting: BTreeSet<FlowId>,
     asked: Option<Readings>,
-    /// When to ask for the verdict, and the pause after that.
+    /// When to ask for the verdict, and the longest pause after that.
     ask: Option<(Nanos, Nanos)>,
 }
 
@@ -76,7 +79,8 @@ impl Member {
     }
 
     /// Any steward answers a request for flows with the verdict, even one for none.
-    pub(super) fn ask_for_verdict_if_due(&mut self, cx: &mut Context) {
+    /// The pause stays short for as long as this host's budget for that allows.
+    pub(super) fn ask_for_verdict_if_due(&mut self, cx: &mut Context, all: &mut Resources) {
         if self.ask_for_verdict_at().is_some_and(|at| at <= cx.now())
             && let Some(term) = self.term()
             && let Some((at, pause)) = self.read.as_mut().and_then(|read| read.ask.as_mut())
@@ -86,7 +90,13 @@ impl Member {
                 self.id,
                 ToSteward::Fetch(self.ticket, Vec::new()),
             );
-            (*at, *pause) = (cx.now() + *pause, refetch_interval(cx).min(2 * *pause));
+            // Every host may be asking the same steward.
+            let bytes = LINK_BYTES_PER_ASK * cx.placement().current().len() as u64;
+            let paid_at = all.asks_paid_at.max(cx.now()) + cx.link().pace().time_of(bytes);
+            all.asks_paid_at = paid_at.min(cx.now() + check_interval(cx));
+            let soonest = cx.now() + cx.link().patience() / 20;
+            *at = all.asks_paid_at.max(soonest).min(cx.now() + *pause);
+            *pause = check_interval(cx).min(2 * *pause);
         }
     }
 
@@ -124,17 +134,20 @@ impl Member {
     }
 
     /// What to ask the steward to record, unless a call is under way.
-    pub fn start_readings(&mut self, all: &Resources) -> Option<Readings> {
+    pub fn start_readings(&mut self, cx: &Context, all: &Resources) -> Option<Readings> {
         let brief = self.brief()?;
         let read = self.read.as_mut().filter(|read| read.asked.is_none())?;
-        let waiting = std::mem::take(&mut read.waiting).into_iter();
+        let mut waiting = std::mem::take(&mut read.waiting);
         let is_wanted = |&flow: &FlowId| {
             self.located(flow).is_some() && all.readers.wait_for(self.key_of(flow))
         };
         // A flow with no digest yet comes here again once it has been read for one.
         let reading = |flow| Some((flow, term(flow, self.copy_of(flow)?)?));
-        let flows = Vec::from_iter(waiting.filter(is_wanted).filter_map(reading));
+        let firsts = std::iter::from_fn(|| waiting.pop_first());
+        let flows = firsts.filter(is_wanted).filter_map(reading);
+        let flows = Vec::from_iter(flows.take(most_readings(cx.link().pace())));
         let read = self.read.as_mut().filter(|_| !flows.is_empty())?;
+        read.waiting = waiting;
         read.terms
             .extend(flows.iter().map(|&(flow, term)| (flow, (term, false))));
         let ticket = self.ticket;
@@ -168,7 +181,9 @@ impl Member {
                 }
             }
             Response::Error(error) if !matches!(error.code, Code::Conflict | Code::WrongHost) => {
-                for (flow, _) in asked.flows {
+                // Those that did not fit the call would fare no better.
+                let rest = std::mem::take(&mut self.read.get_or_insert_default().waiting);
+                for flow in asked.flows.iter().map(|it| it.0).chain(rest) {
                     all.readers.refuse(cx, self.key_of(flow), &error);
                 }
             }

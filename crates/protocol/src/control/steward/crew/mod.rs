@@ -143,7 +143,8 @@ impl MemberView {
 
     fn confirm(&mut self, cx: &mut Context, record: &Record) {
         if !std::mem::replace(&mut self.confirmed, true) {
-            self.order(cx, record.ticket, Order::Confirm(record.key));
+            let order = Order::Confirm(record.key, record.verdict.is_none());
+            self.order(cx, record.ticket, order);
         }
         if !self.knows_verdict {
             self.tell_verdict(cx, record);

@@ -1,0 +1,61 @@
+//! When each of a host's stewards may next write readings, so that all of them keep to one budget.
+
+use super::link::Pace;
+use crate::Nanos;
+
+/// Readings take one part in so many of the link. Short writes need not queue while they keep to less.
+const LINK_PER_WRITES: u64 = 150;
+const LINK_PER_SHORT_WRITES: u64 = 500;
+const SHORT_WRITE_READINGS: usize = 16;
+/// About what a write to six keepers takes of the steward's link, and each reading in it.
+const WRITE_BYTES: u64 = 1_500;
+const READING_BYTES: u64 = 120;
+
+/// How many readings a turn is for: a tenth of a second's worth, or enough to be worth a write.
+pub fn most_readings(pace: &Pace) -> usize {
+    (pace.bytes_per_s() / (10 * LINK_PER_WRITES * READING_BYTES)).max(128) as usize
+}
+
+fn cost(pace: &Pace, link_per_writes: u64, readings: usize) -> Nanos {
+    pace.time_of(link_per_writes * (WRITE_BYTES + READING_BYTES * readings as u64))
+}
+
+pub struct Turn {
+    pub at: Nanos,
+    /// Calls that come meanwhile may share it, up to so many readings.
+    pub room: usize,
+    paid: Nanos,
+}
+
+/// When all the turns that are booked will have been paid for, and the short ones.
+#[derive(Default)]
+pub struct Turns {
+    paid_at: Nanos,
+    short_paid_at: Nanos,
+}
+
+impl Turns {
+    pub fn book(&mut self, now: Nanos, pace: &Pace, readings: usize) -> Turn {
+        let (at, paid) = (self.paid_at.max(now), cost(pace, LINK_PER_WRITES, readings));
+        let (mut turn, short_at) = (
+            Turn {
+                at,
+                room: most_readings(pace),
+                paid,
+            },
+            self.short_paid_at.max(now),
+        );
+        self.paid_at = at + paid;
+        if readings <= SHORT_WRITE_READINGS && short_at < at {
+            (turn.at, turn.room) = (short_at, readings);
+            self.short_paid_at = short_at + cost(pace, LINK_PER_SHORT_WRITES, readings);
+        }
+        turn
+    }
+
+    /// Charges for what was written in a turn, in place of what was booked.
+    pub fn end(&mut self, pace: &Pace, turn: Turn, readings: usize) {
+        let used = (readings > 0).then(|| cost(pace, LINK_PER_WRITES, readings));
+        self.paid_at = (self.paid_at + used.unwrap_or(0)).saturating_sub(turn.paid);
+    }
+}
