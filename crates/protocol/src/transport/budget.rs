@@ -81,6 +81,7 @@ pub(super) struct Budget {
     asked_at: [Nanos; 2],
     /// When each will have all its free asks again.
     refilled_at: [Nanos; 2],
+    holds_until: [Nanos; 2],
 }
 
 impl Budget {
@@ -90,6 +91,7 @@ impl Budget {
             paid_at: [0; 2],
             asked_at: [0; 2],
             refilled_at: [0; 2],
+            holds_until: [0; 2],
         }
     }
 
@@ -130,10 +132,14 @@ impl Budget {
         }
     }
 
-    /// Whether a chatty coflow has lately been kept to the budget, so that this link may idle on purpose.
-    pub fn holds_back(&self, now: Nanos, side: Side) -> bool {
-        let asked_at = self.asked_at[side as usize];
-        asked_at > 0 && now < asked_at + AHEAD
+    /// A coflow has a flow that could go, but for the budget.
+    pub fn note_wait(&mut self, now: Nanos, side: Side) {
+        self.holds_until[side as usize] = now + AHEAD;
+    }
+
+    /// Whether coflows of this toll have lately had to wait, so that the link may idle on purpose.
+    pub fn holds_back(&self, now: Nanos, side: Side, toll: Toll) -> bool {
+        toll != Toll::Nothing && now < self.holds_until[side as usize]
     }
 
     /// Whether control bytes are far beyond the budget on either link.

@@ -264,6 +264,17 @@ impl Transport {
         })
     }
 
+    /// Whether the budget for control bytes has lately held it back, in sending and in receiving.
+    fn waits_for_budget(&self, now: Nanos, ticket: Ticket) -> [bool; 2] {
+        let Common {
+            coflows, budget, ..
+        } = &self.common;
+        [Side::Sends, Side::Receives].map(|side| {
+            let toll = |slot| coflows.queue(side).toll(slot);
+            (coflows.slot(ticket)).is_some_and(|slot| budget.holds_back(now, side, toll(slot)))
+        })
+    }
+
     /// Each link's queue, with the coflow that it served last.
     fn links(&self) -> impl Iterator<Item = (&queue::Queue, queue::Slot)> {
         let coflows = &self.common.coflows;

@@ -13,7 +13,6 @@ use self::gait::Stride;
 use super::Transport;
 use super::coflows::SavedFlows;
 use super::pieces::{FlowCopy, Piece, StoredFlow};
-use super::side::Side;
 use super::types::{Counters, Event, Gait, Offered, Outgoing, Profile, Stake};
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
@@ -124,8 +123,9 @@ struct Totals {
 /// How the links stood when a question was last answered.
 #[derive(Default)]
 struct Links {
-    /// For each coflow that was asked about: the one ahead of it, and whether it waits for that.
-    places: FxHashMap<Ticket, (Option<Ticket>, bool)>,
+    /// For each coflow that was asked about: the one ahead of it, whether it waits for that, and whether
+    /// for each link's budget.
+    places: FxHashMap<Ticket, (Option<Ticket>, bool, [bool; 2])>,
     counters: Counters,
     loss_bound: bool,
     rack_bound: [bool; 2],
@@ -348,8 +348,9 @@ impl Port {
     }
 
     /// Whether it waits for its rack's link or for the budget of control bytes, in sending and in receiving.
-    pub fn rack_bound(&self) -> [bool; 2] {
-        self.links.rack_bound
+    pub fn rack_bound(&self, ticket: Ticket) -> [bool; 2] {
+        let place = self.links.places.get(&ticket);
+        [0, 1].map(|way| self.links.rack_bound[way] || place.is_some_and(|place| place.2[way]))
     }
 
     pub fn suspects(&self, peer: HostId) -> bool {
@@ -534,15 +535,18 @@ impl Port {
             return;
         }
         for (ticket, question) in std::mem::take(&mut self.questions) {
-            let place = (net.ahead_of(ticket), net.is_queued_behind(ticket));
+            let by_budget = net.waits_for_budget(now, ticket);
+            let place = (
+                net.ahead_of(ticket),
+                net.is_queued_behind(ticket),
+                by_budget,
+            );
             self.links.places.insert(ticket, place);
             self.notices.push_back(Notice::Answer(ticket, question));
         }
         self.links.counters = net.counters();
         self.links.loss_bound = net.loss_bound();
-        let (by_rack, budget) = (net.common.rack.holds_back(), &net.common.budget);
-        self.links.rack_bound = [Side::Sends, Side::Receives]
-            .map(|side| by_rack[side as usize] || budget.holds_back(now, side));
+        self.links.rack_bound = net.common.rack.holds_back();
         self.links.stalled = net.sender.stalled_sources().collect();
         self.links.unheard = net.common.paths.unheard(now).collect();
         self.links.suspects = net.common.paths.suspects().collect();

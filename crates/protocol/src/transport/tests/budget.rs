@@ -96,6 +96,26 @@ fn the_budget_goes_to_the_higher_priority_and_holds_up_no_stage_of_few_flows() {
 }
 
 #[test]
+fn only_a_coflow_that_the_budget_holds_back_says_so() {
+    let mut net = Net::new(Policy::FifoTiers, 3, 1);
+    let tiny = net.start(&[0], &[1; 10_000], 200);
+    let bulk = net.start(&[0], &[2], 100 * RATE);
+    let waits = |net: &Net, of: Profile| net.hosts[0].waits_for_budget(net.now, of.ticket)[0];
+    net.run_until(2 * SECOND);
+    assert!(waits(&net, tiny) && !waits(&net, bulk));
+
+    // Its flows are ready only every 20 ms, as from a slow source.
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    let slow = net.start(&[0], &[1; 1_000], 200);
+    (net.flows.iter()).for_each(|flow| net.hosts[0].cancel(flow.key));
+    for flow in net.flows.clone() {
+        net.hosts[0].send(net.now, flow);
+        net.run_until(net.now + 20 * MILLISECOND);
+        assert!(!waits(&net, slow));
+    }
+}
+
+#[test]
 fn a_spent_budget_holds_no_bulk_flow_on_a_slow_link() {
     const SLOW: u64 = RATE / 4;
     let mut net = Net::with(Config::new(Policy::FifoTiers, SLOW, 1_472), 2, 1);

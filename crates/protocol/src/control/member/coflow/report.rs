@@ -87,7 +87,7 @@ impl Member {
             link_bytes_per_s: cx.link().pace().bytes_per_s(),
             left: [self.sources.undelivered(), unsaved],
             carried: [counters.bytes_sent, counters.bytes_received],
-            rack_bound: net.rack_bound(),
+            rack_bound: net.rack_bound(self.ticket),
         }
     }
 
