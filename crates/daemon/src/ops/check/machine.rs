@@ -7,7 +7,6 @@ use std::time::Duration;
 use rustix::net::sockopt;
 
 use super::Finding;
-use super::disk::is_in_use;
 use crate::config::{Config, HostList, Link};
 use crate::net::Sockets;
 use crate::ops::init::header_bytes;
@@ -24,9 +23,9 @@ pub fn address(address: SocketAddr) -> Finding {
 }
 
 /// Before a first start, says if the daemon could not listen.
-pub fn ports(config: &Config, link: SocketAddr) -> Option<Finding> {
+pub fn ports(config: &Config, link: SocketAddr, is_in_use: bool) -> Option<Finding> {
     let refusal = || {
-        (!is_in_use(config)).then_some(())?;
+        (!is_in_use).then_some(())?;
         let api = || (config.api.listen).and_then(|at| Some((at, TcpListener::bind(at).err()?)));
         UdpSocket::bind(link)
             .err()

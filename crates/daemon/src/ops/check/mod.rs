@@ -105,7 +105,7 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
     report(machine::clock());
     report(machine::buffers(&config.link));
     report(machine::mtu(&config, &hosts));
-    disk::check(&config, &mut report);
+    let is_in_use = disk::check(&config, &mut report);
     let prober = probe::Prober {
         client: tagflow_api::Client::unix(&config.api.socket),
         own: config.host,
@@ -113,10 +113,10 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
         most_coflows: config.limits.tenant_coflows.unwrap_or(u64::MAX).max(1),
     };
     runtime.block_on(async {
-        match daemon::check(&prober.client, disk::is_in_use(&config), &mut report).await {
+        match daemon::check(&prober.client, is_in_use, &mut report).await {
             Some(own) if all_peers => peers::survey(&prober, &own, &mut report).await,
             Some(own) => report(peers::sample(&prober, &own, &hosts, config.joins).await),
-            None => machine::ports(&config, address)
+            None => machine::ports(&config, address, is_in_use)
                 .into_iter()
                 .for_each(&mut report),
         }
