@@ -105,6 +105,7 @@ It now has boots, unsure votes, second polls and catching up, and no term hears 
 | 4 | 2 | To any earlier state | 4,056,328 | Yes |
 | 4 | 2 | Two writes a term | 6,140,757 | Yes |
 | 6 | 2 | | 9,232,552 | Yes |
+| 6 | 3 | Between two terms: after a power cut; among blanks; to any earlier state | 27,686; 7,293,459; 17,247,795 | Yes |
 | 6 | 1 | And thinks itself sure | 343,133 | Yes |
 | 3 | 1 | Twice; three terms | 275,280; 775,926 | Yes |
 | 4 | 1 | Three restarts; three terms | 760,051; 7,916,168 | Yes |
@@ -117,7 +118,7 @@ It now has boots, unsure votes, second polls and catching up, and no term hears 
 | 3 | 1 | It recalls from one peer only | | No |
 | 3 | 1 | A release expires, and the word of all keepers counts though one is blank | | No |
 
-Three of six were not searched.
+Three of six that forget while two terms race were searched for 42 minutes with no violation, and the search had not ended.
 
 ## What it costs
 
