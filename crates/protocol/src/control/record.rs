@@ -110,6 +110,11 @@ impl Record {
             && (!earlier.released || self.released)
     }
 
+    /// Whether it is the release of the same coflow, with the same verdict.
+    pub fn releases(&self, earlier: &Self) -> bool {
+        self.released && (self.ticket, &self.verdict) == (earlier.ticket, &earlier.verdict)
+    }
+
     /// Whether it only stands for the release of an ID that was never admitted.
     pub fn is_void(&self) -> bool {
         self.released

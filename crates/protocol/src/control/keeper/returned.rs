@@ -51,7 +51,9 @@ impl Keeper {
         let token = self.next_token();
         if let Some(own) = self.copies.get_mut(&id) {
             // A host that is alone has no peer to get the later value from. Its term has ended.
-            let is_open = own.value().is_none_or(|record| record.verdict.is_none());
+            let is_open = own.value().is_none_or(|record| {
+                record.verdict.is_none() || copy.value().is_some_and(|it| it.releases(&record))
+            });
             if own.slot.accepted.is_some() && !(is_open && cx.placement().current().len() == 1) {
                 // The store may have taken that slot for a new one.
                 return own.store(cx, id, None, token);

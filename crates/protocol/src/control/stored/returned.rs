@@ -5,15 +5,17 @@
 //! added is only ever what this keeper did once store.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 
 use crate::control::disk::{self, Key};
 use crate::control::keeper::TombstonePage;
 use crate::control::message::{Final, Mark};
-use crate::control::record::{Tip, Value};
+use crate::control::record::{Record, Tip, Value};
 use crate::control::register::Slot;
 use crate::control::{Lists, additions};
+use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, Ticket};
 
 struct Records<'a>(BTreeMap<Key, &'a [u8]>);
@@ -42,6 +44,30 @@ impl<'a> Records<'a> {
             .get::<Slot<Value>>(Key::Slot(id))
             .and_then(|slot| slot.accepted?.1);
         held.is_some_and(|record| record.ticket != ticket)
+    }
+
+    /// Whether `record`, which is its own, has all the batches of `other` and keeps any seal.
+    fn extends(&self, id: CoflowId, record: &Record, other: &Record) -> bool {
+        let has_log = other.tip.len == 0 || self.0.contains_key(&Key::Batch(id, other.tip.chain));
+        has_log && record.builds_on(other)
+    }
+
+    /// Its slot with a failure, if each disk has taken a change to an undecided coflow that the other
+    /// lacks. That takes an operator who gave up a disk, and then brought it back.
+    fn failed_for_fork(&self, theirs: &Self, id: CoflowId) -> Option<Vec<u8>> {
+        let (mut slot, other): (Slot<Value>, Slot<Value>) =
+            (self.get(Key::Slot(id))?, theirs.get(Key::Slot(id))?);
+        let ((version, own), other) = (slot.accepted.as_mut()?, other.accepted?.1?);
+        let own = own.as_mut().filter(|own| own.ticket == other.ticket)?;
+        let is_open = own.verdict.is_none() && other.verdict.is_none();
+        if !is_open || self.extends(id, own, &other) || theirs.extends(id, &other, own) {
+            return None;
+        }
+        let message = "the host's disks have taken turns, and each has batches or a seal that the other lacks";
+        let error = Error::new(Code::HostLost, message).at(version.ballot.host);
+        Arc::make_mut(own).verdict = Some(Verdict::Failed(error.into()));
+        version.write += 1;
+        Some(disk::encode(&slot))
     }
 }
 
@@ -85,10 +111,14 @@ pub fn missed_records<'a>(
                 missed.extend(last.map(|last| (key, disk::encode(&last))));
             }
             Key::Slot(id) if is_open(id) && are_placed => {
-                let Some(slot) = later_slot(ours.get(key), bytes, is_alone) else {
+                let later = || Some((&theirs, later_slot(ours.get(key), bytes, is_alone)?));
+                let failed = is_alone
+                    .then(|| ours.failed_for_fork(&theirs, id))
+                    .flatten();
+                let Some((from, slot)) = failed.map(|slot| (&ours, slot)).or_else(later) else {
                     continue;
                 };
-                let batches = theirs.0.range(Key::Batch(id, 0)..=Key::Batch(id, u64::MAX));
+                let batches = from.0.range(Key::Batch(id, 0)..=Key::Batch(id, u64::MAX));
                 missed.extend(batches.map(|(&key, bytes)| (key, bytes.to_vec())));
                 missed.push((key, slot));
             }
@@ -109,10 +139,15 @@ fn later_slot(ours: Option<Slot<Value>>, theirs: &[u8], is_alone: bool) -> Optio
     let rank = |slot: &Slot<Value>| {
         let (version, value) = slot.accepted.as_ref()?;
         let is_decided = value.as_ref().is_some_and(|it| it.verdict.is_some());
-        let progress = (is_decided, value.is_some(), Tip::of(value).len);
+        let is_released = value.as_ref().is_some_and(|it| it.released);
+        let progress = (is_decided, is_released, value.is_some(), Tip::of(value).len);
         Some((is_alone.then_some(progress), *version))
     };
-    let is_settled = |ours: &Slot<Value>| rank(ours).is_some_and(|it| it.0.is_some_and(|it| it.0));
+    let record = |slot: &Slot<Value>| slot.accepted.as_ref()?.1.clone();
+    let is_settled = |ours: &Slot<Value>| {
+        let stands = |own: Arc<Record>| !record(&slot).is_some_and(|it| it.releases(&own));
+        is_alone && record(ours).is_some_and(|own| own.verdict.is_some() && stands(own))
+    };
     if ours.as_ref().is_some_and(is_settled) || rank(&slot) <= ours.as_ref().and_then(rank) {
         return None;
     }
@@ -145,6 +180,27 @@ mod tests {
         additions::append(&mut stamped, &(86_400_000u64, true), false);
         let missed = missed_records([].into_iter(), [(&key[..], &stamped[..])].into_iter());
         assert_eq!(missed, [(key, disk::encode(&slot()))]);
+    }
+
+    #[test]
+    fn a_lone_host_takes_a_release_and_fails_a_coflow_whose_logs_have_forked() {
+        let disk_with = |change: &dyn Fn(&mut Record)| {
+            let (mut slot, current, previous) = (slot(), roster(&[1]), None);
+            let record = Arc::make_mut(slot.accepted.as_mut().unwrap().1.as_mut().unwrap());
+            (record.verdict, record.released, record.sealed) = (None, false, false);
+            change(record);
+            let batch = (Key::Batch(ID, record.tip.chain), Vec::new());
+            let hosts = (Key::Hosts, disk::encode(&Lists { current, previous }));
+            [hosts, batch, (Key::Slot(ID), disk::encode(&slot))]
+        };
+        let complete = disk_with(&|it| it.verdict = Some(Verdict::Complete));
+        let released = disk_with(&|it| (it.verdict, it.released) = (Some(Verdict::Complete), true));
+        assert_eq!(missed(&complete, &released).last(), Some(&Key::Slot(ID)));
+        assert_eq!(missed(&released, &complete), []);
+
+        let [ours, theirs] = [1, 2].map(|chain| disk_with(&|it| it.tip.chain = chain));
+        assert_eq!(missed(&ours, &ours), []);
+        assert_eq!(missed(&ours, &theirs), [Key::Batch(ID, 1), Key::Slot(ID)]);
     }
 
     #[test]

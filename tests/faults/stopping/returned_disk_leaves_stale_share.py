@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""B28: once faults are healed, every admitted coflow gets a verdict.
+
+A cluster of one host has two disks, and opens a coflow. With only the first it takes batches 0 and 1. With only the second it takes batch 5. The
+first is then mounted while it runs, and the coflow is sealed. The host may instead refuse those batches, and name the disk.
+`--control` brings the first disk back at a restart instead. Needs root, for tmpfs.
+"""
+
+import os
+import subprocess
+import sys
+import time
+
+from rig import Cluster, finish
+
+if "FAULT_ISOLATED" not in os.environ:
+    os.execvpe(
+        "unshare",
+        ["unshare", "--mount", "--net", sys.executable, *sys.argv],
+        dict(os.environ, FAULT_ISOLATED="1"),
+    )
+
+
+def run(*command):
+    subprocess.run(command, check=True, capture_output=True)
+
+
+def restart_with(present):
+    time.sleep(2)
+    c.kill(0)
+    for disk in disks:
+        if os.path.ismount(disk):
+            run("umount", disk)
+        if disk in present:
+            run("mount", "--bind", disk + ".device", disk)
+    c.start(0)
+
+
+def add(number):
+    data = os.urandom(50_000)
+    flows = [{"from": 0, "to": 0, "path": c.file(str(number), data)}]
+    status, body = c.call(0, "PUT", f"{url}/batches/{number}", {"flows": flows})
+    if status == 503 and "Mount that disk" in body["message"]:
+        return
+    assert status < 300, body
+    assert c.call(0, "GET", f"{url}/flows/{number}/0")[1] == data
+
+
+run("ip", "link", "set", "lo", "up")
+with Cluster(1) as c:
+    disks = [c.dir + "/a", c.dir + "/b"]
+    try:
+        for disk in disks:
+            run("mount", "--mkdir", "-t", "tmpfs", "disk", disk + ".device")
+            run("mount", "--mkdir", "--bind", disk + ".device", disk)
+        both = 'dir = ["%s/d", "%s/d"]' % tuple(disks)
+        c.boot(
+            lambda host, text: text.replace('dir = "data"', both).replace(
+                "call_timeout_ms = 20000", "call_timeout_ms = 3000"
+            )
+        )
+        url = c.submit(0, {"open": True})[0]
+        restart_with(disks[:1])
+        add(0)
+        add(1)
+        restart_with(disks[1:])
+        add(5)
+        if "--control" in sys.argv:
+            restart_with(disks)
+        else:
+            run("mount", "--bind", disks[0] + ".device", disks[0])
+        time.sleep(4)
+        assert any(c.call(0, "POST", url + "/seal")[0] == 200 for _ in range(10))
+        end = c.call(0, "GET", url + "?wait_ms=20000")[1]
+    finally:
+        subprocess.run(
+            ["umount", "--lazy", *disks, *[d + ".device" for d in disks]], check=False
+        )
+finish(
+    end["state"] in ("complete", "failed"),
+    "the sealed coflow is %s with %d of %d flows saved"
+    % (end["state"], end["flows_saved"], end["flows"]),
+)
