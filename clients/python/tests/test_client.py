@@ -1,7 +1,9 @@
 import os
 import random
+import select
 import shutil
 import socket
+import socketserver
 import struct
 import subprocess
 import sys
@@ -9,6 +11,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -220,3 +223,33 @@ def test_patience_starts_afresh_after_a_wait_at_a_working_daemon(
                 time.sleep(seconds)
                 connection.sendall(sent)
         assert call.result() == {}
+
+
+def test_read_many_gets_past_a_flow_that_no_connection_lasts_for(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    (path, data), coflow = source(cluster, 8_000_000), new_id()
+    cluster.client(0).submit(coflow, [Flow(0, 1, path)] * 2)
+    daemon = str(cluster.run("socket", 1))
+
+    class Proxy(socketserver.BaseRequestHandler):
+        """It passes on the first 3 MB of each answer."""
+
+        def handle(self) -> None:
+            with socket.socket(socket.AF_UNIX) as far, suppress(OSError):
+                far.connect(daemon)
+                left, ends = 3_000_000, {far: self.request, self.request: far}
+                while left > 0:
+                    end = select.select(list(ends), [], [])[0][0]
+                    if not (chunk := end.recv(65_536)):
+                        return
+                    ends[end].sendall(chunk)
+                    left -= len(chunk)
+
+    with socketserver.UnixStreamServer(str(tmp_path / "s"), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            flows = Client(tmp_path / "s").read_many(coflow, FlowRange(0, 2))
+            assert list(flows) == [data, data]
+        finally:
+            proxy.shutdown()

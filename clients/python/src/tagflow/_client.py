@@ -260,6 +260,12 @@ class Client:
                         retry.reset()
             except TagflowError as error:
                 retry.pause_or_raise(error)
+                if isinstance(error, UnreachableError) and done < total:
+                    # Only a read of one flow resumes inside it, and each try may break.
+                    flow = next(_after(ranges, done))
+                    yield self.read(coflow, flow.index, batch=flow.batch)
+                    done += 1
+                    retry.reset()
 
     def _status(
         self, method: str, coflow: str, rest: str, body: object = None

@@ -67,13 +67,14 @@ def exchange(
             # The daemon may refuse a call, and close, before it has read the body.
             with suppress(ConnectionError):
                 connection.request(method, path, body, headers)
-            response = connection.getresponse()
-            # The library takes headers that are cut short for whole ones.
-            if response.length is None and not response.chunked:
-                raise http.client.IncompleteRead(b"")
-            if response.status >= http.client.MULTIPLE_CHOICES:
-                raise refusal(response.read())
-            yield response
+            # After `Connection: close`, it is the response that has the socket.
+            with connection.getresponse() as response:
+                # The library takes headers that are cut short for whole ones.
+                if response.length is None and not response.chunked:
+                    raise http.client.IncompleteRead(b"")
+                if response.status >= http.client.MULTIPLE_CHOICES:
+                    raise refusal(response.read())
+                yield response
     except (OSError, http.client.HTTPException) as error:
         message = f"no answer from the daemon at {connection.endpoint}: {error}"
         raise UnreachableError(message) from error
