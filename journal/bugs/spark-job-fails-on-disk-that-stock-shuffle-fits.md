@@ -8,9 +8,10 @@
 
 **What failed.** The first fix only released the stage's coflows when a task found the disk full, and sent that host's blocks by stock shuffle. The job still failed four times, with the later attempts on stock shuffle. The likely reason is that a failed attempt leaves spill files, or moves its task to a host that has another's output; that was not traced. So the failure itself must be avoided.
 
-**Fix.** `Room` on each executor has three steps. A read uses Tagflow only if Spark's directories keep twice the host's saved bytes free. If less is free than is saved, which is checked every second, the driver releases the running stages' coflows, they go on without that host, and its packs are deleted. A task that still finds the disk full does the same before Spark hears of its failure. None of this applies while the daemon has always had more free space than Spark, since it then stores elsewhere. Only what the host has saved since the executor was last idle counts: at first all of it did, so other tenants' old flows would have kept Spark off Tagflow for good.
+**Fix.** `Room` on each executor has three steps. A read uses Tagflow only if Spark's directories keep twice the host's saved bytes free. If less is free than is saved, which is checked every 20 ms, the driver releases the running stages' coflows, they go on without that host, and its packs are deleted. A task that still finds the disk full does the same before Spark hears of its failure. None of this applies while the daemon has always had more free space than Spark, since it then stores elsewhere. Only what the host has saved since the executor was last idle counts: at first all of it did, so other tenants' old flows would have kept Spark off Tagflow for good.
 
-**What is left.** A stage's output cannot be known beforehand. One that writes all that is free, which is at least as much as the host has saved, within a second can still lose a task.
+**What is left.** A stage's output cannot be known beforehand. One that writes all that is free, which is at least as much as the host has saved, before a release can take effect still loses a task. I shortened the check from a second, and that cannot help one that takes its space in a single call.
+Only keeping no flow on a disk that Spark uses would, which turns Tagflow off on most hosts. After a lost task the running stages leave Tagflow on every host, or each of its four attempts could fail on another. So the job passes, with the right rows. `shared_disk_fills_at_once` requires that, and is expected to lose the task.
 
 **Cost.** On a shared disk, a host takes by Tagflow at most a third of the space that is free when a stage starts. The rest goes by stock shuffle.
 

@@ -8,6 +8,9 @@
 
 **Fix.** A coflow with a lossy link that saves nothing for the patience is [stalled](spark-job-hangs-when-two-daemons-die.md), and its reads fall back.
 
-**What is left.** Each stage that needs the link pays the patience. The status names only one end of it, so the plugin cannot remember the pair.
+That left each stage that needs the link paying the patience, since the status names only one end. But the executor knows whose flows it lacked. `Links` has it take those hosts' blocks by stock shuffle until
+a trial flow of 32 KiB from each has arrived. The same goes for its own host when a batch gets no answer: a daemon that is cut off, and has no outputs, is in no coflow that could call it silent.
 
-**Tests.** `clients/spark/ordeals workers_stay_cut_apart workers_are_cut_apart`.
+**Cost.** After any stall, the senders that a read still lacked go by stock shuffle for up to 2 s. After a link is mended, one more stage does.
+
+**Tests.** `clients/spark/ordeals workers_stay_cut_apart workers_are_cut_apart reader_is_cut_off`.

@@ -2,7 +2,9 @@
 """The Spark jobs. None of them knows of Tagflow."""
 
 import json
+import os
 import random
+import tempfile
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -27,6 +29,7 @@ class Jobs:
         self.spark = spark
         self.plan = ""
         self._tpch = tpch
+        self._kept: Any = None
         self._queries: dict[str, str] = json.loads((tpch / "queries.json").read_text())
         self._tables_loaded = False
 
@@ -163,6 +166,22 @@ class Jobs:
         grown = copies.select(number.alias("id"), *noise)
         return self._tally(grown.repartition(100, "c0"))
 
+    def sudden(self, rows: int, megabytes: int) -> list[str]:
+        """Each task reads a shuffle, and then takes so much of its disk at once, for a second."""
+
+        def reduce(pairs: Iterable[tuple[int, bytes]]) -> list[tuple[int, int]]:
+            numbers = [number for number, _ in pairs]
+            folder = os.environ["SPARK_LOCAL_DIRS"].split(",")[0]
+            with tempfile.TemporaryFile(dir=folder) as file:
+                os.posix_fallocate(file.fileno(), 0, megabytes << 20)
+                time.sleep(1)
+            return [(len(numbers), sum(numbers))]
+
+        numbers = self.spark.sparkContext.range(rows, numSlices=3)
+        pairs = numbers.map(lambda n: (n, random.randbytes(1000))).partitionBy(3)
+        counts, sums = zip(*pairs.mapPartitions(reduce).collect(), strict=True)
+        return [str((sum(counts), sum(sums)))]
+
     def coalesced(self, rows: int) -> list[str]:
         """One task reads all of 800 maps' 20,000 partitions, a few at a time."""
         with self._sql_settings({"shuffle.partitions": "20000"}):
@@ -179,6 +198,14 @@ class Jobs:
         with self._sql_settings({"adaptive.enabled": "false"}):
             numbers = self.spark.range(0, rows, 1, 12).repartition(6, "id")
             return self._collect(numbers.agg(f.count("id"), f.sum("id")))
+
+    def reread(self, rows: int) -> list[str]:
+        """Every run reads the same output of one map."""
+        if self._kept is None:
+            numbers = self.spark.sparkContext.range(rows, numSlices=1)
+            self._kept = numbers.map(lambda n: (n, n)).partitionBy(12).values()
+        found = self._kept.collect()
+        return [str((len(found), sum(found)))]
 
     def salted(self, rows: int, marks: str) -> list[str]:
         """Each row has a random key. A reducer takes a second, and leaves a file in `marks`."""

@@ -4,6 +4,7 @@ They run side by side. Each job counts and adds up numbers, so its right answer 
 """
 
 import argparse
+import ctypes
 import os
 import re
 import resource
@@ -12,8 +13,8 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from multiprocessing import Pool
 from pathlib import Path
@@ -31,6 +32,10 @@ STALL_SECONDS = 25
 
 class Skipped(Exception):
     pass
+
+
+class ExpectedFailure(Exception):
+    """One of the README's known issues has shown."""
 
 
 @dataclass
@@ -64,8 +69,12 @@ def no_task_failed(outcome: Outcome) -> None:
     require(set(ends) == {"Success"}, f"tasks ended as {dict(ends)}")
 
 
-def out_of_order(ordeal: Ordeal, act: Callable[[Application, int], object]) -> None:
-    """Acts on the host of a task that is inside a flow which has overtaken an earlier one."""
+def out_of_order(
+    ordeal: Ordeal,
+    act: Callable[[Application, int], object],
+    mend: Callable[[int], object] = lambda host: None,
+) -> None:
+    """In each round, acts on the host of a task that is inside a flow which has overtaken another."""
     bed, rows = ordeal.bed, 2_500_000
     # As on 12 cores. Adaptive execution leaves about that many tasks.
     app = ordeal.application(2, {"spark.default.parallelism": "12"})
@@ -75,19 +84,25 @@ def out_of_order(ordeal: Ordeal, act: Callable[[Application, int], object]) -> N
         app.start(("lopsided", rows, str(gate)))
         await_true("the job", lambda: any(gate.iterdir()) or not app.running(), 600)
         if marks := list(gate.iterdir()):
-            act(app, [host.address for host in bed.hosts].index(marks[0].name[3:]))
+            host = [each.address for each in bed.hosts].index(marks[0].name[3:])
+            act(app, host)
             (gate / "open").touch()
         counted(app.finish(), rows)
+        if marks:
+            mend(host)
         return bool(marks)
 
-    for number in range(GATED_ROUNDS):
-        if is_held(bed.folder / f"gate-{number}"):
-            return
-    raise Skipped("no flow overtook another, so there was no fault")
+    held = [is_held(bed.folder / f"gate-{number}") for number in range(GATED_ROUNDS)]
+    if not any(held):
+        raise Skipped("no flow overtook another, so there was no fault")
 
 
 def daemon_dies_out_of_order(ordeal: Ordeal) -> None:
-    out_of_order(ordeal, lambda _, host: ordeal.bed.daemon("kill", host))
+    def restart(host: int) -> None:
+        ordeal.bed.daemon("restart", host)
+        time.sleep(5)
+
+    out_of_order(ordeal, lambda _, host: ordeal.bed.daemon("kill", host), restart)
 
 
 def executor_dies_out_of_order(ordeal: Ordeal) -> None:
@@ -163,17 +178,48 @@ def drivers_daemon_dies(ordeal: Ordeal) -> None:
     in_mid_transfer(ordeal, lambda: ordeal.bed.daemon("kill", 3), STALL_SECONDS, 3)
 
 
+def drop_datagrams(at: network.Host, match: str = "") -> None:
+    chain = "type filter hook input priority 0"
+    table = (
+        f"table ip cut {{ chain in {{ {chain}; {match} meta l4proto udp drop; }}; }}"
+    )
+    subprocess.run([*at.enter, "nft", table], check=True)
+
+
+@contextmanager
+def reads_held(directory: Path) -> Iterator[None]:
+    """Plays a virus scanner that never answers for the files in a directory."""
+    libc = ctypes.CDLL(None)
+    # FAN_CLASS_CONTENT and FAN_CLOEXEC, then FAN_ACCESS_PERM and FAN_EVENT_ON_CHILD.
+    events, mask = libc.fanotify_init(4 | 1, os.O_RDONLY), ctypes.c_uint64(0x8020000)
+    if libc.fanotify_mark(events, 1, mask, -100, bytes(directory)):
+        raise Skipped("it needs fanotify")
+    try:
+        yield
+    finally:
+        os.close(events)
+
+
 def cut_apart(bed: Testbed) -> None:
     """Two daemons lose each other's datagrams. Both still hear the steward, so neither is silent."""
     for near, far in bed.hosts[2:], bed.hosts[:1:-1]:
-        chain = "type filter hook input priority 0"
-        rule = f"ip saddr {far.address} meta l4proto udp drop"
-        table = f"table ip cut {{ chain in {{ {chain}; {rule}; }}; }}"
-        subprocess.run([*near.enter, "nft", table], check=True)
+        drop_datagrams(near, f"ip saddr {far.address}")
 
 
 def workers_are_cut_apart(ordeal: Ordeal) -> None:
     in_mid_transfer(ordeal, lambda: cut_apart(ordeal.bed))
+
+
+def await_memory(app: Application, job: Job, rows: int) -> None:
+    """Runs the job until its reads go round the trouble without waiting for it first."""
+
+    def waits_no_more() -> bool:
+        reasons = counted(app.run(job), rows).fallbacks
+        # A read that gave up has the reason alone, and one that knew better names an executor.
+        known = [it for it in reasons if re.search(r": executor \d+: ", it)]
+        return bool(known) and known == reasons
+
+    await_true("a query that does not wait", waits_no_more)
 
 
 def workers_stay_cut_apart(ordeal: Ordeal) -> None:
@@ -184,6 +230,44 @@ def workers_stay_cut_apart(ordeal: Ordeal) -> None:
         seconds = counted(app.run(("brief", rows)), rows).seconds
         require(seconds < STALL_SECONDS, f"a query took {seconds:.0f} s")
         time.sleep(5)
+    await_memory(app, ("brief", rows), rows)
+    for host in ordeal.bed.hosts[2:]:
+        subprocess.run([*host.enter, "nft", "delete table ip cut"], check=True)
+    await_true("the link's use", lambda: not app.run(("brief", rows)).fallbacks)
+
+
+def reader_is_cut_off(ordeal: Ordeal) -> None:
+    """Its daemon hears no other. The only map ran elsewhere, so no coflow ever misses that host."""
+    rows, app = 100_000, ordeal.application(2, {"spark.locality.wait": "0"})
+    counted(app.run(("reread", rows)), rows)
+    bed = ordeal.bed
+    outputs = "*/*/*/*/shuffle_0_*.data"
+    idle = next(n for n in bed.workers if not any(bed.scratch(n).glob(outputs)))
+    drop_datagrams(bed.hosts[idle])
+    await_memory(app, ("reread", rows), rows)
+
+
+def disks_hang(ordeal: Ordeal) -> None:
+    """One daemon's reads of its disk hang, and then another's writes. Both still answer."""
+    bed, rows = ordeal.bed, 1_000_000
+    bed.start_tagflow(1, "--disk-gbps", "10")
+    app = ordeal.application(2, {}, None)
+
+    def falls_back() -> bool:
+        known = len(app.coflows())
+        app.start(("spread", rows))
+        await_true("the shuffle", lambda: len(app.coflows()) > known, 600)
+        # Well short of the host timeout, after which the daemon gives up by itself.
+        await_true("the job to end", lambda: not app.running(), 2 * STALL_SECONDS)
+        return bool(counted(app.finish(), rows).fallbacks)
+
+    with reads_held(bed.disk(2)):
+        # A flow that is read at once can come from the daemon's memory.
+        has_hung = any(falls_back() for _ in range(GATED_ROUNDS))
+    (bed.disk(3) / "faults" / "slow").write_text("1")
+    require(falls_back(), "no flow met the disk")
+    if not has_hung:
+        raise Skipped("no read met the disk")
 
 
 def many_reads_in_a_task(ordeal: Ordeal) -> None:
@@ -215,7 +299,7 @@ def shuffle_is_cleaned(ordeal: Ordeal) -> None:
     require(not outcome.fallbacks, f"it fell back: {outcome.fallbacks[-1:]}")
 
 
-def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> None:
+def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> Outcome:
     """Each worker's daemon stores beside Spark, on 240 MB."""
     bed = ordeal.bed
     bed.start_tagflow(1)
@@ -233,23 +317,31 @@ def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> None:
         require(count == 1, f"{config} has {count} directories")
         config.write_text(text)
         bed.daemon("restart", host)
-    no_task_failed(counted(ordeal.application(1, {}, None).run(job), rows))
+    return counted(ordeal.application(1, {}, None).run(job), rows)
 
 
 def disk_is_shared(ordeal: Ordeal) -> None:
     """Spark by itself needs 200 MB of each."""
-    on_shared_disks(ordeal, ("shuffled_twice", 3_000_000), 3_000_000)
+    no_task_failed(on_shared_disks(ordeal, ("shuffled_twice", 3_000_000), 3_000_000))
 
 
 def shared_disk_fills_later(ordeal: Ordeal) -> None:
     """The flows fit with ease, and then their stage writes three times what it reads."""
-    on_shared_disks(ordeal, ("swelling", 1_700_000), 3 * 1_700_000)
+    no_task_failed(on_shared_disks(ordeal, ("swelling", 1_700_000), 3 * 1_700_000))
+
+
+def shared_disk_fills_at_once(ordeal: Ordeal) -> None:
+    """Each host has 45 MB of maps and 30 MB of flows, and a task takes 175 MB in one call."""
+    ends = on_shared_disks(ordeal, ("sudden", 135_000, 175), 135_000).events.task_ends
+    if set(ends) != {"Success"}:
+        raise ExpectedFailure(f"the job passed, but its tasks ended as {dict(ends)}")
 
 
 # These have a network namespace for each host, with links of this rate.
 CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {
     workers_are_cut_apart: 0.05,
     workers_stay_cut_apart: 1,
+    reader_is_cut_off: 1,
 }
 
 # Each with its number of hosts.
@@ -264,8 +356,11 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     drivers_daemon_dies: 4,
     workers_are_cut_apart: 4,
     workers_stay_cut_apart: 4,
+    reader_is_cut_off: 4,
+    disks_hang: 4,
     disk_is_shared: 4,
     shared_disk_fills_later: 4,
+    shared_disk_fills_at_once: 4,
     shuffle_is_cleaned: 4,
 }
 
@@ -288,6 +383,9 @@ def passes(
     except Skipped as reason:
         print(f"{title} SKIPPED: {reason}", flush=True)
         return True
+    except ExpectedFailure as failure:
+        print(f"{title} failed as expected: {failure}", flush=True)
+        return True
     except Failure as failure:
         print(f"{title} FAILED: {failure}", flush=True)
         return False
@@ -306,7 +404,7 @@ def main() -> None:
         parser.error(f"there is no scenario {unknown.pop()}")
     needs = install.spark(args.spark), install.tagflow(args.tagflow), install.tpch(0.05)
     wanted = [each for each in ORDEALS if not args.only or each.__name__ in args.only]
-    # A test bed's addresses and name come from its process's ID.
+    # A test bed's addresses come from its process's ID.
     with Pool(args.jobs, maxtasksperchild=1) as pool:
         passed = pool.starmap(passes, [(each, *needs) for each in wanted], chunksize=1)
         pool.close()

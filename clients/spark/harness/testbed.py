@@ -128,7 +128,7 @@ class Testbed:
         return self._cluster(host, action, str(host))
 
     def _cluster(self, host: int, *arguments: str) -> str:
-        name = self.hosts[host].namespace or f"spark-{os.getpid()}"
+        name = self.hosts[host].namespace or self.folder.name
         command = [
             *self.hosts[host].enter,
             *self.daemon_wrapper(),

@@ -83,10 +83,10 @@ final class DriverAgent implements DriverPlugin {
   }
 
   /** Executors hear of a doubt first, or they would turn to stock shuffle and hang there. */
-  private void noteTrouble(Set<Integer> silent, Map<String, String> stalled) {
+  private void noteTrouble(Set<Integer> silent, Map<String, String> stalled, Set<String> settled) {
     inquiries.noteSilent(silent);
     health.noteSilent(silent);
-    health.noteStalled(stalled);
+    health.noteStill(stalled, settled);
   }
 
   private void probe() {
@@ -118,18 +118,24 @@ final class DriverAgent implements DriverPlugin {
     } else if (message instanceof Testimony testimony) {
       inquiries.onTestimony(testimony);
     } else if (message instanceof Crowded crowded) {
-      vacate(crowded.host());
+      vacate(crowded.host(), crowded.lostTask());
     } else {
       log((FellBack) message);
     }
     return null;
   }
 
-  /** Only a release frees a host's flows. Each stage goes on in a new coflow, without that host. */
-  private synchronized void vacate(int host) {
+  /**
+   * Only a release frees a host's flows. Each stage goes on in a new coflow, without that host.
+   * After a lost task it has none, since that task has few attempts, and may make them on any host.
+   */
+  private synchronized void vacate(int host, boolean lostTask) {
     String reason = "host " + host + " is short of disk space";
     for (Stage stage : stages.values()) {
-      if (stage.avoided.putIfAbsent(host, reason) == null && stage.coflow != null) {
+      if (lostTask) {
+        stage.declined = reason;
+      }
+      if ((stage.avoided.putIfAbsent(host, reason) == null || lostTask) && stage.coflow != null) {
         LOG.info("Coflow {} takes no more flows: {}", stage.coflow, reason);
         stage.failures++;
         releaseAll(stage, false);

@@ -69,6 +69,8 @@ final class ExecutorAgent implements ExecutorPlugin {
   private final ScheduledExecutorService prober = Threads.named("probe");
   private final ScheduledExecutorService reassurer = Threads.named("progress");
   private final ScheduledExecutorService joiner = Threads.named("join");
+  private final ScheduledExecutorService trier = Threads.named("trial");
+  private final ScheduledExecutorService measurer = Threads.named("room");
   private final Packer packer = new Packer(this::reportPack);
   private final Room room = new Room();
   private final Witness witness = new Witness(this::tell);
@@ -78,6 +80,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   private PluginContext context;
   private Settings settings;
   private Daemon daemon;
+  private Links links;
   private Surveyor surveyor;
   private RpcEndpointRef mailbox;
 
@@ -91,6 +94,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     this.context = context;
     settings = Settings.of(context.conf());
     daemon = new Daemon(settings);
+    links = new Links(daemon);
     if (Setup.obstacle(context.conf()) != null) {
       return;
     }
@@ -101,7 +105,23 @@ final class ExecutorAgent implements ExecutorPlugin {
     announce();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::announce);
     Threads.every(reassurer, Daemon.PROBE_INTERVAL, packer::reassure);
+    Threads.every(trier, Health.TRIAL_INTERVAL, this::tryLinks);
+    Threads.every(measurer, Room.INTERVAL, this::measureRoom);
     current = this;
+  }
+
+  private void tryLinks() {
+    Site site = own;
+    if (site != null && site.host() != null) {
+      links.tryAgain(site.host());
+    }
+  }
+
+  private void measureRoom() {
+    if (room.isCrowded()) {
+      makeRoom(false);
+      Daemon.pause(Daemon.PROBE_INTERVAL.toMillis());
+    }
   }
 
   private void announce() {
@@ -113,19 +133,16 @@ final class ExecutorAgent implements ExecutorPlugin {
         context.ask(new Object[] {Wire.encode(site), mailbox});
         own = site;
       }
-      if (room.isCrowded()) {
-        makeRoom();
-      }
     } catch (Exception e) {
       LOG.warn("Could not tell the driver about this host's Tagflow daemon", e);
     }
   }
 
   /** Stock shuffle would have neither this host's saved flows nor this executor's packs. */
-  private void makeRoom() {
+  private void makeRoom(boolean lostTask) {
     Site site = own;
     if (site != null && site.host() != null) {
-      tell(new Crowded(site.host()));
+      tell(new Crowded(site.host(), lostTask));
     }
     packer.discardAll();
   }
@@ -136,7 +153,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     if (current != this || !DISK_FULL.matcher(reason.toErrorString()).find()) {
       return;
     }
-    makeRoom();
+    makeRoom(true);
     long end = System.nanoTime() + settings.patience().toNanos();
     do {
       Daemon.pause(ROOM_POLL_MS);
@@ -194,6 +211,7 @@ final class ExecutorAgent implements ExecutorPlugin {
       trouble = site.trouble();
     } else {
       trouble = avoided.getOrDefault(site.host(), whyShunned(site.host()));
+      trouble = trouble != null ? trouble : links.whyCut(site.host());
     }
     if (trouble != null) {
       throw new Unserved("executor " + executor + ": " + trouble);
@@ -209,6 +227,10 @@ final class ExecutorAgent implements ExecutorPlugin {
   /** Null unless the driver has found that the coflow is getting nowhere. */
   String whyStalled(Coflow coflow) {
     return shunned.stalled().get(coflow.id());
+  }
+
+  boolean isSettled(Coflow coflow) {
+    return shunned.settled().contains(coflow.id());
   }
 
   /** Why an executor's outputs are lost, or null. It waits while that is in doubt. */
@@ -327,6 +349,10 @@ final class ExecutorAgent implements ExecutorPlugin {
     return settings;
   }
 
+  Links links() {
+    return links;
+  }
+
   Daemon daemon() {
     return daemon;
   }
@@ -337,6 +363,8 @@ final class ExecutorAgent implements ExecutorPlugin {
     prober.shutdownNow();
     reassurer.shutdownNow();
     joiner.shutdownNow();
+    trier.shutdownNow();
+    measurer.shutdownNow();
     packer.stop();
     witness.stop();
     daemon.close();

@@ -59,6 +59,11 @@ final class Executors {
     return known.sorted(Comparator.comparingLong(Known::version)).map(Known::site).toList();
   }
 
+  synchronized List<Site> sitesAt(String address) {
+    var all = sites.values().stream().map(Known::site);
+    return all.filter(site -> site.server().host().equals(address)).toList();
+  }
+
   /** Every block server that should answer for these executors. */
   synchronized Set<Server> servers(List<Site> some) {
     Set<Server> servers = new HashSet<>();

@@ -25,6 +25,7 @@ final class Health {
   private final Duration patience;
   private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
   private Map<String, String> stalled = Map.of();
+  private Set<String> settled = Set.of();
   private volatile Shunned shunned = Shunned.NONE;
 
   /** Why no coflow can be opened, or null. */
@@ -73,10 +74,11 @@ final class Health {
     }
   }
 
-  /** Takes the IDs of the coflows that are getting nowhere, each with the reason. */
-  synchronized void noteStalled(Map<String, String> coflows) {
-    if (!coflows.keySet().equals(stalled.keySet())) {
-      stalled = coflows;
+  /** Takes the coflows that save nothing, as {@link Shunned} has them. */
+  synchronized void noteStill(Map<String, String> stalled, Set<String> settled) {
+    if (!stalled.keySet().equals(this.stalled.keySet()) || !settled.equals(this.settled)) {
+      this.stalled = stalled;
+      this.settled = settled;
       publish(shunned.hosts(), shunned.doubted(), shunned.lost());
     }
   }
@@ -112,7 +114,7 @@ final class Health {
   }
 
   private void publish(Map<Integer, String> hosts, Set<String> doubted, Map<String, String> lost) {
-    shunned = new Shunned(shunned.version() + 1, hosts, doubted, lost, stalled);
+    shunned = new Shunned(shunned.version() + 1, hosts, doubted, lost, stalled, settled);
     executors.tellAll(shunned);
   }
 

@@ -147,11 +147,13 @@ final class Inquiries {
         backend.removeExecutor(site.executor(), loss);
       }
     }
-    // A shuffle service would otherwise be trusted to have the outputs still.
+    // A shuffle service would otherwise be trusted to have the outputs still. An address that one
+    // of them had can have passed to an executor elsewhere, whose outputs must stay.
     sites.stream()
         .map(Site::server)
         .map(Server::host)
         .distinct()
+        .filter(address -> sites.containsAll(executors.sitesAt(address)))
         .forEach(address -> backend.removeWorker(address, address, reason));
   }
 

@@ -16,7 +16,7 @@ import tagflow.spark.Messages.Coflow;
  * On the driver: asks again and again how each coflow stands, which also renews its lease.
  *
  * <p>A read has no deadline, as it may rightly wait behind other stages. This tells that from a
- * coflow that is stalled: one that gives no status, or that is obstructed and saves nothing.
+ * coflow that is stalled: one that gives no status, or that saves nothing though it is its turn.
  */
 final class Lookout {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(750);
@@ -25,12 +25,13 @@ final class Lookout {
     /**
      * @param silent hosts that the coflows need, and do not hear from
      * @param stalled the IDs of coflows, each with the reason
+     * @param settled the IDs of coflows that have had all their flows saved for the patience
      */
-    void noteTrouble(Set<Integer> silent, Map<String, String> stalled);
+    void noteTrouble(Set<Integer> silent, Map<String, String> stalled, Set<String> settled);
   }
 
   /** {@code stall} is null unless the coflow is stalled. */
-  private record Standing(Set<Integer> silent, String stall) {}
+  private record Standing(Set<Integer> silent, String stall, boolean settled) {}
 
   private final Map<Coflow, Standing> watched = new ConcurrentHashMap<>();
 
@@ -58,7 +59,7 @@ final class Lookout {
   }
 
   void watch(Coflow coflow) {
-    watched.put(coflow, new Standing(Set.of(), null));
+    watched.put(coflow, new Standing(Set.of(), null, false));
     var watch = new Watch(coflow);
     threads.submit(
         () -> {
@@ -84,19 +85,23 @@ final class Lookout {
   private synchronized void report() {
     Set<Integer> silent = new HashSet<>();
     Map<String, String> stalled = new HashMap<>();
+    Set<String> settled = new HashSet<>();
     watched.forEach(
         (coflow, standing) -> {
           silent.addAll(standing.silent);
           if (standing.stall != null) {
             stalled.put(coflow.id(), standing.stall);
+          } else if (standing.settled) {
+            settled.add(coflow.id());
           }
         });
-    listener.noteTrouble(silent, stalled);
+    listener.noteTrouble(silent, stalled, settled);
   }
 
   private final class Watch {
     private final Coflow coflow;
-    private long saved;
+    private long progress;
+    private boolean allSaved;
     private long wellAtNanos = System.nanoTime();
 
     Watch(Coflow coflow) {
@@ -108,7 +113,8 @@ final class Lookout {
       try {
         status = daemon.call("GET", coflow, "", null);
       } catch (Unserved e) {
-        return new Standing(Set.of(), "the driver gets no status of its coflow: " + e.getMessage());
+        String reason = "the driver gets no status of its coflow: " + e.getMessage();
+        return new Standing(Set.of(), reason, false);
       }
       Set<Integer> silent = new HashSet<>();
       for (JsonNode trouble : status.path("troubles")) {
@@ -116,27 +122,34 @@ final class Lookout {
           silent.add(trouble.path("host").asInt());
         }
       }
+      long flows = status.path("flows").asLong();
+      long flowsSaved = status.path("flows_saved").asLong();
       String obstacle = obstacle(status);
-      long before = saved;
-      saved = status.path("bytes_saved").asLong() + status.path("flows_saved").asLong();
+      long before = progress;
+      progress = status.path("bytes_saved").asLong() + flowsSaved;
+      boolean wasAllSaved = allSaved;
+      allSaved = flows == flowsSaved;
       // Silent hosts are shunned, and the rest of the stage stays on Tagflow.
-      if (obstacle == null || saved != before || !silent.isEmpty()) {
+      if (obstacle == null || progress != before || allSaved != wasAllSaved || !silent.isEmpty()) {
         wellAtNanos = System.nanoTime();
       }
-      boolean stalled = System.nanoTime() - wellAtNanos > patience.toNanos();
-      return new Standing(silent, stalled ? "its coflow has stopped moving: " + obstacle : null);
+      boolean still = System.nanoTime() - wellAtNanos > patience.toNanos();
+      String stall = still && !allSaved ? "its coflow has stopped moving: " + obstacle : null;
+      return new Standing(silent, stall, still && allSaved);
     }
   }
 
-  /** What holds the coflow up, other than its turn and the speed of links and disks, or null. */
+  /** Why the coflow may save nothing, or null if it only waits for its turn. */
   private static String obstacle(JsonNode status) {
+    boolean isBehind = false;
     for (JsonNode holdup : status.path("holdups")) {
       String cause = holdup.path("obstacle").asText(holdup.path("cause").asText());
       if (cause.matches("lossy_link|blocked_source|no_room")) {
         return cause + " on host " + holdup.path("host");
       }
+      isBehind |= cause.equals("behind");
     }
-    return null;
+    return isBehind ? null : "a disk may hang";
   }
 
   void stop() {

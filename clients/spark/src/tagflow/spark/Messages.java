@@ -70,15 +70,17 @@ final class Messages {
    * @param doubted executors whose host may be lost, which will soon be known
    * @param lost executors that went with their host, each with the reason
    * @param stalled the IDs of coflows that no read should wait for, each with the reason
+   * @param settled the IDs of coflows that have had all their flows saved for the patience
    */
   record Shunned(
       long version,
       Map<Integer, String> hosts,
       Set<String> doubted,
       Map<String, String> lost,
-      Map<String, String> stalled)
+      Map<String, String> stalled,
+      Set<String> settled)
       implements Serializable {
-    static final Shunned NONE = new Shunned(0, Map.of(), Set.of(), Map.of(), Map.of());
+    static final Shunned NONE = new Shunned(0, Map.of(), Set.of(), Map.of(), Map.of(), Set.of());
   }
 
   /** The driver asks an executor to try some servers for so long. It answers with a testimony. */
@@ -149,8 +151,12 @@ final class Messages {
 
   record Discard(Pack pack) implements Serializable {}
 
-  /** An executor needs the disk space that the running stages' flows take on its host. */
-  record Crowded(int host) implements Serializable {}
+  /**
+   * An executor needs the disk space that the running stages' flows take on its host.
+   *
+   * @param lostTask it has already run out
+   */
+  record Crowded(int host, boolean lostTask) implements Serializable {}
 
   /** A task has read some blocks by stock shuffle. */
   record FellBack(StageAttempt stage, String executor, String reason) implements Serializable {

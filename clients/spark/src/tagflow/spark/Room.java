@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,6 +19,9 @@ import org.apache.spark.util.TaskCompletionListener;
 final class Room {
   /** A read is admitted if it leaves this many times {@link #saved} free. */
   private static final int FREE_PER_SAVED = 2;
+
+  /** How often to ask {@link #isCrowded}. */
+  static final Duration INTERVAL = Duration.ofMillis(20);
 
   /** One of Spark's directories on each of its file systems. */
   private final Map<Object, File> disks = new HashMap<>();
@@ -61,7 +65,7 @@ final class Room {
 
   /** Whether the saved flows should go now, while what is free lasts. */
   boolean isCrowded() {
-    return mayShareDisks && free() < saved;
+    return mayShareDisks && saved > 0 && free() < saved;
   }
 
   private synchronized long free() {

@@ -46,7 +46,7 @@ final class SavedFlows implements Flows {
   private byte[] digest;
   private long position;
 
-  /** How long the current flow has given nothing. Checks are counted, so a pause costs just one. */
+  /** How long the daemon has given nothing. Checks are counted, so a pause costs just one. */
   private long idleMs;
 
   SavedFlows(Router router, List<Batch> batches) {
@@ -75,6 +75,7 @@ final class SavedFlows implements Flows {
       }
       awaitAdds();
     }
+    idleMs = 0;
     return persist(this::readHeader);
   }
 
@@ -87,6 +88,12 @@ final class SavedFlows implements Flows {
         json += add.json.length;
         flowsInAll = Math.max(flowsInAll, add.answer().path("flows").asLong());
       }
+    } catch (Unserved e) {
+      if (e.code.isEmpty()) {
+        // A daemon that is cut off answers probes, and no coflow hears of it to call it silent.
+        router.agent.links().noteCut(receiver, e.getMessage());
+      }
+      throw e;
     } finally {
       router.countWait(start);
     }
@@ -101,7 +108,13 @@ final class SavedFlows implements Flows {
   private String hopeless() {
     String reason = router.agent.whyStalled(coflow);
     if (reason != null) {
+      // The status does not say whose flows are at fault. A trial soon clears the others.
+      for (int i : unstarted.values()) {
+        router.agent.links().noteCut(flows.get(i).sender().host(), reason);
+      }
       return reason;
+    } else if (router.agent.isSettled(coflow) && overdue() != null) {
+      return overdue();
     }
     for (int i : unstarted.values()) {
       reason = router.agent.whyShunned(flows.get(i).sender().host());
@@ -112,7 +125,7 @@ final class SavedFlows implements Flows {
     return reason;
   }
 
-  /** The current flow is saved, so it waits behind no other stage. Null while it may yet come. */
+  /** For a flow that is saved, and so waits behind no other stage. Null while it may yet come. */
   private String overdue() {
     var patience = router.agent.settings().patience();
     return idleMs < patience.toMillis()
