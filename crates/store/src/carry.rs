@@ -1,7 +1,8 @@
 //! Lets the journal go along when an operator moves a stopped store's `segment-*` files to a new disk.
 //!
-//! A clean stop gives its two files second names that match. A directory with no journal of its own
-//! takes those for it. Any other drops them, once it has read those that have another history than its own.
+//! A clean stop gives its two files second names that match. A start reads each such copy like another
+//! disk's, and drops it once the directory's own has been written. It never writes to one, which may
+//! still be another directory's.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -12,7 +13,7 @@ use crate::buffer::Pool;
 use crate::catalog::{Catalog, Version, random};
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
-use crate::journal::{Journal, NAMES};
+use crate::journal::{Found, Journal, NAMES};
 
 const PREFIX: &str = "segment-with-";
 
@@ -26,43 +27,74 @@ pub fn leave(directory: BorrowedFd) -> io::Result<()> {
     Ok(rustix::fs::fsync(directory)?)
 }
 
-/// The directory has these `files`. A crash at any step leaves enough to take the same one again.
-pub fn take(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
-    let mut carried = Vec::from_iter(files.iter().filter(|file| file.starts_with(PREFIX)));
-    carried.sort();
-    for name in NAMES
-        .iter()
-        .filter(|name| !files.iter().any(|it| it == *name))
-    {
-        if let Some(at) = carried.iter().position(|file| file.ends_with(name)) {
-            rustix::fs::renameat(directory, carried.remove(at), directory, *name)?;
-        }
-    }
-    let inode = |name: &str| Ok(rustix::fs::statat(directory, name, AtFlags::empty())?.st_ino);
-    let own: [io::Result<_>; 2] = NAMES.map(inode);
-    for file in carried {
-        let inode = inode(file)?;
-        if own.iter().flatten().any(|own| *own == inode) {
-            rustix::fs::unlinkat(directory, file, AtFlags::empty())?;
+/// Drops the second names among these `files` that have stayed beside the first.
+pub fn drop_own(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
+    let inode =
+        |name: &str| rustix::fs::statat(directory, name, AtFlags::empty()).map(|it| it.st_ino);
+    let own = NAMES.map(|name| inode(name).ok());
+    for copy in copies(files) {
+        if [Some(inode(&copy[0])?), Some(inode(&copy[1])?)] == own {
+            for name in copy {
+                rustix::fs::unlinkat(directory, name, AtFlags::empty())?;
+            }
         }
     }
     Ok(())
 }
 
-/// The journals that were moved here and know what `ours` does not, as when a daemon was started on
-/// this directory before the move.
-pub fn others(disk: &dyn Disk, pool: &Pool, ours: Version) -> Result<Vec<Catalog>, Error> {
-    let (files, mut others) = (disk.list().to("list", &disk.name())?, Vec::new());
+/// The names of a copy's two files.
+pub type Names = [String; 2];
+
+fn copies(files: &[String]) -> impl Iterator<Item = Names> {
     let carried = files.iter().filter(|file| file.starts_with(PREFIX));
-    for stem in carried.filter_map(|file| file.strip_suffix(NAMES[0])) {
-        let [first, second] = NAMES.map(|name| format!("{stem}{name}"));
-        if files.contains(&second) {
-            let (names, mut theirs) = ([&*first, &*second], Catalog::default());
-            let (_, found) =
-                Journal::recover_from(disk, names, Access::Read, pool, Some(&mut theirs))?;
-            let is_other = |it: Version| (it.lineage, it.life) != (ours.lineage, ours.life);
-            others.extend(found.version.is_some_and(is_other).then_some(theirs));
+    let stems = carried.filter_map(|file| file.strip_suffix(NAMES[0]));
+    let pairs = stems.map(|stem| NAMES.map(|name| format!("{stem}{name}")));
+    pairs.filter(|pair| files.contains(&pair[1]))
+}
+
+pub fn read(
+    disk: &dyn Disk,
+    pool: &Pool,
+    [first, second]: &Names,
+    catalog: Option<&mut Catalog>,
+) -> Result<Found, Error> {
+    Ok(Journal::recover_from(disk, [first, second], Access::Read, pool, catalog)?.1)
+}
+
+/// The latest copy that was moved here, if it is later than the directory's `own` and of its store.
+pub fn latest(
+    disk: &dyn Disk,
+    pool: &Pool,
+    mut own: Option<Version>,
+) -> Result<Option<(Names, Found)>, Error> {
+    let (files, mut latest) = (disk.list().to("list", &disk.name())?, None);
+    for names in copies(&files) {
+        let found = read(disk, pool, &names, None)?;
+        let is_later = |theirs: Version| {
+            own.is_none_or(|mut own| own.share_lineage(theirs) && own.count < theirs.count)
+        };
+        if found.version.is_some_and(is_later) {
+            (own, latest) = (found.version, Some((names, found)));
         }
+    }
+    Ok(latest)
+}
+
+/// The copies here that know what `ours` does not, as when a daemon was started on this directory before
+/// the move. It leaves out the one that was `taken` for the directory's, and counts the own one then.
+pub fn others(
+    disk: &dyn Disk,
+    pool: &Pool,
+    ours: Version,
+    taken: Option<&Names>,
+) -> Result<Vec<Catalog>, Error> {
+    let (files, mut others) = (disk.list().to("list", &disk.name())?, Vec::new());
+    let carried = copies(&files).filter(|names| Some(names) != taken);
+    for names in carried.chain(taken.map(|_| NAMES.map(String::from))) {
+        let mut theirs = Catalog::default();
+        let found = read(disk, pool, &names, Some(&mut theirs))?;
+        let is_other = |it: Version| (it.lineage, it.life) != (ours.lineage, ours.life);
+        others.extend(found.version.is_some_and(is_other).then_some(theirs));
     }
     Ok(others)
 }

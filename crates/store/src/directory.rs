@@ -140,7 +140,7 @@ impl Directory {
     fn mark(&self, attached: &Attached) -> io::Result<()> {
         let (marker, handle) = (format!("{FORMAT_PREFIX}{FORMAT_VERSION}"), &attached.handle);
         let files = attached.list()?;
-        carry::take(handle.as_fd(), &files)?;
+        carry::drop_own(handle.as_fd(), &files)?;
         for file in files {
             if file.starts_with(FORMAT_PREFIX) && file != marker {
                 rustix::fs::renameat(handle, &file, handle, &marker)?;

@@ -207,7 +207,8 @@ fn open(
 
 /// Notes what a read is about to wait for, unless another is stuck there.
 fn approach(storage: &Storage, need: &Need, at: &Progress, spot: Spot) -> Result<(), ReadError> {
-    if storage.stuck.bars(&spot) {
+    let is_silent = || storage.volumes[spot.volume].watch.unread_ticks() >= HUNG_TICKS;
+    if storage.stuck.bars(&spot, is_silent) {
         return Err(hung(storage, need));
     }
     *at.lock() = spot;

@@ -11,7 +11,7 @@ use crate::index::SegmentId;
 use crate::journal::{Found, Journal};
 use crate::kin::Keys;
 use crate::scan::{Tail, scan};
-use crate::{moved, segment};
+use crate::{carry, moved, segment};
 
 /// How a disk's copy of the journal was found.
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub struct Opened {
     /// Unless it cannot be written.
     pub journal: Option<Journal>,
     pub found: Found,
+    /// The later copy that was [moved here](crate::carry), if `found` is of that.
+    pub carried: Option<carry::Names>,
     /// If it was replayed.
     catalog: Option<Catalog>,
     pub readable: bool,
@@ -79,14 +81,24 @@ impl Opened {
             Err(error) if !error.is_fault() => return Err(error),
             opened => opened.unwrap_or_default(),
         };
-        Ok(Self {
+        let mut opened = Self {
             journal,
             found,
+            carried: None,
             catalog,
             readable,
             keys: Keys::among(disk.list().unwrap_or_default()),
             fault,
-        })
+        };
+        match readable.then(|| carry::latest(disk, pool, opened.found.version)) {
+            Some(Ok(Some((names, found)))) => {
+                (opened.carried, opened.found, opened.catalog) = (Some(names), found, None);
+            }
+            Some(Err(error)) if !error.is_fault() => return Err(error),
+            Some(Err(error)) => opened.give_up(error),
+            _ => {}
+        }
+        Ok(opened)
     }
 
     pub fn life(&self) -> Option<u64> {
@@ -98,7 +110,15 @@ impl Opened {
             return Ok(catalog);
         }
         let mut catalog = Catalog::default();
-        Journal::recover(disk, Access::Read, pool, Some(&mut catalog))?;
+        match &self.carried {
+            Some(names) => _ = carry::read(disk, pool, names, Some(&mut catalog))?,
+            None => drop(Journal::recover(
+                disk,
+                Access::Read,
+                pool,
+                Some(&mut catalog),
+            )?),
+        }
         Ok(catalog)
     }
 
@@ -121,11 +141,11 @@ impl Opened {
             };
             let file = disk.open(&name, Access::Read).to("open", &name)?;
             let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
+            // It will be reported as durable, and a crash or an operator's copy may have left it
+            // unsynced. A disk that cannot be written has no more to sync.
+            let synced = file.sync().to("sync", &name);
+            synced.or_else(|error| self.fault.as_ref().map(drop).ok_or(error))?;
             if size > start.into() {
-                // What is read next will be reported as durable, and may never have been synced. A
-                // disk that cannot be written has no more to sync.
-                let synced = file.sync().to("sync", &name);
-                synced.or_else(|error| self.fault.as_ref().map(drop).ok_or(error))?;
                 tail = scan(&*file, pool, id, start)?;
             }
             let allocated = file.allocated().to("measure", &name)?;

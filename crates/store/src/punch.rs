@@ -34,9 +34,11 @@ pub fn punch(
         block: pool.take(BLOCK, false),
         id,
         at: 0,
+        voids: Vec::new(),
         punched: Vec::new(),
     };
     let _ = unused.iter().try_for_each(|range| walk.free(range));
+    let _ = walk.free_voids();
     walk.punched
 }
 
@@ -46,6 +48,8 @@ struct Walk<'a> {
     id: SegmentId,
     /// Where the next frame starts.
     at: u32,
+    /// The runs of frames that have been made void, each with the insides of those frames.
+    voids: Vec<(Range<u32>, Vec<Range<u32>>)>,
     punched: Vec<Range<u32>>,
 }
 
@@ -74,14 +78,27 @@ impl Walk<'_> {
             self.at = end;
         }
         match void {
-            Some(void) if self.make_void(&void).is_ok() => {
-                self.punch(void.start + BLOCK as u32..void.end)
-            }
+            Some(void) if self.make_void(&void).is_ok() => self.voids.push((void, insides)),
             // A full disk may refuse even an overwrite. Then each frame keeps its header.
-            _ => insides
-                .into_iter()
-                .try_for_each(|inside| self.punch(inside)),
+            _ => self.punch_all(insides)?,
         }
+        Ok(())
+    }
+
+    /// A power cut could keep a punch and lose the header that leads past it, so those are synced first.
+    fn free_voids(&mut self) -> io::Result<()> {
+        let is_synced = !self.voids.is_empty() && self.file.sync().is_ok();
+        for (void, insides) in std::mem::take(&mut self.voids) {
+            match is_synced {
+                true => self.punch(void.start + BLOCK as u32..void.end)?,
+                false => self.punch_all(insides)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn punch_all(&mut self, holes: Vec<Range<u32>>) -> io::Result<()> {
+        holes.into_iter().try_for_each(|hole| self.punch(hole))
     }
 
     /// With its frame's end.

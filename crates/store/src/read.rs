@@ -119,8 +119,10 @@ impl Reader {
 
     /// A disk that has stopped answering reads, if any. What cannot be read meanwhile may not be lost.
     pub fn stalled_disk(&self) -> Option<String> {
-        let stalled = self.storage.volumes.iter().find(|it| it.watch.is_stalled());
-        stalled.map(|volume| volume.disk.name())
+        let (stuck, mut volumes) = (&self.storage.stuck, self.storage.volumes.iter().zip(0..));
+        let stalled =
+            volumes.find(|(it, number)| it.watch.is_stalled() || stuck.has_any_on(*number));
+        stalled.map(|(volume, _)| volume.disk.name())
     }
 
     /// Reads again if the bytes may have been moved from under a read that failed.

@@ -140,8 +140,8 @@ pub fn recover(
     queue.commit_within(Duration::ZERO);
     let next_segment = catalog.next_segment.max(catalog.version.first_segment);
     let next_piece = catalog.next_piece;
-    let begins_life = lacks || is_new;
-    if pruned || begins_life || doubted {
+    let commits_now = lacks || is_new || opened.iter().any(|one| one.carried.is_some());
+    if pruned || commits_now || doubted {
         // New pieces must not be found beside what was dropped, so they wait for the snapshot.
         ledger.unjournaled.fill(None);
         queue.changes.barrier(Concern::All);
@@ -194,8 +194,8 @@ pub fn recover(
     }
     drop(queue);
     // A disk whose copy lacked the new life would be read as one that has returned, and segments with
-    // no journal as having lost it.
-    for volume in (0..opened.len()).filter(|_| begins_life) {
+    // no journal as having lost it. And a copy that was carried here is about to be dropped.
+    for volume in (0..opened.len()).filter(|_| commits_now) {
         let journal = storage.queue.lock().seats[volume].journal.take();
         (journal.into_iter())
             .for_each(|it| jobs::run(&storage, Job::Commit(volume, it, next_piece)));
@@ -296,7 +296,7 @@ fn list(
             }),
         };
         let files = files.and_then(|mut files| {
-            for theirs in carry::others(&**disk, pool, catalog.version)? {
+            for theirs in carry::others(&**disk, pool, catalog.version, opened.carried.as_ref())? {
                 let is_moved = |id: &_| theirs.space.knows(*id) && !catalog.space.knows(*id);
                 let heard = |id| Some(id).filter(is_moved).map(|id| theirs.space.end(id));
                 let mut moved = opened.list(&**disk, pool, heard)?;

@@ -245,7 +245,9 @@ impl Store {
         drop(queue);
         let disks =
             (storage.volumes.iter().zip(faults).enumerate()).map(|(at, (volume, fault))| {
-                let hung = volume.watch.is_hung() || volume.watch.read_ticks() >= HUNG_TICKS;
+                let hung = volume.watch.is_hung()
+                    || volume.watch.read_ticks() >= HUNG_TICKS
+                    || storage.stuck.has_any_on(at);
                 let fault = fault.or(hung.then(|| "it has stopped answering".into()));
                 DiskStats {
                     path: volume.disk.name(),

@@ -176,9 +176,10 @@ impl Engine {
         reader.read_whole(spans).map_err(|error| {
             if let ReadError::Damaged { .. } = error {
                 // Damage seldom stops at one flow, and all can be fetched together. It may also
-                // have passed.
+                // have passed. On a disk that hangs each try takes long, so that is left to the repair.
+                let hangs = reader.stalled_disk().is_some();
                 let is_damaged = |span: &&Span| {
-                    matches!(reader.read_whole(&[**span]), Err(ReadError::Damaged { .. }))
+                    hangs || matches!(reader.read_whole(&[**span]), Err(ReadError::Damaged { .. }))
                 };
                 let keys = spans.iter().filter(is_damaged).map(|span| span.key);
                 let damage = Mail::Damage(keys.collect(), error.to_string());

@@ -366,3 +366,34 @@ fn so_it_is_read_if_a_store_has_begun_in_the_new_directory() {
         assert!(names(new.path(), "segment-with-").is_empty());
     }
 }
+
+#[test]
+fn it_outranks_the_one_that_an_earlier_move_has_left_and_is_never_shared() {
+    let [a, b] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let flows = [1, 2, 3].map(|coflow| Flow::new(coflow, 0, 5_000));
+    for (count, (from, to)) in [(&a, &b), (&b, &a), (&a, &b)].into_iter().enumerate() {
+        let mut host = Host::in_directory(from.path(), Options::default()).unwrap();
+        assert_eq!(
+            (host.found.records.len(), host.found.damage.len()),
+            (count, 0)
+        );
+        host.save(flows[count]);
+        host.set(&count.to_string(), Some(b"complete"));
+        flows[..=count].iter().for_each(|it| host.assert_holds(*it));
+        host.store.close();
+        for name in fs::read_dir(from.path())
+            .unwrap()
+            .map(|it| it.unwrap().file_name())
+        {
+            if name.as_encoded_bytes().starts_with(b"segment-") {
+                fs::rename(from.path().join(&name), to.path().join(&name)).unwrap();
+            }
+        }
+        // A crash right after the start.
+        drop(Host::in_directory(to.path(), Options::default()).unwrap());
+        let inode = |it: &tempfile::TempDir| {
+            std::os::unix::fs::MetadataExt::ino(&it.path().join("journal-0").metadata().unwrap())
+        };
+        assert_ne!(inode(from), inode(to));
+    }
+}

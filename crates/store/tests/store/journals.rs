@@ -334,3 +334,58 @@ fn what_lies_behind_an_old_hole_is_moved_at_the_upgrade_and_then_needs_no_journa
     let host = start(&disks);
     assert!(serves(&host, kept));
 }
+
+/// Loses all that was not synced.
+fn drop_caches(disk: &MemoryDisk) {
+    (disk.state().files.iter_mut()).for_each(|file| file.cached.clone_from(&file.durable));
+}
+
+#[test]
+fn a_punch_leaves_a_way_past_it_after_a_power_cut_and_on_a_full_disk() {
+    for cannot_overwrite in [false, true] {
+        let disks = [MemoryDisk::default()];
+        disks[0].state().punches_durably = true;
+        disks[0].state().cannot_overwrite = cannot_overwrite;
+        let (mut host, kept) = (start(&disks), Flow::new(1, 0, 900_000));
+        (0..6).for_each(|index| host.save(Flow::new(2, index, 120_000)));
+        host.save(kept);
+        host.store.discard(Flow::new(2, 0, 0).key.ticket);
+        host.store.commit();
+        eventually("it is punched", || host.store.stats().disk_bytes < 1 << 20);
+        drop(host);
+        drop_caches(&disks[0]);
+        JOURNALS.iter().for_each(|it| disks[0].remove(it).unwrap());
+        assert_starts_with(&disks, &[kept]);
+    }
+}
+
+#[test]
+fn a_start_syncs_the_segments_that_an_operator_has_copied() {
+    let disks = [MemoryDisk::default()];
+    let (mut host, kept) = (start(&disks), Flow::new(1, 0, 10_000));
+    host.save(kept);
+    host.store.close();
+    let name = segments(&disks[0]).remove(0);
+    let file = disks[0].state().names[&name];
+    disks[0].state().files[file].durable.clear();
+    drop(start(&disks));
+    drop_caches(&disks[0]);
+    start(&disks).assert_holds(kept);
+}
+
+#[test]
+fn a_start_without_the_journal_keeps_each_version_and_marks_the_coflow() {
+    let disks = [MemoryDisk::default()];
+    let (mut host, old) = (start(&disks), Flow::new(1, 0, 1_000));
+    let new = Flow {
+        meta: Flow::new(7, 0, 2_000).meta,
+        ..old
+    };
+    let other = Flow::new(2, 0, 1_000);
+    [other, old, new].into_iter().for_each(|it| host.save(it));
+    drop(host);
+    JOURNALS.iter().for_each(|it| disks[0].remove(it).unwrap());
+    assert_starts_with(&disks, &[other, old, new]);
+    let found = start(&disks).found.flows;
+    assert!((found.iter()).any(|it| it.key.ticket == other.key.ticket && it.key.is_spare()));
+}

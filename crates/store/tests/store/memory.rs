@@ -55,6 +55,10 @@ pub struct State {
     pub dead: bool,
     pub read_only: bool,
     pub cannot_punch: bool,
+    /// A punch outlasts any power cut, as when the file system's own journal has it.
+    pub punches_durably: bool,
+    /// No block of a segment can be written twice, for lack of space.
+    pub cannot_overwrite: bool,
     /// No journal can be written for lack of space, as where an overwrite takes new blocks.
     pub journal_is_full: bool,
     /// If set, only this many more syncs are held, and how many are.
@@ -358,6 +362,10 @@ impl File for MemoryFile {
         if state.journal_is_full && self.name.starts_with("journal") {
             return Err(Errno::NOSPC.into());
         }
+        let overwrites = start < state.files[self.number].cached.len();
+        if state.cannot_overwrite && overwrites && self.name.starts_with("segment") {
+            return Err(Errno::NOSPC.into());
+        }
         state.allocate(self.number, start, end)?;
         state.files[self.number].cached[start..end].copy_from_slice(bytes);
         Ok(())
@@ -420,11 +428,17 @@ impl File for MemoryFile {
             return Err(Errno::OPNOTSUPP.into());
         }
         state.step()?;
+        let is_durable = state.punches_durably;
         let Contents {
-            cached, allocated, ..
+            cached,
+            durable,
+            allocated,
         } = &mut state.files[self.number];
         let end = cached.len().min((offset + length) as usize);
         let start = end.min(offset as usize);
+        if is_durable {
+            durable[start..end].fill(0);
+        }
         cached[start..end].fill(0);
         allocated[start / BLOCK..end / BLOCK].fill(false);
         Ok(())
