@@ -8,4 +8,4 @@
 
 **Fix.** `Destination` follows links by itself. One in `/proc` names an open file, which is written in place, through the command's own descriptor if it is standard output, and else at its end, so `>>` keeps what was there. Any other leads to the name that is staged. A file that is replaced passes on its mode, owners and ACL. Every directory that gains a name is synced.
 
-**Tests.** The script `read_to_dev_stdout_loses_output.py`, and `read_writes_through_links_and_keeps_a_files_mode`. The syncs and the ACL have no test.
+**Tests.** The script `read_to_dev_stdout_loses_output.py`, and `read_writes_through_links_and_keeps_a_files_mode`. `read_gives_a_file_the_acl_of_the_one_that_it_replaces` covers the ACL. The script `read_output_lost_in_power_cut.py` fails with no sync of a directory, but cannot miss that of a parent, which ext4 commits with it.
