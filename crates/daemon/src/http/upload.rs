@@ -28,6 +28,10 @@ use super::threads::Threads;
 const FREE_BYTES: usize = 16 << 10;
 /// Bodies up to this size are taken and parsed on the raised thread.
 const SMALL_BODY_BYTES: usize = 64 << 10;
+/// The most memory that bodies take while they are parsed, and what each object and string takes of it.
+const PARSED_BYTES: usize = 256 << 20;
+const OBJECT_BYTES: usize = 160;
+const STRING_BYTES: usize = 48;
 const UPLOAD_TIME: Duration = Duration::from_secs(30);
 /// While others wait for room, an upload that holds some may fall this far behind this rate.
 const SLACK: Duration = Duration::from_secs(1);
@@ -54,7 +58,7 @@ pub struct Uploads {
     /// Each group has one upload at a time in the queue of the group around it.
     queues: Mutex<FxHashMap<Group, Weak<FairMutex<()>>>>,
     waiting: AtomicUsize,
-    /// Bytes being parsed, which take several times their size.
+    /// The memory of the bodies that are being parsed.
     parsing: Arc<Semaphore>,
 }
 
@@ -72,7 +76,7 @@ impl Uploads {
             spare: FairMutex::default(),
             queues: Mutex::default(),
             waiting: AtomicUsize::new(0),
-            parsing: Arc::new(Semaphore::new(limits::BODY_BYTES)),
+            parsing: Arc::new(Semaphore::new(PARSED_BYTES)),
         }
     }
 
@@ -95,22 +99,31 @@ impl Uploads {
             }
             Err(refusal) => return Err(refusal),
         };
-        let size = bytes.len();
-        let parse = move || {
+        let parse = move |bytes: Vec<u8>| {
             let value = tagflow_api::parse_json(&bytes).map_err(|cause| Refusal::new(code, cause));
             drop(bytes);
             convert(value?)
         };
-        if size <= SMALL_BODY_BYTES {
-            return parse();
+        if bytes.len() <= SMALL_BODY_BYTES {
+            return parse(bytes);
+        }
+        let (pool, tenant) = (&self.threads.pool, || connection.client().tenant());
+        // Other bodies are numbers, which take less than their text.
+        let measure = match code {
+            Code::BadManifest => parsed_bytes,
+            _ => <[u8]>::len,
+        };
+        let measured = pool.run(tenant(), move || (measure(&bytes), bytes)).await;
+        let (needed, bytes) = measured.map_err(|_| Refusal::stopping())?;
+        if needed > PARSED_BYTES {
+            let message = format!(
+                "the body would take {needed} bytes of memory, and the limit is {PARSED_BYTES}: send it in several batches"
+            );
+            return Err(Refusal::new(Code::TooLarge, message));
         }
         // The parser has the permit, because it goes on if the client leaves.
-        let permit = self.parsing.clone().acquire_many_owned(size as u32).await;
-        let parsed = self
-            .threads
-            .pool
-            .run(connection.client().tenant(), move || (parse(), permit).0)
-            .await;
+        let permit = self.parsing.clone().acquire_many_owned(needed as u32).await;
+        let parsed = pool.run(tenant(), move || (parse(bytes), permit).0).await;
         parsed.map_err(|_| Refusal::stopping())?
     }
 
@@ -222,6 +235,24 @@ impl Drop for Counted<'_> {
     }
 }
 
+/// About the memory that this JSON takes once it is parsed and converted. Short names take many times their length.
+fn parsed_bytes(json: &[u8]) -> usize {
+    let (mut bytes, mut rest) = (json.len(), json.iter());
+    while let Some(byte) = rest.next() {
+        match byte {
+            b'{' => bytes += OBJECT_BYTES,
+            b'"' => {
+                bytes += STRING_BYTES;
+                while let Some(b'\\') = rest.find(|it| matches!(it, b'"' | b'\\')) {
+                    rest.next();
+                }
+            }
+            _ => {}
+        }
+    }
+    bytes
+}
+
 fn too_slow() -> Refusal {
     Refusal::busy("the body was arriving too slowly while others waited for room")
 }
@@ -323,5 +354,14 @@ mod tests {
         let all = join_all((0..4).map(|_| upload(&uploads, "a", 63, None))).await;
         assert_eq!(all, [Ok(7); 4]);
         assert_eq!(upload(&uploads, "a", 64, None).await, Err(Code::TooLarge));
+    }
+
+    #[test]
+    fn the_text_of_a_string_counts_only_for_its_length() {
+        let json = br#"{"a{\"{":"\\"}"#;
+        assert_eq!(
+            parsed_bytes(json),
+            json.len() + OBJECT_BYTES + 2 * STRING_BYTES
+        );
     }
 }

@@ -21,6 +21,9 @@ pub const MAX_EXPANDED_BATCH_BYTES: u64 = 256 << 20;
 /// was written by then was not written after the answer.
 pub const SENDERS_GRACE: Nanos = 100 * MILLISECOND;
 
+/// The default of [`Config::max_host_flows`].
+pub const HOST_FLOWS: u64 = 2_000_000;
+
 /// Limits and deadlines. Every host of a cluster should have the same deadlines.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
@@ -44,7 +47,8 @@ pub struct Config {
     /// The most tombstones that a host keeps. The default takes 17 MiB, and lasts four months at 60,000
     /// coflows an hour on 4,000 hosts. Only tests lower it.
     pub max_tombstones: usize,
-    /// The most flows of unreleased coflows that a host sends or receives.
+    /// The most flows of unreleased coflows that a host sends or receives. Past the default, it also
+    /// raises the memory that manifests may take.
     pub max_host_flows: u64,
     /// The most calls in progress at a host.
     pub max_calls: usize,
@@ -82,7 +86,7 @@ impl Default for Config {
             max_coflows: 100_000,
             max_records: 400_000,
             max_tombstones: 262_144,
-            max_host_flows: 2_000_000,
+            max_host_flows: HOST_FLOWS,
             max_calls: 100_000,
             default_quota: Quota::default(),
             quotas: BTreeMap::new(),

@@ -15,6 +15,7 @@ mod config;
 mod context;
 mod disk;
 mod dispatch;
+mod footprint;
 mod front;
 #[cfg(test)]
 mod golden;

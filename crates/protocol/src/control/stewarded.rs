@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::iter::Sum;
 
+use super::payer::Payer;
 use crate::request::Decided;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +26,8 @@ impl Sum for Holding {
 #[derive(Default)]
 pub struct Stewarded {
     held: BTreeMap<String, Holding>,
+    /// The bytes of the compressed manifests that this host keeps.
+    kept: BTreeMap<Payer, u64>,
     pub decided: BTreeMap<String, Decided>,
 }
 
@@ -35,6 +38,19 @@ impl Stewarded {
 
     pub fn of(&self, tenant: &str) -> Holding {
         self.held.get(tenant).copied().unwrap_or_default()
+    }
+
+    /// What this host keeps of the tenant's manifests, and of all.
+    pub fn kept(&self, tenant: &str) -> (u64, u64) {
+        let own = self.kept.get(&Payer::of(tenant)).copied();
+        (own.unwrap_or(0), self.kept.values().sum())
+    }
+
+    pub fn set_kept(&mut self, payer: Payer, bytes: u64) {
+        match bytes {
+            0 => self.kept.remove(&payer),
+            _ => self.kept.insert(payer, bytes),
+        };
     }
 
     /// Replaces what one coflow holds.

@@ -258,8 +258,49 @@ fn what_manifests_expand_to_is_limited_for_a_batch_a_host_and_a_coflow() {
         batch.groups[0].senders[0].host = 3 + number as u16;
         Call::Add { number, batch }
     };
-    (0..4).for_each(|number| drop(cluster.ok(0, id, add(number))));
+    (0..2).for_each(|number| drop(cluster.ok(0, id, add(number))));
+    assert_eq!(cluster.refusal(0, id, add(2)).code, Code::TooLarge);
+    let mut limits = cluster.limits.clone();
+    limits.max_host_flows *= 4;
+    cluster.on(0, |host, _| host.set_limits(limits));
+    (2..4).for_each(|number| drop(cluster.ok(0, id, add(number))));
     assert_eq!(cluster.refusal(0, id, add(4)).code, Code::TooLarge);
+}
+
+#[test]
+fn a_host_that_keeps_large_manifests_takes_only_small_ones_until_a_release() {
+    let (mut cluster, mut rng) = (Cluster::new(2), fastrand::Rng::with_seed(1));
+    let mut name = || String::from_iter((0..4_000).map(|_| rng.alphanumeric()));
+    let mut batch = expanding(0);
+    (
+        batch.groups[0].senders[0].host,
+        batch.groups[0].receivers[0].host,
+    ) = (0, 0);
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: String::new(),
+        files: (0..2_500).map(|_| (name(), name())).collect(),
+        first: 0,
+        end: 1,
+    };
+    let add = |cluster: &mut Cluster, at| {
+        let (id, batch) = (cluster.id(), batch.clone());
+        cluster.ok(at, id, open());
+        let answer = cluster.call(at, id, Call::Add { number: 0, batch });
+        cluster.datagrams.clear();
+        match answer {
+            Response::Error(error) => Err(error.code),
+            _ => Ok(id),
+        }
+    };
+    let ids = [(); 5].map(|()| add(&mut cluster, 0).unwrap());
+    assert_eq!(
+        [0, 1].map(|at| add(&mut cluster, at)),
+        [Err(Code::Overloaded); 2]
+    );
+    cluster.submit(1, shuffle(&[0], &[1]));
+    cluster.ok(0, ids[0], Call::Release);
+    cluster.sleep(SECOND);
+    add(&mut cluster, 1).unwrap();
 }
 
 #[test]

@@ -127,7 +127,9 @@ fn every_host_can_be_replaced_in_turn() {
 
 #[test]
 fn an_empty_disk_is_restocked_with_more_than_a_link_can_queue() {
-    let mut cluster = Cluster::new(2);
+    let mut limits = tagflow_protocol::control::Config::default();
+    limits.max_host_flows *= 3;
+    let mut cluster = Cluster::with(2, limits);
     let mut rng = fastrand::Rng::with_seed(1);
     let mut name = || (0..4_096).map(|_| rng.alphanumeric()).collect();
     let mut batch = shuffle(&[0], &[0]);

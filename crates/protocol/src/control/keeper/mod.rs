@@ -455,7 +455,7 @@ impl Keeper {
     pub fn forget(&mut self, cx: &mut Context, id: CoflowId) {
         if let Some(mut copy) = self.copies.remove(&id) {
             copy.erase(cx, id);
-            self.usage.replace(copy.charge, None);
+            self.usage.replace_live(cx, copy.charge, None);
             cx.rewatch(copy.watched.map(|term| term.host), None, Watch::Close);
             cx.set_timer(Timer::Keeper(id), None);
             self.handovers.remove(&id);
@@ -472,7 +472,7 @@ impl Keeper {
     }
 
     /// Counts the copy as what it now is.
-    fn recount(&mut self, cx: &Context, id: CoflowId) {
+    fn recount(&mut self, cx: &mut Context, id: CoflowId) {
         let Some(copy) = self.copies.get_mut(&id) else {
             return;
         };
@@ -482,11 +482,12 @@ impl Keeper {
                 payer: Payer::of(&record.tenant),
                 live: true,
                 unsure: copy.past != Past::Known,
+                bytes: copy.log.bytes(),
             },
             None => Charge::record(copy.charge.map(|old| old.payer).unwrap_or_default()),
         };
         self.usage
-            .replace(copy.charge.replace(charge), Some(charge));
+            .replace_live(cx, copy.charge.replace(charge), Some(charge));
     }
 
     /// Watches the steward of an admitted coflow, and restarts the copy's timer if that changed.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::control::Config;
+use crate::control::context::{Context, Stewardship};
 use crate::control::message::Full;
 use crate::control::payer::Payer;
 
@@ -13,6 +14,8 @@ pub struct Charge {
     /// It holds an unreleased coflow, and the keeper has yet to catch up on that.
     pub live: bool,
     pub unsure: bool,
+    /// Those of its compressed manifests.
+    pub bytes: u64,
 }
 
 impl Charge {
@@ -22,6 +25,7 @@ impl Charge {
             payer,
             live: false,
             unsure: false,
+            bytes: 0,
         }
     }
 }
@@ -31,6 +35,7 @@ pub struct Counts {
     pub records: usize,
     pub live: usize,
     pub unsure: usize,
+    pub bytes: u64,
 }
 
 #[derive(Default)]
@@ -48,6 +53,7 @@ impl Usage {
             let own = self.payers.entry(charge.payer).or_default();
             for counts in [&mut *own, &mut self.total] {
                 counts.records = counts.records.strict_add_signed(step);
+                counts.bytes = (counts.bytes).strict_add_signed(step as i64 * charge.bytes as i64);
                 counts.live = counts
                     .live
                     .strict_add_signed(step * isize::from(charge.live));
@@ -57,6 +63,15 @@ impl Usage {
             if own.records == 0 {
                 self.payers.remove(&charge.payer);
             }
+        }
+    }
+
+    /// The same for an unreleased coflow's, whose bytes this host's stewards must know of.
+    pub fn replace_live(&mut self, cx: &mut Context, old: Option<Charge>, new: Option<Charge>) {
+        self.replace(old, new);
+        for Charge { payer, .. } in [old, new].into_iter().flatten().filter(|_| old != new) {
+            let bytes = self.payers.get(&payer).map_or(0, |own| own.bytes);
+            cx.stewarded_mut().set_kept(payer, bytes);
         }
     }
 

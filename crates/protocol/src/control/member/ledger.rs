@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::Ticket;
 use crate::control::context::Context;
+use crate::control::footprint::FLOW_BYTES;
 use crate::request::Accounts;
 use crate::request::{Code, Error};
 
@@ -17,9 +18,6 @@ const TABLE_BYTES_PER_FLOW: u64 = 80;
 /// The store keeps back one byte in so many for its tables.
 const TABLE_SHARE: u64 = 64;
 const BLOCK_BYTES: u64 = 4_096;
-
-/// The most that the sources of a host's unreleased coflows may expand to.
-const MAX_SOURCE_BYTES: u64 = 512 << 20;
 
 /// What one coflow holds on this host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,7 +33,7 @@ pub struct Charge {
     pub flows: u64,
     /// How many flows it has yet to save here.
     pub unsaved: u64,
-    /// What the names of its sources expand to.
+    /// The [memory](crate::control::footprint) of its sources, their names and its entries as a receiver.
     pub source_bytes: u64,
 }
 
@@ -242,18 +240,6 @@ impl Ledger {
                 format!("would have {flows} flows of this coflow, and may have {most_flows}");
             return refuse(Code::TooLarge, reason, Lasts::ForGood);
         }
-        let names = usage.map_or(0, |usage| usage.source_bytes);
-        let more_names = new.source_bytes - was.source_bytes;
-        let most_names = config.portion(MAX_SOURCE_BYTES, self.source_bytes - names);
-        if more_names > 0 && names + more_names > most_names {
-            let reason = format!(
-                "would have sources of tenant {tenant:?} that expand to over {most_names} bytes"
-            );
-            return match new.source_bytes > config.portion(MAX_SOURCE_BYTES, 0) {
-                true => refuse(Code::TooLarge, reason, Lasts::ForGood),
-                false => refuse(Code::Overloaded, reason, Lasts::ForNow),
-            };
-        }
         if let Some(most) = quota.bytes.map(|bytes| bytes / BYTES_PER_FLOW)
             && tenant_flows + more_flows > most
         {
@@ -288,6 +274,7 @@ impl Ledger {
             );
             return refuse(Code::Overloaded, reason, Lasts::ForNow);
         }
+        self.check_memory(cx, tenant, was, new)?;
         if let Some(most) = quota.coflows.filter(|&n| is_new && tenant_coflows >= n) {
             let reason = format!("allows tenant {tenant:?} {most} unreleased coflows");
             return refuse(Code::OverQuota, reason, Lasts::if_fits_alone(most > 0));
@@ -299,6 +286,36 @@ impl Ledger {
         let more = (new.bytes().saturating_sub(was.bytes())).max(is_new.into());
         let tables = new.tables().saturating_sub(was.tables());
         self.check_room(cx, Some(tenant), (more, tables), None)
+    }
+
+    /// Sources have a limit of their own, and one that they share with flows.
+    fn check_memory(
+        &self,
+        cx: &Context,
+        tenant: &str,
+        was: Charge,
+        new: Charge,
+    ) -> Result<(), Error> {
+        let (config, usage) = (cx.config(), self.tenants.get(tenant));
+        for (limit, each) in [
+            (config.sources_bytes(), 0),
+            (config.members_bytes(), FLOW_BYTES),
+        ] {
+            let [was, new] = [was, new].map(|it| it.source_bytes + it.flows * each);
+            let own = usage.map_or(0, |it| it.source_bytes + it.flows * each);
+            let most = config.portion(limit, self.source_bytes + self.flows * each - own);
+            if new > was && own + new - was > most {
+                let reason = format!(
+                    "would need over {most} bytes of memory for the sources and flows of tenant {tenant:?}; \
+                     limits.max_host_flows raises that"
+                );
+                return Err(match new > config.portion(limit, 0) {
+                    true => refusal(cx, Code::TooLarge, reason, Lasts::ForGood),
+                    false => refusal(cx, Code::Overloaded, reason, Lasts::ForNow),
+                });
+            }
+        }
+        Ok(())
     }
 
     /// A tenant's name, in the memory that its other coflows share.

@@ -92,10 +92,10 @@ impl Room {
         for part in parts {
             charge.flows += part.flows_in() + part.flows_out();
             charge.unsaved += part.flows_in();
-            charge.source_bytes += part.source_bytes();
+            let (added, freed) = part.footprint();
+            charge.source_bytes = charge.source_bytes + added - freed;
             if let Some(change) = &part.change {
                 charge.flows -= change.flows_in() + change.flows_out;
-                charge.source_bytes -= change.source_bytes;
             }
             receives |= !part.receives.is_empty();
         }

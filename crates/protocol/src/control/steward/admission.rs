@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::calls::Hold;
 use super::crew::{Crew, Farewell, Phase};
-use super::quota::check_quota;
+use super::quota::{check_memory, check_quota};
 use super::{Asked, Steward};
 use crate::Nanos;
 use crate::control::config::SENDERS_GRACE;
@@ -98,7 +98,9 @@ impl Steward {
         } else if let Some(full) = self.term.full {
             Some(overloaded(full))
         } else if let Err(error) =
-            check_quota(cx, &draft.record.tenant, self.holding, draft.log.bytes())
+            check_quota(cx, &draft.record.tenant, self.holding, draft.log.bytes()).and_then(|()| {
+                check_memory(cx, &draft.record.tenant, self.holding, draft.log.bytes())
+            })
         {
             Some(error)
         } else {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::crew::{Crew, Phase, Stocktaking};
-use super::quota::check_quota;
+use super::quota::{check_memory, check_quota};
 use super::{Asked, Steward};
 use crate::control::additions;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, SENDERS_GRACE};
@@ -217,17 +217,20 @@ impl Steward {
         let flows = record.flows + shares::flows(&batch);
         let manifest_bytes = log.bytes_with(&entry);
         let expanded = self.term.log.expanded_bytes() + batch.expanded_bytes();
+        // A keeper that takes over has all of it in memory, beside its own work.
+        let most_expanded = cx.config().sources_bytes().min(MAX_EXPANDED_BYTES);
         if flows > MAX_FLOWS
             || manifest_bytes > MAX_MANIFEST_BYTES as u64
-            || expanded > MAX_EXPANDED_BYTES
+            || expanded > most_expanded
         {
             let message = format!(
                 "a coflow may have {MAX_FLOWS} flows, and manifests that compress to \
-                 {MAX_MANIFEST_BYTES} bytes and expand to {MAX_EXPANDED_BYTES}"
+                 {MAX_MANIFEST_BYTES} bytes and expand to {most_expanded}"
             );
             return Err(Error::new(Code::TooLarge, message));
         }
         check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
+        check_memory(cx, &record.tenant, self.holding, manifest_bytes)?;
         self.term.log.push(entry);
         self.charge_tenant(cx);
         let tip = self.term.log.tip();

@@ -1,6 +1,7 @@
 //! Whether a tenant may have this host be steward of more.
 
 use crate::control::context::{Context, Stewardship};
+use crate::control::footprint::SMALL_LOG_BYTES;
 use crate::control::stewarded::Holding;
 use crate::request::{Code, Error};
 
@@ -31,6 +32,31 @@ pub fn check_quota(
     } else {
         error
     })
+}
+
+/// Refuses a manifest that this host has no memory for. Its other keepers are not asked: IDs spread
+/// evenly, so each keeps about as much as this host does.
+pub fn check_memory(
+    cx: &Context,
+    tenant: &str,
+    old: Holding,
+    manifest_bytes: u64,
+) -> Result<(), Error> {
+    let (config, host, all) = (cx.config(), cx.host(), cx.stewarded());
+    let more = manifest_bytes.saturating_sub(old.manifest_bytes);
+    let is_over =
+        |(own, total): (u64, u64)| own + more > config.portion(config.logs_bytes(), total - own);
+    let stewarded = (all.of(tenant).manifest_bytes, all.total().manifest_bytes);
+    if manifest_bytes <= SMALL_LOG_BYTES || !(is_over(stewarded) || is_over(all.kept(tenant))) {
+        return Ok(());
+    }
+    let message = format!(
+        "host {host} has no memory for more manifests of tenant {tenant:?} until some coflows are released; \
+         limits.max_host_flows raises that"
+    );
+    Err(Error::new(Code::Overloaded, message)
+        .at(host)
+        .retry_after(1_000))
 }
 
 fn check_portion(cx: &Context, tenant: &str, own: u64) -> Result<(), Error> {

@@ -1,0 +1,51 @@
+//! The memory that manifests take on a host, and how much they may. Counts do not bound it: a source
+//! costs several flows, and names have any length. `journal/bugs/manifests-exhaust-memory.md` has the measurements.
+
+use super::config::{Config, HOST_FLOWS};
+use super::shares::Part;
+
+pub const FLOW_BYTES: u64 = 320;
+/// Beside its names and its flows.
+const SOURCE_BYTES: u64 = 1_536;
+/// A receiver's entry in a group.
+const RUN_BYTES: u64 = 256;
+/// For the flows and sources of the coflows that a host takes part in.
+const MEMBERS_BYTES: u64 = 640 << 20;
+/// The part of that which is not for flows.
+const SOURCES_BYTES: u64 = 512 << 20;
+/// For the compressed manifests that it is steward of, and again for those that it keeps.
+const LOGS_BYTES: u64 = 96 << 20;
+/// The count of coflows bounds logs up to this size, so large ones never shut them out.
+pub const SMALL_LOG_BYTES: u64 = 1 << 10;
+
+impl Config {
+    pub(super) fn members_bytes(&self) -> u64 {
+        self.in_step_with_flows(MEMBERS_BYTES)
+    }
+
+    pub(super) fn sources_bytes(&self) -> u64 {
+        self.in_step_with_flows(SOURCES_BYTES)
+    }
+
+    pub(super) fn logs_bytes(&self) -> u64 {
+        self.in_step_with_flows(LOGS_BYTES)
+    }
+
+    /// An operator who raises the limit on flows has allowed that much more memory.
+    fn in_step_with_flows(&self, bytes: u64) -> u64 {
+        let scaled = u128::from(bytes) * u128::from(self.max_host_flows) / u128::from(HOST_FLOWS);
+        bytes.max(scaled.try_into().unwrap_or(u64::MAX))
+    }
+}
+
+impl Part {
+    /// What it adds to a member's memory beside its flows, and what it frees.
+    pub fn footprint(&self) -> (u64, u64) {
+        let sources = self.sends.iter().map(|sends| sends.feeds.len() as u64);
+        let added = SOURCE_BYTES * sources.sum::<u64>() + RUN_BYTES * self.receives.len() as u64;
+        let freed = (self.change.as_ref()).map_or(0, |it| {
+            it.source_bytes + SOURCE_BYTES * it.closing.len() as u64
+        });
+        (self.source_bytes() + added, freed)
+    }
+}
