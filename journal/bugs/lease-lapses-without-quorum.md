@@ -14,4 +14,6 @@ minority's copy binds the next term.
 **Cost.** Up to nine unsynced writes before a lapse, and one each eighth of a lease of 20 s or less that nobody renews. While keepers always take longer
 than a step to answer, a lease does not lapse.
 
+Those writes [made each other late](short-leases-never-lapse-and-fill-link.md), and probes have replaced all but the last.
+
 **Tests.** `lease_lapses_without_quorum.py`, and `a_lease_starts_afresh_however_late_its_steward_loses_the_quorum`.

@@ -3,6 +3,7 @@
 use super::context::{Context, Timer};
 use super::message::{Answer, Ask, Findings, Message, Route, ToMember};
 use super::payer::Payer;
+use super::register::Ballot;
 use super::steward::{End, Steward};
 use super::{Control, link};
 use crate::transport::Port;
@@ -21,6 +22,12 @@ impl Control {
             Message::Member(ticket, message) => self.members.handle(cx, net, from, ticket, message),
             Message::Steward(id, message) => {
                 self.with_steward(id, |steward, cx| steward.handle(cx, from, message));
+            }
+            Message::Check(id, term) if term.host == from && from != cx.host() => {
+                self.answer_roll_call(id, term)
+            }
+            Message::Vacant(id, term) if term.host == cx.host() && from != cx.host() => {
+                self.with_steward(id, |steward, cx| steward.on_present(cx, from, term));
             }
             Message::Check(id, term) => {
                 if self
@@ -72,6 +79,15 @@ impl Control {
             Message::Hello(hello) => self.keeper.on_hello(cx, from, hello),
             Message::Welcome(welcome) => self.keeper.on_welcome(cx, from, welcome),
         }
+    }
+
+    /// The term's steward is about to let the lease lapse. All that would renew it goes ahead of the answer.
+    fn answer_roll_call(&mut self, id: CoflowId, term: Ballot) {
+        for ticket in self.members.start_owed_renewals(id) {
+            self.renew(id, ticket);
+        }
+        self.redirect_calls(id, term);
+        self.cx.send(term.host, Message::Vacant(id, term));
     }
 
     fn on_ask(&mut self, from: HostId, id: CoflowId, ask: Ask) {

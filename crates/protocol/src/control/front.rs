@@ -1,6 +1,6 @@
 //! Calls at the host that takes them: checked, carried to the coflow's steward, and answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Control;
 use super::context::{Clients, Context, Timer};
@@ -75,6 +75,8 @@ impl Pending {
 #[derive(Default)]
 pub struct Front {
     calls: BTreeMap<u64, Box<Pending>>,
+    /// The numbers of each coflow's `calls`.
+    numbers: BTreeSet<(CoflowId, u64)>,
     /// Whose `calls` they are.
     callers: Holders,
     /// The bytes of manifests that were taken although the links are backlogged.
@@ -113,6 +115,7 @@ impl Front {
 
     fn insert(&mut self, number: u64, call: Box<Pending>) {
         self.callers.add(&call.caller.tenant, 1);
+        self.numbers.insert((call.id, number));
         self.calls.insert(number, call);
     }
 
@@ -437,6 +440,18 @@ impl Control {
         }
     }
 
+    /// Sends a steward those of its coflow's calls that are still looking for it.
+    pub(super) fn redirect_calls(&mut self, id: CoflowId, term: Ballot) {
+        let numbers = self.front.numbers.range((id, 0)..=(id, u64::MAX));
+        for number in Vec::from_iter(numbers.map(|it| it.1)) {
+            let call = self.front.calls.get_mut(&number);
+            if let Some(call) = call.filter(|call| call.target != Some(term.host)) {
+                (call.via, call.hops) = (Some(term), 1);
+                self.retry_call(number);
+            }
+        }
+    }
+
     pub(super) fn on_call_timer(&mut self, net: &mut Port, number: u64) {
         let call = self.front.calls.get(&number);
         if let Some(call) = call.filter(|call| self.cx.now() < call.deadline) {
@@ -503,6 +518,7 @@ impl Control {
 
     fn take_call(&mut self, number: u64) -> Option<Box<Pending>> {
         let call = self.front.calls.remove(&number)?;
+        self.front.numbers.remove(&(call.id, number));
         self.front.callers.remove(&call.caller.tenant, 1);
         self.cx.rewatch(call.target, None, call.closeness());
         self.cx.set_timer(Timer::Call(number), None);

@@ -34,7 +34,8 @@ pub enum Message {
     Keeper(CoflowId, ToKeeper),
     Steward(CoflowId, ToSteward),
     Member(Ticket, ToMember),
-    /// Asks a steward whether this term still runs. Only `Vacant` answers it.
+    /// Asks a steward whether this term still runs. Only `Vacant` answers it. From the term's own host it
+    /// is a roll call, which every other host answers so.
     Check(CoflowId, Ballot),
     Vacant(CoflowId, Ballot),
     /// The coflow is released, and this record will never change.

@@ -1,7 +1,9 @@
 //! What keeps a coflow's bytes, and what lets them go.
 
 use tagflow_protocol::control::Config;
+use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Call, Code, Response, Selection, Verdict};
+use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
@@ -137,6 +139,143 @@ fn a_lease_starts_afresh_however_late_its_steward_loses_the_quorum() {
         cluster.sleep(lease_ms * MILLISECOND + 3 * SECOND);
         assert_eq!(cluster.stored_bytes(2), 0);
     }
+}
+
+/// Twelve hosts on links of 1 MB/s.
+fn slow_cluster() -> Cluster {
+    let transport = transport::Config::new(Policy::FifoTiers, 1 << 20, 1_472);
+    let mut cluster = Cluster::starting(12, Config::default(), transport);
+    cluster.sleep(5 * SECOND);
+    cluster
+}
+
+/// Queues so many seconds of another client's manifest from one host to another.
+fn clog(
+    cluster: &mut Cluster,
+    (from, to): (HostId, HostId),
+    seconds: u64,
+) -> impl FnOnce(&mut Cluster) + use<> {
+    let id = cluster.submit(to, shuffle(&[from], &[to]));
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut batch = shuffle(&vec![1; 1_400 * seconds as usize], &[2]);
+    for sender in &mut batch.groups[0].senders {
+        let path = String::from_iter((0..1_000).map(|_| rng.alphanumeric()));
+        let index = "index".into();
+        sender.source = Source::Partitioned { path, index };
+    }
+    move |cluster| _ = cluster.start(from, id, Call::Add { number: 1, batch })
+}
+
+#[test]
+fn a_backlog_toward_the_steward_lapses_no_lease_under_a_reader_or_a_waiter() {
+    for (host, call) in [(2, Call::Hold)]
+        .into_iter()
+        .chain((3..12).map(|host| (host, Call::Wait)))
+    {
+        let mut cluster = slow_cluster();
+        let start_backlog = clog(&mut cluster, (host, 0), 5);
+        let (id, mut submit) = (cluster.id(), leased(2_000));
+        if let (Call::Wait, Call::Submit { whole, .. }) = (&call, &mut submit) {
+            *whole = None;
+        }
+        cluster.ok(0, id, submit);
+        cluster.sleep(SECOND / 2);
+        let request = cluster.start(host, id, call);
+        cluster.sleep(SECOND);
+        start_backlog(&mut cluster);
+        cluster.sleep(15 * SECOND);
+        assert!(!cluster.ok(0, id, Call::Status).released, "host {host}");
+        cluster.on(host, |host, _| host.abandon_request(request));
+        cluster.sleep(5 * SECOND);
+        assert!(cluster.ok(0, id, Call::Status).released);
+    }
+}
+
+#[test]
+fn a_lease_starts_when_its_answer_has_come_through_a_backlog() {
+    let mut cluster = slow_cluster();
+    let start_backlog = clog(&mut cluster, (0, 3), 3);
+    let id = cluster.id();
+    cluster.ok(0, id, leased(4_000));
+    start_backlog(&mut cluster);
+    let asked_at = cluster.now;
+    cluster.ok(3, id, Call::Status);
+    assert!(cluster.now > asked_at + 2 * SECOND);
+    cluster.sleep(3_900 * MILLISECOND);
+    assert!(!cluster.ok(0, id, Call::Status).released);
+}
+
+#[test]
+fn a_reader_that_is_cut_off_keeps_the_lease_until_its_host_is_lost() {
+    for (seconds, left) in [(3, FLOW_BYTES), (50, FLOW_BYTES), (70, 0)] {
+        let mut cluster = Cluster::new(12);
+        let id = cluster.id();
+        cluster.ok(0, id, leased(2_000));
+        cluster.sleep(SECOND);
+        cluster.start(2, id, Call::Hold);
+        (cluster.network.cuts).extend((0..12).flat_map(|host| [(2, host), (host, 2)]));
+        cluster.sleep(seconds * SECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep(30 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), left, "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_lease_starts_afresh_after_a_brief_lack_of_quorum_that_ends_before_it() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, leased(2_000));
+    cluster.sleep(SECOND / 2);
+    cluster.network.deaf_to_control.extend([2, 3, 4, 5]);
+    cluster.sleep(SECOND * 7 / 10);
+    cluster.network.deaf_to_control.clear();
+    cluster.sleep(SECOND * 3 / 2);
+    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+}
+
+#[test]
+fn many_short_leases_cost_little_while_they_run_and_all_lapse() {
+    let mut cluster = slow_cluster();
+    let ids = [(); 600].map(|()| cluster.id());
+    let waits = ids.map(|id| {
+        let (whole, estimate, lease_ms) = (None, None, Some(10_000));
+        cluster.ok(
+            0,
+            id,
+            Call::Submit {
+                whole,
+                estimate,
+                lease_ms,
+            },
+        );
+        cluster.start(0, id, Call::Wait)
+    });
+    for wait in waits {
+        cluster.on(0, |host, _| host.abandon_request(wait));
+    }
+    cluster.sleep(6 * SECOND);
+    for request in ids.map(|id| cluster.start(0, id, Call::Status)) {
+        cluster.finish(request);
+    }
+    cluster.sleep(SECOND);
+    let before = cluster.hosts[&0].stats().bytes_sent;
+    cluster.sleep(6 * SECOND);
+    let sent = cluster.hosts[&0].stats().bytes_sent - before;
+    assert!(sent < (6 << 20) / 100, "{sent} bytes");
+    assert_eq!(cluster.total(|stats| stats.coflows_stewarded), 600);
+    cluster.sleep(20 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.coflows_stewarded), 0);
+}
+
+#[test]
+fn a_lease_lapses_among_hosts_that_are_always_slow() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, leased(400));
+    cluster.network.narrow.insert(2, MILLISECOND);
+    cluster.sleep(30 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.coflows_stewarded), 0);
 }
 
 #[test]

@@ -128,6 +128,18 @@ impl Link {
         self.peers.get(&host).is_some_and(|peer| peer.retries >= 2)
     }
 
+    /// For how long the peer has had bytes to acknowledge, and has acknowledged none. A backlog that
+    /// moves is no stall.
+    pub fn stall(&self, now: Nanos, host: HostId) -> Nanos {
+        let waiting = self.peers.get(&host).filter(|peer| peer.outbound.len() > 0);
+        waiting.map_or(0, |peer| now.saturating_sub(peer.moved_at))
+    }
+
+    /// Whether the peer has acknowledged nothing since then, and has been given nothing new.
+    pub fn is_quiet_since(&self, since: Nanos, host: HostId) -> bool {
+        (self.peers.get(&host)).is_none_or(|peer| peer.moved_at <= since)
+    }
+
     /// By when a peer that does not answer will be doubtful.
     pub fn doubt_time(&self) -> Nanos {
         self.timeout(2)

@@ -103,6 +103,8 @@ struct Peer {
     rationed: bool,
     /// An offset whose round trip is being timed, and when it was first sent.
     timed: Option<(u64, Nanos)>,
+    /// When it last acknowledged anything, or was given a message while it had none to acknowledge.
+    moved_at: Nanos,
     /// Ticks since bytes in flight were last acknowledged, since the peer was last heard, and
     /// since it last acknowledged anything.
     silent: u32,
@@ -231,6 +233,17 @@ impl Link {
         queued > CONGESTED_BYTES && !self.is_gone(host)
     }
 
+    /// Where the next message to the peer will start.
+    pub fn position(&self, host: HostId) -> u64 {
+        (self.peers.get(&host)).map_or(self.fresh_offset, |peer| peer.outbound.end())
+    }
+
+    /// Whether the message that starts there has yet to be acknowledged.
+    pub fn is_held_up(&self, host: HostId, position: u64) -> bool {
+        let kept = |peer: &Peer| (peer.outbound.base..peer.outbound.end()).contains(&position);
+        self.peers.get(&host).is_some_and(kept)
+    }
+
     pub fn send(&mut self, now: Nanos, host: HostId, message: &[u8]) {
         let cap = if self.is_gone(host) {
             MAX_SILENT_BACKLOG_BYTES
@@ -239,6 +252,9 @@ impl Link {
         };
         let peer = self.peer(now, host);
         let before = peer.outbound.len();
+        if before == 0 {
+            peer.moved_at = now;
+        }
         if peer.overflowed {
             return;
         } else if before + message.len() <= cap {
@@ -339,7 +355,7 @@ impl Link {
                 self.pace.sample(now - sent_at);
             }
         }
-        (peer.rationed, peer.rumoured) = (false, false);
+        (peer.rationed, peer.rumoured, peer.moved_at) = (false, false, now);
         (peer.retries, peer.silent, peer.unexcused, peer.unconfirmed) = (0, 0, 0, 0);
         peer.retry_at = peer.outbound.in_flight().then_some(now + timeout);
         if std::mem::take(&mut peer.overflowed) {

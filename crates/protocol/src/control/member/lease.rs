@@ -35,8 +35,8 @@ impl Members {
         let Some(member) = self.read_by(caller, id) else {
             return cx.reply(request, Response::Error(record::not_found()));
         };
-        member.note_reader(cx);
         let (ticket, flow) = (member.ticket, NO_FLOW);
+        (self.members.entry(ticket)).and_modify(|member| member.note_reader(cx));
         self.all.readers.wait(request, FlowKey { ticket, flow });
     }
 
@@ -46,10 +46,18 @@ impl Members {
         member.lease.start_renewal().then_some(member.id)
     }
 
+    /// Starts at once the renewals that readers are owed, and returns their tickets.
+    pub fn start_owed_renewals(&mut self, id: CoflowId) -> Vec<Ticket> {
+        let is_owed = |member: &&Member| member.lease.owed;
+        let mut tickets = Vec::from_iter(self.of(id).filter(is_owed).map(|member| member.ticket));
+        tickets.retain(|&ticket| self.start_renewal(ticket).is_some());
+        tickets
+    }
+
     pub fn end_renewal(&mut self, cx: &mut Context, ticket: Ticket, renewed: bool) {
         if let Some(member) = self.members.get_mut(&ticket) {
             member.lease.end_renewal(cx, renewed);
-            if self.all.readers.any_of(ticket) {
+            if member.lease.owed || self.all.readers.any_of(ticket) {
                 member.note_reader(cx);
             }
         }

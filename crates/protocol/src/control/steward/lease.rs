@@ -1,9 +1,19 @@
 //! When a coflow's lease runs out. It counts only time in which its steward could have heard the
-//! owner, so a pause of the steward, or a lack of keepers, lapses nothing.
+//! owner, so a pause of the steward, a lack of keepers or a backlog lapses nothing.
 
+use std::collections::BTreeMap;
+
+use super::Steward;
+use super::calls::Hold;
+use super::crew::Crew;
+use super::roll_call::{Role, RollCall, is_gone};
 use super::term::Term;
-use crate::Nanos;
 use crate::control::context::Context;
+use crate::control::record::Record;
+use crate::control::register::Ballot;
+use crate::request::{Code, Error};
+use crate::sparse::Sparse;
+use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
 /// The steward looks at a lease this many times in its length, and as often again in its last
 /// stretch. If a look is late by one such step, the steward was paused, and the lease starts afresh.
@@ -13,55 +23,168 @@ const STEPS: u64 = 8;
 pub struct Lease {
     began: Nanos,
     looked_at: Nanos,
-    /// The write that the last look made, until it is chosen.
-    proof: Option<u32>,
+    /// How long the next roll call may take, since the last was late. So steady delay ends no
+    /// lease at once, and keeps none for ever.
+    excused: Nanos,
+    /// The other hosts at which the owner has called in this term, and where each one's last answer
+    /// is in its link. The lease starts when those have arrived.
+    callers: Sparse<BTreeMap<HostId, u64>>,
+    /// At the last look, one had not.
+    held_up: bool,
+    /// It outlasts a renewal, or its answers would pass for those of the next.
+    roll_call: Option<Box<RollCall>>,
 }
 
-/// The end of a lease, in which the term must show that it leads. A call keeps trying for as long.
+/// The end of a lease, in which the keepers must answer promptly. A call keeps trying for as long.
 fn last_stretch(cx: &Context, length: Nanos) -> Nanos {
     length.min(cx.config().call_timeout)
+}
+
+/// The delay that makes something late, between looks that are a step of `span` apart.
+fn slack(cx: &Context, span: Nanos) -> Nanos {
+    (span / STEPS).max(cx.link().patience() / 10)
 }
 
 impl Lease {
     /// Starts it afresh.
     pub fn renew(&mut self, now: Nanos) {
-        (self.began, self.looked_at, self.proof) = (now, now, None);
+        (self.began, self.looked_at, self.excused) = (now, now, 0);
     }
 
-    /// Each look in the last stretch makes a write, and the lease starts afresh unless that is chosen
-    /// promptly. Links alone would not tell: they show silence late, and a stalled disk never.
-    pub fn has_lapsed(&mut self, cx: &Context, term: &mut Term, length: Nanos) -> bool {
+    /// Answers from a peer that has restarted, or lost messages, may never come, and nor may its calls.
+    pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
+        if (self.roll_call.as_mut()).is_some_and(|roll_call| roll_call.on_answer(cx, peer)) {
+            self.renew(cx.now());
+        }
+    }
+
+    pub fn close(&mut self, cx: &mut Context) {
+        if let Some(mut roll_call) = self.roll_call.take() {
+            roll_call.give_up(cx, |_, _, _| true);
+        }
+    }
+
+    /// It lapses only on a roll call that began after its end, and that was answered promptly.
+    fn has_lapsed(
+        &mut self,
+        cx: &mut Context,
+        (id, term, crew): (CoflowId, &mut Term, &Crew),
+        length: Nanos,
+    ) -> bool {
         let (now, stretch) = (cx.now(), last_stretch(cx, length));
-        let is_late = |due: Nanos, step: Nanos| now > due + step.max(cx.link().patience() / 10);
-        if let Some(write) = self.proof {
-            if term.chosen.number < write {
-                return false;
-            } else if is_late(self.looked_at, stretch / STEPS) {
-                self.renew(now);
-            } else if self.began + length <= self.looked_at {
+        if self.next_look(cx, length) <= now {
+            self.forget_the_dead(cx);
+        }
+        let took = self.roll_call.as_mut().and_then(|it| it.took(cx, term));
+        if let Some(took) = took {
+            let counts = self.is_closing(length);
+            self.roll_call = None;
+            if counts && took <= slack(cx, stretch).max(self.excused) && term.hears_quorum(cx) {
                 return true;
+            } else if counts {
+                (self.began, self.looked_at, self.excused) = (now, now, 2 * took);
             }
-            self.proof = None;
         }
         let due = self.next_look(cx, length);
         if now < due {
             return false;
         }
+        self.looked_at = now;
+        if self.is_closing(length) {
+            return false;
+        }
         let ends_soon = self.began + length <= now + stretch;
-        if is_late(due, if ends_soon { stretch } else { length } / STEPS) || !term.hears_quorum(cx)
-        {
-            self.renew(now);
-        } else {
-            (self.looked_at, self.proof) = (now, ends_soon.then(|| term.touch()));
+        let slack = slack(cx, if ends_soon { stretch } else { length });
+        let has_quorum = term.hears_quorum(cx) && (!ends_soon || is_prompt(cx, term, slack));
+        let held_up = (self.callers.iter()).any(|(&host, &at)| cx.link().is_held_up(host, at));
+        let was_held_up = std::mem::replace(&mut self.held_up, held_up);
+        if now > due + slack || !has_quorum || held_up || was_held_up {
+            self.began = now;
+        } else if self.began + length <= now && self.roll_call.is_none() {
+            let hosts = crew.receivers().chain(self.callers.keys().copied());
+            self.roll_call = Some(RollCall::start(cx, id, term, hosts).into());
         }
         false
     }
 
-    pub fn next_look(&self, cx: &Context, length: Nanos) -> Nanos {
+    fn forget_the_dead(&mut self, cx: &mut Context) {
+        (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host, Role::Client)));
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.give_up(cx, is_gone);
+        }
+    }
+
+    /// Whether it has run out, and waits only for its roll call.
+    fn is_closing(&self, length: Nanos) -> bool {
+        (self.roll_call.as_ref()).is_some_and(|it| self.began + length <= it.began)
+    }
+
+    fn next_look(&self, cx: &Context, length: Nanos) -> Nanos {
         let (end, stretch) = (self.began + length, last_stretch(cx, length));
-        match self.looked_at + stretch < end {
-            true => (end - stretch).min(self.looked_at + length / STEPS),
-            false => end.min(self.looked_at + stretch / STEPS),
+        if self.looked_at + stretch < end {
+            (end - stretch).min(self.looked_at + length / STEPS)
+        } else if self.looked_at < end {
+            end.min(self.looked_at + stretch / STEPS)
+        } else {
+            self.looked_at + cx.link().patience()
+        }
+    }
+}
+
+/// Whether a quorum of keepers answers within `slack`. It probes them for the next look, and one
+/// probe serves all the leases that need that keeper.
+fn is_prompt(cx: &mut Context, term: &Term, slack: Nanos) -> bool {
+    let now = cx.now();
+    for keeper in term.keepers() {
+        if cx
+            .link()
+            .is_quiet_since(now.saturating_sub(slack / 4), keeper)
+        {
+            cx.probe(keeper);
+        }
+    }
+    term.has_quorum_of(|keeper| cx.link().stall(now, keeper) < slack)
+}
+
+impl Steward {
+    /// A lease that runs out fails the coflow. Only one that someone chose also deletes its flows.
+    pub(super) fn end_if_abandoned(&mut self, cx: &mut Context) {
+        let record = self.term.value.as_deref();
+        let Some((ms, record)) = record.and_then(Record::lease_ms).zip(record) else {
+            return self.lease.close(cx);
+        };
+        let releases = record.release_ms().is_some_and(|after| after <= ms);
+        for held in self.held.iter().filter(|held| held.from != cx.host()) {
+            if held.renews || matches!(held.hold, Hold::Admission { .. }) {
+                let position = cx.link().position(held.from);
+                (self.lease.callers).edit(|all| all.insert(held.from, position));
+            }
+        }
+        // A term that takes over gathers its crew once its first write is chosen.
+        let is_renewed = self.held.iter().any(|held| held.renews);
+        let Some(crew) = self.crew.as_ref().filter(|_| !is_renewed) else {
+            return self.lease.renew(cx.now());
+        };
+        if (self.lease).has_lapsed(cx, (self.id, &mut self.term, crew), ms * MILLISECOND) {
+            let message = format!("its owner made no call for {ms} ms");
+            let error = Error::new(Code::LeaseExpired, message);
+            match releases {
+                true => self.release(cx, error),
+                false => self.fail(cx, error),
+            }
+        }
+    }
+
+    pub(super) fn next_look_at_lease(&self, cx: &Context) -> Option<Nanos> {
+        let length = self.term.value.as_ref()?.lease_ms()? * MILLISECOND;
+        Some(self.lease.next_look(cx, length))
+    }
+
+    /// A host has answered the roll call of this term.
+    pub fn on_present(&mut self, cx: &mut Context, host: HostId, term: Ballot) {
+        let is_ours = term == self.ballot();
+        if let Some(roll_call) = self.lease.roll_call.as_mut().filter(|_| is_ours) {
+            roll_call.on_answer(cx, host);
         }
     }
 }

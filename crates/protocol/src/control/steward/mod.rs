@@ -17,6 +17,7 @@ mod readings;
 mod receivers;
 mod reroute;
 mod rights;
+mod roll_call;
 mod term;
 
 use std::collections::VecDeque;
@@ -34,13 +35,13 @@ use super::context::{Context, Stewardship, Timer};
 use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::payer::Payer;
-use super::record::{Entry, Log, Record};
+use super::record::{Entry, Log};
 use super::register::Ballot;
 use super::stewarded::Holding;
 use super::sums::SourceSums;
-use crate::request::{Code, Error, Verdict};
+use crate::request::Verdict;
 use crate::sparse::Sparse;
-use crate::{CoflowId, HostId, MILLISECOND, Nanos, Ticket};
+use crate::{CoflowId, HostId, Nanos, Ticket};
 
 /// Fronts number their calls from 1.
 const NO_CALL: u64 = 0;
@@ -257,6 +258,7 @@ impl Steward {
     /// The peer restarted, or messages to or from it were lost.
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         self.term.on_reset(cx, peer);
+        self.lease.on_reset(cx, peer);
         let Some(crew) = self.crew.as_mut().filter(|crew| crew.has(peer)) else {
             return;
         };
@@ -396,25 +398,6 @@ impl Steward {
         }
     }
 
-    /// A lease that runs out fails the coflow. Only one that someone chose also deletes its flows.
-    fn end_if_abandoned(&mut self, cx: &mut Context) {
-        let record = self.term.value.as_deref();
-        let Some((ms, record)) = record.and_then(Record::lease_ms).zip(record) else {
-            return;
-        };
-        let releases = record.release_ms().is_some_and(|after| after <= ms);
-        if self.held.iter().any(|held| held.renews) {
-            self.lease.renew(cx.now());
-        } else if self.lease.has_lapsed(cx, &mut self.term, ms * MILLISECOND) {
-            let message = format!("its owner made no call for {ms} ms");
-            let error = Error::new(Code::LeaseExpired, message);
-            match releases {
-                true => self.release(cx, error),
-                false => self.fail(cx, error),
-            }
-        }
-    }
-
     /// Has the log keep what senders have opened, where their receivers alone could not vouch for it.
     fn note_tallies(&mut self, cx: &Context) {
         let tallies = (self.crew.as_mut()).map_or(Vec::new(), |crew| crew.take_unnoted(cx));
@@ -452,11 +435,6 @@ impl Steward {
         }
     }
 
-    fn next_look_at_lease(&self, cx: &Context) -> Option<Nanos> {
-        let length = self.term.value.as_ref()?.lease_ms()? * MILLISECOND;
-        Some(self.lease.next_look(cx, length))
-    }
-
     fn deadline(&self, cx: &Context) -> Option<Nanos> {
         let checking = self.draft.is_some() || self.held.iter().any(Held::awaits_checks);
         let own = [
@@ -489,6 +467,7 @@ impl Steward {
     pub fn close(mut self, cx: &mut Context, end: &End) {
         cx.set_timer(Timer::Steward(self.id), None);
         self.set_holding(cx, Holding::default());
+        self.lease.close(cx);
         self.recording.end_turn(cx, 0);
         self.scrap_draft(cx);
         if let Some(crew) = self.crew.take() {

@@ -152,8 +152,15 @@ impl Term {
     }
 
     pub fn hears_quorum(&self, cx: &Context) -> bool {
-        self.proposer
-            .has_quorum_of(|keeper| !cx.link().is_suspect(keeper))
+        self.has_quorum_of(|keeper| !cx.link().is_suspect(keeper))
+    }
+
+    pub fn has_quorum_of(&self, counts: impl Fn(HostId) -> bool) -> bool {
+        self.proposer.has_quorum_of(counts)
+    }
+
+    pub fn keepers(&self) -> impl Iterator<Item = HostId> + '_ {
+        self.proposer.keepers()
     }
 
     pub fn has_keeper(&self, host: HostId) -> bool {

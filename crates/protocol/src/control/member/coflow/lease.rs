@@ -9,6 +9,8 @@ pub struct Lease {
     period: Nanos,
     /// The earliest time for the next renewal, unless one is under way.
     due: Option<Nanos>,
+    /// There has been a reader since the last renewal started.
+    pub owed: bool,
 }
 
 impl Lease {
@@ -16,12 +18,18 @@ impl Lease {
     pub fn new(cx: &Context, lease_ms: u64, again: bool) -> Self {
         let period = lease_ms.saturating_mul(MILLISECOND) / 8;
         let due = Some(cx.now() + if again { 0 } else { period });
-        Self { period, due }
+        Self {
+            period,
+            due,
+            owed: false,
+        }
     }
 
     /// Returns false if a renewal is under way already.
     pub fn start_renewal(&mut self) -> bool {
-        self.due.take().is_some()
+        let starts = self.due.take().is_some();
+        self.owed &= !starts;
+        starts
     }
 
     pub fn end_renewal(&mut self, cx: &Context, renewed: bool) {
@@ -31,7 +39,8 @@ impl Lease {
 }
 
 impl Member {
-    pub fn note_reader(&self, cx: &mut Context) {
+    pub fn note_reader(&mut self, cx: &mut Context) {
+        self.lease.owed = true;
         if let Some(due) = self.lease.due {
             cx.hasten_timer(Timer::Renewal(self.ticket), due);
         }
