@@ -36,3 +36,36 @@ The first pays for [a synced write](bugs/read-flow-comes-back-changed.md), and t
 | Its p99 | 8.04, 6.22, 6.10 | 9.13, 6.83, 7.24 |
 
 Only the memory lies wholly outside 0.3.0's range. One read and the small stage's p99 were worse in each pair. Spark's benchmark and the real rack have not been timed.
+
+## The transport
+
+Simulated means in ms, just before 5021275. Runs in racks move by 5% with any change.
+
+| Workload | 0.3.0 | Fixed |
+|---|---|---|
+| rack, seeds 201 to 203 | 485.7, 472.5, 479.1 | 485.9, 473.0, 477.9 |
+| Seed 201 under `fifo-lm`, and `fair` | 828.6, 1,168 | 829.6, 1,168 |
+| In racks of 12 at 4:1 | 2,231, 1,602, 1,507 | 2,335, 1,553, 1,573 |
+| Seed 201 in those, under `fifo-lm` | 7,581 | 8,091 |
+| crowd, seed 201 | 1,097 | 1,097 |
+| In racks of 15 at 4:1 | 3,181 | 3,418 |
+| hall in racks of 40 at 4:1, seeds 701 to 703 | 276, 262, 291 | 251, 274, 287 |
+
+The two losses of 7% are each from one seed, and we did not find which rule causes them. These figures of `scripts/holds.py` moved, and the others stayed within 2%:
+
+| Figure | 0.3.0 | Fixed | Bound |
+|---|---|---|---|
+| Control bytes at 100 Mbit/s in racks of 12, in %, on seeds 1 and 11 to 13 | 0.996, 0.95, 1.00, 1.00 | 1.01, 0.96, 1.04, 1.01 | 1 |
+| Stale views in racks | 1.09 | 1.13 | 1.05 |
+| Shallow queues at 25 Gbps, without racks and in them | 1.76, 1.31 | 1.83, 1.59 | 2 |
+| The same at 1 Gbps in racks | 1.06 | 1.13 | 1.35 |
+| The longest wait of 8 by 8 across a core, ms | 501 | 271 | 690 |
+
+Real runs at d54ade5, on a machine whose cores were often taken away, from the scripts in `tests/faults/starving`:
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| Stages of 484 tiny flows in 12 s, at 1 Gbps | 435, 511, 312 | 297, 299, 300 |
+| Their control bytes, % | 1.25, 1.47, 0.88 | 0.90, 0.90, 0.90 |
+| The same stages at 10 Gbps | 377, 793, 265 | 472, 562, 653 |
+| An urgent stage of 3,000 tiny flows beside others, at 200 Mbit/s, s | 0.2, 0.2, 0.2 | 1.2, 1.0, 1.2 |

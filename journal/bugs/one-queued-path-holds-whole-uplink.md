@@ -20,6 +20,6 @@ is allowed on top of the limit. Its receiver's window bounds that, as it does a 
 
 **Cost.** A few pings while the uplink is backed up. On a slow uplink, bytes to a receiver that answers late for other reasons wait in the machine, in no order.
 
-**What is left.** A queue for one receiver that lets small packets pass, such as `fq_codel` under a class, shows nothing. If a ping and its copies are lost, the next follows after 8 s.
+**What is left.** A queue for one receiver that lets small packets pass, such as `fq_codel` under a class, shows nothing, and left the other stage 52% in simulated time. `nor_does_a_queue_that_lets_messages_pass` is expected to fail. The test machine's kernel had no such queue to try. If a ping and its copies are lost, the next follows after 8 s.
 
 **Test.** The script `one_queued_path_holds_whole_uplink.py`, and `a_queue_in_the_machine_to_some_receivers_holds_up_no_other` and `a_queue_in_the_machine_to_all_receivers_stays_short` in `transport/tests/starving.rs`.

@@ -11,7 +11,7 @@
 **Cost.** Beyond its first 512, a coflow moves about 1,500 tiny flows a second for each 100 Mbit/s. 5,000 flows of 1 kB at 100 Mbit/s take 3.1 s, where they took under 0.7 s.
 
 **Many senders.** Each kept to its own budget, so 200 senders of 200 tiny flows took 1.24% of their receiver's 100 Mbit/s. We first thought that needed a new frame. But a sender knows how many the coflow has,
-so its line begins with its part of what the receiver can afford, and grows as flows are served. An open coflow's senders are not known, and it is not covered.
+so its line begins with its part of what the receiver can afford, and grows as flows are served. Senders in different coflows, or in an open one, do not know of each other. That is still open, and `the_first_offers_of_many_senders_in_different_coflows_do_too` is expected to fail. Assuming many senders everywhere would only move the limit, so it needs a frame after all.
 
 **Bulk flows.** The first rule counted every offer and grant. Under 60 Mbit/s a quantum is less than 16 kB, so a bulk flow turned chatty, and waited when other messages had spent the budget. A developer found that by reading. Only a flow's first offer and last grant count now.
 

@@ -34,7 +34,7 @@ control bytes went from 0.99, 0.93 and 0.80% to 1.05, 0.97 and 0.92. One shared 
 | crowd | 1,097 | 1,096 |
 | hall in racks of 40 at 4:1, seeds 701 to 703 | 276, 262, 291 | 254, 266, 307 |
 
-Runs in racks move by 5% with any change. Crowd in racks took 2,690 under 0.3.0, and the new run had not ended after 30 minutes. `scripts/holds.py` misses the same one bound as 0.3.0, stale views in racks:
+Runs in racks move by 5% with any change. Crowd in racks had not ended after 30 minutes, but it needs about that long under 0.3.0 too. The search for a flow within the rack made it slower still, by going through every peer of each coflow, and now looks only at rack-mates. [Later figures](../cost-of-the-fixes.md#the-transport) have its mean. `scripts/holds.py` misses the same one bound as 0.3.0, stale views in racks:
 1.13, 1.07, 1.06 and 1.05 on four seeds, against 1.09, 1.08, 1.03 and 1.07. Shallow queues in racks went from 1.31 to 1.59 at 25 Gbps and from 1.06 to 1.13 at 1, on one seed.
 
 **Test.** The script `two_slow_senders_starve_healthy_stage.py`, and `slow_senders_leave_the_rest_of_a_downlink` and `throttled_senders_leave_the_rest_of_a_downlink` in `transport/tests/starving.rs`.

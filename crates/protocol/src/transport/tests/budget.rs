@@ -50,6 +50,16 @@ fn the_first_offers_of_many_senders_keep_control_bytes_under_a_hundredth() {
     }
 }
 
+/// An open bug: a sender knows only its own coflow's senders. See `journal/bugs/small-flows-pass-control-budget.md`.
+#[test]
+#[should_panic(expected = "percent of the link")]
+fn the_first_offers_of_many_senders_in_different_coflows_do_too() {
+    let mut net = Net::new(Policy::FifoTiers, 201, 1);
+    (1..=200).for_each(|sender| _ = net.start(&[sender], &[0; 200], 200));
+    let percent = net.control_percent();
+    assert!(percent < 1.0, "{percent} percent of the link");
+}
+
 impl Net {
     /// Runs stages of 484 tiny flows from host 1 to host 0, one after another, until `done`.
     fn run_short_stages(&mut self, done: impl Fn(&Self) -> bool) {

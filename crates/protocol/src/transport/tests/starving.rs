@@ -102,6 +102,10 @@ impl Net {
                 for (_, packet) in socket {
                     let bytes = match &packet {
                         Packet::Data(burst) => burst.length.into(),
+                        Packet::Datagram(_) if queue.lets_messages_pass => {
+                            self.deliver(0, to, packet);
+                            continue;
+                        }
                         Packet::Datagram(_) => 0,
                     };
                     let begins = queue.packets.back().map_or(self.now, |last| last.0);
@@ -122,6 +126,7 @@ impl Net {
 struct MachineQueue {
     slow: Vec<HostId>,
     times: u64,
+    lets_messages_pass: bool,
     /// When each leaves, its flow bytes and its receiver.
     packets: VecDeque<(Nanos, u64, HostId, Packet)>,
 }
@@ -142,6 +147,25 @@ fn a_queue_in_the_machine_to_some_receivers_holds_up_no_other() {
             100 * net.hosts[1].saved(healthy.ticket).1 / (6 * HALF_GIGABIT)
         });
     }
+}
+
+/// An open bug: pings do not show such a queue. See `journal/bugs/one-queued-path-holds-whole-uplink.md`.
+#[test]
+#[should_panic(expected = "percent of the uplink")]
+fn nor_does_a_queue_that_lets_messages_pass() {
+    let mut net = net(Policy::FifoTiers, 3);
+    let mut queue = MachineQueue {
+        slow: vec![2],
+        times: 100,
+        lets_messages_pass: true,
+        ..MachineQueue::default()
+    };
+    net.start(&[0], &[2], HALF_GIGABIT);
+    net.run_behind_queue(&mut queue, SECOND);
+    let healthy = net.start(&[0], &[1], 100 * HALF_GIGABIT);
+    net.run_behind_queue(&mut queue, 7 * SECOND);
+    let share = 100 * net.hosts[1].saved(healthy.ticket).1 / (6 * HALF_GIGABIT);
+    assert!(share > 70, "{share} percent of the uplink");
 }
 
 #[test]
