@@ -44,6 +44,8 @@ pub enum Hold {
     /// For members to check the batch at this position in the log.
     Added {
         position: u32,
+        /// This call put it there, so no earlier one has been answered.
+        is_first: bool,
         since: Nanos,
         until: Nanos,
     },
@@ -80,11 +82,22 @@ impl Held {
         matches!(self.hold, Hold::Admission { until } if now < until)
     }
 
-    /// Where its batch or reroute is in the log, and when the call came.
+    /// When a call for a batch or a reroute stops waiting for silent senders.
+    pub fn grace_until(&self) -> Option<Nanos> {
+        match self.hold {
+            Hold::Added { since, .. } => Some(since + SENDERS_GRACE),
+            _ => None,
+        }
+    }
+
+    /// Where it has put a batch or a reroute in the log, and when.
     pub fn addition(&self) -> Option<(u32, Nanos)> {
         match self.hold {
             Hold::Added {
-                position, since, ..
+                position,
+                since,
+                is_first: true,
+                ..
             } => Some((position, since)),
             _ => None,
         }
@@ -161,6 +174,7 @@ impl Steward {
         match ask.op {
             Op::Add(entry) | Op::Reroute(entry) => {
                 let entry = self.with_rights_of(&ask.caller, record, entry)?;
+                let before = self.term.log.len();
                 let position = match entry.batch_number() {
                     Some(number) => self.add(cx, record, number, entry)?,
                     None => self.reroute(cx, record, &ask.caller, entry)?,
@@ -168,6 +182,7 @@ impl Steward {
                 let (since, until) = (cx.now(), cx.now() + cx.link().patience().max(SENDERS_GRACE));
                 return Ok(Hold::Added {
                     position,
+                    is_first: position >= before,
                     since,
                     until,
                 });
@@ -390,6 +405,7 @@ impl Steward {
                     position,
                     since,
                     until,
+                    ..
                 },
                 Some(crew),
             ) if !decided => {

@@ -30,7 +30,6 @@ use self::lease::Lease;
 use self::readings::Recording;
 use self::receivers::Receivers;
 use self::term::{Outcome, Term};
-use super::config::SENDERS_GRACE;
 use super::context::{Context, Stewardship, Timer};
 use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
@@ -453,12 +452,11 @@ impl Steward {
             .held
             .iter()
             .map(|held| held.deadline(self.term.chosen.number));
-        let graces = self.held.iter().filter_map(Held::addition);
         let ahead = own
             .into_iter()
             .chain(held)
             .flatten()
-            .chain(graces.map(|(_, since)| since + SENDERS_GRACE))
+            .chain(self.held.iter().filter_map(Held::grace_until))
             .filter(|&at| at > cx.now());
         earlier(ahead.min(), self.term.deadline(cx))
     }
