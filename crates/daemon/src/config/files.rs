@@ -6,10 +6,15 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
 use rustix::process::geteuid;
 
 /// Only its owner can open the file.
 pub const PRIVATE: u32 = 0o600;
+
+const ACL: &str = "system.posix_acl_access";
+const ACL_BYTES_MAX: usize = 64 << 10;
 
 /// Creates a private file. It never replaces one.
 pub fn create(path: &Path, text: &str) -> Result<()> {
@@ -21,7 +26,7 @@ pub fn create(path: &Path, text: &str) -> Result<()> {
 }
 
 /// Replaces a file in one step, or the one that it links to. Where hosts run in place it may be the
-/// daemon's, so it keeps its owner. `mode` is given the old one's, if there is one.
+/// daemon's, so it keeps its owner and ACL. `mode` is given the old one's, if there is one.
 pub fn replace(path: &Path, text: &str, mode: impl Fn(Option<&fs::Metadata>) -> u32) -> Result<()> {
     let replace = || {
         let path = path.canonicalize().unwrap_or_else(|_| path.into());
@@ -33,6 +38,7 @@ pub fn replace(path: &Path, text: &str, mode: impl Fn(Option<&fs::Metadata>) -> 
             let owned = fchown(&file, owner, Some(old.gid()));
             // Anyone but root can give it only to a group of its own.
             owner.map_or(Ok(()), |_| owned)?;
+            copy_acl(&path, &file)?;
             file.set_permissions(Permissions::from_mode(mode(Some(old))))?;
         }
         file.sync_all()?;
@@ -40,6 +46,18 @@ pub fn replace(path: &Path, text: &str, mode: impl Fn(Option<&fs::Metadata>) -> 
         sync_name(&path)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives a file the ACL that `from` has, or none if that has none.
+pub fn copy_acl(from: &Path, to: &File) -> io::Result<()> {
+    let mut acl = vec![0; ACL_BYTES_MAX];
+    match getxattr(from, ACL, &mut acl[..]) {
+        Ok(length) => Ok(fsetxattr(to, ACL, &acl[..length], XattrFlags::empty())?),
+        Err(_) => match fremovexattr(to, ACL) {
+            Ok(()) | Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+            Err(error) => Err(error.into()),
+        },
+    }
 }
 
 /// Where [`replace`] writes a file before it takes this name.

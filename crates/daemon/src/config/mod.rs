@@ -19,6 +19,7 @@ use tagflow_protocol::transport::Policy;
 use tagflow_protocol::{HostId, MILLISECOND};
 
 pub use directories::{Directories, state_directories};
+pub use files::copy_acl;
 pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList};
 pub(crate) use keys::key_pair;

@@ -8,14 +8,13 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rustix::fs::{PROC_SUPER_MAGIC, XattrFlags, fremovexattr, fsetxattr, getxattr, statfs};
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use rustix::io::Errno;
+use tagflow_daemon::config::copy_acl;
 use tempfile::NamedTempFile;
 
 /// As many as the kernel follows.
 const LINKS_MAX: usize = 40;
-const ACL: &str = "system.posix_acl_access";
-const ACL_BYTES_MAX: usize = 64 << 10;
 
 pub enum Destination {
     /// A device, a pipe, or a file that some process has open, as /dev/stdout names one.
@@ -93,18 +92,9 @@ fn in_place(path: &Path, found: Option<Metadata>) -> io::Result<File> {
 /// Gives a file the owners, mode and ACL of the one that it replaces, and never opens it to more users.
 fn take_rights(file: &File, name: &Path, old: &Metadata) {
     let same_group = fchown(file, None, Some(old.gid())).is_ok();
-    let mut acl = vec![0; ACL_BYTES_MAX];
     // With an ACL, the group's bits are a mask, which may allow more than the group had.
-    let same_acl = match getxattr(name, ACL, &mut acl[..]) {
-        Ok(length) => {
-            same_group && fsetxattr(file, ACL, &acl[..length], XattrFlags::empty()).is_ok()
-        }
-        Err(_) => matches!(
-            fremovexattr(file, ACL),
-            Ok(()) | Err(Errno::NODATA | Errno::NOTSUP)
-        ),
-    };
-    let mode = old.mode() & if same_group && same_acl { 0o777 } else { 0o707 };
+    let same_acl = same_group && copy_acl(name, file).is_ok();
+    let mode = old.mode() & if same_acl { 0o777 } else { 0o707 };
     // Only root may give a file away, and some file systems have no modes.
     let _ = file.set_permissions(Permissions::from_mode(mode));
     let _ = fchown(file, Some(old.uid()), None);
