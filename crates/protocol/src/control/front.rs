@@ -475,6 +475,13 @@ impl Control {
                 ". Start, replace or remove {}, unless this host is cut off or off their list",
                 hosts.join(", ")
             );
+        } else if let Some(call) = call {
+            // One that cannot write its disk answers probes, and does not vote.
+            let keepers = BTreeSet::from_iter(self.cx.placement().keepers_in_sets(call.id));
+            let hosts = Vec::from_iter(keepers.iter().map(HostId::to_string)).join(" ");
+            message += &format!(
+                ". Mend, replace or remove any that `tagflow fleet {hosts}` finds silent or faulty"
+            );
         }
         if let Some(disk) = call.and_then(|call| self.keeper.awaited_disk(&self.cx, call.id)) {
             message = format!(
