@@ -101,7 +101,9 @@ class Maintenance:
         self.client.recorder.write("fault", fault)
 
     def remove(self) -> None:
-        together(*[partial(self.at, host, "drain", "--wait") for host in ADDED])
+        """The list from before the racks still counts, so the last host's gate would stay shut for the retention time."""
+        together(*[partial(self.at, host, "drain", "--wait") for host in ADDED[:-1]])
+        self.at(ADDED[-1], "drain")
         start, path = time.time(), self.daemons.data / "hosts.txt"
         for _ in ADDED:
             daemon = self.daemons.running.pop()

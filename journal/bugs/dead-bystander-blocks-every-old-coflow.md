@@ -10,5 +10,6 @@
 
 **What stays.** With `--changed`, all hosts start with a changed list, and every older coflow still waits for the dead one. They look just like hosts that were restored to before an earlier change, under which the dead one alone remembers a verdict.
 We considered asking only for all keepers under the two known lists. That is wrong if the verdict was reached under a third, so the wait stays. A reload has no such cost.
+We also considered having `init` write each list's predecessor into it. But hosts are removed by hand, and a list that named the wrong one would be believed.
 
 **Tests.** `tests/faults/stopping/dead_bystander_blocks_every_old_coflow.py`, `lineage::a_host_that_has_never_started_holds_up_only_the_coflows_that_it_keeps`.

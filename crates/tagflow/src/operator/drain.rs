@@ -88,8 +88,7 @@ fn obstacles(host: HostId, fleet: &[FleetHost], previous: &[PreviousHost]) -> Ve
     let leaving = peers(|peer| peer.condition == Condition::Draining);
     let behind = peers(|peer| (peer.vitals.as_ref()).is_some_and(|it| it.handovers_left > 0));
     let vitals = fleet.iter().filter_map(|peer| peer.vitals.as_ref());
-    let removed = BTreeSet::from_iter(vitals.flat_map(|it| &it.removed_hosts).copied());
-    let removed = Vec::from_iter(removed);
+    let removed = Vec::from_iter(vitals.flat_map(|it| &it.removed_hosts).copied());
     let gone = BTreeSet::from_iter([&*dead, &leaving, &behind, &removed].concat());
 
     let present = || fleet.iter().map(|peer| (peer.host, peer.rack.clone()));
@@ -102,21 +101,19 @@ fn obstacles(host: HostId, fleet: &[FleetHost], previous: &[PreviousHost]) -> Ve
         let down = Vec::from_iter(gone.iter().copied().filter(|&peer| list.contains(peer)));
         list.contains(host) && list.share_that_needs(host, &down) >= NEGLIGIBLE_SHARE
     };
-    if !needs(&roster(present())) && !needs(&before) {
+    let is_needed = needs(&roster(present()));
+    if !is_needed && !needs(&before) {
         return Vec::new();
     }
     let steps = [
         ("start, replace or remove", dead, ""),
         ("remove", leaving, ", or cancel the drain there"),
         ("let", behind, " catch up"),
-        (
-            "wait out `limits.retention_ms` from the removal of",
-            removed,
-            "",
-        ),
     ];
     let steps = steps.into_iter().filter(|(_, hosts, _)| !hosts.is_empty());
-    Vec::from_iter(steps.map(|(verb, hosts, end)| format!("{verb} {}{end}", host_ranges(&hosts))))
+    let steps = steps.map(|(verb, hosts, end)| format!("{verb} {}{end}", host_ranges(&hosts)));
+    let wait = "wait out limits.retention_ms from the last change of the host list";
+    Vec::from_iter(steps.chain((!is_needed).then(|| wait.into())))
 }
 
 fn roster(hosts: impl Iterator<Item = (HostId, Option<String>)>) -> Roster {
@@ -175,7 +172,7 @@ mod tests {
         let mut grown = fleet(8, 1, &[]);
         grown[1].condition = Condition::Silent;
         assert!(obstacles(0, &grown, &[]).is_empty());
-        assert_eq!(obstacles(0, &grown, &previous(4, 1)).len(), 1);
+        assert_eq!(obstacles(0, &grown, &previous(4, 1)).len(), 2);
         assert!(obstacles(7, &grown, &previous(4, 1)).is_empty());
     }
 }

@@ -535,6 +535,12 @@ fn four_of_six_may_not() {
     assert!(!rules(6, 0b1111).with(|r| r.in_turn = true).holds());
 }
 
+#[test]
+#[ignore = "takes hours, and has not yet been run to its end"]
+fn three_of_six_may_forget_while_terms_race() {
+    assert!(rules(6, 0b111).holds());
+}
+
 /// Each takes from a minute to half an hour.
 macro_rules! longer_races {
     ($($name:ident: $rules:expr,)*) => {
