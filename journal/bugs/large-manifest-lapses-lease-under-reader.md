@@ -9,7 +9,8 @@
 **Fix.** A lapse takes a roll call (`steward/roll_call.rs`) of the receivers, the hosts where the owner has called, and the keepers. Each host first sends any renewal that it owes, and any call that is still looking for the steward.
 Its answer follows those in the stream. The question is `Check` and the answer `Vacant`, so a host of 0.3.0 answers too, behind the renewals that it has already sent.
 
-The same mistake was in two more places. A backlog in the other direction held up the owner's answer while the lease ran, so it now starts once that is acknowledged. And a read that began and ended while a renewal was under way renewed nothing.
+The same mistake was in other places. A backlog in the other direction held up the owner's answer while the lease ran, so it now starts once that is acknowledged. And a read that began and ended while a renewal was under way renewed nothing.
+After a takeover, a short lease ended before the waiter's host had found the new steward. No lease now lapses within 6 s of a takeover.
 
 A lane of their own for renewals would need another link header, and would not help with a cut.
 
@@ -19,4 +20,4 @@ A lane of their own for renewals would need another link header, and would not h
 A delay of an answer that ends before the first look, an eighth of the lease later, is not seen. The lease then counts from when the answer was sent.
 
 **Tests.** `large_manifest_lapses_lease_under_reader.py`, and in `leases::`: `a_backlog_toward_the_steward_lapses_no_lease_under_a_reader_or_a_waiter`,
-`a_lease_starts_when_its_answer_has_come_through_a_backlog` and `a_reader_that_is_cut_off_keeps_the_lease_until_its_host_is_lost`.
+`a_lease_starts_when_its_answer_has_come_through_a_backlog`, `a_new_steward_gives_a_waiter_time_to_find_it` and `a_reader_that_is_cut_off_keeps_the_lease_until_its_host_is_lost`.

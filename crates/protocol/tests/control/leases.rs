@@ -192,6 +192,25 @@ fn a_backlog_toward_the_steward_lapses_no_lease_under_a_reader_or_a_waiter() {
 }
 
 #[test]
+fn a_new_steward_gives_a_waiter_time_to_find_it() {
+    for host in 3..12 {
+        let mut cluster = Cluster::new(12);
+        let (id, mut submit) = (cluster.id(), leased(200));
+        if let Call::Submit { whole, .. } = &mut submit {
+            *whole = None;
+        }
+        cluster.ok(0, id, submit);
+        cluster.start(host, id, Call::Wait);
+        cluster.sleep(SECOND + u64::from(host) * 100 * MILLISECOND);
+        cluster.kill(0);
+        // Another call may be the first to find that the steward has gone.
+        cluster.start(1, id, Call::Status);
+        cluster.sleep(15 * SECOND);
+        assert!(!cluster.ok(1, id, Call::Status).released, "host {host}");
+    }
+}
+
+#[test]
 fn a_lease_starts_when_its_answer_has_come_through_a_backlog() {
     let mut cluster = slow_cluster();
     let start_backlog = clog(&mut cluster, (0, 3), 3);

@@ -18,6 +18,9 @@ use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 /// The steward looks at a lease this many times in its length, and as often again in its last
 /// stretch. If a look is late by one such step, the steward was paused, and the lease starts afresh.
 const STEPS: u64 = 8;
+/// A term that takes over does not know where the owner waits. That host finds it within so many
+/// patiences, so the lease lasts at least as long.
+const PATIENCES_TO_BE_FOUND: u64 = 6;
 
 #[derive(Default)]
 pub struct Lease {
@@ -162,7 +165,9 @@ impl Steward {
         }
         // A term that takes over gathers its crew once its first write is chosen.
         let is_renewed = self.held.iter().any(|held| held.renews);
-        let Some(crew) = self.crew.as_ref().filter(|_| !is_renewed) else {
+        let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(ms * MILLISECOND);
+        let is_found = |crew: &&Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
+        let Some(crew) = self.crew.as_ref().filter(is_found).filter(|_| !is_renewed) else {
             return self.lease.renew(cx.now());
         };
         if (self.lease).has_lapsed(cx, (self.id, &mut self.term, crew), ms * MILLISECOND) {
