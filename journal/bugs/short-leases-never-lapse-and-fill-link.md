@@ -11,7 +11,7 @@
 
 A stalled disk does not show in a probe, and need not: the owner's call reaches the steward, and the lease does not run while it is held. A budget for the eight writes would have made a lease's length grow with the number of coflows.
 
-**Cost.** A lapse takes two writes, where 0.3.0 took one. Thousands that end together can run a lease or two long: the 5,000 were gone 4 s after their owner.
+**Cost.** A lapse takes two writes, where 0.3.0 took one. Thousands that end together can run a few leases long: on a busy machine the 5,000 were gone 4 to 12 s after their owner.
 
 **Tests.** `short_leases_never_lapse_and_fill_link.py`, which without the fix fails only on a busy machine. In `leases::`, `many_short_leases_cost_little_while_they_run_and_all_lapse` always does.
 `a_lease_lapses_among_hosts_that_are_always_slow` and `a_lease_starts_afresh_after_a_brief_lack_of_quorum_that_ends_before_it` guard the new rule.

@@ -41,6 +41,9 @@ with Cluster(6) as c:
         waits[-1].sendall((head % (new_id(), len(body)) + body).encode())
         time.sleep(0.002)
     time.sleep(3)
+    until = time.monotonic() + 60
+    while live() <= 0.9 * count and time.monotonic() < until:
+        time.sleep(0.5)
     admitted = live()
     assert admitted > 0.9 * count, admitted
     for wait in waits:
