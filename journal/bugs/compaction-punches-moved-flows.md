@@ -8,4 +8,4 @@
 
 **Fix.** The segment's end is recorded after the last move, so until then it holds nothing that could be punched. That order had come in a little earlier, [for another reason](damaged-journal-deletes-flows.md), and the first fix had not seen this bug.
 
-**Tests.** `compaction_punches_moved_flows.py`.
+**Tests.** `compaction_punches_moved_flows.py`, and `a_discard_amid_a_compactions_moves_punches_none_that_are_to_come`.

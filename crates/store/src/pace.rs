@@ -14,6 +14,8 @@ const SYNC_SHARE: u32 = 12;
 /// With less, headers, padding and wake-ups would take a large share.
 const LEAST_LOAD_BYTES: usize = 128 << 10;
 const MOST_LOAD_BYTES: usize = 4 * BUFFER_BYTES;
+/// The time of a shorter write is mostly the device's delay.
+pub const LEAST_TIMED_BYTES: usize = LEAST_LOAD_BYTES / 2;
 
 /// Two writers keep a device busy, and more would only lengthen its queue. Where a write is a
 /// copy, it takes more threads to match a fast link.
@@ -70,8 +72,7 @@ impl Pace {
             self.short_load = (self.short_load * 7 + timing.write + timing.sync) / 8;
         }
         let shown = timing.bytes as f64 / timing.write.as_secs_f64().max(1e-6);
-        // The time of a short write is mostly the device's delay.
-        if timing.bytes >= LEAST_LOAD_BYTES / 2 {
+        if timing.bytes >= LEAST_TIMED_BYTES {
             // A geometric mean, so that one late thread counts for little.
             let afresh = self.is_stale(now) || (self.wants_sample(now) && shown > 4.0 * self.rate);
             let weight = if afresh { 1.0 } else { 0.25 };

@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 use tagflow_protocol::FlowKey;
 
 use crate::batch::Batch;
+use crate::pace::LEAST_TIMED_BYTES;
 use crate::seat::Seat;
 use crate::volume::VolumeId;
 
@@ -84,7 +85,7 @@ impl<'a> Placement<'a> {
         if slow.is_some()
             && seat.pace.wants_sample(self.now)
             && seat.writing == 0
-            && !batch.is_small()
+            && (!batch.is_small() || batch.bytes() >= LEAST_TIMED_BYTES)
         {
             return Some(batch.due);
         }

@@ -90,7 +90,8 @@ with Cluster(4) as c:
     try:
         for disk in disks:
             os.mkdir(disk)
-            run("mkfs.ext4", "-q", "-b", "4096", disk + ".image", "100M")
+            # On a smaller one, padding would be compacted away before the turns.
+            run("mkfs.ext4", "-q", "-b", "4096", disk + ".image", "1G")
             run("mount", "-o", "loop", disk + ".image", disk)
         c.boot(configure)
         # Many coflows, since one's flows may all have the same home.
@@ -129,7 +130,10 @@ with Cluster(4) as c:
             old = segments(disk)
             if "--control" not in sys.argv:
                 release()
-            time.sleep(15)
+            end = time.time() + 14
+            while time.time() < end and not old - segments(disk):
+                time.sleep(0.1)
+            time.sleep(1)
             compacted.append(bool(segments(disk) - old))
         restart_with(disks)
         release()

@@ -483,3 +483,43 @@ fn an_undeclared_flow_leaves_its_own_batch_the_room_that_was_declared() {
     source_appears(&mut cluster);
     assert_eq!(failure(&mut cluster, id), None);
 }
+
+#[test]
+fn tiny_flows_reserve_room_for_their_entries() {
+    for (disk, expected) in [(5, Some(Code::NoSpace)), (20, None)] {
+        let mut cluster = with_disk(disk);
+        cluster.flow_bytes = 1;
+        let batch = declaring(&[3; 200], Some(200));
+        assert_eq!(outcome(&mut cluster, batch), expected);
+    }
+}
+
+#[test]
+fn a_cancelled_coflow_is_charged_for_its_unfinished_flows() {
+    let mut cluster = with_quota(FLOW_BYTES + FLOW_BYTES / 2);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, declaring(&[1], None));
+    cluster.kill(1);
+    let flows = cluster.disks.get_mut(&2).unwrap().flows.values_mut();
+    flows.for_each(|flow: &mut StoredFlow| flow.durable = FLOW_BYTES * 9 / 10);
+    cluster.boot(2);
+    cluster.sleep(3 * SECOND);
+    cluster.ok(0, id, Call::Cancel);
+    cluster.sleep(3 * SECOND);
+    let next = declaring(&[3], Some(FLOW_BYTES));
+    assert_eq!(outcome(&mut cluster, next), Some(Code::OverQuota));
+}
+
+#[test]
+fn a_source_that_has_grown_past_the_quota_is_not_fetched_again() {
+    let mut cluster = with_quota(2 * FLOW_BYTES);
+    let id = cluster.submit(0, declaring(&[3], None));
+    assert_eq!(failure(&mut cluster, id), None);
+    cluster.disks.get_mut(&2).unwrap().flows.clear();
+    cluster.files.insert("data-3".into(), Some(7));
+    cluster.flow_bytes = 10 * FLOW_BYTES;
+    cluster.boot(2);
+    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Unavailable);
+    assert_eq!(cluster.stored_bytes(2), 0);
+}

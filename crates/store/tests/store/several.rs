@@ -185,6 +185,24 @@ fn a_disk_whose_writes_prove_slow_gets_no_more_flows() {
 }
 
 #[test]
+fn a_disk_that_only_seemed_slow_gets_flows_again() {
+    let disks = disks(2);
+    disks[0].state().block_time = Duration::from_millis(10);
+    let (mut host, mut round) = (open(&disks), 0);
+    let mut gets_any = |host: &mut Host| {
+        round += 2;
+        (0..12).for_each(|index| host.save(Flow::new(round, index, 100_000)));
+        let before = written(host)[0];
+        save_flows(host, round + 1);
+        (0..2).for_each(|n| host.store.discard(Flow::new(round + n, 0, 0).key.ticket));
+        written(host)[0] > before
+    };
+    eventually("it is left out", || !gets_any(&mut host));
+    disks[0].state().block_time = Duration::ZERO;
+    eventually("it is used", || gets_any(&mut host));
+}
+
+#[test]
 fn space_adds_up_and_a_full_disk_leaves_its_flows_to_the_others() {
     let disks = disks(2);
     disks[0].state().capacity = Some(100 << 20);

@@ -319,3 +319,54 @@ fn padding_takes_no_room_that_was_promised() {
     }
     flows.iter().for_each(|flow| host.assert_holds(*flow));
 }
+
+#[test]
+fn the_last_of_a_cap_is_left_to_compactions_and_an_older_segment_may_pass_it() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    for index in 0..200 {
+        host.save(Flow::new(2, index, 12_000));
+        host.save(Flow::new(1, index, 8_000));
+    }
+    let held = host.store.stats().disk_bytes;
+    host.store.close();
+    let options = Options {
+        capacity_bytes: Some(held + held / 100),
+        ..Options::default()
+    };
+    let host = Host::on(&disk, options);
+    assert_eq!(host.store.free_bytes(), 0);
+    host.store.discard(Flow::new(2, 0, 0).key.ticket);
+    host.store.commit();
+    eventually("it is compacted", || {
+        host.store.stats().disk_bytes < held / 2
+    });
+    (0..200).for_each(|index| host.assert_holds(Flow::new(1, index, 8_000)));
+}
+
+#[test]
+fn a_discard_amid_a_compactions_moves_punches_none_that_are_to_come() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let kept = Vec::from_iter((0..40_000).map(|index| Flow::new(1, index, 100)));
+    for flow in &kept {
+        host.append(*flow, 0..100);
+        host.append(Flow::new(2, flow.key.flow.index, 500), 0..500);
+    }
+    host.wait_for_pieces();
+    let held = host.store.stats().disk_bytes;
+    // With so little free space, every commit looks for holes.
+    disk.state().capacity = Some(held as usize + (24 << 20));
+    host.store.discard(Flow::new(2, 0, 0).key.ticket);
+    let deadline = std::time::Instant::now() + crate::PATIENCE;
+    // Those are moved first.
+    let mut discarded = kept[..10_000].iter().cycle();
+    while host.store.stats().disk_bytes > held / 2 && std::time::Instant::now() < deadline {
+        host.store.discard_flow(discarded.next().unwrap().key);
+        host.set("key", None);
+        std::thread::sleep(std::time::Duration::from_micros(500));
+    }
+    kept[10_000..]
+        .iter()
+        .for_each(|flow| host.assert_holds(*flow));
+}
