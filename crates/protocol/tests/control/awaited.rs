@@ -280,3 +280,47 @@ fn so_it_may_if_a_receiver_restarts_after_it() {
         completes(&mut cluster, id);
     }
 }
+
+#[test]
+fn a_receiver_whose_fault_a_reroute_explains_has_its_reservation_again() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    let mut batch = shuffle(&[7], &[3]);
+    batch.groups[0].senders[0].late = true;
+    cluster.files.insert("data-7".into(), None);
+    cluster.ok(0, id, Call::Add { number: 1, batch });
+    let reserved = |cluster: &Cluster| cluster.hosts[&3].stats().bytes_reserved;
+    assert_eq!(reserved(&cluster), FLOW_BYTES);
+    // Its sender comes back with other bytes, and nobody hears it say so.
+    cluster.files.insert("data-1".into(), Some(9));
+    let others = (0..8).filter(|&to| to != 3).map(|to| (3, to));
+    cluster.network.cuts.extend(others.chain([(1, 4)]));
+    cluster.replace(1);
+    cluster.sleep(10 * SECOND);
+    for capacity in [0, 1 << 30] {
+        cluster.on(3, |host, now| host.handle_free_space(now, capacity));
+    }
+    assert_eq!(reserved(&cluster), 0);
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.network.cuts.clear();
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);
+    assert_eq!(reserved(&cluster), FLOW_BYTES);
+}
+
+#[test]
+fn a_full_host_that_gains_nothing_by_a_reroute_fails_nothing() {
+    for (senders, receivers) in [(&[(1, 6)][..], &[][..]), (&[], &[(4, 6)]), (&[(3, 6)], &[])] {
+        let mut cluster = Cluster::new(8);
+        let (id, batch) = (cluster.id(), shuffle(&[1, 3], &[3, 4]));
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.sleep(SECOND);
+        cluster.capacities.insert(3, cluster.stored_bytes(3));
+        cluster.report_space(3);
+        cluster.ok(5, id, reroute(0, senders, receivers));
+        cluster.sleep(5 * SECOND);
+        cluster.ok(5, id, Call::Seal);
+        completes(&mut cluster, id);
+    }
+}

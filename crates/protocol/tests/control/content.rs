@@ -284,3 +284,30 @@ fn so_does_one_that_has_just_started_and_is_sent_its_share_twice() {
         assert!(matches!(found, Response::Located { original: true, .. }));
     }
 }
+
+/// The sender's offers are held up, so the pauses between checks grow. Then the receiver forgets one.
+#[test]
+fn a_restart_ends_the_long_pause_between_checks() {
+    let mut cluster = Cluster::new(6);
+    let id = crate::reroutes::saved_and_open(&mut cluster);
+    cluster.network.cuts.insert((1, 3));
+    cluster.boot(1);
+    cluster.sleep(6 * SECOND);
+    cluster.ok(0, id, Call::Seal);
+    cluster.sleep(34 * SECOND);
+    cluster.network.cuts.clear();
+    let fingerprint = |cluster: &Cluster| {
+        let mut records = cluster.disks[&1].records.iter();
+        records.find(|it| it.0[1] == 7).map(|it| it.1.clone())
+    };
+    // The sender stores it anew when its offers have been acknowledged.
+    let (before, until) = (fingerprint(&cluster), cluster.now + 10 * SECOND);
+    while fingerprint(&cluster) == before {
+        assert!(cluster.step(until));
+    }
+    cluster.boot(3);
+    let (start, checks) = (cluster.now, cluster.checks);
+    assert_eq!(outcome(&mut cluster, id), Ok(()));
+    assert!(cluster.checks > checks);
+    assert!(cluster.now - start < 8 * SECOND, "{}", cluster.now - start);
+}

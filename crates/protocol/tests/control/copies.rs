@@ -283,3 +283,24 @@ fn a_receiver_that_was_out_of_reach_does_not_blame_its_sender_when_it_is_back() 
     let read = cluster.finish(request);
     assert!(matches!(read, Response::Located { .. }), "{read:?}");
 }
+
+#[test]
+fn a_receiver_that_nobody_hears_answers_the_reader_of_a_lost_copy() {
+    for hears in [false, true] {
+        let (mut cluster, id) = complete(&[1]);
+        for other in [0, 1, 3, 4, 5] {
+            cluster.network.cuts.insert((2, other));
+            cluster.network.cuts.extend((!hears).then_some((other, 2)));
+        }
+        damage(&mut cluster, id);
+        let start = cluster.now;
+        assert_eq!(read(&mut cluster, id, 0), Err(Code::Unavailable));
+        assert!(
+            cluster.now - start < 150 * SECOND,
+            "{}",
+            cluster.now - start
+        );
+        cluster.network.cuts.clear();
+        assert_eq!(read(&mut cluster, id, 0), Ok(0));
+    }
+}

@@ -156,6 +156,8 @@ fn own_bytes(entries: impl Iterator<Item = Receives>) -> u64 {
 struct Open {
     batches: BTreeMap<u32, Batch>,
     sums: Sums,
+    /// The coflow is doomed, so they count for nothing. A reroute may yet save it.
+    are_lapsed: bool,
 }
 
 #[derive(Default)]
@@ -167,7 +169,13 @@ pub struct Reserves {
 
 impl Reserves {
     pub fn sums(&self) -> Sums {
-        (self.open.as_ref()).map_or_else(Sums::default, |open| open.sums)
+        let open = self.open.as_ref().filter(|open| !open.are_lapsed);
+        open.map_or_else(Sums::default, |open| open.sums)
+    }
+
+    /// What they would be, if they have lapsed.
+    pub fn lapsed(&self) -> Option<Sums> {
+        Some(self.open.as_ref().filter(|open| open.are_lapsed)?.sums)
     }
 
     /// The sums with these parts added, but for batches whose flows `is_saved` all.
@@ -177,7 +185,7 @@ impl Reserves {
         is_saved: impl Fn(FlowId) -> bool,
     ) -> Sums {
         let (mut sums, mut changed) = (self.sums(), BTreeMap::new());
-        for part in parts {
+        for part in parts.filter(|_| self.lapsed().is_none()) {
             let batch = changed.entry(part.batch).or_insert_with(|| {
                 let old = (self.open.as_ref()).and_then(|open| open.batches.get(&part.batch));
                 sums = sums - old.map_or_else(Sums::default, Batch::sums);
@@ -226,6 +234,10 @@ impl Reserves {
             false => entry.unsaved += 1,
         };
         self.edit(flow.batch, |batch| batch.edit(flow.index, change));
+    }
+
+    pub fn set_lapsed(&mut self, are_lapsed: bool) {
+        (self.open.iter_mut()).for_each(|open| open.are_lapsed = are_lapsed);
     }
 
     pub fn give_up(&mut self) {

@@ -81,6 +81,15 @@ impl Room {
         }
     }
 
+    /// What the coflow would need to have its lapsed reservations again.
+    pub fn with_lapsed(&self) -> Option<Demand> {
+        let (mut charge, sums) = (self.charge, self.reserves.lapsed()?);
+        charge.declared = narrow(sums.declared);
+        charge.allowed = charge.allowed.min(self.uncovered(sums));
+        let receives = true;
+        Some(Demand { charge, receives })
+    }
+
     /// What the coflow would need with these parts added.
     pub fn with<'a>(
         &self,

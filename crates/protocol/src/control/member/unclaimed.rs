@@ -53,6 +53,7 @@ impl Members {
         let has_bytes = !member.incoming.is_empty() || self.all.stored.contains_key(&ticket);
         match code {
             Code::Released => self.leave(cx, net, ticket),
+            Code::Unavailable => member.is_stranded = member.tie.is_seeking(),
             // The keepers have chosen another ticket, or none.
             Code::NotFound if !member.admission.is_stored() => self.leave(cx, net, ticket),
             Code::NotFound | Code::Expired if !has_bytes => self.leave(cx, net, ticket),

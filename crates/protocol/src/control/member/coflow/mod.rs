@@ -87,6 +87,8 @@ pub struct Member {
     fetch_at: Option<Nanos>,
     /// It has asked for flows again, and does not have them all yet.
     fetching: bool,
+    /// It has asked for a steward in vain, since its last share.
+    pub is_stranded: bool,
     given_up: Option<Box<GivenUp>>,
     check_at: Nanos,
     /// The bytes stored by the last check.
@@ -131,6 +133,7 @@ impl Member {
             polled: false,
             fetch_at: None,
             fetching: false,
+            is_stranded: false,
             given_up: None,
             check_at: Nanos::MAX,
             stored_bytes: 0,
@@ -215,7 +218,7 @@ impl Member {
             Some(brief.ballot.host),
             Watch::Loose,
         );
-        (self.reported, self.upto) = (None, 0);
+        (self.reported, self.upto, self.is_stranded) = (None, 0, false);
         (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);
         if let Some(key) = self.admission.key().or(brief.key) {
             self.admission.hear(key);
@@ -541,7 +544,13 @@ impl Member {
         }
     }
 
-    pub fn on_answer(&mut self, cx: &mut Context, all: &Resources, net: &Port, question: Question) {
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &Port,
+        question: Question,
+    ) {
         match question {
             Question::Report => (self.polled, self.report_at) = (true, Some(cx.now())),
             Question::Check => self.check(cx, all, net),

@@ -9,7 +9,7 @@ use crate::control::member::source::source_changed;
 use crate::control::member::state::Past;
 use crate::control::message::{Message, Share, ToMember, ToSteward};
 use crate::io::Output;
-use crate::request::Error;
+use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
 
@@ -89,7 +89,7 @@ impl Member {
     }
 
     /// Catches what no watch on one peer can: a lost offer, or a cut between two live members.
-    pub(super) fn check(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
+    pub(super) fn check(&mut self, cx: &mut Context, all: &mut Resources, net: &Port) {
         if let Some(term) = self.term() {
             cx.send(term.host, Message::Check(self.id, term));
         }
@@ -98,6 +98,9 @@ impl Member {
         if stalled && !net.is_queued_behind(self.ticket) && self.stall_excused_until <= cx.now() {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
             self.fetch_missing(cx, all, net);
+        }
+        if stalled && self.is_stranded && self.is_complete() {
+            self.refuse_lost(cx, all);
         }
         let before = self.unanswered.take();
         if self.failure().is_none() {
@@ -126,6 +129,20 @@ impl Member {
                     // Probing every receiver of every waiting coflow would grow with the backlog.
                     cx.probe(receiver);
                 }
+            }
+        }
+    }
+
+    /// Only a steward passes on a request for flows, or says that their sender is lost.
+    fn refuse_lost(&self, cx: &mut Context, all: &mut Resources) {
+        let message = format!(
+            "host {} must fetch the flow again, and too few of the coflow's keepers answer it",
+            cx.host()
+        );
+        let error = Error::new(Code::Unavailable, message).retry_after(1_000);
+        for flow in all.readers.flows(self.ticket) {
+            if self.copy_of(flow).is_none() || self.may_yet_be_proved(flow) {
+                all.readers.refuse(cx, self.key_of(flow), &error);
             }
         }
     }

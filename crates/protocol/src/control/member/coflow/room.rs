@@ -111,7 +111,16 @@ impl Member {
         let (flows, offered) = net.offered(self.ticket);
         let doomed = self.is_doomed();
         if doomed {
-            self.room.reserves.give_up();
+            self.room.reserves.set_lapsed(true);
+        } else if let Some(demand) = self.room.with_lapsed() {
+            // Others may have taken the room, and then its flows ask for theirs as they come.
+            match (all.ledger).admit(cx, &self.tenant, Some(self.room.charge), demand) {
+                Ok(()) => {
+                    self.room.reserves.set_lapsed(false);
+                    self.set_charge(all, demand.charge);
+                }
+                Err(_) => self.room.reserves.give_up(),
+            }
         }
         let sums = self.room.reserves.sums();
         let (mut charge, uncovered) = (self.room.charge_with(sums), self.room.uncovered(sums));

@@ -539,6 +539,8 @@ impl Crew {
     pub fn forget_reports(&mut self, host: HostId) {
         if let Some(at) = self.find(host) {
             (self.members[at].saved, self.members[at].brief_serial) = Default::default();
+            // If it has forgotten a check, the next need not wait behind the earlier ones.
+            (self.rechecks, self.recheck_at) = (0, None);
         }
     }
 
