@@ -374,7 +374,8 @@ impl Control {
             let keepers = cx.placement().keepers(id).hosts;
             let leaving = |host| cx.is_draining() && host == cx.host();
             let keepers = keepers.into_iter().filter(|&h| usable(h) && !leaving(h));
-            let keeper = keepers.min_by_key(|&host| cx.link().is_doubtful(host));
+            let keeper = keepers
+                .min_by_key(|&host| (cx.link().is_doubtful(host), cx.link().is_congested(host)));
             (keeper.unwrap_or(cx.host()), Route::Keeper { avoid })
         }
     }

@@ -191,6 +191,53 @@ fn a_backlog_toward_the_steward_lapses_no_lease_under_a_reader_or_a_waiter() {
     }
 }
 
+/// Host 0 admits coflows, and their owner then waits at host 5, which has backlogs toward these hosts.
+fn assert_first_waits_keep_leases(clogged: &[HostId], seconds: u64) {
+    let mut cluster = slow_cluster();
+    let backlogs = Vec::from_iter(
+        clogged
+            .iter()
+            .map(|&to| clog(&mut cluster, (5, to), seconds)),
+    );
+    let ids = [(); 20].map(|()| cluster.id());
+    for id in ids {
+        let (whole, estimate, lease_ms) = (None, None, Some(2_000));
+        cluster.ok(
+            0,
+            id,
+            Call::Submit {
+                whole,
+                estimate,
+                lease_ms,
+            },
+        );
+    }
+    backlogs.into_iter().for_each(|start| start(&mut cluster));
+    for id in ids {
+        cluster.start(5, id, Call::Wait);
+    }
+    cluster.sleep(15 * SECOND);
+    let kept = ids.map(|id| !cluster.ok(0, id, Call::Status).released);
+    assert_eq!(
+        kept, [true; 20],
+        "a lease lapsed, with backlogs toward {clogged:?}"
+    );
+}
+
+#[test]
+fn a_backlog_hides_no_waiter_at_a_host_where_the_owner_has_not_called_before() {
+    for to in (0..12).filter(|&to| to != 5) {
+        assert_first_waits_keep_leases(&[to], 5);
+    }
+}
+
+/// An open bug: the steward cannot know of the call. See `journal/bugs/large-manifest-lapses-lease-under-reader.md`.
+#[test]
+#[should_panic(expected = "a lease lapsed")]
+fn nor_do_backlogs_toward_every_keeper_and_not_the_steward() {
+    assert_first_waits_keep_leases(&[1, 2, 3, 4, 6, 7, 8, 9, 10, 11], 1);
+}
+
 #[test]
 fn a_new_steward_gives_a_waiter_time_to_find_it() {
     for host in 3..12 {

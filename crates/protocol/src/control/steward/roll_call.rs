@@ -14,16 +14,16 @@ use crate::{CoflowId, HostId, Nanos};
 pub enum Role {
     /// It may have a reader, or the owner has called there.
     Client,
-    /// A call from any other host comes by way of a keeper.
-    Keeper,
+    /// The first call at any other host may be held up at a keeper, or behind a long message to this host.
+    Carrier,
 }
 
-/// Whether to do without the host's answer. Calls avoid a keeper that is suspect.
+/// Whether to do without the host's answer. A carrier that is suspect has no mere backlog.
 pub fn is_gone(cx: &Context, host: HostId, role: Role) -> bool {
     !cx.placement().contains(host)
         || match role {
             Role::Client => cx.is_lost(host),
-            Role::Keeper => cx.link().is_suspect(host),
+            Role::Carrier => cx.link().is_suspect(host),
         }
 }
 
@@ -44,7 +44,8 @@ impl RollCall {
         term: &mut Term,
         clients: impl Iterator<Item = HostId>,
     ) -> Self {
-        let mut awaited = BTreeMap::from_iter(term.keepers().map(|host| (host, Role::Keeper)));
+        let carriers = term.keepers().chain(cx.link().still_sending());
+        let mut awaited = BTreeMap::from_iter(carriers.map(|host| (host, Role::Carrier)));
         awaited.extend(clients.map(|host| (host, Role::Client)));
         awaited.retain(|&host, role| host != cx.host() && !is_gone(cx, host, *role));
         for &host in awaited.keys() {
