@@ -128,7 +128,7 @@ impl Measure {
                 file.is_at_rest(&self.pins.roots, may_grow)?;
             } else if file.is_quiet() || (is_late && file.had_writer()) {
                 let _visit = self.visit(&file, || ()).await?;
-                file.is_finished(&self.pins.roots, self.finished_ns)?;
+                file.is_finished(&self.pins.roots, self.finished_ns, may_grow)?;
             }
             self.pause_if_due().await;
         }

@@ -18,7 +18,7 @@ use tagflow_protocol::io::FileState;
 use tagflow_protocol::request::Code;
 
 use super::format_2::{Stamper, Times};
-use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer, written_ns};
+use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer, now_ns, written_ns};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
 use super::{Fault, Wait, error};
@@ -57,6 +57,7 @@ pub(super) struct Pinned {
     was_old: bool,
     /// See [`written_ns`].
     pub written_ns: u64,
+    pinned_ns: u64,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
@@ -104,6 +105,7 @@ impl Pinned {
                 Times::UNSOUND
             },
             changed_ns: changed_ns(&meta),
+            pinned_ns: now_ns(),
             was_old: is_old(&meta),
             written_ns: written_ns(&meta, medium != Medium::Memory),
             medium,
@@ -147,14 +149,22 @@ impl Pinned {
         }
     }
 
-    /// Succeeds unless it has been written since `finished_ns`, and has a writer.
-    pub fn is_finished(&self, roots: &Roots, finished_ns: u64) -> Result<(), Fault> {
+    /// Succeeds unless it has been written since `finished_ns`, and has a writer. One that it had by
+    /// then is its producer, who may go on appending if it `may_grow`.
+    pub fn is_finished(
+        &self,
+        roots: &Roots,
+        finished_ns: u64,
+        may_grow: bool,
+    ) -> Result<(), Fault> {
         let file = self.reopen(roots, Wait::AsNeeded)?;
         let meta = file.metadata();
         let meta = meta.map_err(|cause| io_fault(&self.path, cause))?;
-        match written_ns(&meta, self.medium != Medium::Memory) > finished_ns
-            && lacks_writer(&file) == Err(Unrest::Writer)
-        {
+        let is_producers = self.had_writer() && self.pinned_ns <= finished_ns;
+        let is_written = written_ns(&meta, is_producers || self.medium != Medium::Memory)
+            > finished_ns
+            && !(is_producers && may_grow && meta.len() > self.length);
+        match is_written && lacks_writer(&file) == Err(Unrest::Writer) {
             true => Err(self.unfinished()),
             false => Ok(()),
         }

@@ -103,14 +103,18 @@ pub(super) fn changed_ns(meta: &Metadata) -> u64 {
 /// writer need move neither, so that is now.
 pub(super) fn written_ns(meta: &Metadata, timed: bool) -> u64 {
     if !timed {
-        return SystemTime::UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_nanos() as u64;
+        return now_ns();
     }
     let modified = meta.mtime().max(0).saturating_mul(1_000_000_000);
     let modified = modified.saturating_add(meta.mtime_nsec()) as u64;
     modified.min(changed_ns(meta)) + tick(meta).as_nanos() as u64
+}
+
+pub(super) fn now_ns() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_nanos() as u64
 }
 
 /// How far a file's times can be behind the clock.

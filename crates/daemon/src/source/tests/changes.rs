@@ -153,6 +153,36 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
 }
 
 #[test]
+fn a_producer_that_was_found_in_time_may_append_but_not_overwrite() {
+    for disk in Disk::each() {
+        let path = disk.write("in/a", "abc");
+        let writer = fs::File::options().write(true).open(&path).unwrap();
+        let pins = Pins::new(disk.roots.clone());
+        let source = disk.extents(&[("in/a", 0, Some(3))], None);
+        let opens = |finished_ns| {
+            let mut measure = Measure::new(pins.clone(), false, finished_ns, PATIENCE);
+            let mut opening = std::pin::pin!(measure.open(&source, 1));
+            loop {
+                if let Poll::Ready(end) = opening
+                    .as_mut()
+                    .poll(&mut Context::from_waker(Waker::noop()))
+                {
+                    return end.is_ok();
+                }
+            }
+        };
+        assert!(opens(u64::MAX));
+        let finished_ns = super::super::quiet::now_ns();
+        std::thread::sleep(Duration::from_millis(1));
+        assert!(opens(finished_ns));
+        writer.write_all_at(b"x", 0).unwrap();
+        assert!(!opens(finished_ns));
+        writer.write_all_at(b"abcd", 0).unwrap();
+        assert!(opens(finished_ns));
+    }
+}
+
+#[test]
 fn a_checked_source_is_not_read_from_a_file_that_has_taken_its_name() {
     let mut disk = Disk::new();
     let path = disk.write("in/a", "abc");

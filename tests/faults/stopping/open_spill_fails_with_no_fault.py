@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""Only other bytes fail a coflow (B63, B64), and "batches can come from a file that grows". No fault.
+
+A producer keeps its spill file open, submits 1,000 finished extents of 512 KiB with their lengths, and goes on appending. No byte that was named ever changes.
+The coflow must complete. The host timeout is 6 s. With --control it appends nothing. With --tmpfs it appends nothing, and the file is in memory.
+It fails only if the sender takes over 100 ms to reach the file, as on a busy machine."""
+
+import os
+import sys
+import tempfile
+import threading
+import time
+
+from rig import MIB, Cluster, finish
+
+COUNT, SIZE = 1000, MIB // 2
+if "--tmpfs" in sys.argv:
+    tempfile.tempdir = "/dev/shm"
+with Cluster(3) as c:
+    c.boot(
+        lambda host, text: text.replace(
+            "host_timeout_ms = 60000", "host_timeout_ms = 6000"
+        )
+    )
+    spill, done = open(c.root + "/spill", "wb", buffering=0), threading.Event()
+    spill.truncate(COUNT * SIZE)
+    time.sleep(1.5)
+
+    def append():
+        while not sys.argv[1:] and not done.wait(0.02):
+            spill.write(b"record\n")
+
+    spill.seek(0, os.SEEK_END)
+    threading.Thread(target=append, daemon=True).start()
+    flows = [
+        {
+            "from": 0,
+            "to": 1 + n % 2,
+            "extents": [{"path": spill.name, "offset": n * SIZE, "length": SIZE}],
+        }
+        for n in range(COUNT)
+    ]
+    url, status, body = c.submit(0, {"flows": flows})
+    if status == 200:
+        body = c.call(0, "GET", url + "?wait_ms=50000")[1]
+    done.set()
+finish(
+    body.get("state") == "complete",
+    "the coflow is %s %s" % (body.get("state", body), body.get("failure", "")),
+)
