@@ -73,14 +73,15 @@ impl Clock {
 
     /// For a call that was made so long after the ticket's issue and named sources of this host: a
     /// time on its own wall clock before which the call had no answer. It is 0 if the clocks disagree.
-    pub fn unanswered_until(&self, now: Nanos, ticket: Ticket, after_ms: u32) -> u64 {
+    /// No call waits for a `late` source.
+    pub fn unanswered_until(&self, now: Nanos, ticket: Ticket, after_ms: u32, late: bool) -> u64 {
         let issued = ticket.micros.saturating_mul(MICROSECOND);
         let called = issued.saturating_add(u64::from(after_ms) * MILLISECOND);
         let own = called.saturating_sub(self.lead);
         if called > self.logical(now) + SENDERS_GRACE {
             0
-        } else if called < self.logical(self.booted) {
-            // An earlier boot may have let the call end at once.
+        } else if late || called < self.logical(self.booted) {
+            // The call may have ended at once, as on an earlier boot's word.
             own
         } else {
             own + SENDERS_GRACE
@@ -119,7 +120,9 @@ mod tests {
             let mut restarted = Clock::new(4 * SECOND, WALL + 4 * SECOND);
             for (clock, grace) in [(&mut sender, SENDERS_GRACE), (&mut restarted, 0)] {
                 clock.observe(9 * SECOND, steward.reading(9 * SECOND));
-                let found = clock.unanswered_until(9 * SECOND, ticket, after_ms);
+                let found = clock.unanswered_until(9 * SECOND, ticket, after_ms, false);
+                let late = clock.unanswered_until(9 * SECOND, ticket, after_ms, true);
+                assert_eq!(late, found.saturating_sub(grace));
                 let expected = u64::from(lead <= MAX_LEAD) * (WALL + 3 * SECOND + grace);
                 assert!(found.abs_diff(expected) <= 2 * MILLISECOND);
             }

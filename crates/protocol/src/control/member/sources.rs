@@ -226,7 +226,6 @@ impl Sources {
         start: Option<u32>,
         again: bool,
     ) {
-        let submitted_ns = (cx.clock()).unanswered_until(cx.now(), self.ticket, part.after_ms);
         for sends in part.sends {
             for feed in sends.feeds {
                 let flow = FlowId {
@@ -240,6 +239,8 @@ impl Sources {
                     ticket: self.ticket,
                     flow,
                 };
+                let submitted_ns =
+                    (cx.clock()).unanswered_until(cx.now(), self.ticket, part.after_ms, feed.late);
                 let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.own.flows += source.parts() as u32;
                 self.own.unsummed += u32::from(source.is_wide());
