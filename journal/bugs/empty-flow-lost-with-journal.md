@@ -13,6 +13,6 @@ The other way was to take missing flows for empty if the verdict's sum then come
 
 **Cost.** An empty flow holds up to 80 bytes of disk until its release, and 40 more of memory. Every flow takes 8 more.
 
-**Left.** An empty flow that 0.3.0 saved has an anchor only if the journal still has its frame.
+It missed [those that 0.3.0 had saved](old-empty-flows-stay-tied-to-journal.md).
 
 **Tests.** `empty_flow_lost_with_journal.py`, and `empty_flows_are_found_without_the_journal_and_freed_with_their_coflow`.

@@ -14,6 +14,6 @@ The same device mounted again does not count, since a late write could undo a ne
 
 **Cost.** The few threads that hung, their buffers and their open files stay until a restart.
 
-**Left.** A disk that hangs at a start before its directory is open is replaced only at the next.
+It missed [a disk that hangs at a start](disk-hung-at-start-is-not-replaced.md).
 
 **Tests.** `hung_disk_is_not_replaced.py`, and `a_disk_that_hangs_is_replaced_and_its_late_jobs_do_no_harm`.

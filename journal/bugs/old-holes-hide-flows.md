@@ -12,6 +12,6 @@ To walk each segment's headers would have been exact, but could add minutes to a
 **Cost.** Those segments' live bytes are read and written once more after the upgrade, by one writer at a time.
 
 **What has no fix.** A journal that is lost before that is done, as in the stop for the upgrade. Nothing else names the moved bytes, or those of a frame whose table was punched.
-A search for headers could find the other frames, but would let a flow's own bytes pass for one, and so for another tenant's flow. A restart in the middle leaves the remaining segments as they are.
+A search for headers could find the other frames, but would let a flow's own bytes pass for one, and so for another tenant's flow.
 
 **Tests.** `old_holes_hide_flows.py`, and `what_lies_behind_an_old_hole_is_moved_at_the_upgrade_and_then_needs_no_journal`. `old_holes_hide_flows_at_upgrade.py` is expected to fail.

@@ -9,6 +9,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
@@ -33,6 +34,10 @@ pub(crate) struct Directory {
     wants_direct: bool,
     mounts: Mounts,
     attached: Latch<Option<Arc<Attached>>>,
+    /// What was mounted there when an attempt to attach began, until it is detached.
+    tried: Latch<Option<Arc<Mount>>>,
+    /// How often it has been detached.
+    detachments: AtomicU32,
     /// The other file systems on its path, which show through if its own is unmounted.
     beneath: Latch<Vec<u64>>,
 }
@@ -56,6 +61,8 @@ impl Directory {
             wants_direct,
             mounts,
             attached: Latch::default(),
+            tried: Latch::default(),
+            detachments: 0.into(),
             beneath: Latch::default(),
         }
     }
@@ -218,30 +225,45 @@ impl Disk for Directory {
     }
 
     fn attach(&self) -> Result<(), Error> {
+        let detachments = self.detachments.load(SeqCst);
+        let path = std::path::absolute(&self.path).to("find", &self.name())?;
+        let tried = Mount::listed_for(&path).map(Arc::new);
+        *self.tried.lock() = tried;
         let identity = self.path.metadata().map(|m| (m.dev(), m.ino())).ok();
         let same = (self.attached().ok()).filter(|old| Some(old.identity) == identity);
         let attached = match same {
             Some(same) => same,
             None => Arc::new(self.claim()?),
         };
-        let _before = self.attached.lock().replace(attached.clone());
+        let mut current = self.attached.lock();
+        if self.detachments.load(SeqCst) != detachments {
+            // This attempt has hung, and another disk may have taken its place.
+            return Err(crate::watch::hang()).to("use", &self.name());
+        }
+        let _before = current.replace(attached.clone());
+        drop(current);
         self.mark(&attached).to("write in", &self.name())
     }
 
     fn detach(&self) {
+        self.detachments.fetch_add(1, SeqCst);
+        *self.tried.lock() = None;
         let attached = self.attached.lock().take();
         // A read may still have the handle.
         attached.map(|attached| attached.handle.unlock());
     }
 
     fn is_replaced(&self) -> bool {
-        let (Ok(attached), Ok(path)) = (self.attached(), std::path::absolute(&self.path)) else {
+        let Ok(path) = std::path::absolute(&self.path) else {
             return false;
         };
+        let (attached, tried) = (self.attached().ok(), self.tried.lock().clone());
+        let old = attached
+            .as_ref()
+            .map_or(tried.as_deref(), |it| it.mount.as_ref());
         // On the same disk mounted again, a late write could undo what has been written since.
         let is_other = |old: &Mount| Mount::under(&path).is_some_and(|it| it.device != old.device);
-        (attached.mount.as_ref()).is_some_and(|old| old.is_unmounted() && is_other(old))
-            && !self.shows_beneath(&path)
+        old.is_some_and(|old| old.is_unmounted() && is_other(old)) && !self.shows_beneath(&path)
     }
 
     fn leave(&self) {

@@ -27,7 +27,7 @@ pub const STEP_ITEMS: usize = 512;
 pub type SegmentId = u64;
 
 /// A run of a flow's bytes that lies in one place, under one checksum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// In the flow.
     pub offset: u64,

@@ -28,6 +28,12 @@ impl Mount {
         Self::of(path.ancestors().find_map(|path| open(path).ok())?)
     }
 
+    /// The same by the table alone, which follows no link and asks no disk.
+    pub fn listed_for(path: &Path) -> Option<Self> {
+        let above = table().into_iter().filter(|it| path.starts_with(&it.point));
+        above.max_by_key(|it| it.point.components().count())
+    }
+
     pub fn of(file: impl AsFd) -> Option<Self> {
         let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_fd().as_raw_fd()));
         let info = info.ok()?;

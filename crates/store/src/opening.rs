@@ -1,6 +1,6 @@
 //! Reads what a disk holds, at a start and when it is mended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::buffer::Pool;
@@ -133,34 +133,42 @@ impl Opened {
         let holds = Vec::from_iter(names.iter().filter_map(|name| segment::parse_hold(name)));
         // Those releases left no keys, and this start has.
         let is_upgraded = self.keys.is_empty() && !Keys::among(names.clone()).is_empty();
-        for name in names {
-            let Some((id, start)) =
-                segment::parse_name(&name).and_then(|id| Some((id, heard(id)?)))
+        let all = BTreeSet::from_iter(names.iter());
+        for name in &names {
+            let Some((id, start)) = segment::parse_name(name).and_then(|id| Some((id, heard(id)?)))
             else {
                 continue;
             };
-            let file = disk.open(&name, Access::Read).to("open", &name)?;
-            let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
+            let file = disk.open(name, Access::Read).to("open", name)?;
+            let (size, mut tail) = (file.size().to("measure", name)?, Tail::default());
             // It will be reported as durable, and a crash or an operator's copy may have left it
             // unsynced. A disk that cannot be written has no more to sync.
-            let synced = file.sync().to("sync", &name);
+            let synced = file.sync().to("sync", name);
             synced.or_else(|error| self.fault.as_ref().map(drop).ok_or(error))?;
             if size > start.into() {
                 tail = scan(&*file, pool, id, start)?;
             }
-            let allocated = file.allocated().to("measure", &name)?;
+            let allocated = file.allocated().to("measure", name)?;
             let end = allocated.last().map_or(0, |last| last.end);
             tail.unknown_from.take_if(|from| u64::from(*from) >= end);
             let own = holds.iter().filter(|(of, _)| *of == id);
             let has_hole = allocated.iter().map(|it| it.end - it.start).sum::<u64>() < size;
+            let is_opaque = is_upgraded && (has_hole || moved::is_unlisted(&*file, pool, size));
+            if is_opaque {
+                // For the next start. This one goes on even if the disk takes no new file.
+                let _ = disk.open(&segment::opaque_name(id), Access::Create);
+            }
             let listed = Listed {
-                is_opaque: is_upgraded && (has_hole || moved::is_unlisted(&*file, pool, size)),
+                is_opaque: is_opaque || all.contains(&segment::opaque_name(id)),
                 size,
                 allocated,
                 tail,
                 kept_from: own.map(|(_, from)| *from).min(),
             };
             files.insert(id, listed);
+        }
+        if is_upgraded {
+            let _ = disk.sync();
         }
         Ok(files)
     }

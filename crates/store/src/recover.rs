@@ -127,6 +127,8 @@ pub fn recover(
     if !lacks {
         catalog.space.forget_absent();
     }
+    let is_adrift = |(_, flow)| catalog.space.is_adrift(flow);
+    catalog.space.lacks_anchors = catalog.index.flows().any(is_adrift);
     let pruned = catalog.index.extent_count < extents;
     let records = catalog.records.iter();
     recovered.records = records.map(|(k, v)| (k.to_vec(), v.to_vec())).collect();

@@ -30,6 +30,11 @@ pub fn hold_name(id: SegmentId, from: u32) -> String {
     format!("{}{HOLD_INFIX}{from}", name(id))
 }
 
+/// An empty file that says that a segment is [to be rewritten](crate::opening::Listed::is_opaque).
+pub fn opaque_name(id: SegmentId) -> String {
+    format!("{}.to-rewrite", name(id))
+}
+
 pub fn parse_hold(text: &str) -> Option<(SegmentId, u32)> {
     let (segment, from) = text.split_once(HOLD_INFIX)?;
     parse_name(segment).zip(from.parse().ok())

@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 
 use crate::catalog::Entry;
 use crate::disk::BLOCK;
-use crate::index::{Extent, SegmentId};
+use crate::index::{Extent, Flow, SegmentId};
 use crate::opening::Listed;
 use crate::storage::OVERHEAD_SHARE;
 use crate::volume::VolumeId;
@@ -128,6 +128,8 @@ pub struct Space {
     pub vacated_bytes: u64,
     /// Of all the segments.
     pub moved_bytes: u64,
+    /// Some empty flows have no anchor on any disk, and the next compaction is to write theirs.
+    pub lacks_anchors: bool,
     held_bytes: Vec<u64>,
     /// The segments with more padding than the room allows for, each with its bytes, and their sum.
     padded: BTreeMap<SegmentId, u64>,
@@ -169,6 +171,12 @@ impl Space {
     pub fn has_heard(&self, extent: &Extent) -> bool {
         let segment = self.segments.get(&extent.segment);
         segment.is_some_and(|it| extent.position < it.end.min(it.kept_from.unwrap_or(u32::MAX)))
+    }
+
+    /// Whether it is an empty flow that no disk names, as when 0.3.0 has freed its frame.
+    pub fn is_adrift(&self, flow: &Flow) -> bool {
+        let anchor = flow.anchor.as_ref();
+        flow.meta.length == 0 && anchor.is_none_or(|it| self.volume_of(it.segment).is_none())
     }
 
     pub fn volume_of(&self, id: SegmentId) -> Option<VolumeId> {
@@ -415,10 +423,11 @@ impl Space {
 
     pub fn is_worth_compacting(&self) -> bool {
         let mut waste = 0;
-        self.sparse.iter().any(|id| {
-            waste += self.segments[id].waste();
-            waste >= LEAST_COMPACTED_WASTE || self.segments[id].is_opaque
-        })
+        self.lacks_anchors
+            || self.sparse.iter().any(|id| {
+                waste += self.segments[id].waste();
+                waste >= LEAST_COMPACTED_WASTE || self.segments[id].is_opaque
+            })
     }
 
     pub fn add_padding(&mut self, id: SegmentId, bytes: u64) {

@@ -28,6 +28,8 @@ const MOST_BYTES: u64 = 32 << 20;
 struct Found {
     pieces: Vec<(Entry, Extent)>,
     count: u64,
+    /// None was left for lack of room in one compaction.
+    is_all: bool,
 }
 
 pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
@@ -51,9 +53,10 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
         // for a moment is the one way to get its space back.
         (segments, bytes) = space.take_sparse(available, 1, answers);
     }
+    let anchors = onto.can_grow() && std::mem::take(&mut space.lacks_anchors);
     onto.moving_bytes.fetch_add(bytes, Relaxed);
     drop(ledger);
-    let (found, mut writer) = (find(storage, &segments), None);
+    let (found, mut writer) = (find(storage, &segments, anchors), None);
     // After an error the old places stand, and the volume's next write meets the cause.
     let moves = copy(storage, volume, &mut writer, &found);
     let is_done = moves.is_ok() && (0..storage.volumes.len()).all(answers);
@@ -76,6 +79,7 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
         ledger.catalog.space.close(id);
     }
     let space = &mut ledger.catalog.space;
+    space.lacks_anchors |= anchors && !(is_done && found.is_all);
     (segments.iter().filter(|_| !is_done)).for_each(|&id| space.offer(id));
     (segments.iter().filter(|_| is_stuck)).for_each(|&id| space.set_padding(id, 0));
     // If it could do nothing, the next tidying has it try again.
@@ -87,13 +91,17 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     queue.compaction_wanted = more;
 }
 
-fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Found {
+/// With `anchors`, it includes the empty flows that have none.
+fn find(storage: &Storage, segments: &BTreeSet<SegmentId>, anchors: bool) -> Found {
     let (mut found, mut bytes, mut after) = (Found::default(), 0, None);
-    while !segments.is_empty() {
+    while anchors || !segments.is_empty() {
         let (ledger, mut last) = (storage.ledger.lock_last(), None);
         found.count = ledger.catalog.version.count;
         for (key, flow) in ledger.catalog.index.flows_after(after).take(STEP_ITEMS) {
-            for extent in flow.places().filter(|e| segments.contains(&e.segment)) {
+            let adrift = (anchors && ledger.catalog.space.is_adrift(flow))
+                .then(|| flow.anchor.as_deref().copied().unwrap_or_default());
+            let placed = flow.places().filter(|e| segments.contains(&e.segment));
+            for extent in placed.chain(&adrift) {
                 bytes += u64::from(extent.length);
                 let entry = Entry {
                     key,
@@ -110,10 +118,11 @@ fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Found {
             last = Some(key);
         }
         if last.is_none() {
-            return found;
+            break;
         }
         after = last;
     }
+    found.is_all = true;
     found
 }
 

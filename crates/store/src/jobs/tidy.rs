@@ -45,7 +45,10 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
     {
         match reclaim {
             // If this fails, the file is found again by the next mend or start.
-            Reclaim::Remove(id) => drop(disk.remove(&segment::name(*id))),
+            Reclaim::Remove(id) => {
+                let _ = disk.remove(&segment::opaque_name(*id));
+                let _ = disk.remove(&segment::name(*id));
+            }
             Reclaim::Punch(id, holes) => {
                 let punched = punch(disk, &storage.pool, *id, holes);
                 let mut ledger = storage.ledger.lock();

@@ -1,0 +1,13 @@
+# A disk that hung at the start could not be replaced
+
+**Found by** a tester of the store's fixes.
+
+**How it showed.** A daemon started without a disk that hung before its directory could be opened. A new disk at that path stayed empty.
+
+**Cause.** [The check for a replacement](hung-disk-is-not-replaced.md) knew the old mount only from the open directory.
+
+**Fix.** Each attempt to open it first notes the mount that the kernel's table lists for its path. An attempt that ends after the disk was let go is refused, so that it cannot put the old one back.
+
+**Left.** A path that reaches its disk through a link is not found in that table.
+
+**Test.** `disk_hung_at_start_is_not_replaced.py`.
