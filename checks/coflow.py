@@ -144,7 +144,7 @@ class Coflow:
 
     def may_have_two_versions(self, read: Call) -> bool:
         """By docs/api.md: a source was opened twice before the verdict, and a receiver has restarted or joined late.
-        Or the coflow has failed, and one has restarted."""
+        Or the coflow may have failed by then, and one has restarted."""
         if self.tried(read.end, "reroute"):
             return True
         verdict, start = min(read.end, self.completed_at), self.born - NOTICE_S
@@ -166,6 +166,10 @@ class Coflow:
             for host in receivers
         )
         failed = any(call.answer["state"] == "failed" for call in self.statuses)
+        failed &= not any(
+            call.start > read.end and call not in self.verdicts
+            for call in self.statuses
+        )
         return (twice and (late or restarted)) or (failed and restarted)
 
     def members(self) -> set[int]:

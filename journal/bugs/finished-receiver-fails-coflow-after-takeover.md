@@ -1,7 +1,7 @@
 # A finished receiver that has died fails the coflow, if its steward changes
 
 **Found by** the developer of members. **Not fixed.** The coflow fails with `host_lost`, and names the dead host. The same happens if the steward must ask the receivers for their
-[summands](../../docs/verdicts.md#sums) again, as after a reroute of saved flows or a refetch with other bytes. A client hears of the trouble first, and can reroute.
+[summands](../../docs/verdicts.md#sums) again, as after a reroute of saved flows or a refetch with other bytes, and if one of its senders opens a source again. A client hears of the trouble first, and can reroute.
 
 **Cause.** A verdict records the sum of each source and of each receiver. Only the receiver has the digests, and the steward that it told stores nothing.
 

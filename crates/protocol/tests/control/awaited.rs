@@ -324,3 +324,33 @@ fn a_full_host_that_gains_nothing_by_a_reroute_fails_nothing() {
         completes(&mut cluster, id);
     }
 }
+
+#[test]
+fn a_finished_receiver_may_die_though_its_flows_were_first_saved_elsewhere() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    cluster.sleep(SECOND);
+    cluster.kill(6);
+    cluster.sleep(100 * SECOND);
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+}
+
+#[test]
+fn one_that_is_down_meanwhile_is_not_asked_before_the_seal() {
+    let mut cluster = Cluster::new(8);
+    let (id, mut batch) = (cluster.id(), shuffle(&[1], &[3]));
+    batch.groups.extend(shuffle(&[2], &[4]).groups);
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    cluster.kill(4);
+    cluster.sleep(10 * SECOND);
+    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    cluster.sleep(100 * SECOND);
+    cluster.boot(4);
+    cluster.sleep(10 * SECOND);
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+}

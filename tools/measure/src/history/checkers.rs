@@ -254,7 +254,11 @@ fn resumes(history: &History) -> Breaches {
                 let excused = last_ends.get(flow).is_some_and(|&(from, to)| {
                     let no_source = excuses.is_spoiled(*flow)
                         || excuses.out_of_reach(at, flow.coflow, Some(from));
-                    excuses.forgetful.contains(&to) && no_source && *cause != Cause::NoSpace
+                    let had_them = excuses.pairs.contains(&(flow.coflow, from, to));
+                    had_them
+                        && excuses.forgetful.contains(&to)
+                        && no_source
+                        && *cause != Cause::NoSpace
                 });
                 if !excused {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));

@@ -488,6 +488,9 @@ impl Crew {
             self.members.insert(at, MemberView::default());
         }
         self.rounds.edit(|all| all.remove(&host));
+        if again {
+            self.doubt_sums();
+        }
         let member = &mut self.members[at];
         member.rouse(cx);
         let received = member.receives;

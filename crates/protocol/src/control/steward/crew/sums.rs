@@ -4,7 +4,7 @@
 //! the sources' sums must make the same total as the receivers'. If they do not, the receivers are
 //! asked for everything again.
 
-use super::Crew;
+use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::sizes;
@@ -22,6 +22,8 @@ pub struct Gathering {
     total: Digest,
     /// Receivers have been asked for all flows, so no sender is awaited.
     restarted: bool,
+    /// A share has been sent again or moved since the totals last agreed.
+    is_in_doubt: bool,
     /// When to give up waiting for what senders have yet to say.
     until: Option<Nanos>,
 }
@@ -74,6 +76,31 @@ impl Crew {
         (self.gathering.iter_mut()).for_each(|gathering| gathering.survey(number, batch));
     }
 
+    pub(super) fn doubt_sums(&mut self) {
+        (self.gathering.iter_mut()).for_each(|gathering| gathering.is_in_doubt = true);
+    }
+
+    /// Mends the sums of an open coflow while its receivers answer, as they may not live to the seal.
+    pub fn mend_sums(&mut self, cx: &mut Context) {
+        if !self.gathering.as_ref().is_some_and(|it| it.is_in_doubt) {
+            return;
+        }
+        let answers = |it: &MemberView| it.receives == 0 || !cx.link().is_doubtful(it.host);
+        let can_tell = self.has_all_contents() && self.members.iter().all(answers);
+        let is_mended = can_tell && self.sums_agree();
+        if can_tell && !is_mended {
+            self.retell_if_due(cx);
+        } else if let Some(gathering) = &mut self.gathering {
+            (gathering.is_in_doubt, gathering.until) = (!is_mended, None);
+        }
+    }
+
+    fn sums_agree(&self) -> bool {
+        let contents = self.members.iter().filter_map(|member| member.content);
+        let total = contents.fold(Digest::default(), Digest::plus);
+        self.gathering.as_ref().is_some_and(|it| it.total == total)
+    }
+
     pub fn summands_deadline(&self) -> Option<Nanos> {
         self.gathering.as_ref()?.until
     }
@@ -96,19 +123,25 @@ impl Crew {
     /// Once every receiver has given its own sum, the sources' in order. If those are not to hand
     /// yet, it sees that they come.
     pub fn take_sums(&mut self, cx: &mut Context) -> Option<Vec<SourceSum>> {
-        let contents = self.members.iter().filter_map(|member| member.content);
-        if self.gathering.as_ref()?.total == contents.fold(Digest::default(), Digest::plus) {
+        if self.sums_agree() {
             let sums = self.gathering.take()?.sums;
             let mut sums = Vec::from_iter(sums.iter().map(|(&first, &sum)| (first, sum)));
             sums.sort_unstable_by_key(|sum| sum.0);
             return Some(sums);
         }
-        let (ticket, gathering) = (self.ticket(), self.gathering.as_mut()?);
+        self.retell_if_due(cx);
+        None
+    }
+
+    fn retell_if_due(&mut self, cx: &mut Context) {
+        let (ticket, Some(gathering)) = (self.ticket(), &mut self.gathering) else {
+            return;
+        };
         let patience = gathering.awaits_senders().then(|| cx.link().patience());
         let until = cx.now() + patience.unwrap_or(0) / 4;
         if *gathering.until.get_or_insert(until) <= cx.now() {
             (gathering.sums, gathering.total, gathering.until) = Default::default();
-            gathering.restarted = true;
+            (gathering.restarted, gathering.is_in_doubt) = (true, false);
             for member in &mut self.members {
                 member.rouse(cx);
                 member.order(cx, ticket, Order::Retell);
@@ -117,6 +150,5 @@ impl Crew {
                 member.retell_serial = member.serial;
             }
         }
-        None
     }
 }
