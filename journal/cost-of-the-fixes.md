@@ -39,17 +39,17 @@ Only the memory lies wholly outside 0.3.0's range. One read and the small stage'
 
 ## The transport
 
-Simulated means in ms, just before 5021275. Runs in racks move by 5% with any change.
+Simulated means in ms, at d54ade5. Crowd in racks and `scripts/holds.py` ran just before 5021275. Runs in racks move by 5% with any change.
 
 | Workload | 0.3.0 | Fixed |
 |---|---|---|
-| rack, seeds 201 to 203 | 485.7, 472.5, 479.1 | 485.9, 473.0, 477.9 |
+| rack, seeds 201 to 203 | 485.7, 472.5, 479.1 | 487.2, 473.1, 478.7 |
 | Seed 201 under `fifo-lm`, and `fair` | 828.6, 1,168 | 829.6, 1,168 |
-| In racks of 12 at 4:1 | 2,231, 1,602, 1,507 | 2,335, 1,553, 1,573 |
+| In racks of 12 at 4:1 | 2,231, 1,602, 1,507 | 2,314, 1,626, 1,438 |
 | Seed 201 in those, under `fifo-lm` | 7,581 | 8,091 |
 | crowd, seed 201 | 1,097 | 1,097 |
 | In racks of 15 at 4:1 | 3,181 | 3,418 |
-| hall in racks of 40 at 4:1, seeds 701 to 703 | 276, 262, 291 | 251, 274, 287 |
+| hall in racks of 40 at 4:1, seeds 701 to 703 | 276, 262, 291 | 250, 274, 287 |
 
 The two losses of 7% are each from one seed, and we did not find which rule causes them. These figures of `scripts/holds.py` moved, and the others stayed within 2%:
 

@@ -100,6 +100,8 @@ struct Coflow {
     due: Option<Nanos>,
     /// It is in a stint that does not hang.
     served: bool,
+    /// Stints that have yet to end. One that was left behind may still hold orders for the backlog.
+    stints: usize,
 }
 
 #[derive(Default)]
@@ -146,6 +148,7 @@ impl State {
         let ticket = self.schedule.pop_first()?.1;
         let coflow = self.coflows.get_mut(&ticket)?;
         (coflow.due, coflow.served) = (None, true);
+        coflow.stints += 1;
         self.busy += 1;
         self.stints.insert((now, ticket));
         Some((ticket, coflow.backlog.clone(), take(&mut coflow.orders)))
@@ -153,14 +156,16 @@ impl State {
 
     /// `due` is when the backlog has more to do.
     fn end_stint(&mut self, now: Nanos, (began, ticket): (Nanos, Ticket), due: Option<Nanos>) {
+        let coflow = self.coflows.get_mut(&ticket).expect("it has a stint");
+        coflow.stints -= 1;
         if self.stints.remove(&(began, ticket)) {
-            let coflow = self.coflows.entry(ticket).or_default();
             coflow.served = false;
             match (!coflow.orders.is_empty()).then_some(now).or(due) {
                 Some(due) => self.schedule(ticket, due.max(now)),
-                None => drop(self.coflows.remove(&ticket)),
+                None if coflow.stints == 0 => drop(self.coflows.remove(&ticket)),
+                None => {}
             }
-        } else if self.coflows.contains_key(&ticket) {
+        } else {
             self.schedule(ticket, now);
         }
         self.busy -= 1;
@@ -259,5 +264,26 @@ impl Pool {
             *backlog = Openings::default();
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stint_that_is_left_behind_before_it_obeys_loses_no_work() {
+        let (micros, host, salt) = (1, 0, 0);
+        let (ticket, mut state) = (Ticket { micros, host, salt }, State::default());
+        state.schedule(ticket, 0);
+        let (_, backlog, _) = state.begin_stint(0).unwrap();
+        // The next finds nothing to do, as the first has yet to run.
+        state.begin_stint(PATIENCE).unwrap();
+        state.end_stint(PATIENCE, (PATIENCE, ticket), None);
+        state.end_stint(SECOND, (0, ticket), Some(0));
+        let (_, next, _) = state.begin_stint(SECOND).expect("its work goes on");
+        assert!(Arc::ptr_eq(&backlog, &next));
+        state.end_stint(SECOND, (SECOND, ticket), None);
+        assert!(state.coflows.is_empty());
     }
 }
