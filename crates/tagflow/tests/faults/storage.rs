@@ -280,7 +280,6 @@ async fn many_senders_and_duplicates_do_not_fill_the_memory_of_a_slow_receiver()
         ..Options::new(SENDERS + 1)
     })
     .unwrap();
-    await_recalls(&cluster).await;
     let receiver = client(&cluster, 0);
     let (unit, bytes) = flow(&cluster, 1, 0, 1, 1_600_000);
     let flows = (1..=SENDERS)
@@ -290,16 +289,19 @@ async fn many_senders_and_duplicates_do_not_fill_the_memory_of_a_slow_receiver()
         })
         .collect();
     let id = new_id();
-    receiver
-        .submit(
-            id,
-            &Submission {
-                flows,
-                ..Submission::default()
-            },
-        )
-        .await
-        .unwrap();
+    let submission = Submission {
+        flows,
+        ..Submission::default()
+    };
+    let patient = cluster.client(0).with_patience(60 * HANG);
+    let overdue = async {
+        await_recalls(&cluster).await;
+        sleep(HANG).await;
+    };
+    tokio::select! {
+        answer = patient.submit(id, &submission) => drop(answer.unwrap()),
+        () = overdue => panic!("the hosts are ready, and the submission has no answer"),
+    }
     assert_eq!(verdict(&receiver, id).await.state, State::Complete);
     for index in 0..SENDERS.into() {
         assert_saved(&receiver, id, index, &bytes).await;
