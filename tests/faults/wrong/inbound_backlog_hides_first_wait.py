@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""CHANGELOG: "No lease lapses under a reader or a waiter whose host has a backlog". A wait renews it "while its host can reach the keepers".
+
+No fault, and 12 hosts. Another client submits one large manifest at host 6, whose sender is host 1. The owner submits 128 coflows with a lease of 1 s at
+host 0, and at once waits for each at host 1, which has nothing queued to anyone. None may lapse. With `--control` the large manifest's sender is host 5.
+The keepers are a matter of chance, so there are up to 5 tries.
+"""
+
+import base64
+import json
+import os
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import Cluster, finish
+
+COFLOWS, SENDER = 128, 5 if "--control" in sys.argv else 1
+with Cluster(12) as c, ThreadPoolExecutor(COFLOWS + 1) as pool:
+    c.boot(lambda h, text: text.replace("gbps = 1.0", "gbps = 0.1"))
+    name = lambda: base64.urlsafe_b64encode(os.urandom(120)).decode()
+    senders = [
+        {"host": SENDER, "path": c.root + "/" + name(), "late": True}
+        for _ in range(100_000)
+    ]
+    large = json.dumps(
+        {"shuffles": [{"senders": senders, "receivers": [{"host": 3}]}]}
+    ).encode()
+    flows = [
+        {"from": 4, "to": 2, "path": c.file("a", b"saved")},
+        {"from": 4, "to": 2, "path": c.root + "/late", "late": True},
+    ]
+    time.sleep(3)
+
+    def sent():
+        lines = [
+            l.split() for l in c.call(6, "GET", "/metrics")[1].decode().splitlines()
+        ]
+        return sum(float(l[1]) for l in lines if "control" in l[0] and "sent" in l[0])
+
+    def own(_):
+        url, status, body = c.submit(0, {"flows": flows, "lease_ms": 1000})
+        assert status == 200, body
+        return c.outcome(1, url, 5)
+
+    for _ in range(5):
+        before, other = sent(), pool.submit(c.submit, 6, large)
+        while sent() < before + 1e6:
+            time.sleep(0.05)
+        ends = Counter(pool.map(own, range(COFLOWS)))
+        url, status, _ = other.result()
+        if "lease_expired" in ends:
+            break
+        c.call(6, "DELETE", url)
+        time.sleep(2)
+finish(
+    "lease_expired" not in ends,
+    f"the waits give {dict(ends)}; the other submission got {status}",
+)
