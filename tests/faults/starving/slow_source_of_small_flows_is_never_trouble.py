@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Needs a quiet machine
 """A wait with `until=trouble` ends in about 1.5 s for a host that "is idle while flows wait for it, as with a slow source".
 
 Hosts 1 to 4 each send 4,000 flows of 4 kB to hosts 0 and 5. Each read of host 1's file takes 20 ms (fanotify), so it alone is left with

@@ -39,6 +39,7 @@ fn tiny_flows_keep_control_bytes_under_a_hundredth() {
 
 #[test]
 fn the_first_offers_of_many_senders_keep_control_bytes_under_a_hundredth() {
+    assert_within_budget(Policy::FifoTiers, 200, 200);
     for policy in Policy::ALL {
         let mut net = Net::new(policy, 201, 1);
         net.start(&Vec::from_iter(1..=200), &[0; 200], 200);
