@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The bytes decide: a source fails its coflow only if its bytes change (B63, B64).
+"""The bytes decide: a source fails its coflow only if its bytes change.
 
 A flow is the first 200 MiB of a closed log, as one extent with a length. During the transfer another program adds a line every 10 ms, as `echo >>` does,
 closing the file each time. The flow's bytes never change, so the coflow must complete. The host timeout is 6 s. `--control` opens and touches the file as often,

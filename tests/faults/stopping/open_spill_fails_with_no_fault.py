@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail
-"""Only other bytes fail a coflow (B63, B64), and "batches can come from a file that grows". No fault.
+"""Only other bytes fail a coflow, and "batches can come from a file that grows". No fault.
 
 A producer keeps its spill file open, submits 1,000 finished extents of 512 KiB with their lengths, and goes on appending. No byte that was named ever changes.
 The coflow must complete. The host timeout is 6 s. With --control it appends nothing. With --tmpfs it appends nothing, and the file is in memory.

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""B28: once faults are healed, every admitted coflow gets a verdict.
+"""Once faults are healed, every admitted coflow gets a verdict.
 
-A cluster of one host has two disks, and opens a coflow. With only the first it takes batches 0 and 1. With only the second it takes batch 5. The
-first is then mounted while it runs, and the coflow is sealed. The host may instead refuse those batches, and name the disk.
+A cluster of one host has two disks, and opens a coflow. With only the first on its list it takes batches 0 and 1. With only the second it takes batch 5. The
+first is then mounted while it runs, and the coflow is sealed.
 `--control` brings the first disk back at a restart instead. Needs root, for tmpfs.
 """
 
 import os
+import re
 import subprocess
 import sys
 import time
@@ -25,7 +26,8 @@ def run(*command):
     subprocess.run(command, check=True, capture_output=True)
 
 
-def restart_with(present):
+def restart_with(present, alone=False):
+    """With `alone`, the others are also taken off the list, so the host does not wait for them."""
     time.sleep(2)
     c.kill(0)
     for disk in disks:
@@ -33,6 +35,11 @@ def restart_with(present):
             run("umount", disk)
         if disk in present:
             run("mount", "--bind", disk + ".device", disk)
+    names = ", ".join('"%s/d"' % disk for disk in (present if alone else disks))
+    text = re.sub(
+        r"(?m)^dir = .*", "dir = [%s]" % names, open(c.home(0) + "/tagflow.toml").read()
+    )
+    open(c.home(0) + "/tagflow.toml", "w").write(text)
     c.start(0)
 
 
@@ -40,8 +47,6 @@ def add(number):
     data = os.urandom(50_000)
     flows = [{"from": 0, "to": 0, "path": c.file(str(number), data)}]
     status, body = c.call(0, "PUT", f"{url}/batches/{number}", {"flows": flows})
-    if status == 503 and "Mount that disk" in body["message"]:
-        return
     assert status < 300, body
     assert c.call(0, "GET", f"{url}/flows/{number}/0")[1] == data
 
@@ -60,18 +65,19 @@ with Cluster(1) as c:
             )
         )
         url = c.submit(0, {"open": True})[0]
-        restart_with(disks[:1])
+        restart_with(disks[:1], alone=True)
         add(0)
         add(1)
-        restart_with(disks[1:])
+        restart_with(disks[1:], alone=True)
         add(5)
         if "--control" in sys.argv:
             restart_with(disks)
         else:
+            restart_with(disks[1:])
             run("mount", "--bind", disks[0] + ".device", disks[0])
         time.sleep(4)
-        assert any(c.call(0, "POST", url + "/seal")[0] == 200 for _ in range(10))
-        end = c.call(0, "GET", url + "?wait_ms=20000")[1]
+        c.call(0, "POST", url + "/seal")
+        end = c.call(0, "GET", url + "?wait_ms=10000")[1]
     finally:
         subprocess.run(
             ["umount", "--lazy", *disks, *[d + ".device" for d in disks]], check=False

@@ -67,7 +67,7 @@ with Cluster(1) as c:
         restart_with(disks)
         time.sleep(4)
         c.call(0, "POST", url + "/seal")
-        end = c.call(0, "GET", url + "?wait_ms=20000")[1]
+        end = c.call(0, "GET", url + "?wait_ms=10000")[1]
         reads = [c.call(0, "GET", f"{url}/flows/{n}/0", timeout=5) for n in (0, 1)]
     finally:
         subprocess.run(

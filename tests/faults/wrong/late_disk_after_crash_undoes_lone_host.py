@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""C16: a disk "that was only missing loses nothing". P2: never both verdicts. P5: saved bytes go only on request. "A release is never undone."
+"""A disk "that was only missing loses nothing". P2: never both verdicts. P5: saved bytes go only on request. "A release is never undone."
 
 A cluster of one host has two disks, and is killed under load. It starts with one disk not mounted, and takes no call. Two seconds later it restarts with both.
-Every coflow that was reported complete must still be so and readable, and every release must stand. It tries up to 5 times, or with `--all` always 20.
+Every coflow that was reported complete must still be so and readable, and every release must stand. It tries up to 20 times, or with `--all` always 20.
 `--control` mounts both disks at once. `--three` has three hosts, which all suffer the same: that is past the guarantees. Needs root, for loop devices.
 """
 
@@ -63,7 +63,7 @@ with Cluster(len(HOSTS)) as c:
             run("mount", "--mkdir", "-o", "loop", disk + ".image", disk)
         both = 'dir = ["%s/{0}", "%s/{0}"]' % tuple(disks)
         c.boot(lambda host, text: text.replace('dir = "data"', both.format(host)))
-        for turn in range(20 if "--all" in sys.argv else 5):
+        for turn in range(20):
             kept, released, late = {}, [], disks[turn % 2]
             clients = [
                 threading.Thread(target=client, args=[f"{turn}-{n}"]) for n in range(6)

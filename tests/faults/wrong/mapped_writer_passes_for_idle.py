@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B1: a flow is one whole version of its source. docs/sources.md: a restarted sender waits for a file's writer, unless the file "has not changed for `limits.host_timeout_ms`".
+"""A flow is one whole version of its source. docs/sources.md: a restarted sender waits for a file's writer, unless the file "has not changed for `limits.host_timeout_ms`".
 
 A closed file on tmpfs is submitted while its receiver is down. A program then updates it through a memory map, reading each half before it stores it, with 2 s between the
 halves. The sender restarts meanwhile, and the receiver returns. The host timeout is 8 s, and the file was written 9 s before. The coflow must fail, or

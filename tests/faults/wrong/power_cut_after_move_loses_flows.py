@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2: a power cut loses no saved flow. C17: removing a disk as storage.md says keeps all data.
+"""A power cut loses no saved flow. Removing a disk as storage.md says keeps all data.
 
 Host 0 of three is stopped cleanly, its first disk's `segment-*` files are moved to its second with `mv`, and it starts without the first. It serves its
 flows. Eight seconds later its power is cut, by shutting both file systems down. The sources are gone. `--control` runs `sync` after `mv`. Needs root, for loop devices.

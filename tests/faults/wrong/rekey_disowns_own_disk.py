@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C16, storage.md: "Disks may leave and return in any order"; one that was only missing loses nothing.
+"""storage.md: "Disks may leave and return in any order"; one that was only missing loses nothing.
 
 Host 0 of three has two disks. Keys are replaced as operating.md says, by reloads. Later the host is shut down to swap its second disk for a new one,
 and the first is mounted only after the daemon has started. It must be taken up, and the next start must work.

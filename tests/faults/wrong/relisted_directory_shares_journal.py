@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C16, C17: adding and removing directories keeps all data, and clean restarts lose nothing.
+"""Adding and removing directories keeps all data, and clean restarts lose nothing.
 
 A lone host's `segment-*` files are moved to a new directory on the same file system. Later the old directory is listed again, beside it. The host then works and restarts
 cleanly, up to 15 times. No start may find its journal corrupt, or forget a coflow. `--control` empties the old directory first.

@@ -16,14 +16,17 @@ fn cut_sources(disk: &Disk) -> [(Source, u32); 2] {
 
 #[test]
 fn an_index_that_changes_while_its_data_is_sent_is_seen() {
-    for (which, check, renamed) in (0..8).map(|n| (n & 1, n & 2 > 0, n & 4 > 0)) {
+    let cases = (0..16).map(|n| (n & 1, n & 2 > 0, n & 4 > 0, n & 8 > 0));
+    for (which, check, renamed, settled) in cases {
         let mut disk = Disk::new();
         disk.write("in/data", "0123456789");
         disk.write_index("in/index", &[0, 4, 10]);
         let (source, parts) = cut_sources(&disk)[which].clone();
         disk.check = check;
-        // Its times can then vouch for it.
-        std::thread::sleep(Duration::from_millis(30));
+        if settled {
+            // Its times can then vouch for it.
+            std::thread::sleep(Duration::from_millis(30));
+        }
         let opened = disk.open(source, parts).unwrap();
         let (mut cursor, length) = (
             Cursor::new(disk.roots.clone(), Wait::AsNeeded),
