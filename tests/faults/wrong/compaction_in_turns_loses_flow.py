@@ -96,7 +96,7 @@ with Cluster(4) as c:
         c.boot(configure)
         # Many coflows, since one's flows may all have the same home.
         urls = ["/v1/coflows/" + new_id() for _ in range(40)]
-        kept, released = urls[0], urls[20:]
+        released = urls[20:]
         for url in urls:
             assert c.call(0, "PUT", url, {"open": True})[0] == 200
         for number in range(100, 900):
@@ -104,16 +104,21 @@ with Cluster(4) as c:
             add(released[number % 20], number, os.urandom(3900))
         # A flow spills to the other disk when its home is busy for a moment.
         split = {}
-        for target in range(60):
+        for _ in range(60):
+            urls.append(target := "/v1/coflows/" + new_id())
+            assert c.call(0, "PUT", target, {"open": True})[0] == 200
             data = os.urandom(400_000)
             frozen = random.choice(disks)
             run("fsfreeze", "--freeze", frozen)
             thaw = threading.Timer(0.25, run, ["fsfreeze", "--unfreeze", frozen])
             thaw.start()
-            add(kept, target, data)
+            add(target, 0, data)
             thaw.join()
             if 0 < min(shares(data)) and max(shares(data)) < 100:
                 split[target] = data
+            else:
+                # Too many live bytes would leave nothing to compact.
+                released.append(target)
             if len(split) == 3:
                 break
         assert split, "no flow went to both disks"
@@ -130,7 +135,7 @@ with Cluster(4) as c:
             old = segments(disk)
             if "--control" not in sys.argv:
                 release()
-            end = time.time() + 14
+            end = time.time() + (14 if "--control" in sys.argv else 60)
             while time.time() < end and not old - segments(disk):
                 time.sleep(0.1)
             time.sleep(1)
@@ -140,9 +145,7 @@ with Cluster(4) as c:
         for _ in range(10):
             time.sleep(1)
             got = {
-                target: c.call(1, "GET", "%s/flows/%d/0" % (kept, target), timeout=20)[
-                    1
-                ]
+                target: c.call(1, "GET", target + "/flows/0/0", timeout=20)[1]
                 for target in split
             }
         wrong = [
@@ -156,7 +159,7 @@ with Cluster(4) as c:
         for disk in filter(os.path.ismount, disks):
             run("umount", disk)
 finish(
-    not wrong,
+    not wrong and (all(compacted) or "--control" in sys.argv),
     "with both disks back, %d of %d flows cannot be read (the error, and each disk's percentage of the bytes: %s); compacted: %s"
     % (len(wrong), len(split), wrong, compacted),
 )
