@@ -2,7 +2,7 @@
 """A new disk that is mounted at a hung one's path is taken up with no restart.
 
 A receiver starts while one of its two disks hangs, with nothing of that disk cached. It goes on without it. The disk is unmounted, and an empty one is mounted.
-With `--control` the directory's name is still in the kernel's cache at the start. Needs root, FUSE and a loop device.
+With `--control` the directory's name is still in the kernel's cache at the start. With `--link` a link leads to the disk. Needs root, FUSE and a loop device.
 """
 
 import ctypes
@@ -136,11 +136,14 @@ def launch():
         time.sleep(0.2)
 
 
+PATIENCE = 8 if "--link" in sys.argv else 20
+
+
 def replace():
-    """Whether the daemon takes up a new disk within 20 s."""
+    """Whether the daemon takes up a new disk within `PATIENCE` seconds."""
     run("umount", "--lazy", "--no-canonicalize", bad.point)
     run("mount", "-t", "tmpfs", "disk", bad.point)
-    end = time.time() + 20
+    end = time.time() + PATIENCE
     while not glob.glob(bad.point + "/d/journal-*") and time.time() < end:
         save("later")
         time.sleep(1)
@@ -151,7 +154,11 @@ run("ip", "link", "set", "lo", "up")
 with Cluster(4) as c:
     good, bad = c.dir + "/good", Device(c.dir + "/bad", c.dir + "/bad", 256 * MIB)
     try:
-        dirs = 'dir = ["%s", "%s/d"]' % (good, bad.point)
+        path = bad.point
+        if "--link" in sys.argv:
+            path = c.dir + "/link"
+            os.symlink(bad.point, path)
+        dirs = 'dir = ["%s", "%s/d"]' % (good, path)
         c.boot(
             lambda host, text: text.replace('dir = "data"', dirs) if host == 1 else text
         )
@@ -172,6 +179,6 @@ with Cluster(4) as c:
         bad.remove()
 finish(
     taken,
-    "20 s after it was mounted, the new disk is %s"
-    % ("in use" if taken else "still empty"),
+    "%d s after it was mounted, the new disk is %s"
+    % (PATIENCE, "in use" if taken else "still empty"),
 )
