@@ -14,7 +14,7 @@ import time
 import rig
 from rig import MIB, Cluster, finish, new_id
 
-CAP, NEW = 16 * MIB, rig.BINARY
+CAP, NEW = 32 * MIB, rig.BINARY
 old = sys.argv[sys.argv.index("--old") + 1] if "--old" in sys.argv else None
 from_start = old or "--control" in sys.argv
 capped = lambda text: text.replace("[storage]", "[storage]\nmax_bytes = %d" % CAP)
@@ -58,6 +58,6 @@ with Cluster(4) as c:
     after, state = du(), submit(c.file("large", os.urandom(CAP // 4)))[1]
 finish(
     after <= 2.2 * live and state == "complete",
-    "segments held %.1f MiB before the releases and %.1f after, for %.1f live, under a cap of 16; a coflow of 4 MiB got `%s`"
+    "segments held %.1f MiB before the releases and %.1f after, for %.1f live, under a cap of 32; a coflow of 8 MiB got `%s`"
     % (before / MIB, after / MIB, live / MIB, state),
 )
