@@ -6,6 +6,13 @@
 
 **Cause.** The host asks a keeper who the steward is, and the keeper's redirect queues behind the manifest. The keeper tells the steward nothing, and answers its roll call at once.
 
-**Fix.** None yet.
+**Fix.** The keeper notes where each redirect of a call that would renew is in its link (`control/redirects.rs`). While one is unacknowledged, it renews the lease ahead of its answer to a roll call. No format changes.
 
-**Test.** `inbound_backlog_hides_first_wait.py`, which is expected to fail.
+**Cost.** A map entry for each such redirect. A caller's host that dies with one under way delays the lapse by up to the host timeout and a lease.
+
+**Left.** With the fix, the script failed once, on a machine that was also compiling: 1 wait of 128 in one try. Seven runs of a build with tracing then passed, four of them sharing four cores, so the cause is not known.
+In those, up to 585 ms passed between a submission and the wait's first message. So the wait may simply have begun after its lease of 1 s. Or the host may have acknowledged the redirect, and then been slow to act on it.
+
+The tester also once saw leases of 100 ms lapse while the first call tried a dead keeper. That has no script and no fix.
+
+**Tests.** `leases::a_backlog_from_a_keeper_hides_no_first_wait` fails without the fix. `inbound_backlog_hides_first_wait.py` stays marked as expected to fail.

@@ -6,6 +6,13 @@
 
 **Cause.** The hosts where the owner has called are known only to one term. The keeper that took over knew of none, so its roll call did not wait for the old steward's host.
 
-**Fix.** None yet.
+**Fix.** A term that took over waits for the admitting host and the keepers as it does for a receiver: until they answer or are lost. Those are the hosts that become stewards.
+A host that is asked also ends any earlier term of its own first, so that its calls go ahead of its answer. That step rests on reading alone: three sweeps over the length of a pause or a cut passed without it.
 
-**Test.** `paused_front_lapses_lease_under_waiter.py`, which is expected to fail.
+**Cost.** After a takeover, a dead keeper or admitting host delays a lapse by up to the host timeout.
+
+**Left.** The new term still does not know any other host where the owner called. If that host is cut off while the old steward restarts, the lease can lapse.
+`a_waiter_that_is_cut_off_while_the_steward_restarts_keeps_the_lease` shows it, and is expected to fail. One cure is to record those hosts in the register. Another is to let no lease lapse
+within the host timeout of a takeover, which would keep every short lease for a minute after a mere false suspicion. Neither was tried.
+
+**Tests.** `paused_front_lapses_lease_under_waiter.py`, and in `leases::`: `a_waiter_at_a_steward_that_is_cut_off_keeps_the_lease`, which fails without the fix, and `a_dead_steward_holds_the_lease_only_until_it_is_lost`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A coflow whose owner is gone is released when its lease ends, and control bytes stay under 1% of the link.
+"""A coflow whose owner is gone is released when its lease ends. The control bytes' share of the link is printed, not checked.
 
 No fault in the cluster. An owner waits for 5,000 coflows with a lease of 2 s, whose sources are late, and dies. All must be
 released within 30 s. `--control` has 200. `--coflows N`, `--lease MS` and `--gbps G` change the case.

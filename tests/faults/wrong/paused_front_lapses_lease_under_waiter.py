@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """CHANGELOG: "No lease lapses under a reader or a waiter whose host has a backlog, or is cut off for less than the host timeout."
 
 The owner submits a coflow with a lease of 3 s at host 0, and waits there. One flow is saved on host 2, and one has a late source. Host 0, which

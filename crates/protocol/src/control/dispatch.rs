@@ -1,10 +1,11 @@
 //! Hands each message, timer and link event to the roles that it concerns.
 
 use super::context::{Context, Timer};
-use super::message::{Answer, Ask, Findings, Message, Route, ToMember};
+use super::front::own_caller;
+use super::message::{Answer, Ask, Findings, Message, Op, Route, ToMember};
 use super::payer::Payer;
 use super::register::Ballot;
-use super::steward::{End, Steward};
+use super::steward::{End, NO_CALL, Steward, renews};
 use super::{Control, link};
 use crate::transport::Port;
 use crate::{CoflowId, HostId};
@@ -83,6 +84,21 @@ impl Control {
 
     /// The term's steward is about to let the lease lapse. All that would renew it goes ahead of the answer.
     fn answer_roll_call(&mut self, id: CoflowId, term: Ballot) {
+        // An earlier term that has yet to hear of this one would keep this host's calls to itself.
+        if self.stewards.get(&id).is_some_and(|it| it.ballot() < term) {
+            self.with_steward(id, |steward, _| steward.stop(End::Deposed(term)));
+        }
+        if self.redirects.any_under_way(&self.cx, id) {
+            let ask = Ask {
+                call: NO_CALL,
+                route: Route::Steward,
+                again: false,
+                caller: own_caller(),
+                op: Op::Renew,
+                waits_until: 0,
+            };
+            self.cx.send(term.host, Message::Ask(id, ask));
+        }
         for ticket in self.members.start_owed_renewals(id) {
             self.renew(id, ticket);
         }
@@ -94,6 +110,11 @@ impl Control {
         let first = !self.stewards.contains_key(&id);
         if first {
             if let Some(answer) = self.answer_without_steward(id, &ask) {
+                if matches!(answer, Answer::Redirect(_))
+                    && (self.keeper.accepted(id)).is_none_or(|record| renews(&record, &ask))
+                {
+                    self.redirects.note(&self.cx, id, from);
+                }
                 return self.cx.answer(from, ask.call, answer);
             }
             let avoided = match ask.route {

@@ -621,7 +621,7 @@ impl Control {
 }
 
 /// The caller of what a host asks for itself.
-fn own_caller() -> Caller {
+pub(super) fn own_caller() -> Caller {
     Caller {
         operator: true,
         ..Caller::default()

@@ -34,6 +34,7 @@ mod placement;
 mod plane;
 mod portion;
 mod record;
+mod redirects;
 mod register;
 mod roster;
 mod rulings;
@@ -66,6 +67,7 @@ use self::member::Members;
 use self::placement::{Lists, Placement};
 pub use self::plane::Plane;
 pub use self::portion::DEFAULT_TENANT;
+use self::redirects::Redirects;
 pub use self::roster::{Racks, Roster};
 use self::steward::{End, Steward};
 pub use self::stored::missed_records;
@@ -101,6 +103,7 @@ pub(crate) struct Control {
     unissued: Vec<Unissued>,
     stewards: BTreeMap<CoflowId, Box<Steward>>,
     keeper: Keeper,
+    redirects: Redirects,
     members: Members,
     /// Saved flows that are being read back. After an upgrade, nothing else could yet prove a replacement.
     rereads: u64,
@@ -142,6 +145,7 @@ impl Control {
             unissued: Vec::new(),
             stewards: BTreeMap::new(),
             keeper,
+            redirects: Redirects::default(),
             members,
             rereads: 0,
             audit_in: 0,

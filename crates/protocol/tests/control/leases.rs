@@ -257,6 +257,91 @@ fn a_new_steward_gives_a_waiter_time_to_find_it() {
     }
 }
 
+/// Host 0 admits a coflow that cannot complete.
+fn admit_open(cluster: &mut Cluster, lease_ms: u64) -> CoflowId {
+    let (id, mut submit) = (cluster.id(), leased(lease_ms));
+    if let Call::Submit { whole, .. } = &mut submit {
+        *whole = None;
+    }
+    cluster.ok(0, id, submit);
+    id
+}
+
+fn cut_off(cluster: &mut Cluster, host: HostId) {
+    (cluster.network.cuts).extend((0..12).flat_map(|other| [(host, other), (other, host)]));
+}
+
+#[test]
+fn a_waiter_at_a_steward_that_is_cut_off_keeps_the_lease() {
+    for lease_ms in [100, 3_000] {
+        for cut_ms in (6_000..19_000).step_by(250) {
+            let mut cluster = Cluster::new(12);
+            let id = admit_open(&mut cluster, lease_ms);
+            let wait = cluster.start(0, id, Call::Wait);
+            cluster.sleep(SECOND);
+            cut_off(&mut cluster, 0);
+            cluster.start(1, id, Call::Status);
+            cluster.sleep(cut_ms * MILLISECOND);
+            cluster.network.cuts.clear();
+            cluster.sleep(20 * SECOND);
+            let reply = cluster.take_reply(wait);
+            assert!(reply.is_none(), "{lease_ms} ms, {cut_ms} ms: {reply:?}");
+            cluster.on(0, |host, _| host.abandon_request(wait));
+            cluster.sleep(15 * SECOND);
+            assert!(cluster.ok(1, id, Call::Status).released);
+        }
+    }
+}
+
+#[test]
+fn a_dead_steward_holds_the_lease_only_until_it_is_lost() {
+    let mut cluster = Cluster::new(12);
+    let id = admit_open(&mut cluster, 2_000);
+    cluster.kill(0);
+    cluster.start(1, id, Call::Status);
+    cluster.sleep(80 * SECOND);
+    assert!(cluster.ok(1, id, Call::Status).released);
+}
+
+/// An open bug: only the old term knew of the host. See `journal/bugs/paused-front-lapses-lease-under-waiter.md`.
+#[test]
+#[should_panic(expected = "a lease lapsed")]
+fn a_waiter_that_is_cut_off_while_the_steward_restarts_keeps_the_lease() {
+    for host in 2..12 {
+        let mut cluster = Cluster::new(12);
+        let id = admit_open(&mut cluster, 2_000);
+        cluster.start(host, id, Call::Wait);
+        cluster.sleep(SECOND);
+        cut_off(&mut cluster, host);
+        cluster.boot(0);
+        cluster.start(1, id, Call::Status);
+        cluster.sleep(16 * SECOND);
+        assert!(!cluster.ok(1, id, Call::Status).released, "a lease lapsed");
+    }
+}
+
+#[test]
+fn a_backlog_from_a_keeper_hides_no_first_wait() {
+    for from in (1..12).filter(|&from| from != 5) {
+        let mut cluster = slow_cluster();
+        let start_backlog = clog(&mut cluster, (from, 5), 5);
+        let ids = [(); 20].map(|()| admit_open(&mut cluster, 1_000));
+        start_backlog(&mut cluster);
+        let waits = ids.map(|id| cluster.start(5, id, Call::Wait));
+        cluster.sleep(15 * SECOND);
+        for wait in waits {
+            let reply = cluster.take_reply(wait);
+            assert!(reply.is_none(), "from host {from}: {reply:?}");
+            cluster.on(5, |host, _| host.abandon_request(wait));
+        }
+        cluster.sleep(3 * SECOND);
+        assert!(
+            ids.iter()
+                .all(|&id| cluster.ok(0, id, Call::Status).released)
+        );
+    }
+}
+
 #[test]
 fn a_lease_starts_when_its_answer_has_come_through_a_backlog() {
     let mut cluster = slow_cluster();

@@ -73,6 +73,7 @@ impl Lease {
         cx: &mut Context,
         (id, term, crew): (CoflowId, &mut Term, &Crew),
         length: Nanos,
+        took_over: bool,
     ) -> bool {
         let (now, stretch) = (cx.now(), last_stretch(cx, length));
         if self.next_look(cx, length) <= now {
@@ -104,8 +105,12 @@ impl Lease {
         if now > due + slack || !has_quorum || held_up || was_held_up {
             self.began = now;
         } else if self.began + length <= now && self.roll_call.is_none() {
-            let hosts = crew.receivers().chain(self.callers.keys().copied());
-            self.roll_call = Some(RollCall::start(cx, id, term, hosts).into());
+            let mut hosts = Vec::from_iter(crew.receivers().chain(self.callers.keys().copied()));
+            if took_over {
+                // The owner may be waiting at an earlier steward.
+                hosts.extend(term.keepers().chain([crew.ticket().host]));
+            }
+            self.roll_call = Some(RollCall::start(cx, id, term, hosts.into_iter()).into());
         }
         false
     }
@@ -170,7 +175,8 @@ impl Steward {
         let Some(crew) = self.crew.as_ref().filter(is_found).filter(|_| !is_renewed) else {
             return self.lease.renew(cx.now());
         };
-        if (self.lease).has_lapsed(cx, (self.id, &mut self.term, crew), ms * MILLISECOND) {
+        let coflow = (self.id, &mut self.term, crew);
+        if (self.lease).has_lapsed(cx, coflow, ms * MILLISECOND, !self.admitted_here) {
             let message = format!("its owner made no call for {ms} ms");
             let error = Error::new(Code::LeaseExpired, message);
             match releases {

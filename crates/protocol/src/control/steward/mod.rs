@@ -24,6 +24,7 @@ use std::collections::VecDeque;
 
 use self::admission::Draft;
 use self::blame::Vigil;
+pub use self::calls::renews;
 use self::calls::{Held, Hold};
 use self::crew::{Crew, Farewell, Phase};
 use self::lease::Lease;
@@ -43,7 +44,7 @@ use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos, Ticket};
 
 /// Fronts number their calls from 1.
-const NO_CALL: u64 = 0;
+pub const NO_CALL: u64 = 0;
 
 /// Why a stewardship ends.
 #[derive(Clone, Debug)]

@@ -12,7 +12,7 @@ use crate::{CoflowId, HostId, Nanos};
 /// Why a host is asked.
 #[derive(Clone, Copy)]
 pub enum Role {
-    /// It may have a reader, or the owner has called there.
+    /// It may have a reader, or the owner has called there, or may have in an earlier term.
     Client,
     /// The first call at any other host may be held up at a keeper, or behind a long message to this host.
     Carrier,
