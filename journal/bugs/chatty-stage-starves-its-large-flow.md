@@ -6,6 +6,12 @@
 
 **Cause.** By reading: past 512 unmatched asks, every grant of a coflow waits for [the budget](small-flows-pass-control-budget.md), even if only a long flow is left. Only data pays that debt, and under `fair` the tiny stages win nearly every opening.
 
-**Open.** It is not fixed.
+**Open.** These rules were weighed by reading, and none was built:
+
+| Rule | Why not |
+|---|---|
+| No toll while the flows have over 16 kB left on average | Refused offers of 20 kB flows would go free again, and so would any number of tiny flows beside one huge one |
+| The same, if at most 16 flows are left | A stage with 17 large flows would starve as before |
+| No toll on grants for a flow's length | The gate passes or holds a whole coflow before it picks a flow, so this needs another search of the queue. This is the one to try |
 
 **Test.** `tests/faults/starving/chatty_stage_starves_its_large_flow.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** A keeper takes whatever its peers admit, so one tenant can pass the whole of its [96 MiB](manifests-exhaust-memory.md). A portion is never more than what is free, so the other's is then 0.
 
-**Open.** It is not fixed.
+**Fix.** Of the limits on memory, a tenant has its set-aside part however much others hold. That covers sources too, which a host takes on unchecked when it rejoins its coflows.
 
-**Test.** None yet: the script takes over a minute.
+**Cost.** A host that is past a limit can take a sixteenth of it more. A keeper still cannot refuse what its peers admit.
+
+**Tests.** `limits::a_tenant_has_its_part_of_memory_that_another_has_overfilled`. The tester's script failed before the fix and passed after it, once each. It takes over a minute, so it is not in the tree.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/operating.md: "Allow 1 GiB" of memory. CHANGELOG.md, 0.4.0: manifests are refused "so that a daemon stays within its memory".
 
 No fault, and default limits. One client at host 1 submits, one at a time, coflows of 100 flows of 5,000 extents that host 1 sends, until one

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/guarantees.md at c847ee3, Size limits: a batch may have 64 MiB, and expand to 256 MiB. Anything within the limits is taken.
 
 No fault. One flow has 700,000 extents: a body of 55 MB, which expands to 75 MB. `limits.max_host_flows` is ten times its default. The flow must

@@ -32,6 +32,8 @@ const SMALL_BODY_BYTES: usize = 64 << 10;
 const PARSED_BYTES: usize = 256 << 20;
 const OBJECT_BYTES: usize = 160;
 const STRING_BYTES: usize = 48;
+/// In place of an object and its keys. One flow's extents cannot be split among batches.
+const EXTENT_BYTES: usize = 96;
 const UPLOAD_TIME: Duration = Duration::from_secs(30);
 /// While others wait for room, an upload that holds some may fall this far behind this rate.
 const SLACK: Duration = Duration::from_secs(1);
@@ -238,17 +240,24 @@ impl Drop for Counted<'_> {
 /// About the memory that this JSON takes once it is parsed and converted. Short names take many times their length.
 fn parsed_bytes(json: &[u8]) -> usize {
     let (mut bytes, mut rest) = (json.len(), json.iter());
+    let (mut after_string, mut extents_next, mut in_extents) = (false, false, false);
     while let Some(byte) = rest.next() {
         match byte {
+            b' ' | b'\t' | b'\r' | b'\n' => continue,
+            b'[' | b']' => in_extents = std::mem::take(&mut extents_next) && *byte == b'[',
+            b'{' if in_extents => bytes += EXTENT_BYTES,
             b'{' => bytes += OBJECT_BYTES,
+            b':' if in_extents && after_string => bytes -= STRING_BYTES,
             b'"' => {
                 bytes += STRING_BYTES;
+                extents_next = rest.as_slice().starts_with(b"extents\"");
                 while let Some(b'\\') = rest.find(|it| matches!(it, b'"' | b'\\')) {
                     rest.next();
                 }
             }
             _ => {}
         }
+        after_string = *byte == b'"';
     }
     bytes
 }
@@ -354,6 +363,32 @@ mod tests {
         let all = join_all((0..4).map(|_| upload(&uploads, "a", 63, None))).await;
         assert_eq!(all, [Ok(7); 4]);
         assert_eq!(upload(&uploads, "a", 64, None).await, Err(Code::TooLarge));
+    }
+
+    #[test]
+    fn only_extents_count_for_less_than_an_object_and_its_keys() {
+        for (json, objects, extents, strings) in [
+            (
+                r#"[{"extents" : [{"path" :"a","offset":1},{"path":"]"}]},{"a":1}]"#,
+                2,
+                2,
+                4,
+            ),
+            (
+                r#"[{"path":"extents"},{"extents":null},{"a":[{"b":1}]}]"#,
+                4,
+                0,
+                5,
+            ),
+            (r#"{"extents":["a"::::"#, 1, 0, 1),
+        ] {
+            let weights = objects * OBJECT_BYTES + extents * EXTENT_BYTES + strings * STRING_BYTES;
+            assert_eq!(
+                parsed_bytes(json.as_bytes()),
+                json.len() + weights,
+                "{json}"
+            );
+        }
     }
 
     #[test]

@@ -3,10 +3,13 @@
 
 use super::config::{Config, HOST_FLOWS};
 use super::shares::Part;
+use crate::manifest::Source;
 
 pub const FLOW_BYTES: u64 = 320;
 /// Beside its names and its flows.
 const SOURCE_BYTES: u64 = 1_536;
+/// Beside its expanded name. A reroute does not tell the old sender how many go, so these stay until the release.
+const EXTENT_BYTES: u64 = 32;
 /// A receiver's entry in a group.
 const RUN_BYTES: u64 = 256;
 /// For the flows and sources of the coflows that a host takes part in.
@@ -41,11 +44,21 @@ impl Config {
 impl Part {
     /// What it adds to a member's memory beside its flows, and what it frees.
     pub fn footprint(&self) -> (u64, u64) {
-        let sources = self.sends.iter().map(|sends| sends.feeds.len() as u64);
-        let added = SOURCE_BYTES * sources.sum::<u64>() + RUN_BYTES * self.receives.len() as u64;
+        let feeds = self.sends.iter().flat_map(|sends| &sends.feeds);
+        let sources = feeds.map(|feed| SOURCE_BYTES + EXTENT_BYTES * further_extents(&feed.source));
+        let added = sources.sum::<u64>() + RUN_BYTES * self.receives.len() as u64;
         let freed = (self.change.as_ref()).map_or(0, |it| {
             it.source_bytes + SOURCE_BYTES * it.closing.len() as u64
         });
         (self.source_bytes() + added, freed)
+    }
+}
+
+/// A source's own weight covers its first.
+fn further_extents(source: &Source) -> u64 {
+    match source {
+        Source::Extents { extents, .. } => extents.len().saturating_sub(1) as u64,
+        Source::AsUser { source, .. } => further_extents(source),
+        _ => 0,
     }
 }

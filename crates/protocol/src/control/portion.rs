@@ -29,6 +29,13 @@ impl Config {
             tenants => common.max(aside / u128::from(tenants)).min(free) as u64,
         }
     }
+
+    /// The portion of a limit that others may have passed, with what this host could not refuse.
+    /// A tenant has its set-aside part even then.
+    pub(super) fn assured_portion(&self, limit: u64, others: u64) -> u64 {
+        let part = limit / SET_ASIDE as u64 / self.tenants();
+        self.portion(limit, others).max(part)
+    }
 }
 
 /// How much of one thing each tenant holds.
@@ -120,6 +127,13 @@ mod tests {
         });
         assert_eq!(held[..4], [82_032, 10_254, 1_281, 161]);
         assert!(held[4..] == [125; 46] && total <= 100_000);
+    }
+
+    #[test]
+    fn a_tenant_is_assured_of_its_part_of_a_limit_that_others_have_passed() {
+        let portions =
+            [0, 1_590, 2_000].map(|others| with_tenants(1).assured_portion(1_600, others));
+        assert_eq!(portions, [1_313, 50, 50]);
     }
 
     #[test]

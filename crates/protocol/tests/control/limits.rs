@@ -1,7 +1,7 @@
 //! Refusals, leases and expiry.
 
 use tagflow_protocol::control::{Config, Quota};
-use tagflow_protocol::manifest::Source;
+use tagflow_protocol::manifest::{Extent, Source};
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{HostId, SECOND};
 
@@ -265,6 +265,72 @@ fn what_manifests_expand_to_is_limited_for_a_batch_a_host_and_a_coflow() {
     cluster.on(0, |host, _| host.set_limits(limits));
     (2..4).for_each(|number| drop(cluster.ok(0, id, add(number))));
     assert_eq!(cluster.refusal(0, id, add(4)).code, Code::TooLarge);
+}
+
+#[test]
+fn an_extent_counts_for_more_than_its_name() {
+    let mut cluster = Cluster::new(3);
+    (0..2).for_each(|_| _ = cluster.submit(0, expanding(250)));
+    let of_extents = |count| {
+        let extent = Extent {
+            path: "d".into(),
+            offset: 0,
+            length: None,
+        };
+        let mut batch = expanding(0);
+        batch.groups[0].senders[0].source = Source::Extents {
+            extents: vec![extent; count],
+            crc32c: None,
+        };
+        batch
+    };
+    let id = cluster.id();
+    let error = cluster.refusal(0, id, whole(of_extents(150_000)));
+    assert_eq!(error.code, Code::Overloaded);
+    cluster.submit(0, of_extents(100_000));
+}
+
+#[test]
+fn a_tenant_has_its_part_of_memory_that_another_has_overfilled() {
+    let quotas = [("other".into(), Quota::default())].into();
+    let limits = Config {
+        quotas,
+        ..Config::default()
+    };
+    let raised = Config {
+        max_host_flows: 4 * limits.max_host_flows,
+        ..limits.clone()
+    };
+    let (mut cluster, mut rng) = (Cluster::with(2, raised), fastrand::Rng::with_seed(1));
+    let mut of_names = |pairs| {
+        let mut name = || String::from_iter((0..4_000).map(|_| rng.alphanumeric()));
+        let mut batch = expanding(0);
+        batch.groups[0].receivers[0].host = 1;
+        batch.groups[0].senders[0].source = Source::Slices {
+            prefix: String::new(),
+            files: (0..pairs).map(|_| (name(), name())).collect(),
+            first: 0,
+            end: 1,
+        };
+        batch
+    };
+    let (large, small) = (of_names(2_700), of_names(2));
+    let mut long = expanding(210);
+    long.groups[0].receivers[0].host = 1;
+    for batch in [&large; 5].into_iter().chain([&long; 2]) {
+        cluster.submit(1, batch.clone());
+        cluster.datagrams.clear();
+    }
+    for host in 0..2 {
+        cluster.on(host, |host, _| host.set_limits(limits.clone()));
+    }
+    let id = cluster.id();
+    assert_eq!(
+        cluster.refusal(0, id, whole(small.clone())).code,
+        Code::Overloaded
+    );
+    cluster.caller.tenant = "other".into();
+    cluster.submit(0, small);
 }
 
 #[test]

@@ -303,7 +303,7 @@ impl Ledger {
         ] {
             let [was, new] = [was, new].map(|it| it.source_bytes + it.flows * each);
             let own = usage.map_or(0, |it| it.source_bytes + it.flows * each);
-            let most = config.portion(limit, self.source_bytes + self.flows * each - own);
+            let most = config.assured_portion(limit, self.source_bytes + self.flows * each - own);
             if new > was && own + new - was > most {
                 let reason = format!(
                     "would need over {most} bytes of memory for the sources and flows of tenant {tenant:?}; \

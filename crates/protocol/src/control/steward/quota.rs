@@ -34,8 +34,8 @@ pub fn check_quota(
     })
 }
 
-/// Refuses a manifest that this host has no memory for. Its other keepers are not asked: IDs spread
-/// evenly, so each keeps about as much as this host does.
+/// Refuses a manifest that this host has no memory for. Its other keepers are not asked, so one
+/// can come to keep more than its limit.
 pub fn check_memory(
     cx: &Context,
     tenant: &str,
@@ -44,8 +44,9 @@ pub fn check_memory(
 ) -> Result<(), Error> {
     let (config, host, all) = (cx.config(), cx.host(), cx.stewarded());
     let more = manifest_bytes.saturating_sub(old.manifest_bytes);
-    let is_over =
-        |(own, total): (u64, u64)| own + more > config.portion(config.logs_bytes(), total - own);
+    let is_over = |(own, total): (u64, u64)| {
+        own + more > config.assured_portion(config.logs_bytes(), total - own)
+    };
     let stewarded = (all.of(tenant).manifest_bytes, all.total().manifest_bytes);
     if manifest_bytes <= SMALL_LOG_BYTES || !(is_over(stewarded) || is_over(all.kept(tenant))) {
         return Ok(());
