@@ -102,7 +102,10 @@ fn obstacles(host: HostId, fleet: &[FleetHost], previous: &[PreviousHost]) -> Ve
         list.contains(host) && list.share_that_needs(host, &down) >= NEGLIGIBLE_SHARE
     };
     let is_needed = needs(&roster(present()));
-    if !is_needed && !needs(&before) {
+    // A list of one or two needs all its hosts. Waiting helps only once the cluster has outgrown it.
+    let was_vital =
+        previous.len() <= 2 && fleet.len() > 2 && previous.iter().any(|it| it.host == host);
+    if !is_needed && !was_vital && !needs(&before) {
         return Vec::new();
     }
     let steps = [
@@ -160,6 +163,13 @@ mod tests {
         hosts[0].vitals.as_mut().unwrap().handovers_left = 1;
         let steps = ["start, replace or remove host 7", "let host 0 catch up"];
         assert_eq!(obstacles(5, &hosts, &[]), steps);
+    }
+
+    #[test]
+    fn an_outgrown_list_of_one_or_two_needs_all_its_hosts() {
+        let steps = |host, was, is| obstacles(host, &fleet(is, 1, &[]), &previous(was, 1)).len();
+        assert_eq!([steps(0, 1, 6), steps(1, 2, 6), steps(0, 2, 3)], [1; 3]);
+        assert_eq!([steps(2, 2, 6), steps(0, 3, 6), steps(0, 1, 2)], [0; 3]);
     }
 
     #[test]
