@@ -14,6 +14,6 @@
 | `complete` displaces a failure | Clients may have been told only of the failure. By the merge both verdicts exist, so no choice is right for all |
 | A journal whose second names have gone decides nothing until they return | This is the cause, but deleted `segment-*` files look the same, and their coflows would wait for ever. It needs a way for the operator to end the wait |
 
-**A lead.** In the tester's random runs, an open coflow that no client had called on the stale disk failed with "the host's disks have taken turns".
+Reading for it led to [a loss of coflows and a false fork](starts-before-move-back-lose-coflows.md), which are fixed.
 
 **Test.** `start_on_used_disk_before_move_fails_complete.py`, expected to fail.

@@ -118,7 +118,9 @@ pub fn recover(
     if several || doubted {
         spare::assemble(&mut ledger);
     }
-    if lacks {
+    // The directory that a journal was carried from still has it, and may be started on again.
+    let is_carried = opened.iter().any(|one| one.carried.is_some());
+    if lacks || is_carried {
         ledger.catalog.begin_life();
     }
     let (extents, catalog) = (ledger.catalog.index.extent_count, &mut ledger.catalog);
@@ -142,7 +144,7 @@ pub fn recover(
     queue.commit_within(Duration::ZERO);
     let next_segment = catalog.next_segment.max(catalog.version.first_segment);
     let next_piece = catalog.next_piece;
-    let commits_now = lacks || is_new || opened.iter().any(|one| one.carried.is_some());
+    let commits_now = lacks || is_new || is_carried;
     if pruned || commits_now || doubted {
         // New pieces must not be found beside what was dropped, so they wait for the snapshot.
         ledger.unjournaled.fill(None);

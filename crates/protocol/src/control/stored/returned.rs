@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::control::disk::{self, Key};
 use crate::control::keeper::TombstonePage;
 use crate::control::message::{Final, Mark};
-use crate::control::record::{Record, Tip, Value};
+use crate::control::record::{Entry, Record, Tip, Value};
 use crate::control::register::Slot;
 use crate::control::{Lists, additions};
 use crate::request::{Code, Error, Verdict};
@@ -46,10 +46,23 @@ impl<'a> Records<'a> {
         held.is_some_and(|record| record.ticket != ticket)
     }
 
-    /// Whether `record`, which is its own, has all the batches of `other` and keeps any seal.
-    fn extends(&self, id: CoflowId, record: &Record, other: &Record) -> bool {
+    /// The log without any tallies at its end, which a steward notes unasked and tells no client.
+    fn before_tallies(&self, id: CoflowId, mut tip: Tip) -> Tip {
+        while tip.len > 0
+            && let Some((chain, entry)) = self.get::<(u64, Entry)>(Key::Batch(id, tip.chain))
+            && entry.unpack_tallies().is_some()
+        {
+            (tip.len, tip.chain) = (tip.len - 1, chain);
+        }
+        tip
+    }
+
+    /// Whether `record`, which is its own, has all the batches of `other`, which is `theirs`, and keeps any seal.
+    fn extends(&self, theirs: &Self, id: CoflowId, record: &Record, other: &Record) -> bool {
+        let mut other = other.clone();
+        other.tip = theirs.before_tallies(id, other.tip);
         let has_log = other.tip.len == 0 || self.0.contains_key(&Key::Batch(id, other.tip.chain));
-        has_log && record.builds_on(other)
+        has_log && record.builds_on(&other)
     }
 
     /// Its slot with a failure, if each disk has taken a change to an undecided coflow that the other
@@ -60,7 +73,10 @@ impl<'a> Records<'a> {
         let ((version, own), other) = (slot.accepted.as_mut()?, other.accepted?.1?);
         let own = own.as_mut().filter(|own| own.ticket == other.ticket)?;
         let is_open = own.verdict.is_none() && other.verdict.is_none();
-        if !is_open || self.extends(id, own, &other) || theirs.extends(id, &other, own) {
+        if !is_open
+            || self.extends(theirs, id, own, &other)
+            || theirs.extends(self, id, &other, own)
+        {
             return None;
         }
         let message = "the host's disks have taken turns, and each has batches or a seal that the other lacks";
@@ -103,7 +119,7 @@ pub fn missed_records<'a>(
     let are_placed = our_lists.zip(lists).is_none_or(|(ours, theirs)| {
         ours.current == theirs.current && (theirs.previous.is_none() || ours.previous.is_some())
     });
-    for (&key, &bytes) in &theirs.0 {
+    for &key in theirs.0.keys() {
         match key {
             Key::Final(id) if is_open(id) => {
                 let last = theirs.get::<Final>(key);
@@ -111,7 +127,7 @@ pub fn missed_records<'a>(
                 missed.extend(last.map(|last| (key, disk::encode(&last))));
             }
             Key::Slot(id) if is_open(id) && are_placed => {
-                let later = || Some((&theirs, later_slot(ours.get(key), bytes, is_alone)?));
+                let later = || Some((&theirs, later_slot(&ours, &theirs, id, is_alone)?));
                 let failed = is_alone
                     .then(|| ours.failed_for_fork(&theirs, id))
                     .flatten();
@@ -132,15 +148,19 @@ pub fn missed_records<'a>(
     )
 }
 
-/// The stored slot `theirs` with the higher of the two promises, if it has the later value. A host that
+/// The slot that `theirs` have stored, with the higher of the two promises, if it has the later value. A host that
 /// `is_alone` has chosen both values, under ballots that say nothing of each other.
-fn later_slot(ours: Option<Slot<Value>>, theirs: &[u8], is_alone: bool) -> Option<Vec<u8>> {
-    let (mut slot, _) = additions::decode::<Slot<Value>>(theirs)?;
-    let rank = |slot: &Slot<Value>| {
+fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> Option<Vec<u8>> {
+    let (ours, mut slot): (Option<Slot<Value>>, Slot<Value>) =
+        (own.get(Key::Slot(id)), theirs.get(Key::Slot(id))?);
+    let rank = |records: &Records, slot: &Slot<Value>| {
         let (version, value) = slot.accepted.as_ref()?;
         let is_decided = value.as_ref().is_some_and(|it| it.verdict.is_some());
         let is_released = value.as_ref().is_some_and(|it| it.released);
-        let progress = (is_decided, is_released, value.is_some(), Tip::of(value).len);
+        let is_sealed = value.as_ref().is_some_and(|it| it.sealed);
+        let tip = Tip::of(value);
+        let log = (records.before_tallies(id, tip).len, is_sealed, tip.len);
+        let progress = (is_decided, is_released, value.is_some(), log);
         Some((is_alone.then_some(progress), *version))
     };
     let record = |slot: &Slot<Value>| slot.accepted.as_ref()?.1.clone();
@@ -148,7 +168,8 @@ fn later_slot(ours: Option<Slot<Value>>, theirs: &[u8], is_alone: bool) -> Optio
         let stands = |own: Arc<Record>| !record(&slot).is_some_and(|it| it.releases(&own));
         is_alone && record(ours).is_some_and(|own| own.verdict.is_some() && stands(own))
     };
-    if ours.as_ref().is_some_and(is_settled) || rank(&slot) <= ours.as_ref().and_then(rank) {
+    let our_rank = ours.as_ref().and_then(|ours| rank(own, ours));
+    if ours.as_ref().is_some_and(is_settled) || rank(theirs, &slot) <= our_rank {
         return None;
     }
     slot.promised = ours.map_or(slot.promised, |ours| ours.promised.max(slot.promised));
