@@ -35,7 +35,71 @@ The first pays for [a synced write](bugs/read-flow-comes-back-changed.md), and t
 | A small stage, p50 in ms | 4.39, 4.37, 3.79 | 4.71, 3.91, 3.99 |
 | Its p99 | 8.04, 6.22, 6.10 | 9.13, 6.83, 7.24 |
 
-Only the memory lies wholly outside 0.3.0's range. One read and the small stage's p99 were worse in each pair. Spark's benchmark and the real rack have not been timed.
+Only the memory lies wholly outside 0.3.0's range. One read and the small stage's p99 were worse in each pair.
+
+`tagflow bench --only small-stage --mtu 9000 --runs 1`, and the same for `many-flows`, whose links had 8 Gbps, at 00a25ca. The fixed code's third run had its cores taken away the most.
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| A small stage, p50 in ms | 4.13, 4.09, 3.98 | 4.28, 4.22, 4.20 |
+| Its p99 | 6.93, 7.21, 6.27 | 11.08, 6.39, 7.12 |
+| Beside a giant, p50 | 15.0, 14.9, 13.9 | 14.4, 14.1, 15.5 |
+| Its p99 | 24.6, 24.8, 26.0 | 27.0, 27.1, 27.5 |
+| A list of 40,000 flows, s | 1.07, 1.05, 1.06 | 1.05, 1.06, 1.14 |
+| The longest gap on a link beside it, ms | 1.5, 3, 1 | 1.5, 2, 3 |
+| A shuffle of a million flows, s | 16.12, 16.18, 16.09 | 16.13, 16.16, 16.14 |
+| The longest gap beside it, ms | 1.5, 3, 1.5 | 1.5, 3, 4 |
+| That gap's own part, ms | 1.5, 2, 1.5 | 1.5, 2.06, 2 |
+| The longest pass of control in the shuffle, ms | 179, 244, 169 | 205, 229, 178 |
+
+The small stage's median is 3% worse, and its p99 beside a giant 9%. Both lie wholly outside 0.3.0's range.
+
+## The real rack
+
+At 00a25ca, on the file that 0.3.0 generated. All 300 stages completed in each run, and every byte was right.
+
+    tagflow generate rack --seed 70 --stages 300 --seconds 30 > rack.jsonl
+    tagflow replay rack.jsonl
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| Mean, ms | 567.1, 569.9, 566.2 | 569.7, 570.5, 569.0 |
+| p99, ms | 7,794, 7,834, 7,793 | 7,822, 7,806, 7,796 |
+| p99 slowdown | 5.34, 5.42, 5.35 | 5.54, 5.86, 5.47 |
+| Longest wait, ms | 306, 304, 257 | 309, 306, 258 |
+| Control bytes on the worst link, % | 0.80, 0.72, 0.74 | 0.73, 0.84, 0.77 |
+| The daemons' CPU, s | 152, 149, 149 | 165, 157, 160 |
+
+The mean is within 0.5%, and the daemons take 7% more CPU.
+
+## Spark
+
+`clients/spark/bench congested --seed 2 --rounds 1`, at f91f63b, on one machine with socket buffers of 4 MiB. Each release had its own plugin. A wrapper took `stock` out of the harness's
+`SYSTEMS` and skipped its last run with no sorts, so there is no ratio to stock shuffle, and no result was compared with stock's. Every remote byte went by Tagflow. Means in seconds:
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| Whole queries | 2.77, 2.71, 2.62 | 2.81, 2.73, 2.78 |
+| Their stages under 10 MB | 0.165, 0.174, 0.181 | 0.194, 0.189, 0.208 |
+| Their larger stages | 1.22, 1.24, 1.19 | 1.33, 1.31, 1.30 |
+| All stages | 1.50, 1.70, 1.67 | 1.59, 1.60, 1.75 |
+| All sorts | 13.9, 14.7, 14.3 | 13.5, 13.7, 14.7 |
+| The largest sort | 39.2, 39.1, 38.6 | 36.7, 37.1, 39.0 |
+
+By the medians, the queries' small stages take 11% longer and their larger ones 8%, both wholly outside 0.3.0's range. Whole queries take 3% longer, and were slower in each pair.
+We did not look for the fix that causes it. Spark's other loads were not timed.
+
+## Small reads over TCP
+
+One host on loopback with `api.listen`, at 00a25ca. Python reads the 1,000 flows of 10 kB of a complete coflow one at a time, in three passes. Milliseconds a read:
+
+| Pass | 0.3.0 | Fixed |
+|---|---|---|
+| One `http.client` connection, opened again when the daemon closes it | 0.53, 0.53, 0.49 | 0.77, 0.74, 0.66 |
+| The same again | 0.45, 0.52, 0.52 | 0.71, 0.73, 0.62 |
+| The Python client, which connects for each call in both releases | 0.62, 0.65, 0.64 | 0.74, 0.72, 0.67 |
+
+A caller that kept its connection takes 1.4 times as long, as each read now ends it. [An earlier test](bugs/lease-lapses-under-tcp-reader.md) found 2.4 times. A real network adds a round trip to that, which was not measured.
 
 ## The transport
 
