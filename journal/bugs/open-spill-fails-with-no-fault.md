@@ -9,6 +9,6 @@
 **Fix.** A writer that the file had while the call was sure to be unanswered is its producer. For the sources that share that look, the file may then grow past extents that have lengths, and on tmpfs its times count. A write that does not lengthen it still has them wait.
 
 **What is left.** A file that is first looked at over 100 ms after the call, and is being appended to or is on tmpfs, still waits for its writer: nothing tells that from a rewrite. A producer that both overwrites and lengthens a file that it submitted open,
-before the sender has its digest, is not seen. [Asking the steward](stepped-clock-misdates-call.md) would widen the 100 ms to a second.
+before the sender has its digest, [is not seen](append-hides-overwrite-of-open-file.md). [Asking the steward](stepped-clock-misdates-call.md) would widen the 100 ms to a second.
 
 **Tests.** `a_producer_that_was_found_in_time_may_append_but_not_overwrite`. The script `open_spill_fails_with_no_fault.py` passed five runs of five, and stays marked for what is left.
