@@ -117,9 +117,10 @@ impl Measure {
             }
         }
         // A writer that is found while the submission is still unanswered is the caller's own.
-        let is_late =
-            SystemTime::UNIX_EPOCH + Duration::from_nanos(self.finished_ns) < SystemTime::now();
+        // It may append to a source that was laid out by then, but can overtake a pass that ends later.
+        let may_append = may_grow || !self.is_late();
         let digests = self.pass(declared, false).await;
+        let is_late = self.is_late();
         let reads_twice = self.check || quiet;
         for at in 0..self.opened.runs.len() {
             let file = self.opened.runs[at].file.clone();
@@ -128,7 +129,7 @@ impl Measure {
                 file.is_at_rest(&self.pins.roots, may_grow)?;
             } else if file.is_quiet() || (is_late && file.had_writer()) {
                 let _visit = self.visit(&file, || ()).await?;
-                file.is_finished(&self.pins.roots, self.finished_ns, may_grow)?;
+                file.is_finished(&self.pins.roots, self.finished_ns, may_append)?;
             }
             self.pause_if_due().await;
         }
@@ -400,6 +401,11 @@ impl Measure {
 
     fn must_be_closed(&self, file: &Pinned) -> bool {
         file.written_ns > self.finished_ns
+    }
+
+    /// Whether the submission may have had its answer.
+    fn is_late(&self) -> bool {
+        SystemTime::UNIX_EPOCH + Duration::from_nanos(self.finished_ns) < SystemTime::now()
     }
 
     fn is_pause_due(&self) -> bool {

@@ -183,6 +183,27 @@ fn a_producer_that_was_found_in_time_may_append_but_not_overwrite() {
 }
 
 #[test]
+fn a_producer_may_not_overwrite_during_a_pass_that_began_in_time() {
+    const LENGTH: u64 = 256 << 20;
+    let (disk, grace) = (Disk::new(), Duration::from_millis(200));
+    let path = disk.write("in/a", "abc");
+    let writer = fs::File::options().write(true).open(&path).unwrap();
+    writer.set_len(LENGTH).unwrap();
+    let source = disk.whole("in/a");
+    let finished_ns = super::super::quiet::now_ns() + grace.as_nanos() as u64;
+    let mut measure = Measure::new(Pins::new(disk.roots.clone()), false, finished_ns, PATIENCE);
+    let mut opening = std::pin::pin!(measure.open(&source, 1));
+    let mut cx = Context::from_waker(Waker::noop());
+    let mut step = opening.as_mut().poll(&mut cx);
+    std::thread::sleep(2 * grace);
+    writer.write_all_at(b"x", LENGTH - 1).unwrap();
+    while step.is_pending() {
+        step = opening.as_mut().poll(&mut cx);
+    }
+    assert!(matches!(step, Poll::Ready(Err(_))));
+}
+
+#[test]
 fn a_checked_source_is_not_read_from_a_file_that_has_taken_its_name() {
     let mut disk = Disk::new();
     let path = disk.write("in/a", "abc");
