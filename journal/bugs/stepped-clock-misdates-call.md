@@ -12,7 +12,12 @@
 |---|---|
 | Date a call no later than the start of the sender's pause | Any pause would fail a file that was written during it and left open, with every clock right |
 | Compute the date again when the opening ends | Nothing shows that a fresh datagram has come by then, and a lead over 30 s is never learnt |
-| Hold back a file that has a writer until the steward says that its call is still unanswered | It needs no clock and no file times, so it would also end [the dirty map](dirty-map-hides-write-on-disk.md). It takes a new pair of messages, and fails any file that is left open if its sender is a second late. It is the one to try |
+| Hold back a file that has a writer until the steward says that its call is still unanswered | It needs no clock and no file times, so it would also end [the dirty map](dirty-map-hides-write-on-disk.md). It takes a new pair of messages, and fails any file that is left open if its sender is a second late |
+
+**Tried.** A build in which a sender trusts no date from before its lead last rose by over 100 ms. With right clocks that costs nothing. The script passed, but the bytes were still mixed with a step of 3 s (two runs of two), and with `--wild`:
+a lead that is less than the datagram's age never shows. It mended the script and not the bug, so I dropped it. Asking the steward has [a cost that was then seen](dirty-map-hides-write-on-disk.md).
+
+**Next.** Take each control datagram's time of arrival from the kernel (`SO_TIMESTAMPNS`), and compare its reading with that. A pause then hides no lead, and no file that is left open need fail. It changes the receive path of every datagram, and was not built.
 
 A declared `crc32c` catches the change.
 
