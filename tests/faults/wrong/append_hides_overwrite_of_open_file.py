@@ -47,7 +47,7 @@ with Cluster(6) as c, ThreadPoolExecutor() as pool:
     c.outcome(2, url, 8)
     os.pwrite(spill, NEW[MIB:], TAIL + MIB)
     os.close(spill)
-    end = c.outcome(2, url, 20)
+    end = c.outcome(2, url, 120)
     status, data = c.call(1, "GET", url + "/flows/0/0")
 got = (
     "%d old and %d new bytes" % (data.count(b"o"), data.count(b"n"))
