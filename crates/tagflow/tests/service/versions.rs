@@ -48,7 +48,11 @@ fn segments(site: &Site, host: HostId) -> impl Iterator<Item = PathBuf> {
 
 fn cut_segments(site: &Site, host: HostId, most: u64) {
     for path in segments(site, host) {
-        let file = fs::File::options().write(true).open(path).unwrap();
+        let file = match fs::File::options().write(true).open(path) {
+            // The daemon has just removed one that held nothing.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+            opened => opened.unwrap(),
+        };
         file.set_len(most.min(file.metadata().unwrap().len() / 2))
             .unwrap();
     }
