@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G14: `tagflow check` "takes a few seconds" and says what to change. One disk of several may be broken.
+"""`tagflow check` "takes a few seconds" and says what to change. One disk of several may be broken.
 
 A host has two disks, of which one hangs (a frozen ext4). The daemon goes on with the other. `check` must end within 45 s.
 `--control` freezes nothing. Needs root, for a loop device.
