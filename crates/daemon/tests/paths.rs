@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use tagflow_daemon::Engine;
@@ -23,6 +24,18 @@ fn loopback() -> UdpSocket {
     UdpSocket::bind("127.0.0.1:0").unwrap()
 }
 
+/// Below the ports that the kernel chooses, which another engine's sockets could take first.
+fn free_address() -> SocketAddr {
+    static NEXT: AtomicU16 = AtomicU16::new(0);
+    let first = 10_000 + (std::process::id() % 200) as u16 * 100;
+    loop {
+        let port = first + NEXT.fetch_add(1, Ordering::Relaxed);
+        if let Ok(probe) = UdpSocket::bind(("127.0.0.1", port)) {
+            return probe.local_addr().unwrap();
+        }
+    }
+}
+
 struct Pair {
     dir: TempDir,
     engines: Vec<Engine>,
@@ -35,7 +48,7 @@ impl Pair {
     fn start(mut link: Link, path: Option<Path>) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let relay = loopback();
-        let addresses: [SocketAddr; 2] = [loopback(), loopback()].map(|s| s.local_addr().unwrap());
+        let addresses = [free_address(), free_address()];
         if let Some(path) = path {
             link.relay = relay.local_addr().ok();
             std::thread::spawn(move || {
