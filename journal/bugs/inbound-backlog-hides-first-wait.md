@@ -13,6 +13,6 @@
 **Left.** With the fix, the script failed once, on a machine that was also compiling: 1 wait of 128 in one try. Seven runs of a build with tracing then passed, four of them sharing four cores, so the cause is not known.
 In those, up to 585 ms passed between a submission and the wait's first message. So the wait may simply have begun after its lease of 1 s. Or the host may have acknowledged the redirect, and then been slow to act on it.
 
-The tester also once saw leases of 100 ms lapse while the first call tried a dead keeper. That has no script and no fix.
+Both, and a first call that tries a dead keeper, were ended by [a roll call of every host](lease-lapses-under-unknown-waiter.md), which took the place of this fix.
 
-**Tests.** `leases::a_backlog_from_a_keeper_hides_no_first_wait` fails without the fix. `inbound_backlog_hides_first_wait.py` stays marked as expected to fail.
+**Tests.** `leases::a_backlog_from_a_keeper_hides_no_first_wait` fails without the fix. So did `inbound_backlog_hides_first_wait.py`.

@@ -17,7 +17,7 @@ A lane of their own for renewals would need another link header, and would not h
 **Cost.** A message each way for each host that is asked. A dead receiver or caller's host delays a lapse by up to the host timeout, or by that and a lease if its last answer was undelivered.
 
 **Left.** A host that is lost holds no lease, or a dead one would hold it for ever. The steward cannot know of an owner's first call at any other host. So such a call avoids a keeper with over 1 MiB queued, which
-fails only if all six have as much and the steward has none, or if a shorter queue outlasts the lease. The only full cure would be to ask the whole cluster. `nor_do_backlogs_toward_every_keeper_and_not_the_steward` shows it, and is expected to fail.
+fails only if all six have as much and the steward has none, or if a shorter queue outlasts the lease. The only full cure was [a roll call of every host](lease-lapses-under-unknown-waiter.md), which came later.
 A delay of an answer that ends before the first look, an eighth of the lease later, is not seen. The lease then counts from when the answer was sent.
 
 **Tests.** `large_manifest_lapses_lease_under_reader.py`, and in `leases::`: `a_backlog_hides_no_waiter_at_a_host_where_the_owner_has_not_called_before`,

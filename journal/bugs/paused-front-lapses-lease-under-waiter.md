@@ -12,7 +12,6 @@ A host that is asked also ends any earlier term of its own first, so that its ca
 **Cost.** After a takeover, a dead keeper or admitting host delays a lapse by up to the host timeout.
 
 **Left.** The new term still does not know any other host where the owner called. If that host is cut off while the old steward restarts, the lease can lapse.
-`a_waiter_that_is_cut_off_while_the_steward_restarts_keeps_the_lease` shows it, and is expected to fail. One cure is to record those hosts in the register. Another is to let no lease lapse
-within the host timeout of a takeover, which would keep every short lease for a minute after a mere false suspicion. Neither was tried.
+That was ended by [a roll call of every host](lease-lapses-under-unknown-waiter.md).
 
 **Tests.** `paused_front_lapses_lease_under_waiter.py`, and in `leases::`: `a_waiter_at_a_steward_that_is_cut_off_keeps_the_lease`, which fails without the fix, and `a_dead_steward_holds_the_lease_only_until_it_is_lost`.

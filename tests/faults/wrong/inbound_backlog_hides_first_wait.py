@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""CHANGELOG: "No lease lapses under a reader or a waiter whose host has a backlog". A wait renews it "while its host can reach the keepers".
+"""A wait renews the lease "for as long as it lasts, at any host".
 
 No fault, and 12 hosts. Another client submits one large manifest at host 6, whose sender is host 1. The owner submits 128 coflows with a lease of 1 s at
 host 0, and at once waits for each at host 1, which has nothing queued to anyone. None may lapse. With `--control` the large manifest's sender is host 5.
-The keepers are a matter of chance, so there are up to 5 tries.
+The keepers are a matter of chance, so there are up to 5 tries. On a busy machine this client can itself take a whole lease to send a wait. Such a
+wait is promised nothing, and is counted apart.
 """
 
 import base64
+import http.client
 import json
 import os
+import socket
 import sys
 import time
 from collections import Counter
@@ -41,9 +43,18 @@ with Cluster(12) as c, ThreadPoolExecutor(COFLOWS + 1) as pool:
         return sum(float(l[1]) for l in lines if "control" in l[0] and "sent" in l[0])
 
     def own(_):
+        began = time.monotonic()
         url, status, body = c.submit(0, {"flows": flows, "lease_ms": 1000})
         assert status == 200, body
-        return c.outcome(1, url, 5)
+        link = http.client.HTTPConnection("localhost")
+        link.sock = socket.socket(socket.AF_UNIX)
+        link.sock.settimeout(30)
+        link.sock.connect(c.home(1) + "/api.sock")
+        link.request("GET", url + "?wait_ms=5000")
+        in_time = time.monotonic() < began + 1
+        body = json.load(link.getresponse())
+        end = (body.get("failure") or body).get("code") or body["state"]
+        return end if in_time else "sent late"
 
     for _ in range(5):
         before, other = sent(), pool.submit(c.submit, 6, large)

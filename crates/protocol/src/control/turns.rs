@@ -1,7 +1,8 @@
-//! When each of a host's stewards may next write readings, so that all of them keep to one budget.
+//! When each of a host's stewards may next write readings or call the roll, so that all of them
+//! keep to one budget for each.
 
 use super::link::Pace;
-use crate::Nanos;
+use crate::{Nanos, SECOND};
 
 /// Readings take one part in so many of the link. Short writes need not queue while they keep to less.
 const LINK_PER_WRITES: u64 = 150;
@@ -10,6 +11,11 @@ const SHORT_WRITE_READINGS: usize = 16;
 /// About what a write to six keepers takes of the steward's link, and each reading in it.
 const WRITE_BYTES: u64 = 1_500;
 const READING_BYTES: u64 = 120;
+/// The same for roll calls, and for each host that one asks, with the acknowledgement of its answer.
+const LINK_PER_ROLL_CALLS: u64 = 400;
+const QUESTION_BYTES: u64 = 200;
+/// To ask so many costs no more than the two writes of a lapse.
+const FREE_QUESTIONS: usize = 16;
 
 /// How many readings a turn is for: a tenth of a second's worth, or enough to be worth a write.
 pub fn most_readings(pace: &Pace) -> usize {
@@ -32,9 +38,24 @@ pub struct Turn {
 pub struct Turns {
     paid_at: Nanos,
     short_paid_at: Nanos,
+    roll_calls_paid_at: Nanos,
 }
 
 impl Turns {
+    /// Charges for a roll call, unless it must wait. Those that wait try again about once a second.
+    pub fn take_roll_call(&mut self, now: Nanos, pace: &Pace, hosts: usize) -> bool {
+        let bytes = QUESTION_BYTES * hosts.saturating_sub(FREE_QUESTIONS) as u64;
+        let (at, cost) = (
+            self.roll_calls_paid_at.max(now),
+            pace.time_of(LINK_PER_ROLL_CALLS * bytes),
+        );
+        let may_start = at <= now + SECOND;
+        if may_start {
+            self.roll_calls_paid_at = at + cost;
+        }
+        may_start
+    }
+
     pub fn book(&mut self, now: Nanos, pace: &Pace, readings: usize) -> Turn {
         let (at, paid) = (self.paid_at.max(now), cost(pace, LINK_PER_WRITES, readings));
         let (mut turn, short_at) = (

@@ -231,9 +231,7 @@ fn a_backlog_hides_no_waiter_at_a_host_where_the_owner_has_not_called_before() {
     }
 }
 
-/// An open bug: the steward cannot know of the call. See `journal/bugs/large-manifest-lapses-lease-under-reader.md`.
 #[test]
-#[should_panic(expected = "a lease lapsed")]
 fn nor_do_backlogs_toward_every_keeper_and_not_the_steward() {
     assert_first_waits_keep_leases(&[1, 2, 3, 4, 6, 7, 8, 9, 10, 11], 1);
 }
@@ -303,9 +301,7 @@ fn a_dead_steward_holds_the_lease_only_until_it_is_lost() {
     assert!(cluster.ok(1, id, Call::Status).released);
 }
 
-/// An open bug: only the old term knew of the host. See `journal/bugs/paused-front-lapses-lease-under-waiter.md`.
 #[test]
-#[should_panic(expected = "a lease lapsed")]
 fn a_waiter_that_is_cut_off_while_the_steward_restarts_keeps_the_lease() {
     for host in 2..12 {
         let mut cluster = Cluster::new(12);
@@ -340,6 +336,118 @@ fn a_backlog_from_a_keeper_hides_no_first_wait() {
                 .all(|&id| cluster.ok(0, id, Call::Status).released)
         );
     }
+}
+
+/// The owner at once waits at host 5 for 20 coflows of host 0. Their leases lapse only once it has gone.
+fn assert_waits_outlast(cluster: &mut Cluster, lease_ms: u64, fault: impl FnOnce(&mut Cluster)) {
+    let (ids, waits): (Vec<_>, Vec<_>) = std::iter::repeat_with(|| {
+        let id = admit_open(cluster, lease_ms);
+        (id, cluster.start(5, id, Call::Wait))
+    })
+    .take(20)
+    .unzip();
+    fault(cluster);
+    cluster.sleep(5 * SECOND);
+    for wait in waits {
+        let reply = cluster.take_reply(wait);
+        assert!(reply.is_none(), "{reply:?}");
+        cluster.on(5, |host, _| host.abandon_request(wait));
+    }
+    cluster.sleep(70 * SECOND);
+    assert!((ids.iter()).all(|&id| cluster.ok(0, id, Call::Status).released));
+}
+
+#[test]
+fn a_first_wait_keeps_the_lease_while_it_is_on_its_way_from_a_keeper_to_the_steward() {
+    let mut cluster = Cluster::new(12);
+    cluster.network.cuts.insert((5, 0));
+    assert_waits_outlast(&mut cluster, 100, |cluster| {
+        cluster.sleep(3 * SECOND);
+        cluster.network.cuts.clear();
+    });
+}
+
+#[test]
+fn a_first_wait_keeps_the_lease_while_its_host_is_too_busy_to_send_it() {
+    let mut cluster = Cluster::new(12);
+    cluster.sleep(5 * SECOND);
+    cluster.network.narrow.insert(5, 10 * MILLISECOND);
+    assert_waits_outlast(&mut cluster, 1_000, |cluster| {
+        cluster.sleep(3 * SECOND);
+        cluster.network.narrow.clear();
+    });
+}
+
+#[test]
+fn a_first_wait_keeps_the_lease_while_it_tries_dead_keepers() {
+    let mut cluster = Cluster::new(12);
+    cluster.network.delay = 10 * MILLISECOND;
+    cluster.kill(7);
+    cluster.kill(8);
+    // Only the steward knows that they are dead.
+    (0..5).for_each(|_| _ = admit_open(&mut cluster, 60_000));
+    cluster.sleep(10 * SECOND);
+    assert_waits_outlast(&mut cluster, 100, |_| {});
+}
+
+/// A daemon that has been paused reads its peers' datagrams sooner than its clients' sockets.
+#[test]
+fn a_call_that_a_host_takes_just_after_the_roll_call_keeps_the_lease() {
+    for (hosts, host) in [(12, 5), (1, 0)] {
+        let mut cluster = Cluster::new(hosts);
+        let id = admit_open(&mut cluster, 1_000);
+        cluster.sleep(1_030 * MILLISECOND);
+        assert!(!cluster.ok(host, id, Call::Status).released);
+        cluster.sleep(1_100 * MILLISECOND);
+        assert!(cluster.ok(host, id, Call::Status).released);
+    }
+}
+
+#[test]
+fn a_waiter_keeps_the_lease_while_its_host_still_takes_the_steward_for_dead() {
+    for cut_ms in (2_000..9_000).step_by(130) {
+        let mut cluster = Cluster::new(12);
+        let id = admit_open(&mut cluster, 100);
+        let wait = cluster.start(5, id, Call::Wait);
+        cut_off(&mut cluster, 5);
+        cluster.sleep(cut_ms * MILLISECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep(5 * SECOND);
+        let reply = cluster.take_reply(wait);
+        assert!(reply.is_none(), "{cut_ms} ms: {reply:?}");
+    }
+}
+
+#[test]
+fn a_call_that_is_held_up_keeps_no_lease_unless_it_is_the_owners() {
+    for operator in [false, true] {
+        let mut cluster = Cluster::new(12);
+        let ids = [(); 20].map(|()| admit_open(&mut cluster, 1_000));
+        (cluster.caller.operator, cluster.caller.key[0]) = (operator, 1);
+        cluster.sleep(990 * MILLISECOND);
+        (cluster.network.cuts).extend((1..12).map(|host| (host, 5)));
+        ids.iter()
+            .for_each(|&id| _ = cluster.start(5, id, Call::Wait));
+        cluster.sleep(20 * MILLISECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep(SECOND / 2);
+        assert_eq!(cluster.total(|stats| stats.coflows_stewarded), 0);
+    }
+}
+
+#[test]
+fn roll_calls_of_many_hosts_keep_to_the_budget() {
+    let transport = transport::Config::new(Policy::FifoTiers, 12_500_000, 1_472);
+    let mut cluster = Cluster::starting(200, Config::default(), transport);
+    cluster.sleep(5 * SECOND);
+    (0..100).for_each(|_| _ = admit_open(&mut cluster, 10_000));
+    for _ in 0..15 {
+        let before = cluster.hosts[&0].stats().bytes_sent;
+        cluster.sleep(10 * SECOND);
+        let sent = cluster.hosts[&0].stats().bytes_sent - before;
+        assert!(sent < 12_500_000 * 10 / 200, "{sent} bytes");
+    }
+    assert_eq!(cluster.total(|stats| stats.coflows_stewarded), 0);
 }
 
 #[test]

@@ -190,11 +190,6 @@ impl Keeper {
         Some(copy.slot.promised).filter(|ballot| !ballot.is_floor())
     }
 
-    /// The latest record that it has accepted, which may not be chosen.
-    pub fn accepted(&self, id: CoflowId) -> Value {
-        self.copies.get(&id)?.value()
-    }
-
     /// What a new term on this host starts from: a round to beat, and the log at hand.
     pub fn known(&self, id: CoflowId) -> (u32, Log) {
         match self.copies.get(&id) {

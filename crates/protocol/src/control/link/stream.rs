@@ -115,10 +115,6 @@ pub struct Inbound {
 }
 
 impl Inbound {
-    pub fn is_in_mid_message(&self) -> bool {
-        !self.partial.is_empty()
-    }
-
     /// Takes a segment, and hands each whole message to `deliver`. Returns whether the segment
     /// was the one expected.
     pub fn receive(

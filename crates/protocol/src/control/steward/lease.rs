@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::Steward;
 use super::calls::Hold;
 use super::crew::Crew;
-use super::roll_call::{Role, RollCall, is_gone};
+use super::roll_call::{RollCall, is_gone};
 use super::term::Term;
 use crate::control::context::Context;
 use crate::control::record::Record;
@@ -63,7 +63,7 @@ impl Lease {
 
     pub fn close(&mut self, cx: &mut Context) {
         if let Some(mut roll_call) = self.roll_call.take() {
-            roll_call.give_up(cx, |_, _, _| true);
+            roll_call.give_up(cx, |_, _| true);
         }
     }
 
@@ -71,9 +71,9 @@ impl Lease {
     fn has_lapsed(
         &mut self,
         cx: &mut Context,
-        (id, term, crew): (CoflowId, &mut Term, &Crew),
+        id: CoflowId,
+        term: &mut Term,
         length: Nanos,
-        took_over: bool,
     ) -> bool {
         let (now, stretch) = (cx.now(), last_stretch(cx, length));
         if self.next_look(cx, length) <= now {
@@ -105,18 +105,13 @@ impl Lease {
         if now > due + slack || !has_quorum || held_up || was_held_up {
             self.began = now;
         } else if self.began + length <= now && self.roll_call.is_none() {
-            let mut hosts = Vec::from_iter(crew.receivers().chain(self.callers.keys().copied()));
-            if took_over {
-                // The owner may be waiting at an earlier steward.
-                hosts.extend(term.keepers().chain([crew.ticket().host]));
-            }
-            self.roll_call = Some(RollCall::start(cx, id, term, hosts.into_iter()).into());
+            self.roll_call = RollCall::start(cx, id, term);
         }
         false
     }
 
     fn forget_the_dead(&mut self, cx: &mut Context) {
-        (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host, Role::Client)));
+        (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host)));
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.give_up(cx, is_gone);
         }
@@ -134,7 +129,9 @@ impl Lease {
         } else if self.looked_at < end {
             end.min(self.looked_at + stretch / STEPS)
         } else {
-            self.looked_at + cx.link().patience()
+            let answers_due = self.roll_call.as_ref().map(|it| it.earliest_end());
+            (answers_due.filter(|&at| self.looked_at < at))
+                .unwrap_or(self.looked_at + cx.link().patience())
         }
     }
 }
@@ -171,12 +168,11 @@ impl Steward {
         // A term that takes over gathers its crew once its first write is chosen.
         let is_renewed = self.held.iter().any(|held| held.renews);
         let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(ms * MILLISECOND);
-        let is_found = |crew: &&Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
-        let Some(crew) = self.crew.as_ref().filter(is_found).filter(|_| !is_renewed) else {
+        let is_found = |crew: &Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
+        if is_renewed || !self.crew.as_ref().is_some_and(is_found) {
             return self.lease.renew(cx.now());
-        };
-        let coflow = (self.id, &mut self.term, crew);
-        if (self.lease).has_lapsed(cx, coflow, ms * MILLISECOND, !self.admitted_here) {
+        }
+        if (self.lease).has_lapsed(cx, self.id, &mut self.term, ms * MILLISECOND) {
             let message = format!("its owner made no call for {ms} ms");
             let error = Error::new(Code::LeaseExpired, message);
             match releases {

@@ -1,30 +1,18 @@
-//! What a steward does before it lets a lease lapse: it shows that it still leads, and asks each host
-//! that may have the owner. Messages arrive in order, so an answer follows any renewal that was held up.
+//! What a steward does before it lets a lease lapse: it shows that it still leads, and asks every host,
+//! since the owner may call at any. A host renews for the calls that it has, ahead of its answer.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use super::term::Term;
-use crate::control::context::Context;
+use crate::control::context::{Context, Stewardship};
 use crate::control::link::Watch;
 use crate::control::message::Message;
+use crate::control::presence::ANSWER_PAUSE;
 use crate::{CoflowId, HostId, Nanos};
 
-/// Why a host is asked.
-#[derive(Clone, Copy)]
-pub enum Role {
-    /// It may have a reader, or the owner has called there, or may have in an earlier term.
-    Client,
-    /// The first call at any other host may be held up at a keeper, or behind a long message to this host.
-    Carrier,
-}
-
-/// Whether to do without the host's answer. A carrier that is suspect has no mere backlog.
-pub fn is_gone(cx: &Context, host: HostId, role: Role) -> bool {
-    !cx.placement().contains(host)
-        || match role {
-            Role::Client => cx.is_lost(host),
-            Role::Carrier => cx.link().is_suspect(host),
-        }
+/// Whether to do without the host's answer.
+pub fn is_gone(cx: &Context, host: HostId) -> bool {
+    !cx.placement().contains(host) || cx.is_lost(host)
 }
 
 pub struct RollCall {
@@ -34,35 +22,34 @@ pub struct RollCall {
     /// Until it is chosen.
     write: Option<u32>,
     /// Their links are watched, so that none is forgotten with the question in it.
-    awaited: BTreeMap<HostId, Role>,
+    awaited: BTreeSet<HostId>,
 }
 
 impl RollCall {
-    pub fn start(
-        cx: &mut Context,
-        id: CoflowId,
-        term: &mut Term,
-        clients: impl Iterator<Item = HostId>,
-    ) -> Self {
-        let carriers = term.keepers().chain(cx.link().still_sending());
-        let mut awaited = BTreeMap::from_iter(carriers.map(|host| (host, Role::Carrier)));
-        awaited.extend(clients.map(|host| (host, Role::Client)));
-        awaited.retain(|&host, role| host != cx.host() && !is_gone(cx, host, *role));
-        for &host in awaited.keys() {
+    /// Starts none while this host's earlier ones have yet to be paid for.
+    pub fn start(cx: &mut Context, id: CoflowId, term: &mut Term) -> Option<Box<Self>> {
+        let (now, hosts) = (cx.now(), cx.placement().current().clone());
+        let (turns, pace) = cx.turns();
+        if !turns.take_roll_call(now, pace, hosts.len()) {
+            return None;
+        }
+        let others = hosts.iter().copied().filter(|&host| host != cx.host());
+        let awaited = BTreeSet::from_iter(others.filter(|&host| !is_gone(cx, host)));
+        for &host in &awaited {
             cx.rewatch(None, Some(host), Watch::Loose);
             cx.send(host, Message::Check(id, term.ballot()));
         }
-        Self {
-            began: cx.now(),
-            heard_at: cx.now(),
+        Some(Box::new(Self {
+            began: now,
+            heard_at: now,
             write: Some(term.touch()),
             awaited,
-        }
+        }))
     }
 
     /// Returns whether the host was awaited.
     pub fn on_answer(&mut self, cx: &mut Context, host: HostId) -> bool {
-        let was_awaited = self.awaited.remove(&host).is_some();
+        let was_awaited = self.awaited.remove(&host);
         if was_awaited {
             cx.rewatch(Some(host), None, Watch::Loose);
             self.heard_at = cx.now();
@@ -70,19 +57,26 @@ impl RollCall {
         was_awaited
     }
 
-    pub fn give_up(&mut self, cx: &mut Context, on: impl Fn(&Context, HostId, Role) -> bool) {
-        self.awaited.retain(|&host, role| {
-            let gives_up = on(cx, host, *role);
+    pub fn give_up(&mut self, cx: &mut Context, on: impl Fn(&Context, HostId) -> bool) {
+        self.awaited.retain(|&host| {
+            let gives_up = on(cx, host);
             cx.rewatch(gives_up.then_some(host), None, Watch::Loose);
             !gives_up
         });
     }
 
-    /// How long its answers took, once it waits for no more.
+    /// The steward gives its own host's calls as long to come in as any other host does.
+    pub fn earliest_end(&self) -> Nanos {
+        self.began + ANSWER_PAUSE
+    }
+
+    /// How much later than that its answers came, once it waits for no more.
     pub fn took(&mut self, cx: &Context, term: &Term) -> Option<Nanos> {
         if (self.write.take_if(|write| *write <= term.chosen.number)).is_some() {
             self.heard_at = cx.now();
         }
-        (self.write.is_none() && self.awaited.is_empty()).then(|| self.heard_at - self.began)
+        let is_over = self.write.is_none() && self.awaited.is_empty();
+        (is_over && self.earliest_end() <= cx.now())
+            .then(|| self.heard_at.saturating_sub(self.earliest_end()))
     }
 }

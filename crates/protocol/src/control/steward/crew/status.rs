@@ -19,11 +19,6 @@ impl Crew {
             })
     }
 
-    pub fn receivers(&self) -> impl Iterator<Item = HostId> + '_ {
-        let receivers = self.members.iter().filter(|member| member.receives > 0);
-        receivers.map(|member| member.host)
-    }
-
     /// Asks the busy members how they stand, unless that would take 1% of the link. Returns when
     /// their answers are due.
     pub fn poll(&mut self, cx: &mut Context) -> Nanos {

@@ -1,0 +1,48 @@
+//! How a host answers the roll call of a steward that is about to let a lease lapse.
+
+use std::collections::VecDeque;
+
+use super::Control;
+use super::context::Timer;
+use super::message::Message;
+use super::register::Ballot;
+use super::steward::End;
+use crate::{CoflowId, MILLISECOND, Nanos};
+
+/// A host that was paused or busy may see the question before calls that reached its machine long
+/// ago. It takes this long to answer, so that those come in first.
+pub const ANSWER_PAUSE: Nanos = 50 * MILLISECOND;
+
+/// The questions that have yet to be answered, and when each is due.
+pub type RollCalls = VecDeque<(Nanos, CoflowId, Ballot)>;
+
+impl Control {
+    pub(super) fn on_roll_call(&mut self, id: CoflowId, term: Ballot) {
+        let at = self.cx.now() + ANSWER_PAUSE;
+        self.roll_calls.push_back((at, id, term));
+        self.cx.hasten_timer(Timer::RollCalls, at);
+    }
+
+    pub(super) fn answer_roll_calls(&mut self) {
+        let now = self.cx.now();
+        while let Some((_, id, term)) = self.roll_calls.pop_front_if(|it| it.0 <= now) {
+            self.answer_roll_call(id, term);
+        }
+        let next = self.roll_calls.front().map(|it| it.0);
+        self.cx.set_timer(Timer::RollCalls, next);
+    }
+
+    /// All that would renew the lease goes ahead of the answer.
+    fn answer_roll_call(&mut self, id: CoflowId, term: Ballot) {
+        // An earlier term that has yet to hear of this one would keep this host's calls to itself.
+        if self.stewards.get(&id).is_some_and(|it| it.ballot() < term) {
+            self.with_steward(id, |steward, _| steward.stop(End::Deposed(term)));
+        }
+        for ticket in self.members.start_owed_renewals(id) {
+            self.renew(id, ticket);
+        }
+        self.redirect_calls(id, term);
+        self.renew_for_calls(id, term.host);
+        self.cx.send(term.host, Message::Vacant(id, term));
+    }
+}
