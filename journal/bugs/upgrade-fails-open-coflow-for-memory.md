@@ -4,15 +4,20 @@
 
 **How it showed.** Under 0.3.0 a host had 360,000 sources. After a rolling upgrade, adding one flow failed their coflow with `too_large`, and a small one beside it with `overloaded`.
 
-**Cause.** Old coflows are charged [the new weights](manifests-exhaust-memory.md), which puts the host over its limit. It then refuses any growth, and a refused batch fails its coflow.
+**Cause.** Old coflows were charged [the new weights](manifests-exhaust-memory.md), which put the host over its limit. It then refused any growth, and a refused batch fails its coflow.
 
-**Open.** The changelog has the step that avoids it: raise `limits.max_host_flows` before the upgrade. With twice the default, both coflows completed (one run). Other tenants keep [their set-aside part](large-manifests-take-other-tenants-part.md). These rules were weighed, and none was built:
+**Fix.** A host keeps the weights under which it took a coflow on. It marks each stored charge with an addition, and one without the mark counts only for its names, as under 0.3.0. A roll-back needs nothing: 0.3.0 drops the mark of
+a coflow that it lets grow.
 
-| Rule | Why not |
+| Considered | Why not |
 |---|---|
 | Never refuse an admitted coflow's growth | One open coflow could then take any amount of memory |
 | Do not count what a host rejoins past its limit | Each restart could make room for as much again |
 | Allow a sixteenth more than it rejoined | The coflow fails some 20,000 sources later |
-| Charge coflows of 0.3.0 at the old weights | It needs a mark in the record that survives a roll-back. This is the one to try |
+| Mark the coflow's record | Every keeper's copy would take an allocation more, and every share a field |
 
-**Test.** `tests/faults/stopping/upgrade_fails_open_coflow_for_memory.py`.
+**Cost.** Two bytes for each stored charge. Until its old coflows are released, a host may need their memory beside its limit.
+
+**Left.** An old coflow meets the new limit at a host that first joins it after the upgrade, or has lost its disk, as any new coflow does.
+
+**Tests.** `tests/faults/stopping/upgrade_fails_open_coflow_for_memory.py`, and `limits::a_coflow_keeps_the_weights_that_its_host_took_it_on_with`.

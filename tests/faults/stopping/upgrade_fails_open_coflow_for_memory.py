@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from c847ee3
 """An upgrade fails no coflow (docs/upgrades.md).
 

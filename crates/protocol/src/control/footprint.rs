@@ -41,9 +41,22 @@ impl Config {
     }
 }
 
+/// What a host counts a coflow's memory by. That never changes, or the coflow might no longer fit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Weights {
+    #[default]
+    Whole,
+    /// Those of 0.3.0 and earlier, for a coflow that the host took on under such a release.
+    NamesOnly,
+}
+
 impl Part {
     /// What it adds to a member's memory beside its flows, and what it frees.
-    pub fn footprint(&self) -> (u64, u64) {
+    pub fn footprint(&self, weights: Weights) -> (u64, u64) {
+        if weights == Weights::NamesOnly {
+            let freed = self.change.as_ref().map_or(0, |it| it.source_bytes);
+            return (self.source_bytes(), freed);
+        }
         let feeds = self.sends.iter().flat_map(|sends| &sends.feeds);
         let sources = feeds.map(|feed| SOURCE_BYTES + EXTENT_BYTES * further_extents(&feed.source));
         let added = sources.sum::<u64>() + RUN_BYTES * self.receives.len() as u64;

@@ -291,6 +291,42 @@ fn an_extent_counts_for_more_than_its_name() {
 }
 
 #[test]
+fn a_coflow_keeps_the_weights_that_its_host_took_it_on_with() {
+    for is_old in [true, false] {
+        let mut cluster = Cluster::new(3);
+        let limit = cluster.limits.max_host_flows;
+        cluster.limits.max_host_flows *= 2;
+        cluster.boot(1);
+        let (id, mut wide) = (cluster.id(), shuffle(&[1; 10_000], &[2]));
+        wide.groups[0]
+            .senders
+            .iter_mut()
+            .for_each(|it| it.late = true);
+        cluster.files.insert("data-1".into(), None);
+        cluster.ok(0, id, open());
+        for (number, batch) in (0..).zip([expanding(250), expanding(250), wide]) {
+            cluster.ok(0, id, Call::Add { number, batch });
+        }
+        cluster.sleep(SECOND);
+        cluster.kill(1);
+        let records = cluster.disks.get_mut(&1).unwrap().records.iter_mut();
+        let mut charges = records.filter(|(key, _)| key.starts_with(&[0x30, 8]));
+        let charge = charges.next().unwrap().1;
+        assert!(charge.ends_with(&[1, 1]));
+        charge.truncate(charge.len() - if is_old { 2 } else { 0 });
+        cluster.limits.max_host_flows = limit;
+        // The second start reads what this release has stored.
+        for number in 3..5 {
+            cluster.boot(1);
+            cluster.sleep(5 * SECOND);
+            let batch = expanding(1);
+            let answer = cluster.call(0, id, Call::Add { number, batch });
+            assert_eq!(matches!(answer, Response::Status(_)), is_old, "{answer:?}");
+        }
+    }
+}
+
+#[test]
 fn a_tenant_has_its_part_of_memory_that_another_has_overfilled() {
     let quotas = [("other".into(), Quota::default())].into();
     let limits = Config {

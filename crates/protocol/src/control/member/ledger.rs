@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::Ticket;
 use crate::control::context::Context;
-use crate::control::footprint::FLOW_BYTES;
+use crate::control::footprint::{FLOW_BYTES, Weights};
 use crate::request::Accounts;
 use crate::request::{Code, Error};
 
@@ -35,6 +35,7 @@ pub struct Charge {
     pub unsaved: u64,
     /// The [memory](crate::control::footprint) of its sources, their names and its entries as a receiver.
     pub source_bytes: u64,
+    pub weights: Weights,
 }
 
 impl Charge {
@@ -56,6 +57,14 @@ impl Charge {
     fn tables(self) -> u64 {
         let bytes = self.unsaved * TABLE_BYTES_PER_FLOW;
         bytes.saturating_sub(self.unwritten() / TABLE_SHARE) / BLOCK_BYTES * BLOCK_BYTES
+    }
+
+    /// The flows that count as memory.
+    fn weighed(self) -> u64 {
+        match self.weights {
+            Weights::Whole => self.flows,
+            Weights::NamesOnly => 0,
+        }
     }
 
     fn claim(self) -> u64 {
@@ -115,6 +124,7 @@ impl Claims {
 struct Usage {
     bytes: u128,
     flows: u64,
+    weighed: u64,
     source_bytes: u64,
     coflows: u64,
     claims: Claims,
@@ -139,6 +149,7 @@ pub struct Ledger {
     pub reserving: BTreeSet<Ticket>,
     claims: Claims,
     flows: u64,
+    weighed: u64,
     coflows: usize,
     tenants: BTreeMap<Arc<str>, Usage>,
 }
@@ -171,6 +182,7 @@ impl Ledger {
         assert_eq!(self.reserved, sum(Charge::reserved));
         assert_eq!(self.claims.total, sum(Charge::claim));
         assert_eq!(u128::from(self.flows), sum(|charge| charge.flows));
+        assert_eq!(u128::from(self.weighed), sum(Charge::weighed));
         assert_eq!(
             u128::from(self.source_bytes),
             sum(|charge| charge.source_bytes)
@@ -197,6 +209,7 @@ impl Ledger {
             _ => {}
         }
         self.flows = self.flows + is.flows - was.flows;
+        self.weighed = self.weighed + is.weighed() - was.weighed();
         self.source_bytes = self.source_bytes + is.source_bytes - was.source_bytes;
         self.coflows = self.coflows + usize::from(new.is_some()) - usize::from(old.is_some());
         if !self.tenants.contains_key(tenant) {
@@ -205,6 +218,7 @@ impl Ledger {
         if let Some(usage) = self.tenants.get_mut(tenant) {
             usage.bytes = usage.bytes + u128::from(is.bytes()) - u128::from(was.bytes());
             usage.flows = usage.flows + is.flows - was.flows;
+            usage.weighed = usage.weighed + is.weighed() - was.weighed();
             usage.source_bytes = usage.source_bytes + is.source_bytes - was.source_bytes;
             usage.coflows = usage.coflows + u64::from(new.is_some()) - u64::from(old.is_some());
             if is.claim() != was.claim() {
@@ -301,9 +315,9 @@ impl Ledger {
             (config.sources_bytes(), 0),
             (config.members_bytes(), FLOW_BYTES),
         ] {
-            let [was, new] = [was, new].map(|it| it.source_bytes + it.flows * each);
-            let own = usage.map_or(0, |it| it.source_bytes + it.flows * each);
-            let most = config.assured_portion(limit, self.source_bytes + self.flows * each - own);
+            let [was, new] = [was, new].map(|it| it.source_bytes + it.weighed() * each);
+            let own = usage.map_or(0, |it| it.source_bytes + it.weighed * each);
+            let most = config.assured_portion(limit, self.source_bytes + self.weighed * each - own);
             if new > was && own + new - was > most {
                 let reason = format!(
                     "would need over {most} bytes of memory for the sources and flows of tenant {tenant:?}; \

@@ -25,7 +25,7 @@ mod state;
 mod summands;
 mod unclaimed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use smallvec::SmallVec;
@@ -40,6 +40,7 @@ use self::state::{Admission, Tie};
 use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key};
+use super::footprint::Weights;
 use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
@@ -61,7 +62,13 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn boot(cx: &mut Context, records: &[(Key, Vec<u8>)], flows: Vec<StoredFlow>) -> Self {
+    /// `weighed` are the coflows whose stored charges have [`Weights::Whole`].
+    pub fn boot(
+        cx: &mut Context,
+        records: &[(Key, Vec<u8>)],
+        weighed: &BTreeSet<Ticket>,
+        flows: Vec<StoredFlow>,
+    ) -> Self {
         let mut this = Self::default();
         this.all.booted_at = cx.now();
         for (key, bytes) in records {
@@ -88,6 +95,9 @@ impl Members {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
                     Some((member, (tenant, promise))) => {
                         (member.tenant, member.room.promise) = (tenant, Some(promise));
+                        if !weighed.contains(&ticket) {
+                            member.room.charge.weights = Weights::NamesOnly;
+                        }
                     }
                     None => cx.erase(*key),
                 }

@@ -44,6 +44,7 @@ impl Members {
                 written: flows.map(|flow| flow.durable).sum(),
                 flows: promise.flows,
                 source_bytes: promise.source_bytes,
+                weights: member.room.charge.weights,
             }));
             (all.ledger).update(*ticket, &member.tenant, None, member.room.restored());
         }

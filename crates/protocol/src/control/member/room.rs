@@ -101,7 +101,7 @@ impl Room {
         for part in parts {
             charge.flows += part.flows_in() + part.flows_out();
             charge.unsaved += part.flows_in();
-            let (added, freed) = part.footprint();
+            let (added, freed) = part.footprint(charge.weights);
             charge.source_bytes = charge.source_bytes + added - freed;
             if let Some(change) = &part.change {
                 charge.flows -= change.flows_in() + change.flows_out;

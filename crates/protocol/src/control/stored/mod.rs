@@ -110,6 +110,17 @@ pub fn placed(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeSet<CoflowId> {
     records.iter().filter_map(placed).collect()
 }
 
+/// The coflows that this host has charged for all of their memory. Earlier releases counted only names.
+pub fn weighed(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeSet<Ticket> {
+    let weighed = |(key, value): &(Vec<u8>, Vec<u8>)| match Key::from_bytes(key)? {
+        key @ Key::Charge(ticket) => {
+            additions::added::<bool>(value, known_length(key, value)?)?.then_some(ticket)
+        }
+        _ => None,
+    };
+    records.iter().filter_map(weighed).collect()
+}
+
 /// Whether operators are told the age of this record's coflow.
 fn is_listed(key: Key) -> bool {
     matches!(key, Key::Slot(_) | Key::Member(_) | Key::Admitted(_))

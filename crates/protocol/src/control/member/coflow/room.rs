@@ -7,7 +7,8 @@
 
 use super::Member;
 use crate::control::context::{Context, Records};
-use crate::control::disk::Key;
+use crate::control::disk::{self, Key};
+use crate::control::footprint::Weights;
 use crate::control::member::ledger::{Charge, Demand};
 use crate::control::member::resources::Resources;
 use crate::control::member::room::{MOST_IN_FLIGHT, Reservation, SHORTFALL_GRACE};
@@ -297,7 +298,9 @@ impl Member {
                 flows: charge.flows,
                 source_bytes: charge.source_bytes,
             };
-            cx.store(Key::Charge(self.ticket), &(&self.tenant, promise));
+            let value = disk::encode(&(&self.tenant, promise));
+            let is_weighed = charge.weights == Weights::Whole;
+            cx.persist_with(Key::Charge(self.ticket), Some(value), &is_weighed, None);
             self.room.promise = Some(promise);
         }
     }
