@@ -295,7 +295,7 @@ impl Entry {
     }
 
     /// What it counts for in the limits on manifests. Notes are no client's doing.
-    fn manifest_bytes(&self) -> usize {
+    pub fn manifest_bytes(&self) -> usize {
         if self.is_note() { 0 } else { self.body.len() }
     }
 

@@ -371,19 +371,7 @@ fn a_tenant_has_its_part_of_memory_that_another_has_overfilled() {
 
 #[test]
 fn a_host_that_keeps_large_manifests_takes_only_small_ones_until_a_release() {
-    let (mut cluster, mut rng) = (Cluster::new(2), fastrand::Rng::with_seed(1));
-    let mut name = || String::from_iter((0..4_000).map(|_| rng.alphanumeric()));
-    let mut batch = expanding(0);
-    (
-        batch.groups[0].senders[0].host,
-        batch.groups[0].receivers[0].host,
-    ) = (0, 0);
-    batch.groups[0].senders[0].source = Source::Slices {
-        prefix: String::new(),
-        files: (0..2_500).map(|_| (name(), name())).collect(),
-        first: 0,
-        end: 1,
-    };
+    let (mut cluster, batch) = (Cluster::new(2), incompressible());
     let add = |cluster: &mut Cluster, at| {
         let (id, batch) = (cluster.id(), batch.clone());
         cluster.ok(at, id, open());
@@ -403,6 +391,69 @@ fn a_host_that_keeps_large_manifests_takes_only_small_ones_until_a_release() {
     cluster.ok(0, ids[0], Call::Release);
     cluster.sleep(SECOND);
     add(&mut cluster, 1).unwrap();
+}
+
+/// A late source on host 0 whose names compress to about 19 MiB.
+fn incompressible() -> tagflow_protocol::manifest::Batch {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut name = || String::from_iter((0..4_000).map(|_| rng.alphanumeric()));
+    let mut batch = expanding(0);
+    batch.groups[0].senders[0].host = 0;
+    batch.groups[0].receivers[0].host = 0;
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: String::new(),
+        files: (0..2_500).map(|_| (name(), name())).collect(),
+        first: 0,
+        end: 1,
+    };
+    batch
+}
+
+#[test]
+fn manifests_that_wait_for_their_keepers_count_as_memory() {
+    let (mut cluster, batch) = (Cluster::new(3), incompressible());
+    (1..3).for_each(|host| cluster.kill(host));
+    for _ in 0..2 {
+        let batches = [&batch; 6].map(Clone::clone).into_iter();
+        let calls = Vec::from_iter(batches.chain([shuffle(&[0], &[0])]).map(|batch| {
+            let id = cluster.id();
+            cluster.start(0, id, whole(batch))
+        }));
+        let is_refused = |call| match cluster.finish(call) {
+            Response::Error(error) => error.code == Code::Overloaded,
+            other => panic!("{other:?}"),
+        };
+        let refused = Vec::from_iter(calls.into_iter().map(is_refused));
+        assert_eq!(refused, [false, false, false, false, true, true, false]);
+    }
+}
+
+#[test]
+fn open_coflows_do_not_wait_for_each_others_memory_for_ever() {
+    let (mut cluster, batch) = (Cluster::new(1), incompressible());
+    let add = |number| {
+        let batch = batch.clone();
+        Call::Add { number, batch }
+    };
+    let [large, other, empty] = [3, 2, 0].map(|batches| {
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        (0..batches).for_each(|number| _ = cluster.ok(0, id, add(number)));
+        id
+    });
+    let tries = [(); 3].map(|()| {
+        let hints =
+            [other, empty].map(|id| cluster.refusal(0, id, add(2)).retry_after_ms.is_some());
+        cluster.sleep(35 * SECOND);
+        hints
+    });
+    assert_eq!(tries, [[true, true], [true, true], [false, true]]);
+    let verdict = cluster.ok(0, other, Call::Status).verdict;
+    assert!(matches!(verdict, Some(Verdict::Failed(error)) if error.code == Code::Overloaded));
+    cluster.ok(0, other, Call::Release);
+    cluster.sleep(SECOND);
+    cluster.ok(0, empty, add(2));
+    cluster.ok(0, large, Call::Seal);
 }
 
 #[test]

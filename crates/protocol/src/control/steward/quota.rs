@@ -1,5 +1,7 @@
 //! Whether a tenant may have this host be steward of more.
 
+use super::Steward;
+use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
 use crate::control::footprint::SMALL_LOG_BYTES;
 use crate::control::stewarded::Holding;
@@ -58,6 +60,37 @@ pub fn check_memory(
     Err(Error::new(Code::Overloaded, message)
         .at(host)
         .retry_after(1_000))
+}
+
+/// When a coflow's batches were first and last refused for memory, since it last grew.
+pub struct Refusals {
+    first: Nanos,
+    last: Nanos,
+}
+
+impl Steward {
+    /// The same for an open coflow's next batch. Coflows that hold memory while they wait for more may
+    /// be waiting for each other, so one that has tried in vain for the host timeout fails.
+    pub(super) fn find_memory(
+        &mut self,
+        cx: &mut Context,
+        tenant: &str,
+        manifest_bytes: u64,
+    ) -> Result<(), Error> {
+        let (now, longest) = (cx.now(), cx.config().host_timeout);
+        let earlier = self.refusals.take().filter(|it| now < it.last + longest);
+        let Err(mut error) = check_memory(cx, tenant, self.holding, manifest_bytes) else {
+            return Ok(());
+        };
+        let first = earlier.map_or(now, |it| it.first);
+        if first + longest <= now {
+            error.retry_after_ms = None;
+            self.fail(cx, error.clone());
+        } else if self.holding.manifest_bytes > SMALL_LOG_BYTES {
+            self.refusals = Some(Box::new(Refusals { first, last: now }));
+        }
+        Err(error)
+    }
 }
 
 fn check_portion(cx: &Context, tenant: &str, own: u64) -> Result<(), Error> {
