@@ -1,11 +1,22 @@
-# A backup over a lone host's directory has its newer segments deleted (open)
+# A backup over a lone host's directory had its newer segments deleted
 
 **Found by** the tester of the operator's tools.
 
-**How it shows.** A backup is copied over a lone host's directory. One host timeout after the start, the bytes of the coflows that completed since the backup are deleted.
+**How it showed.** A backup was copied over a lone host's directory. One host timeout after the start, the bytes of the coflows that had completed since the backup were deleted.
 
-**Cause.** The old journal is sound and names every disk, so the start takes the newer frames for the last second before a crash, and does not [doubt it](damaged-journal-deletes-flows.md). The inquiry then deletes flows that no record claims.
+**Cause.** The old journal was sound and named every disk, so the start took the newer frames for the last second before a crash, and did not [doubt it](damaged-journal-deletes-flows.md). The inquiry then deleted flows that no record claimed.
 
-**Not fixed,** and not tried, for lack of time. A journal could record a clean stop, so that any later frame casts doubt on it. That would not cover a backup of a running host.
+**Fix.** A copy replaces files, and takes no name away. So the journal's count is also noted in the name of an empty file: at a boot's first write, within a second of any other, and at a clean stop.
+It is noted only once synced, so no crash leaves it ahead. A journal that is behind it is doubted.
 
-**Test.** `backup_over_lone_host_deletes_segments.py`, expected to fail.
+| Option | Against it |
+|---|---|
+| Record a clean stop in the journal | Misses a backup of a running host |
+| Keep all flows that no record claims | A frame may reach the disk before its coflow's record, so plain crashes would leave bytes for an operator |
+| Note every commit | A file is created and removed on the path of every verdict |
+
+**Cost.** A busy disk has one empty file created and one removed each second, by the journal's thread.
+
+**Left.** A backup from the last second before a crash passes for that crash. The newer coflows' records are gone in any case, so their bytes are kept and listed, and not served.
+
+**Tests.** `backup_over_lone_host_deletes_segments.py`, and `a_backup_that_is_copied_over_the_directory_does_not_pass_for_a_crash`, which also has a running host. The store's tests that count or damage a disk's files now leave this one out.

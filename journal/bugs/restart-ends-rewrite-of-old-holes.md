@@ -8,7 +8,8 @@
 
 **Fix.** That start leaves an empty `.to-rewrite` file beside each, which goes with the segment.
 
-**Left.** After a roll-back, 0.3.0 leaves the `key-` files in place, so a second upgrade does not know that it has run. The script shows that with `--back`.
-To tell by the segments would take a read of every frame's header at every start. A crash within the first start can also leave segments unmarked.
+**After a roll-back,** 0.3.0 leaves the `key-` files in place, so a second upgrade did not know that it had run. To tell by the segments would take a read of every frame's header at every start.
+But 0.3.0 moves the journal's count on by a boot and leaves [its note](backup-over-lone-host-deletes-segments.md) behind, and that now tells. The note follows the marks, so a crash within the first start loses none.
+A crash between a boot's first write and its note costs one needless rewrite of the segments with holes.
 
-**Test.** `restart_ends_rewrite_of_old_holes.py`.
+**Tests.** `restart_ends_rewrite_of_old_holes.py`, and `second_upgrade_leaves_old_holes.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A carried journal is a copy like any other disk's. A start takes the latest in the directory, writes the directory's own afresh from it, and only then drops the carried one. No file is renamed any more.
 
-**Left.** An old backup that is copied over a lone host's directory brings no later journal, and [looks like a crash](backup-over-lone-host-deletes-segments.md).
+An old backup that is copied over a lone host's directory brings no later journal, and was [a bug of its own](backup-over-lone-host-deletes-segments.md).
 
 **Tests.** `segments_moved_back_lose_coflows.py`, and `it_outranks_the_one_that_an_earlier_move_has_left_and_is_never_shared`.

@@ -20,6 +20,9 @@ use crate::space::Space;
 /// A new life skips up to this fraction of the segments' numbers that are left (`journal/several-disks.md`).
 const SKIPPED_SHARE: SegmentId = 1 << 18;
 
+/// More than the changes of any one boot, so a copy that missed a start is the older.
+pub const LEAP: u64 = 1 << 40;
+
 pub fn random() -> u64 {
     RandomState::new().hash_one(())
 }

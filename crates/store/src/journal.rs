@@ -15,6 +15,7 @@ use crate::catalog::{Catalog, Change, Version, random};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error, is_full};
 use crate::frame::{self, Scanner};
+use crate::reached::Reached;
 use crate::update::Update;
 
 pub const NAMES: [&str; 2] = ["journal-0", "journal-1"];
@@ -91,6 +92,7 @@ pub struct Journal {
     sequence: u64,
     offset: u64,
     capacity: u64,
+    pub reached: Reached,
 }
 
 impl Journal {
@@ -128,6 +130,7 @@ impl Journal {
             sequence: 0,
             offset: 0,
             capacity: 0,
+            reached: Reached::default(),
         };
         let mut found = Found::default();
         let [first, second] = [0, 1].map(|file| {

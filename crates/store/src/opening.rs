@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::buffer::Pool;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Version};
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
 use crate::index::SegmentId;
 use crate::journal::{Found, Journal};
 use crate::kin::Keys;
 use crate::scan::{Tail, scan};
-use crate::{carry, moved, segment};
+use crate::{carry, moved, reached, segment};
 
 /// How a disk's copy of the journal was found.
 #[derive(Default)]
@@ -25,6 +25,10 @@ pub struct Opened {
     catalog: Option<Catalog>,
     pub readable: bool,
     pub keys: Keys,
+    /// How far the directory's own journal is [known to have come](reached).
+    reached: Option<u64>,
+    /// 0.3.0 or earlier may have been the last to write here.
+    is_old: bool,
     pub fault: Option<Error>,
 }
 
@@ -81,13 +85,18 @@ impl Opened {
             Err(error) if !error.is_fault() => return Err(error),
             opened => opened.unwrap_or_default(),
         };
+        let names = disk.list().unwrap_or_default();
+        let (reached, keys) = (reached::among(&names), Keys::among(names));
+        let is_unnoted = |it: Version| reached::is_unnoted(reached, it.count);
         let mut opened = Self {
+            is_old: keys.is_empty() || found.version.is_some_and(is_unnoted),
             journal,
             found,
             carried: None,
             catalog,
             readable,
-            keys: Keys::among(disk.list().unwrap_or_default()),
+            keys,
+            reached,
             fault,
         };
         match readable.then(|| carry::latest(disk, pool, opened.found.version)) {
@@ -99,6 +108,11 @@ impl Opened {
             _ => {}
         }
         Ok(opened)
+    }
+
+    /// Whether its journal is an earlier one than it has had, as from a backup.
+    pub fn has_gone_back(&self) -> bool {
+        (self.found.version).is_some_and(|it| Some(it.count) < self.reached)
     }
 
     pub fn life(&self) -> Option<u64> {
@@ -131,8 +145,8 @@ impl Opened {
     ) -> Result<Files, Error> {
         let (mut files, names) = (Files::new(), disk.list().to("list", &disk.name())?);
         let holds = Vec::from_iter(names.iter().filter_map(|name| segment::parse_hold(name)));
-        // Those releases left no keys, and this start has.
-        let is_upgraded = self.keys.is_empty() && !Keys::among(names.clone()).is_empty();
+        // A directory that has not been given keys would pass for old at every start.
+        let is_upgraded = self.is_old && !Keys::among(names.clone()).is_empty();
         let all = BTreeSet::from_iter(names.iter());
         for name in &names {
             let Some((id, start)) = segment::parse_name(name).and_then(|id| Some((id, heard(id)?)))

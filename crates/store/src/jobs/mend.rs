@@ -176,13 +176,17 @@ fn renew_journal(
     volume: VolumeId,
     mut journal: Journal,
 ) -> Result<Journal, Error> {
-    let mut snapshot = snapshot::take(storage, storage.ledger.lock(), |ledger| {
-        &mut ledger.unjournaled[volume]
-    });
+    let ledger = storage.ledger.lock();
+    let count = ledger.catalog.version.count;
+    let mut snapshot = snapshot::take(storage, ledger, |ledger| &mut ledger.unjournaled[volume]);
     let void_draft = || storage.ledger.lock().drafts[volume] = Default::default();
     let written = journal.write(&mut snapshot, void_draft);
     match written {
-        Ok(()) => storage.ledger.lock().heard[volume] = None,
+        Ok(()) => {
+            storage.ledger.lock().heard[volume] = None;
+            journal.reached.advance(count);
+            journal.reached.note(&*storage.volumes[volume].disk);
+        }
         Err(_) => storage.ledger.lock().unjournaled[volume] = None,
     }
     written.map(|()| journal)

@@ -133,7 +133,7 @@ fn no_damage_anywhere_yields_wrong_bytes_or_stops_the_store() {
         }
         drop(host);
         for _ in 0..rng.u8(1..20) {
-            disk.edit(&rng.choice(disk.list().unwrap()).unwrap(), |bytes| {
+            disk.edit(&rng.choice(disk.files()).unwrap(), |bytes| {
                 // Mostly near the start of a block, where headers and tables are.
                 let at = rng.usize(..=bytes.len()) / BLOCK * BLOCK + rng.usize(..150);
                 match bytes.get_mut(at) {
@@ -292,7 +292,7 @@ fn a_frame_that_was_written_twice_takes_space_once() {
     let flow = Flow::new(1, 0, 5_000);
     let disk = unindexed(&[flow, flow]);
     let host = Host::on(&disk, Options::default());
-    eventually("one copy is removed", || disk.list().unwrap().len() == 3);
+    eventually("one copy is removed", || disk.files().len() == 3);
     host.assert_holds(flow);
 }
 

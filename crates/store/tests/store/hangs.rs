@@ -109,7 +109,7 @@ fn a_segment_that_is_put_back_is_read_and_in_time_freed() {
     host.wait(|host| host.notices.iter().any(|it| it.contains("works again")));
     host.store.discard(flows[0].key.ticket);
     host.store.commit();
-    eventually("it is removed", || disks[0].state().names.len() == 2);
+    eventually("it is removed", || disks[0].files().len() == 2);
 }
 
 #[test]

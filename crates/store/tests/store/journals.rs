@@ -389,3 +389,45 @@ fn a_start_without_the_journal_keeps_each_version_and_marks_the_coflow() {
     let found = start(&disks).found.flows;
     assert!((found.iter()).any(|it| it.key.ticket == other.key.ticket && it.key.is_spare()));
 }
+
+#[test]
+fn a_backup_that_is_copied_over_the_directory_does_not_pass_for_a_crash() {
+    for stops_cleanly in [true, false] {
+        let disks = [MemoryDisk::default()];
+        let (disk, mut host) = (&disks[0], start(&disks));
+        let [early, late] = [1, 2].map(|coflow| Flow::new(coflow, 0, 1_000));
+        host.save(early);
+        host.set("early", Some(b"complete"));
+        let backup = JOURNALS.map(|name| {
+            let state = disk.state();
+            (name, state.files[state.names[name]].durable.clone())
+        });
+        let note = || {
+            (disk.list().unwrap().into_iter())
+                .filter(|it| it.starts_with("reached-"))
+                .max()
+        };
+        eventually("it is noted", || note().is_some());
+        let before = note();
+        host.save(late);
+        host.set("late", Some(b"complete"));
+        if stops_cleanly {
+            host.store.close();
+        } else {
+            eventually("it is noted", || note() > before);
+            drop(host);
+        }
+        for (name, bytes) in backup {
+            let mut state = disk.state();
+            let file = state.names[name];
+            state.files[file].durable = bytes;
+        }
+        drop_caches(disk);
+        assert_starts_with(&disks, &[early, late]);
+        let found = start(&disks).found;
+        assert!(
+            (found.flows.iter()).any(|it| it.key.ticket == late.key.ticket && it.key.is_spare())
+        );
+        assert_eq!(found.damage, [""; 0]);
+    }
+}

@@ -165,6 +165,13 @@ pub fn has_frame_of(image: &Image, bytes: &[u8]) -> bool {
 pub struct MemoryDisk(Arc<(Mutex<State>, Condvar)>);
 
 impl MemoryDisk {
+    /// The names of its files, but for the empty one that notes how far the journal has come.
+    pub fn files(&self) -> Vec<String> {
+        let mut names = self.list().unwrap();
+        names.retain(|name| !name.starts_with("reached-"));
+        names
+    }
+
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.0.0.lock()
     }

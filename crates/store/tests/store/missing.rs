@@ -104,7 +104,7 @@ fn a_disk_that_returns_to_a_running_store_keeps_them_for_the_next_start() {
     host.store.discard(Flow::new(8, 0, 0).key.ticket);
     host.store.commit();
     eventually("the other segments are removed", || {
-        disks[1].state().names.len() == 2
+        disks[1].files().len() == 2
     });
     drop(host);
     assert_one_whole_copy(&open(&disks), flow);
@@ -240,7 +240,7 @@ fn space_is_freed_only_once_every_working_journal_knows_that_it_may_be() {
         host.store.persist("key".into(), Some(witness.into()), None);
         host.store.discard(flow.key.ticket);
         host.store.commit();
-        eventually("it is removed", || disks[0].state().names.len() == 2);
+        eventually("it is removed", || disks[0].files().len() == 2);
         assert!(disks.iter().all(|disk| disk.holds(&witness)));
     }
     let flow = Flow::new(5, 0, 30_000);
@@ -249,7 +249,7 @@ fn space_is_freed_only_once_every_working_journal_knows_that_it_may_be() {
     host.store.discard(flow.key.ticket);
     host.store.commit();
     eventually("a hung disk holds up nothing", || {
-        disks[0].state().names.len() == 2
+        disks[0].files().len() == 2
     });
     disks[1].hold_syncs(None);
 }

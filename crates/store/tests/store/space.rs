@@ -1,6 +1,5 @@
 //! Getting space back, and running out of it.
 
-use tagflow_store::disk::Disk;
 use tagflow_store::{Options, Span};
 
 use crate::memory::MemoryDisk;
@@ -35,9 +34,7 @@ fn a_long_lived_coflow_does_not_pin_its_neighbours_space() {
 
     host.store.discard(kept.key.ticket);
     host.store.commit();
-    eventually("only the journal is left", || {
-        disk.list().unwrap().len() == 2
-    });
+    eventually("only the journal is left", || disk.files().len() == 2);
     assert_eq!(disk.state().used(), IDLE_BYTES);
 }
 
