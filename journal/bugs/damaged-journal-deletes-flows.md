@@ -32,7 +32,7 @@
 **Cost.** A punch reads one block for each frame before its last hole, and writes one for each run of dead frames. A frame that is partly in use keeps up to two more blocks. A moved extent takes about 40 bytes more,
 so a segment's waste now leaves out 80 bytes for each: tiny flows would else be compacted without end. A new store's start takes one more sync. The format stays 3.
 
-**Left.** A start that must keep bytes, and cannot create the marker on a full disk, waits for space. An empty flow has no bytes that keep a frame, so without a journal it needs its source. The void header is not synced before the punch. If a power cut parts them on a disk without `O_DIRECT`, and the
+**Left.** An empty flow has no bytes that keep a frame, so without a journal it needs its source. The void header is not synced before the punch. If a power cut parts them on a disk without `O_DIRECT`, and the
 journal is then lost too, what follows is kept and cannot be read.
 
 **Tests.** `tests/faults/wrong/damaged_journal_deletes_flows.py`, and `crates/store/tests/store/journals.rs`, which also has the compacted form and the hold.

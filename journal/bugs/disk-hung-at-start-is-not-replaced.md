@@ -8,6 +8,6 @@
 
 **Fix.** Each attempt to open it first notes the mount that the kernel's table lists for its path. An attempt that ends after the disk was let go is refused, so that it cannot put the old one back.
 
-**Left.** A path that reaches its disk through a link is not found in that table. `linked_disk_hung_at_start_is_not_replaced.py` shows it, and is expected to fail. Following the link touches the disk that hangs, so a fix must do that one name at a time. None was tried.
+A path that reached its disk through a link was at first not found in that table, and to follow the whole link touches the disk that hangs. So it is followed one name at a time, and the mount is noted again before each step.
 
-**Test.** `disk_hung_at_start_is_not_replaced.py`.
+**Tests.** `disk_hung_at_start_is_not_replaced.py`, `linked_disk_hung_at_start_is_not_replaced.py`.

@@ -1,4 +1,4 @@
-# Starts on a used disk before the move fail a complete coflow (open)
+# Starts on a used disk before the move failed a complete coflow
 
 **Found by** a tester of the fixes to leases.
 
@@ -6,14 +6,21 @@
 
 **Cause.** Nothing tells a that its journal was carried away. The host resumes the coflow from that stale journal, finds neither segment nor source, and fails it. After two starts that journal has the higher count, so its verdict stays.
 
-**Not fixed.** These rules were weighed, and none was built:
+**Fix.** A clean stop also leaves a `stopped-` file, which does not go along with the segments. A start that finds it without the journal's second names knows that they were taken.
+Until a start finds a journal that was brought in, or a directory of another life, a lone host votes on none of the undecided coflows that it started with. Decided coflows and new ones do not wait.
+
+**Cost.** Deleted `segment-*` files look the same. Those coflows then wait, after each restart, until the operator removes the file that the error names. A clean stop takes one more sync, and so does the next start.
+
+**Left.** A coflow that was released on the other disk is listed until the move back. A stop of 0.3.0, or a crash, leaves no such file, and no journal to carry either.
+
+These rules were weighed and dropped:
 
 | Rule | Why not |
 |---|---|
 | The carried journal always leads | The segments that are moved may be the stale disk's |
 | `complete` displaces a failure | Clients may have been told only of the failure. By the merge both verdicts exist, so no choice is right for all |
-| A journal whose second names have gone decides nothing until they return | This is the cause, but deleted `segment-*` files look the same, and their coflows would wait for ever. It needs a way for the operator to end the wait |
+| Wait as for a missing disk | That also holds up clients' own new IDs, which such a host has to take |
 
 Reading for it led to [a loss of coflows and a false fork](starts-before-move-back-lose-coflows.md), which are fixed.
 
-**Test.** `start_on_used_disk_before_move_fails_complete.py`, expected to fail.
+**Tests.** `start_on_used_disk_before_move_fails_complete.py`, `a_lone_host_decides_no_older_coflow_while_its_journal_is_away`, `a_directory_knows_that_its_journal_is_away_until_one_returns_or_is_given_up`.

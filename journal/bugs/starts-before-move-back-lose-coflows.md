@@ -10,6 +10,6 @@
 
 **Cost.** A move back to a used disk reads its old journal too. A failure that the host decided on the stale disk now counts even after one start, if the coflow is undecided on the other.
 
-**Left.** Of five random runs of moves, one still fails, with the symptom of the related bug.
+Of five random runs of moves, one still failed after this fix, with the symptom of the related bug.
 
 **Test.** `starts_before_move_back_lose_coflows.py`, which fails without either half of the fix.

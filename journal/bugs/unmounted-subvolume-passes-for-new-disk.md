@@ -11,6 +11,6 @@ Where a volume's source is out of sight, a subvolume counts as a disk only if fs
 
 **Cost.** To replace a disk by a subvolume of the system's own that fstab does not list takes a file `format-3`, as the log says.
 
-**Left.** Inside a container, an empty subvolume of some third Btrfs disk looks just like a new disk. `subvolume_of_third_disk_passes_for_new_disk.py` shows it, and is expected to fail.
+Inside a container, an empty subvolume of some third Btrfs disk was [a bug of its own](subvolume-of-third-disk-passes-for-new-disk.md).
 
 **Test.** `unmounted_subvolume_passes_for_new_disk.py`.

@@ -111,6 +111,8 @@ pub struct Boot {
     pub founding: bool,
     /// One of its disks that could not be read, and so may have later records than these.
     pub missing_disk: Option<String>,
+    /// These records were copied away, and may have gone on elsewhere. To remove this file gives that up.
+    pub moved_journal: Option<String>,
 }
 
 /// No later piece of what a record concerns is reported saved until the record is synced.

@@ -3,11 +3,14 @@
 //! A clean stop gives its two files second names that match. A start reads each such copy like another
 //! disk's, and drops it once the directory's own has been written. It never writes to one, which may
 //! still be another directory's.
+//!
+//! The stop also leaves an empty file that does not go along. Found without those second names, it shows
+//! that the journal has been taken away, and may have gone on elsewhere.
 
 use std::io;
 use std::os::fd::BorrowedFd;
 
-use rustix::fs::AtFlags;
+use rustix::fs::{AtFlags, Mode, OFlags};
 
 use crate::buffer::Pool;
 use crate::catalog::{Catalog, Version, random};
@@ -16,6 +19,7 @@ use crate::error::{Context, Error};
 use crate::journal::{Found, Journal, NAMES};
 
 const PREFIX: &str = "segment-with-";
+const STOP_PREFIX: &str = "stopped-";
 
 /// The names differ for each disk, whose files may all be moved to one directory.
 pub fn leave(directory: BorrowedFd) -> io::Result<()> {
@@ -24,6 +28,12 @@ pub fn leave(directory: BorrowedFd) -> io::Result<()> {
         let link = format!("{PREFIX}{tag:016x}-{name}");
         rustix::fs::linkat(directory, name, directory, link, AtFlags::empty())?;
     }
+    rustix::fs::fsync(directory)?;
+    let (stop, flags) = (
+        format!("{STOP_PREFIX}{tag:016x}"),
+        OFlags::CREATE | OFlags::CLOEXEC,
+    );
+    rustix::fs::openat(directory, stop, flags, Mode::RUSR | Mode::WUSR)?;
     Ok(rustix::fs::fsync(directory)?)
 }
 
@@ -34,6 +44,14 @@ pub fn drop_own(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
     let own = NAMES.map(|name| inode(name).ok());
     for copy in copies(files) {
         if [Some(inode(&copy[0])?), Some(inode(&copy[1])?)] == own {
+            let is_its = |tag: &str| copy[0].starts_with(&format!("{PREFIX}{tag}-"));
+            for stop in files
+                .iter()
+                .filter(|it| it.strip_prefix(STOP_PREFIX).is_some_and(is_its))
+            {
+                rustix::fs::unlinkat(directory, stop, AtFlags::empty())?;
+                rustix::fs::fsync(directory)?;
+            }
             for name in copy {
                 rustix::fs::unlinkat(directory, name, AtFlags::empty())?;
             }
@@ -99,9 +117,25 @@ pub fn others(
     Ok(others)
 }
 
-/// Call it once a journal has all that they had. Any that stays is only read again.
+/// The file that shows that a journal was taken from one of these disks, unless any has been brought to them.
+pub fn taken_away<'a>(disks: impl Iterator<Item = &'a dyn Disk>) -> Option<String> {
+    let mut stop = None;
+    for disk in disks {
+        let files = disk.list().unwrap_or_default();
+        if copies(&files).next().is_some() {
+            return None;
+        }
+        let own = files.iter().find(|file| file.starts_with(STOP_PREFIX));
+        stop = stop.or(own.map(|file| format!("{}/{file}", disk.name())));
+    }
+    stop
+}
+
+/// Call it once a journal has all that they had, and none is away. Any that stays is only read again.
 pub fn drop_all(disk: &dyn Disk) {
     let files = disk.list().unwrap_or_default();
-    let carried = files.iter().filter(|file| file.starts_with(PREFIX));
-    carried.for_each(|file| _ = disk.remove(file));
+    for prefix in [STOP_PREFIX, PREFIX] {
+        let dropped = files.iter().filter(|file| file.starts_with(prefix));
+        dropped.for_each(|file| _ = disk.remove(file));
+    }
 }

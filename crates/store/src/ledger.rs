@@ -9,6 +9,7 @@ use tagflow_protocol::Ticket;
 use crate::Event;
 use crate::catalog::{Catalog, Change, Frame, Version};
 use crate::disk::BLOCK;
+use crate::index::SegmentId;
 use crate::index::{STEP_ITEMS, Target};
 use crate::space::Reclaim;
 use crate::update::Update;
@@ -52,6 +53,8 @@ pub struct Ledger {
     unshared_life: Option<u64>,
     /// Space to free, each once every working copy has the version with this count.
     pub reclaims: VecDeque<(u64, VolumeId, Reclaim)>,
+    /// Bytes that are [kept](crate::segment::hold_name), where the disk had no room for the file that says so.
+    pub unmarked_holds: Vec<(VolumeId, SegmentId, u32)>,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
     /// For each volume that was [read](crate::returned) and not written since, its copy's version, if any.

@@ -3,13 +3,15 @@
 use std::fs;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
 
 const BTRFS: u32 = 0x9123_683e;
 /// That of the top directory of every Btrfs subvolume.
 const SUBVOLUME_INODE: u64 = 256;
+/// How many links and steps up a path may take.
+const MOST_LINKS: usize = 80;
 
 pub struct Mount {
     /// No other mount has it while a file of this one is open.
@@ -29,9 +31,33 @@ impl Mount {
     }
 
     /// The same by the table alone, which follows no link and asks no disk.
-    pub fn listed_for(path: &Path) -> Option<Self> {
+    fn listed_for(path: &Path) -> Option<Self> {
         let above = table().into_iter().filter(|it| path.starts_with(&it.point));
         above.max_by_key(|it| it.point.components().count())
+    }
+
+    /// Follows a path one name at a time, and before each shows `reach` the mount that the rest then
+    /// leads to. So the last that it has seen is right even if that one's disk hangs.
+    pub fn trace(path: &Path, mut reach: impl FnMut(Option<Self>)) {
+        let (mut done, mut rest) = (PathBuf::new(), path.to_owned());
+        for _ in 0..MOST_LINKS {
+            reach(Self::listed_for(&done.join(&rest)));
+            let mut names = rest.components();
+            rest = loop {
+                match names.next() {
+                    None => return reach(Self::listed_for(&done)),
+                    Some(Component::ParentDir) => {
+                        done.pop();
+                        break names.as_path().to_owned();
+                    }
+                    Some(name) => done.push(name),
+                }
+                if let Ok(target) = done.read_link() {
+                    done.pop();
+                    break target.join(names.as_path());
+                }
+            };
+        }
     }
 
     pub fn of(file: impl AsFd) -> Option<Self> {

@@ -1,10 +1,11 @@
 //! Tells an empty mount point from a new disk, by where disks are meant to be mounted: the places
 //! that fstab lists, and those that the store's other directories or the state directory remember.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use crate::errand::{self, Errands};
 use crate::frame;
@@ -25,6 +26,8 @@ pub struct Mounts {
     binds: Vec<(PathBuf, PathBuf)>,
     /// Those of all the store's directories, which each of them keeps.
     pub remembered: BTreeSet<String>,
+    /// When each was first seen mounted.
+    since: BTreeMap<String, SystemTime>,
 }
 
 impl Mounts {
@@ -39,12 +42,23 @@ impl Mounts {
             .iter()
             .copied()
             .chain(states.iter().map(|it| &**it));
-        let before: BTreeSet<_> = places.flat_map(names).collect();
-        let mut remembered = BTreeSet::new();
+        let (now, mut since) = (SystemTime::now(), BTreeMap::new());
+        for place in places {
+            for name in names(place).filter(|name| name.starts_with(MOUNT_PREFIX)) {
+                let made = fs::metadata(place.join(&name)).and_then(|it| it.modified());
+                let first = since.entry(name).or_insert(now);
+                *first = made.unwrap_or(now).min(*first);
+            }
+        }
+        // A disk that is off the list may be listed again. So only a store beneath a mount point
+        // has that forgotten, and only if no directory may be waiting for it.
+        let (mut remembered, mut beneath, mut wanted) = <(BTreeSet<_>, Vec<_>, Vec<_>)>::default();
         for directory in (answering.iter()).filter(|_| directories.len() > 1 || !states.is_empty())
         {
-            let is_known = has_store(directory);
-            let mut awaited = Vec::new();
+            let awaited = match has_store(directory) {
+                true => &mut beneath,
+                false => &mut wanted,
+            };
             let volume = volume_of(directory);
             for path in spellings(directory).chain(volume.iter().flat_map(Mount::sources)) {
                 let nearest = path.ancestors().find(|point| is_mounted(point));
@@ -55,21 +69,18 @@ impl Mounts {
                 remembered.insert(volume_marker(&mount.point, &mount.root));
                 awaited.extend(deeper_markers(&mount));
             }
-            remembered.extend(
-                awaited
-                    .into_iter()
-                    .filter(|it| !is_known && before.contains(it)),
-            );
         }
-        if answering.len() < directories.len() {
-            remembered.extend(before.into_iter().filter(|it| it.starts_with(MOUNT_PREFIX)));
-        }
+        let all_answer = answering.len() == directories.len();
+        let stays = |it: &&String| !all_answer || !beneath.contains(it) || wanted.contains(it);
+        remembered.extend(since.keys().filter(stays).cloned());
+        (remembered.iter()).for_each(|it| _ = since.entry(it.clone()).or_insert(now));
         remembered.remove(&marker("/".as_ref()));
         let (binds, disks): (Vec<_>, Vec<_>) = fstab.lines().filter_map(parse).partition(|l| l.0);
         Self {
             listed: disks.iter().map(|(_, _, point)| marker(point)).collect(),
             binds: Vec::from_iter(binds.into_iter().map(|(_, source, point)| (source, point))),
             remembered,
+            since,
         }
     }
 
@@ -94,19 +105,25 @@ impl Mounts {
 
     fn bare_volume(&self, directory: &Path) -> Option<PathBuf> {
         let mount = volume_of(directory)?;
-        let was_deeper = deeper_markers(&mount)
-            .iter()
-            .any(|it| self.remembered.contains(it));
+        let deeper = deeper_markers(&mount)
+            .into_iter()
+            .filter(|it| self.remembered.contains(it));
+        let since = deeper.filter_map(|it| self.since.get(&it)).max()?;
+        // A mount point is older than any mount on it.
+        let is_new =
+            || (mount.point.metadata().and_then(|it| it.created())).is_ok_and(|it| it > *since);
         // A new disk may be mounted by a longer path too. Where its source is in sight, that tells.
         let may_be_bare = || {
             let mut sources = mount.sources();
-            // A subvolume of the system's disk may be an empty mount point too.
-            if mount.is_on_system_disk() && !self.listed.contains(&marker(&mount.point)) {
+            // A subvolume may be an empty mount point too.
+            if (mount.is_on_system_disk() || !is_new())
+                && !self.listed.contains(&marker(&mount.point))
+            {
                 sources.retain(|source| *source != mount.point);
             }
             sources.is_empty() || sources.iter().any(|it| self.bare_point(it).is_some())
         };
-        (was_deeper && may_be_bare()).then_some(mount.point)
+        may_be_bare().then_some(mount.point)
     }
 
     fn bare_point(&self, path: &Path) -> Option<PathBuf> {

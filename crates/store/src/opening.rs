@@ -195,10 +195,8 @@ impl Opened {
             return Ok(());
         };
         file.kept_from = Some(from);
-        let name = segment::hold_name(id, from);
-        let marked = disk.open(&name, Access::Create).and_then(|_| disk.sync());
         // A disk that cannot be written keeps its old journal, and is doubted again.
-        (marked.to("create", &name)).or_else(|error| self.fault.as_ref().map(drop).ok_or(error))
+        mark_hold(disk, id, from).or_else(|error| self.fault.as_ref().map(drop).ok_or(error))
     }
 
     /// The disk counts as missing, and is not written to until it has been read.
@@ -206,4 +204,10 @@ impl Opened {
         (self.journal, self.readable) = (None, false);
         self.fault.get_or_insert(error);
     }
+}
+
+pub fn mark_hold(disk: &dyn Disk, id: SegmentId, from: u32) -> Result<(), Error> {
+    let name = segment::hold_name(id, from);
+    let marked = disk.open(&name, Access::Create).and_then(|_| disk.sync());
+    marked.to("create", &name)
 }

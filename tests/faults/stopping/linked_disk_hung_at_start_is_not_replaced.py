@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As disk_hung_at_start_is_not_replaced.py, where the configured path reaches the disk through a link."""
 
 import os

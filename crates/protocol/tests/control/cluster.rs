@@ -45,6 +45,7 @@ pub struct Cluster {
     first_list: Option<(Arc<[HostId]>, control::Racks)>,
     /// What hosts start without.
     pub missing_disk: Option<String>,
+    pub moved_journal: Option<String>,
     pub limits: control::Config,
     pub transport: transport::Config,
     pub caller: Caller,
@@ -110,6 +111,7 @@ impl Cluster {
             list: (0..hosts).collect(),
             first_list: None,
             missing_disk: None,
+            moved_journal: None,
             limits,
             transport,
             caller: Caller::default(),
@@ -163,6 +165,7 @@ impl Cluster {
             flows: disk.flows.into_values().collect(),
             founding: false,
             missing_disk: self.missing_disk.clone(),
+            moved_journal: self.moved_journal.clone(),
         };
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);

@@ -423,6 +423,27 @@ fn in_a_new_cluster_with_racks_a_clients_id_waits_only_for_its_keepers() {
 }
 
 #[test]
+fn a_lone_host_decides_no_older_coflow_while_its_journal_is_away() {
+    let mut cluster = Cluster::new(1);
+    let [undecided, cancelled] = [(); 2].map(|()| cluster.id());
+    for id in [undecided, cancelled] {
+        cluster.ok(0, id, open());
+    }
+    cluster.ok(0, cancelled, Call::Cancel);
+    cluster.moved_journal = Some("/mnt/a/stopped-1".into());
+    cluster.boot(0);
+    let error = cluster.refusal(0, undecided, Call::Cancel);
+    assert!(error.code == Code::Unavailable && error.message.contains("/mnt/a/stopped-1"));
+    cluster.ok(0, cancelled, Call::Status);
+    let new = cluster.id();
+    cluster.ok(0, new, open());
+    cluster.ok(0, new, Call::Cancel);
+    cluster.moved_journal = None;
+    cluster.boot(0);
+    cluster.ok(0, undecided, Call::Cancel);
+}
+
+#[test]
 fn a_lone_host_votes_on_no_older_id_while_a_disk_is_missing() {
     let mut cluster = Cluster::new(1);
     let mut ids = admit(&mut cluster, 0);

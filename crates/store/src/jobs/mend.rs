@@ -13,7 +13,7 @@ use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
 use crate::index::SegmentId;
 use crate::journal::Journal;
-use crate::opening::{Files, Opened};
+use crate::opening::{Files, Opened, mark_hold};
 use crate::pace::Pace;
 use crate::returned::Returned;
 use crate::seat::{Part, Seat};
@@ -176,7 +176,14 @@ fn renew_journal(
     volume: VolumeId,
     mut journal: Journal,
 ) -> Result<Journal, Error> {
-    let ledger = storage.ledger.lock();
+    let mut holds = storage.ledger.lock().unmarked_holds.clone();
+    // One that is gone with its disk needs none.
+    holds.retain(|&(_, id, _)| storage.ledger.lock().catalog.space.volume_of(id).is_some());
+    for (of, id, from) in holds {
+        mark_hold(&*storage.volumes[of].disk, id, from)?;
+    }
+    let mut ledger = storage.ledger.lock();
+    ledger.unmarked_holds = Vec::new();
     let count = ledger.catalog.version.count;
     let mut snapshot = snapshot::take(storage, ledger, |ledger| &mut ledger.unjournaled[volume]);
     let void_draft = || storage.ledger.lock().drafts[volume] = Default::default();

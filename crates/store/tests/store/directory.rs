@@ -397,3 +397,56 @@ fn it_outranks_the_one_that_an_earlier_move_has_left_and_is_never_shared() {
         assert_ne!(inode(from), inode(to));
     }
 }
+
+#[test]
+fn a_directory_knows_that_its_journal_is_away_until_one_returns_or_is_given_up() {
+    let [a, b] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let run = |directory: &tempfile::TempDir| {
+        let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+        host.set("key", Some(b"value"));
+        host.store.close();
+        host.found.moved_journal
+    };
+    let carry = |from: &tempfile::TempDir, to: &tempfile::TempDir| {
+        for name in fs::read_dir(from)
+            .unwrap()
+            .map(|it| it.unwrap().file_name())
+        {
+            if name.as_encoded_bytes().starts_with(b"segment-") {
+                fs::rename(from.path().join(&name), to.path().join(&name)).unwrap();
+            }
+        }
+    };
+    assert_eq!([run(&a), run(&a)], [None, None]);
+    carry(&a, &b);
+    assert_eq!(run(&b), None);
+    assert!(run(&a).is_some() && run(&a).is_some());
+    carry(&b, &a);
+    assert_eq!([run(&a), run(&a)], [None, None]);
+    fs::remove_file(run(&b).unwrap()).unwrap();
+    assert_eq!(run(&b), None);
+}
+
+/// A link to another file system stands for a mounted disk.
+#[test]
+fn a_disk_that_was_off_the_list_is_still_awaited() {
+    let (root, disk) = (
+        tempfile::tempdir().unwrap(),
+        tempfile::tempdir_in("/dev/shm").unwrap(),
+    );
+    let device = |path: &std::path::Path| path.metadata().unwrap().dev();
+    if device(root.path()) == device(disk.path()) {
+        return;
+    }
+    let point = root.path().join("b");
+    let paths = [root.path().join("a"), point.join("tagflow")];
+    let open =
+        |paths: &[_]| Host::start(|notify| Store::open(paths, Options::default(), notify)).unwrap();
+    std::os::unix::fs::symlink(&disk, &point).unwrap();
+    drop(open(&paths));
+    fs::remove_file(&point).unwrap();
+    fs::create_dir(&point).unwrap();
+    drop(open(&paths[..1]));
+    assert!(open(&paths).found.missing_disk.is_some());
+    assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
+}

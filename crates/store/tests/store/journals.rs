@@ -431,3 +431,37 @@ fn a_backup_that_is_copied_over_the_directory_does_not_pass_for_a_crash() {
         assert_eq!(found.damage, [""; 0]);
     }
 }
+
+#[test]
+fn a_start_with_no_room_to_mark_what_it_keeps_serves_and_marks_it_later() {
+    let disks = [MemoryDisk::default()];
+    let (disk, mut host) = (&disks[0], start(&disks));
+    let flows = [1, 2, 3].map(|coflow| Flow::new(coflow, 0, 100_000));
+    flows.into_iter().for_each(|flow| host.save(flow));
+    drop(host);
+    let segment = segments(disk).remove(0);
+    let is_kept = || (disk.contents(&segment).windows(99)).any(|it| it == flows[2].bytes(0..99));
+    // As 0.3.0 punches.
+    disk.edit(&segment, |bytes| bytes[25 * BLOCK..45 * BLOCK].fill(0));
+    for name in JOURNALS {
+        disk.edit(name, |bytes| bytes.fill(0));
+    }
+    disk.state().takes_no_file = true;
+    for gains_room in [false, true] {
+        let mut host = start(&disks);
+        assert!(serves(&host, flows[0]));
+        std::thread::sleep(Duration::from_millis(100));
+        assert!(
+            JOURNALS
+                .iter()
+                .all(|it| disk.contents(it).iter().all(|&byte| byte == 0))
+        );
+        if gains_room {
+            disk.state().takes_no_file = false;
+            host.set("key", None);
+        }
+    }
+    let mut host = start(&disks);
+    (0..3).for_each(|_| host.set("key", None));
+    assert!(is_kept() && host.found.damage.iter().any(|it| it.contains("kept")));
+}

@@ -61,6 +61,8 @@ pub struct State {
     pub cannot_overwrite: bool,
     /// No journal can be written for lack of space, as where an overwrite takes new blocks.
     pub journal_is_full: bool,
+    /// There is no room for another file.
+    pub takes_no_file: bool,
     /// If set, only this many more syncs are held, and how many are.
     pub holds_left: Option<u32>,
     pub holding: u32,
@@ -268,6 +270,9 @@ impl Disk for MemoryDisk {
             return Err(Errno::ROFS.into());
         }
         if access == Access::Create && !state.names.contains_key(name) {
+            if state.takes_no_file {
+                return Err(Errno::NOSPC.into());
+            }
             state.step()?;
             state.names.insert(name.into(), state.files.len());
             state.files.push(Contents::default());

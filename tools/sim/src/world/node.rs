@@ -209,6 +209,7 @@ impl World {
             flows,
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
             missing_disk: None,
+            moved_journal: None,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);
