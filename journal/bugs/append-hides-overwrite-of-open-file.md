@@ -7,14 +7,33 @@ The coflow completed with 1 MiB of each version, in three runs of three. So it d
 
 **Cause.** The digest is the first record of the bytes, and the call does not wait for a slow one. Until then only the file's times and length show a write, and an overwrite with an append leaves the same ones as the append alone.
 
-**Still open.**
+**Fix.** One rule has replaced the dates, the graces and every look at a file's times: a file that has a writer is sent only against a digest that was taken before its call was answered, or a declared `crc32c`.
+
+A sender can have three kinds of evidence about bytes that it did not see at the call. A lease shows that there is no writer. A checksum from the caller shows the bytes themselves. And the order of messages shows that a
+digest came before the answer, until which the caller leaves the file alone. Times show nothing: [a map moves none](dirty-map-hides-write-on-disk.md), an append moves the same ones as an overwrite, and
+[the call's date](stepped-clock-misdates-call.md) is on another clock.
+
+So a first opening gives up as soon as it finds a writer. The sender then tells the steward `Digesting`, which holds the call, takes the digests, and asks whether the call is still unanswered. Only a yes
+lets the flows be offered. A deposed steward could say yes after its successor had answered a repeat, so for a batch the yes waits for a write. A draft needs none, as no other term can admit its ticket.
+A share says which of its calls are unanswered. So a sender that comes later, or has a steward of 0.3.0, asks nothing and waits for the writer.
 
 | Way | Why not |
 |---|---|
 | Let no growth excuse a write | That was the rule before, and it [failed every spill file](open-spill-fails-with-no-fault.md) that is appended to |
 | Read it twice | Both passes come after the overwrite, and agree |
-| Answer no call until each file that has a writer has its digest | It is the one to try. The sender must first say that it has found a writer, and the call would then wait for as long as that sender is paused. Not built |
+| Hold every call until each live sender has opened its sources | It needs no first word from the sender. But a hung mount would then hold every call for 10 s, and not for one |
+| Hold the call for a silent sender too | No submission could then name a dead host, and hear of that in a second |
 
-Closing the file before the call, or a declared `crc32c`, catches the change.
+My first build held the call for a dead sender for up to 6 s, since a steward probes its members only every 5 s. It now probes those that it holds a call for.
 
-**Test.** The script `append_hides_overwrite_of_open_file.py`, which is expected to fail.
+**Cost.**
+
+- A file that stays open waits for its writer, and fails its coflow after the host timeout, if its sender misses the call: it is down, silent, or over a second late, or the digests take over 10 s. So it does if the source is
+  late, or the steward is of 0.3.0 or changes during the call. 0.3.0 sent such a file, changed or not. [Nothing tells the two apart](dirty-map-hides-write-on-disk.md).
+- A call that names an open file waits for its digest for up to 10 s, where it was 1 s. It takes a round trip more, and a batch a write too. None of that sender's open files in the call is sent before the last has its digest.
+- A share with sources has about 4 more bytes. Each index takes two leases, and so does each file that is not on a local disk or tmpfs.
+- In return, a call no longer waits 0.1 s for a sender that is known to be silent, and writes outside the extents are harmless.
+
+**Limit.** The version is one that the file had before the answer. A write to the named bytes *during* the call cannot be told from one just before it.
+
+**Tests.** `tests/control/writers.rs`, the soak, in which an eighth of the sources have writers, and the script `append_hides_overwrite_of_open_file.py`.

@@ -9,3 +9,5 @@
 **Fix.** A late source has no such grace.
 
 **Tests.** The script `late_flag_answers_inside_grace.py`, and `a_call_is_dated_by_the_senders_own_clock`.
+
+**Since replaced** by [a rule that needs no times](append-hides-overwrite-of-open-file.md). The scripts remain, and the Rust tests of dates and times have gone.

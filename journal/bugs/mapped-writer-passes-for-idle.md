@@ -11,3 +11,5 @@
 **Cost.** A file on tmpfs that its producer keeps open for the host timeout fails its coflow, if the sender first opens it over 100 ms after the call.
 
 **Tests.** The script `mapped_writer_passes_for_idle.py`, and `a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission`.
+
+**Since replaced** by [a rule that needs no times](append-hides-overwrite-of-open-file.md). The scripts remain, and the Rust tests of dates and times have gone.

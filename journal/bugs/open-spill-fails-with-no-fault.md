@@ -6,9 +6,11 @@
 
 **Cause.** [My fix](restarted-sender-sends-half-written-source.md) judged each source by when its own pass began. Sources take turns, so the later ones were always late, though their file had been found in time.
 
-**Fix.** A writer that the file had while the call was sure to be unanswered is its producer. For the sources that share that look, the file may then grow past extents that have lengths, and on tmpfs its times count. A write that does not lengthen it still has them wait.
+**First fix.** A writer that the file had while the call was sure to be unanswered is its producer. For the sources that share that look, the file may then grow past extents that have lengths, and on tmpfs its times count. A write that does not lengthen it still has them wait.
 
-**What is left.** A file that is first looked at over 100 ms after the call, and is being appended to or is on tmpfs, still waits for its writer: nothing tells that from a rewrite. A producer that both overwrites and lengthens a file that it submitted open,
-before the sender has its digest, [is not seen](append-hides-overwrite-of-open-file.md). [Asking the steward](stepped-clock-misdates-call.md) would widen the 100 ms to a second.
+That left a file that is first looked at over 100 ms after the call waiting for its writer, and [an overwrite unseen](append-hides-overwrite-of-open-file.md).
 
-**Tests.** `a_producer_that_was_found_in_time_may_append_but_not_overwrite`. The script `open_spill_fails_with_no_fault.py` passed five runs of five, and stays marked for what is left.
+**Fix.** The call now [waits for the digests](append-hides-overwrite-of-open-file.md) of an open file, and what is written after them does not matter. The sender must reach the file within about a second, the
+time for which a call waits for any member.
+
+**Tests.** `a_call_waits_ten_seconds_for_the_digest_of_a_file_that_has_a_writer`, and the script `open_spill_fails_with_no_fault.py`. That seldom failed, so `open_spill_fails_on_slow_sender.py` holds the sender up for 0.25 s.

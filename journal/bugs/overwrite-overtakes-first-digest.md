@@ -14,3 +14,5 @@ and an append that comes 80 to 100 ms after the call, just before the sender's f
 **Tests.** The script `overwrite_overtakes_first_digest.py`, and `a_producer_may_not_overwrite_during_a_pass_that_began_in_time`.
 
 One of the 14 tests in `service/versions.rs` failed once with this change, on a busy machine, and I lost its name and message. 193 more runs passed. I see no way in which they reach the new look, but the cause is unknown.
+
+**Since replaced** by [a rule that needs no times](append-hides-overwrite-of-open-file.md). The scripts remain, and the Rust tests of dates and times have gone.

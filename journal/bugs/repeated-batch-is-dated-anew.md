@@ -9,3 +9,5 @@
 **Fix.** Only the call that puts a batch or a reroute in the log dates it. Any other has the ticket's time.
 
 **Test.** The script `repeated_batch_is_dated_anew.py`.
+
+**Since replaced** by [a rule that needs no times](append-hides-overwrite-of-open-file.md). The scripts remain, and the Rust tests of dates and times have gone.

@@ -35,3 +35,5 @@ On tmpfs the times are [no guide](mapped-writer-passes-for-idle.md).
 
 **Tests.** The scripts `restarted_sender_sends_half_written_source.py` and `takeover_fails_unchanged_open_file.py`, `a_call_is_dated_by_the_senders_own_clock`, and
 `a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission`.
+
+**Since replaced** by [a rule that needs no times](append-hides-overwrite-of-open-file.md). The scripts remain, and the Rust tests of dates and times have gone.

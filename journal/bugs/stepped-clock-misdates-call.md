@@ -6,7 +6,7 @@
 
 **Cause.** [The call's date](restarted-sender-sends-half-written-source.md) is turned into the sender's time by way of the logical clock. The datagrams that a woken sender reads first are as old as its pause, so they hide as much of the steward's lead.
 
-**Still open.** I weighed these, and built none:
+At first I weighed these, and built none:
 
 | Way | Why not |
 |---|---|
@@ -17,8 +17,7 @@
 **Tried.** A build in which a sender trusts no date from before its lead last rose by over 100 ms. With right clocks that costs nothing. The script passed, but the bytes were still mixed with a step of 3 s (two runs of two), and with `--wild`:
 a lead that is less than the datagram's age never shows. It mended the script and not the bug, so I dropped it. Asking the steward has [a cost that was then seen](dirty-map-hides-write-on-disk.md).
 
-**Next.** Take each control datagram's time of arrival from the kernel (`SO_TIMESTAMPNS`), and compare its reading with that. A pause then hides no lead, and no file that is left open need fail. It changes the receive path of every datagram, and was not built.
+**Fix.** Calls are no longer dated. The sender [asks the steward](append-hides-overwrite-of-open-file.md), which is the third way above, and that entry has the cost. Arrival times from the kernel would have mended
+the step, but not a lead of over 30 s.
 
-A declared `crc32c` catches the change.
-
-**Test.** The script `stepped_clock_misdates_call.py`, which is expected to fail.
+**Test.** The script `stepped_clock_misdates_call.py`.

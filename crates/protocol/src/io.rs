@@ -47,9 +47,7 @@ pub enum Output {
         late: bool,
         /// Give its digests, of a state that it really had, because some of it may have been sent.
         check: bool,
-        /// A file that was written after this Unix time is taken only once it has no writer, who may
-        /// be half-way through another version. With 0 that is every file.
-        finished_ns: u64,
+        writers: Writers,
     },
     CloseSource {
         token: u64,
@@ -70,6 +68,17 @@ pub enum Output {
         peer: HostId,
         sent: bool,
     },
+}
+
+/// What an opening does about a file that has a writer, who may be half-way through another version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writers {
+    /// It fails at once, with `source_changed`.
+    Refuse,
+    /// It waits for the writer to go.
+    Await,
+    /// It takes the file's digest. Something else must show that those are the right bytes.
+    Allow,
 }
 
 /// An opened source.

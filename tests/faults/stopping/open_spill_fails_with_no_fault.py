@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Only other bytes fail a coflow, and "batches can come from a file that grows". No fault.
 
 A producer keeps its spill file open, submits 1,000 finished extents of 512 KiB with their lengths, and goes on appending. No byte that was named ever changes.
 The coflow must complete. The host timeout is 6 s. With --control it appends nothing. With --tmpfs it appends nothing, and the file is in memory.
-It fails only if the sender takes over 100 ms to reach the file, as on a busy machine."""
+With --slow another host takes the call, and the sender gets no CPU for its first 0.25 s, as on a busy machine."""
 
 import os
+import signal
 import sys
 import tempfile
 import threading
@@ -14,7 +14,8 @@ import time
 
 from rig import MIB, Cluster, finish
 
-COUNT, SIZE = 1000, MIB // 2
+COUNT, SIZE, SLOW = 1000, MIB // 2, "--slow" in sys.argv
+APPENDS = not {"--control", "--tmpfs"} & set(sys.argv)
 if "--tmpfs" in sys.argv:
     tempfile.tempdir = "/dev/shm"
 with Cluster(3) as c:
@@ -28,7 +29,7 @@ with Cluster(3) as c:
     time.sleep(1.5)
 
     def append():
-        while not sys.argv[1:] and not done.wait(0.02):
+        while APPENDS and not done.wait(0.02):
             spill.write(b"record\n")
 
     spill.seek(0, os.SEEK_END)
@@ -41,7 +42,10 @@ with Cluster(3) as c:
         }
         for n in range(COUNT)
     ]
-    url, status, body = c.submit(0, {"flows": flows})
+    if SLOW:
+        c.daemons[0].send_signal(signal.SIGSTOP)
+        threading.Timer(0.25, c.daemons[0].send_signal, [signal.SIGCONT]).start()
+    url, status, body = c.submit(2 if SLOW else 0, {"flows": flows})
     if status == 200:
         body = c.call(0, "GET", url + "?wait_ms=50000")[1]
     done.set()

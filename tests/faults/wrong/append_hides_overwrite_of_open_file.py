@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read gives "one whole version of the source, or an error".
 
 A producer submits 256 MiB of a file that it keeps open. The sender is paused once it has begun to take the digest. After the answer the producer overwrites
 half of the last 2 MiB, and appends a line. The sender wakes, and the other half follows 8 s later. The coflow must fail, or have the old or the new bytes.
-With --in-place nothing is appended. It shows nothing if the sender takes over 100 ms to reach the file."""
+With --in-place nothing is appended."""
 
 import os
 import signal

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read gives "one whole version of the source, or an error", also if the source changes "through a map".
 
 A producer fills its spill file through a map, on ext4, and keeps the map to use it again. The file is submitted while its sender is paused. A second after

@@ -3,7 +3,8 @@
 
 Two finished, closed files are submitted while their sender is paused: one whole, and one as a batch once the sender is known to be silent. A second run of
 their job at once rewrites half of each in place, and the sender wakes. Each coflow must fail, or have the old or the new bytes. A third file is written
-just before its batch, and is left open and unchanged. Its coflow must complete. With --control the rewrites end before the sender wakes."""
+just before its batch, and is left open and unchanged. The sender cannot tell that from dirty_map_hides_write_on_disk.py, so its coflow must wait, name a
+blocked source, and complete once the file is closed. With --control the rewrites end before the sender wakes."""
 
 import signal
 import sys
@@ -49,6 +50,9 @@ with Cluster(6) as c:
     c.daemons[0].send_signal(signal.SIGCONT)
     time.sleep(3)
     finish_rewrites()
+    waiting = c.call(2, "GET", urls[0])[1]
+    assert "blocked_source" in str(waiting), waiting
+    kept.close()
     names, found = {OLD: "old", NEW: "new"}, []
     for url in urls:
         end = c.outcome(2, url, 20)

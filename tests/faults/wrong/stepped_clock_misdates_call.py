@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A read gives "one whole version of the source, or an error", and "the sender allows for clocks that are up to 30 s apart".
+"""A read gives "one whole version of the source, or an error", whatever the clocks say.
 
 A sender is paused for 4 s. Meanwhile the steward's wall clock (libfaketime, for that process alone) steps 5 s ahead, and a finished, closed file is submitted there.
 Half a second after the answer, a second run of its job rewrites half of it in place. The sender wakes, and the rewrite ends 3 s later.

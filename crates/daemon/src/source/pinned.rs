@@ -18,7 +18,7 @@ use tagflow_protocol::io::FileState;
 use tagflow_protocol::request::Code;
 
 use super::format_2::{Stamper, Times};
-use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer, now_ns, written_ns};
+use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
 use super::{Fault, Wait, error};
@@ -55,9 +55,6 @@ pub(super) struct Pinned {
     changed_ns: u64,
     /// Its next change would move that time.
     was_old: bool,
-    /// See [`written_ns`].
-    pub written_ns: u64,
-    pinned_ns: u64,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
@@ -69,7 +66,7 @@ pub(super) struct Pinned {
 }
 
 impl Pinned {
-    /// With `guarded`, also tries to show that the file has no writer.
+    /// With `guarded`, also tries to show that the file gets no writer from now on.
     pub fn open(roots: &Roots, path: &str, guarded: bool) -> Result<(File, Arc<Self>), Fault> {
         let file = roots.open(path, Wait::AsNeeded)?;
         let kind = retry_on_intr(|| rustix::fs::fstatfs(&file)).map_or(0, |it| it.f_type as u32);
@@ -90,7 +87,7 @@ impl Pinned {
         let found = match guarded && is_local {
             true => Guard::new(&file, disk),
             false => file.metadata().map(|meta| {
-                let seen = (guarded && shows_writers).then(|| lacks_writer(&file).err());
+                let seen = shows_writers.then(|| lacks_writer(&file).err());
                 (Err(seen.flatten().unwrap_or(Unrest::Unknown)), meta)
             }),
         };
@@ -105,9 +102,7 @@ impl Pinned {
                 Times::UNSOUND
             },
             changed_ns: changed_ns(&meta),
-            pinned_ns: now_ns(),
             was_old: is_old(&meta),
-            written_ns: written_ns(&meta, medium != Medium::Memory),
             medium,
             guard,
             shows_writers,
@@ -146,27 +141,6 @@ impl Pinned {
         match may_grow && file.metadata().is_ok_and(has_grown) {
             true => Ok(()),
             false => self.has_its_length(&file).map(drop),
-        }
-    }
-
-    /// Succeeds unless it has been written since `finished_ns`, and has a writer. One that it had by
-    /// then is its producer, who may go on appending if it `may_grow`.
-    pub fn is_finished(
-        &self,
-        roots: &Roots,
-        finished_ns: u64,
-        may_grow: bool,
-    ) -> Result<(), Fault> {
-        let file = self.reopen(roots, Wait::AsNeeded)?;
-        let meta = file.metadata();
-        let meta = meta.map_err(|cause| io_fault(&self.path, cause))?;
-        let is_producers = self.had_writer() && self.pinned_ns <= finished_ns;
-        let is_written = written_ns(&meta, is_producers || self.medium != Medium::Memory)
-            > finished_ns
-            && !(is_producers && may_grow && meta.len() > self.length);
-        match is_written && lacks_writer(&file) == Err(Unrest::Writer) {
-            true => Err(self.unfinished()),
-            false => Ok(()),
         }
     }
 
@@ -256,7 +230,7 @@ impl Pinned {
     }
 
     pub fn unfinished(&self) -> Fault {
-        let cause = "may have changed since it was submitted, and is still open for writing";
+        let cause = "is still open for writing, and may have changed since it was submitted; close it, or declare its `crc32c`";
         Fault::Passing(error(Code::SourceChanged, &self.path, cause))
     }
 }

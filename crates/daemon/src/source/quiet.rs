@@ -98,25 +98,6 @@ pub(super) fn changed_ns(meta: &Metadata) -> u64 {
     seconds.wrapping_add(meta.ctime_nsec()) as u64
 }
 
-/// The latest time at which its bytes can last have been written, by its times. A new name, mode or
-/// link moves only one of the two, and the other can be set to anything. Unless it is `timed`, a
-/// writer need move neither, so that is now.
-pub(super) fn written_ns(meta: &Metadata, timed: bool) -> u64 {
-    if !timed {
-        return now_ns();
-    }
-    let modified = meta.mtime().max(0).saturating_mul(1_000_000_000);
-    let modified = modified.saturating_add(meta.mtime_nsec()) as u64;
-    modified.min(changed_ns(meta)) + tick(meta).as_nanos() as u64
-}
-
-pub(super) fn now_ns() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_nanos() as u64
-}
-
 /// How far a file's times can be behind the clock.
 fn tick(meta: &Metadata) -> Duration {
     match meta.ctime_nsec() {

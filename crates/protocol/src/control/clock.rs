@@ -1,7 +1,6 @@
 //! The hybrid logical clock that tickets are issued from.
 
-use super::config::SENDERS_GRACE;
-use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// The furthest that this clock runs ahead of the host's own wall clock. A peer that is further
 /// ahead is taken to be wrong, so one wild clock cannot drag the cluster along.
@@ -13,7 +12,6 @@ pub struct Clock {
     /// How far the fastest peer that we believe is ahead of the wall clock.
     lead: Nanos,
     last_issued: u64,
-    booted: Nanos,
 }
 
 impl Clock {
@@ -22,7 +20,6 @@ impl Clock {
             wall_offset: unix_nanos.wrapping_sub(now),
             lead: 0,
             last_issued: 0,
-            booted: now,
         }
     }
 
@@ -65,29 +62,6 @@ impl Clock {
         self.last_issued
     }
 
-    /// How long after the ticket's issue the moment `at` was.
-    pub fn ms_after(&self, ticket: Ticket, at: Nanos) -> u32 {
-        let micros = (self.logical(at) / MICROSECOND).saturating_sub(ticket.micros);
-        (micros / 1_000).try_into().unwrap_or(u32::MAX)
-    }
-
-    /// For a call that was made so long after the ticket's issue and named sources of this host: a
-    /// time on its own wall clock before which the call had no answer. It is 0 if the clocks disagree.
-    /// No call waits for a `late` source.
-    pub fn unanswered_until(&self, now: Nanos, ticket: Ticket, after_ms: u32, late: bool) -> u64 {
-        let issued = ticket.micros.saturating_mul(MICROSECOND);
-        let called = issued.saturating_add(u64::from(after_ms) * MILLISECOND);
-        let own = called.saturating_sub(self.lead);
-        if called > self.logical(now) + SENDERS_GRACE {
-            0
-        } else if late || called < self.logical(self.booted) {
-            // The call may have ended at once, as on an earlier boot's word.
-            own
-        } else {
-            own + SENDERS_GRACE
-        }
-    }
-
     fn wall(&self, now: Nanos) -> u64 {
         now.wrapping_add(self.wall_offset)
     }
@@ -108,25 +82,6 @@ mod tests {
         let (mut slow, mut fast) = (Clock::new(0, WALL), Clock::new(0, WALL + 5 * SECOND));
         slow.observe(0, fast.reading(0));
         assert!(slow.issue(SECOND).abs_diff(fast.issue(SECOND)) <= 2_000);
-    }
-
-    #[test]
-    fn a_call_is_dated_by_the_senders_own_clock() {
-        for lead in [0, 5 * SECOND, 3_600 * SECOND] {
-            let (mut sender, mut steward) = (Clock::new(0, WALL), Clock::new(0, WALL + lead));
-            let (micros, host, salt) = (steward.issue(SECOND), 0, 0);
-            let ticket = Ticket { micros, host, salt };
-            let after_ms = steward.ms_after(ticket, 3 * SECOND);
-            let mut restarted = Clock::new(4 * SECOND, WALL + 4 * SECOND);
-            for (clock, grace) in [(&mut sender, SENDERS_GRACE), (&mut restarted, 0)] {
-                clock.observe(9 * SECOND, steward.reading(9 * SECOND));
-                let found = clock.unanswered_until(9 * SECOND, ticket, after_ms, false);
-                let late = clock.unanswered_until(9 * SECOND, ticket, after_ms, true);
-                assert_eq!(late, found.saturating_sub(grace));
-                let expected = u64::from(lead <= MAX_LEAD) * (WALL + 3 * SECOND + grace);
-                assert!(found.abs_diff(expected) <= 2 * MILLISECOND);
-            }
-        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Racks;
-use crate::{HostId, MILLISECOND, Nanos, SECOND, transport};
+use crate::{HostId, Nanos, SECOND, transport};
 
 /// The most flows in one coflow.
 pub const MAX_FLOWS: u64 = 4_000_000;
@@ -17,9 +17,6 @@ pub const MAX_MANIFEST_BYTES: usize = 64 << 20;
 /// The most that a coflow's batches may expand to, and one of them.
 pub const MAX_EXPANDED_BYTES: u64 = 1 << 30;
 pub const MAX_EXPANDED_BATCH_BYTES: u64 = 256 << 20;
-/// A call that names sources waits this long even for a silent sender. So the sender knows that what
-/// was written by then was not written after the answer.
-pub const SENDERS_GRACE: Nanos = 100 * MILLISECOND;
 
 /// The default of [`Config::max_host_flows`].
 pub const HOST_FLOWS: u64 = 2_000_000;

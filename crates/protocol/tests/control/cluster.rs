@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow};
+use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow, Writers};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, Response, Status};
 use tagflow_protocol::transport::{self, Policy};
@@ -24,6 +24,7 @@ pub enum Input {
     Persisted(u64),
     Reread(FlowKey),
     Freed,
+    Opened(u64, SourceInfo),
 }
 
 impl From<(HostId, Packet)> for Input {
@@ -55,6 +56,8 @@ pub struct Cluster {
     pub files: BTreeMap<String, Option<u64>>,
     /// Paths whose next read finds that a writer has been there.
     pub touched: BTreeSet<String>,
+    /// Paths that have a writer for good, and how long their digests take.
+    pub written: BTreeMap<String, Nanos>,
     /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
     pub partly_changed: BTreeSet<String>,
     /// By host and token, each opening's path, and the version that it gives unless it was checked.
@@ -119,6 +122,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             files: BTreeMap::new(),
             touched: BTreeSet::new(),
+            written: BTreeMap::new(),
             partly_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
             checks: 0,
@@ -337,6 +341,9 @@ impl Cluster {
                 }
                 self.receive(from, to, packet);
             }
+            Input::Opened(token, info) => {
+                self.on(to, |host, now| host.handle_source(now, token, Ok(info)))
+            }
             Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
             Input::Saved(piece) => {
                 let stored = self.disks[&to].flows.get(&piece.key);
@@ -467,8 +474,11 @@ impl Cluster {
                 parts,
                 late,
                 check,
+                writers,
                 ..
             } => {
+                let digest_time = self.written.get(&path).copied();
+                let check = check || digest_time.is_some();
                 let lengths = vec![self.flow_bytes; parts as usize];
                 let found = self.files.get(&path).copied().unwrap_or(Some(0));
                 let result = found.map(|version| {
@@ -495,7 +505,22 @@ impl Cluster {
                         digests: digests.take(parts as usize).collect(),
                     }
                 });
-                if result.is_some() || !late {
+                if let Some((time, info)) = digest_time.zip(result.clone()) {
+                    let error = Error::new(Code::SourceChanged, path);
+                    match writers {
+                        Writers::Refuse => (self.hosts.get_mut(&host).unwrap()).handle_source(
+                            self.now,
+                            token,
+                            Err(error),
+                        ),
+                        Writers::Await => {}
+                        Writers::Allow => (self.network).schedule(
+                            self.now + time,
+                            host,
+                            Input::Opened(token, info),
+                        ),
+                    }
+                } else if result.is_some() || !late {
                     let result = result.ok_or(Error::new(Code::SourceMissing, path));
                     self.hosts
                         .get_mut(&host)

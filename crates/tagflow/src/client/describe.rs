@@ -57,7 +57,9 @@ pub fn holdup(holdup: &Holdup) -> String {
         (Cause::Behind, Some(other)) => format!("serving coflow {other} first"),
         (Cause::Behind, None) => "serving another coflow first".into(),
         (Cause::Transferring, _) => match holdup.obstacle {
-            Some(Obstacle::BlockedSource) => "waiting for a source file to open or be read".into(),
+            Some(Obstacle::BlockedSource) => {
+                "waiting for a source file to open, be read or lose its writer".into()
+            }
             Some(Obstacle::NoAnswer) => "slow to answer".into(),
             Some(Obstacle::LossyLink) => "held back by a link that loses its data".into(),
             Some(Obstacle::Other) | None => "transferring".into(),

@@ -22,6 +22,7 @@ use tagflow_fabric::model::Cut;
 use tagflow_measure::history::{self, Budget, Event, Fault, FaultKind, History, Plan, Violation};
 use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
+use tagflow_protocol::io::Writers;
 use tagflow_protocol::request::{Code, Error, RequestId, Verdict};
 use tagflow_protocol::{FlowKey, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, control};
 
@@ -367,6 +368,8 @@ impl<'a> Chaos<'a> {
                 host: Some(host),
                 retry_after_ms: None,
             })
+        } else if request.writers == Writers::Refuse && (number + entry) % 8 == 0 {
+            Err(Error::new(Code::SourceChanged, "the source has a writer"))
         } else {
             Ok(Opened {
                 coflow: number as u32,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tagflow_fabric::model::{Faults, Hop};
-use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::io::{StoredFlow, Writers};
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
@@ -130,6 +130,7 @@ pub struct SourceRequest {
     pub source: Source,
     pub parts: u32,
     pub late: bool,
+    pub writers: Writers,
 }
 
 /// What a scenario is told about one host.

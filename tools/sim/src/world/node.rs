@@ -457,7 +457,7 @@ impl World {
                 parts,
                 late,
                 check,
-                ..
+                writers,
             } => {
                 process
                     .sources
@@ -469,6 +469,7 @@ impl World {
                     source,
                     parts,
                     late,
+                    writers,
                 };
                 Notice::OpenSource(Box::new(request))
             }

@@ -134,7 +134,12 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
         open().set_len(LENGTH).unwrap();
         let early = (!opens_late).then(open);
         let source = disk.whole("in/a");
-        let mut measure = Measure::new(Pins::new(disk.roots.clone()), true, u64::MAX, PATIENCE);
+        let mut measure = Measure::new(
+            Pins::new(disk.roots.clone()),
+            true,
+            Writers::Allow,
+            PATIENCE,
+        );
         let mut opening = std::pin::pin!(measure.open(&source, 1));
         let mut poll = || {
             opening
@@ -150,57 +155,6 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
             assert_eq!(opened.digests, [digest::of(&fs::read(&path).unwrap())]);
         }
     }
-}
-
-#[test]
-fn a_producer_that_was_found_in_time_may_append_but_not_overwrite() {
-    for disk in Disk::each() {
-        let path = disk.write("in/a", "abc");
-        let writer = fs::File::options().write(true).open(&path).unwrap();
-        let pins = Pins::new(disk.roots.clone());
-        let source = disk.extents(&[("in/a", 0, Some(3))], None);
-        let opens = |finished_ns| {
-            let mut measure = Measure::new(pins.clone(), false, finished_ns, PATIENCE);
-            let mut opening = std::pin::pin!(measure.open(&source, 1));
-            loop {
-                if let Poll::Ready(end) = opening
-                    .as_mut()
-                    .poll(&mut Context::from_waker(Waker::noop()))
-                {
-                    return end.is_ok();
-                }
-            }
-        };
-        assert!(opens(u64::MAX));
-        let finished_ns = super::super::quiet::now_ns();
-        std::thread::sleep(Duration::from_millis(1));
-        assert!(opens(finished_ns));
-        writer.write_all_at(b"x", 0).unwrap();
-        assert!(!opens(finished_ns));
-        writer.write_all_at(b"abcd", 0).unwrap();
-        assert!(opens(finished_ns));
-    }
-}
-
-#[test]
-fn a_producer_may_not_overwrite_during_a_pass_that_began_in_time() {
-    const LENGTH: u64 = 256 << 20;
-    let (disk, grace) = (Disk::new(), Duration::from_millis(200));
-    let path = disk.write("in/a", "abc");
-    let writer = fs::File::options().write(true).open(&path).unwrap();
-    writer.set_len(LENGTH).unwrap();
-    let source = disk.whole("in/a");
-    let finished_ns = super::super::quiet::now_ns() + grace.as_nanos() as u64;
-    let mut measure = Measure::new(Pins::new(disk.roots.clone()), false, finished_ns, PATIENCE);
-    let mut opening = std::pin::pin!(measure.open(&source, 1));
-    let mut cx = Context::from_waker(Waker::noop());
-    let mut step = opening.as_mut().poll(&mut cx);
-    std::thread::sleep(2 * grace);
-    writer.write_all_at(b"x", LENGTH - 1).unwrap();
-    while step.is_pending() {
-        step = opening.as_mut().poll(&mut cx);
-    }
-    assert!(matches!(step, Poll::Ready(Err(_))));
 }
 
 #[test]

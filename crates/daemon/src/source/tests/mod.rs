@@ -10,6 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use tagflow_protocol::Ticket;
+use tagflow_protocol::io::Writers;
 use tagflow_protocol::manifest::{Extent, Source};
 use tempfile::TempDir;
 
@@ -24,7 +25,7 @@ struct Disk {
     opener: Opener,
     reports: mpsc::Receiver<(u64, Result<Opened, Error>)>,
     check: bool,
-    finished_ns: u64,
+    writers: Writers,
 }
 
 /// Each token has a coflow of its own.
@@ -61,7 +62,7 @@ impl Disk {
             opener,
             reports,
             check: false,
-            finished_ns: u64::MAX,
+            writers: Writers::Allow,
         }
     }
 
@@ -105,7 +106,7 @@ impl Disk {
             parts,
             late,
             check: self.check,
-            finished_ns: self.finished_ns,
+            writers: self.writers,
             roots: Box::new(move || roots.clone()),
             patience: PATIENCE,
         }

@@ -50,7 +50,7 @@ fn a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left() {
     for mut disk in Disk::each() {
         let path = disk.write("in/a", "old old");
         let open = || fs::File::options().write(true).open(&path).unwrap();
-        (disk.check, disk.finished_ns) = (true, 0);
+        (disk.check, disk.writers) = (true, Writers::Await);
         let writer = open();
         writer.write_all_at(b"new", 0).unwrap();
         let error = disk.open(disk.whole("in/a"), 1).unwrap_err();
@@ -67,24 +67,16 @@ fn a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left() {
 }
 
 #[test]
-fn a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission() {
+fn the_writer_of_a_file_or_its_index_is_found_however_old_its_times() {
     let cases = ["in/data", "in/index"].map(|name| Disk::each().map(move |disk| (name, disk)));
     for (name, mut disk) in cases.into_iter().flatten() {
         disk.write("in/data", "0123456789");
         disk.write_index("in/index", &[0, 4, 10]);
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
-        disk.finished_ns = now.as_nanos() as u64;
+        disk.writers = Writers::Refuse;
         let writer = fs::File::options()
             .write(true)
             .open(disk.path(name))
             .unwrap();
-        fs::hard_link(disk.path(name), disk.path("in/link")).unwrap();
-        // There a store through a map would not show.
-        let in_memory = rustix::fs::fstatfs(&writer).unwrap().f_type == 0x0102_1994;
-        for (source, parts) in cut_sources(&disk) {
-            assert_eq!(disk.open(source, parts).is_err(), in_memory);
-        }
-        writer.write_all_at(&[0], 0).unwrap();
         for (source, parts) in cut_sources(&disk) {
             assert_eq!(
                 disk.open(source, parts).unwrap_err().code,
@@ -92,6 +84,7 @@ fn a_file_may_keep_its_writer_only_if_it_was_not_written_after_its_submission() 
             );
         }
         drop(writer);
+        disk.writers = Writers::Await;
         for (source, parts) in cut_sources(&disk) {
             disk.open(source, parts).unwrap();
         }

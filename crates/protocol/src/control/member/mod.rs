@@ -24,6 +24,7 @@ mod sources;
 mod state;
 mod summands;
 mod unclaimed;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
@@ -229,6 +230,7 @@ impl Members {
         let result = event(member, cx, &mut self.all, net);
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);
+        member.tell_digesting(cx);
         member.tell_summands(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
@@ -258,6 +260,14 @@ impl Members {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     if member.term().is_some_and(|term| term.host == from) {
                         member.obey(cx, all, net, serial, order);
+                    }
+                });
+            }
+            ToMember::Witnessed { question, in_time } => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    let links = (&mut *net, &mut all.tokens);
+                    for (first, info) in member.sources.on_witnessed(cx, links, question, in_time) {
+                        member.on_opened(cx, all, net, first, Ok(info));
                     }
                 });
             }

@@ -9,9 +9,11 @@ use rustc_hash::FxHashMap;
 use super::intake::Intake;
 use super::source::{Fingerprint, Phase, Source, Tokens};
 use super::summands::Untold;
+use super::witness::{Found, Witness};
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
 use crate::control::earlier;
+use crate::control::message::Digesting;
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
 use crate::control::tally::Tally;
@@ -46,6 +48,7 @@ struct Own {
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
     absent: Sparse<BTreeSet<FlowId>>,
+    witness: Option<Box<Witness>>,
     intake: Intake,
     flows: u32,
     opened: Tally,
@@ -239,8 +242,6 @@ impl Sources {
                     ticket: self.ticket,
                     flow,
                 };
-                let submitted_ns =
-                    (cx.clock()).unanswered_until(cx.now(), self.ticket, part.after_ms, feed.late);
                 let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.own.flows += source.parts() as u32;
                 self.own.unsummed += u32::from(source.is_wide());
@@ -254,8 +255,10 @@ impl Sources {
                 let stored = self.own.stored.edit(|all| all.remove(&flow));
                 self.with(flow, |source| {
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
-                    source.submitted_ns = submitted_ns;
                     if start.is_some() {
+                        // No call waits for a late source.
+                        let needs_call = !source.late && !source.declares_crc() && stored.is_none();
+                        source.call = part.call.filter(|_| needs_call);
                         source.open(cx, tokens, net, Phase::Undecided);
                     }
                 });
@@ -282,7 +285,21 @@ impl Sources {
             self.own.shaken.get_or_insert_with(later).0.push(first);
             return Ok(());
         }
-        let is_new = source.fingerprint.is_none();
+        let (is_new, raced) = (source.fingerprint.is_none(), source.races());
+        if source.refuses_writers() && result.as_ref().is_err_and(doubt) {
+            self.race(cx, (net, tokens), first);
+            return Ok(());
+        }
+        self.with(first, |source| {
+            source.call = raced.filter(|_| result.is_ok())
+        });
+        if let Some(call) = raced {
+            let witness = self.own.witness.get_or_insert_default();
+            witness.end(call, first, result.as_ref().ok().cloned(), cx.rng().u64(..));
+            if result.is_ok() {
+                return Ok(());
+            }
+        }
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
         let accept = |source: &mut Source| {
@@ -320,6 +337,66 @@ impl Sources {
         self.own.intake.push(first, parts);
         self.offer_opened(cx, net);
         Ok(())
+    }
+
+    /// Has the digests of a source with a writer taken, if its call may still be unanswered.
+    fn race(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+        let phase = self.phase;
+        let call = self.with(first, |source| {
+            source.call.take_if(|_| phase == Phase::Complete);
+            match source.call {
+                Some(_) => source.allow_writers(cx, tokens, net),
+                None => source.ask_afresh(cx, tokens, net, phase),
+            }
+            source.call
+        });
+        if let Some(call) = call.flatten() {
+            self.own.witness.get_or_insert_default().begin(call, first);
+        }
+    }
+
+    pub fn take_digesting(&mut self) -> Vec<Digesting> {
+        let witness = self.own.made().and_then(|own| own.witness.as_mut());
+        witness.map_or(Vec::new(), |witness| witness.take_untold())
+    }
+
+    /// Returns the openings that now count. The others start again, and wait for their writers.
+    pub fn on_witnessed(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): Links,
+        question: u64,
+        in_time: bool,
+    ) -> Found {
+        let witness = self.own.made().and_then(|own| own.witness.as_mut());
+        let mut found = witness.map_or(Vec::new(), |witness| witness.take_answered(question));
+        found.retain(|&(first, _)| {
+            let raced = self.with(first, |source| source.races().and(source.call.take()));
+            let stands = raced.flatten().is_some();
+            if stands && !in_time {
+                self.race(cx, (net, tokens), first);
+            }
+            stands && in_time
+        });
+        found
+    }
+
+    /// For a whole share, before it is taken on. Questions or their answers may have been lost, and only
+    /// the calls that it names are still unanswered.
+    pub fn review_calls(&mut self, cx: &mut Context, (net, tokens): Links, parts: &[Part]) {
+        let Some(own) = self.own.made() else { return };
+        own.witness = None;
+        let calls = BTreeSet::from_iter(parts.iter().filter_map(|part| part.call));
+        let leaving = BTreeSet::from_iter(parts.iter().flat_map(|part| {
+            let (batch, changes) = (part.batch, part.change.iter());
+            changes.flat_map(move |it| it.closing.iter().map(move |&index| FlowId { batch, index }))
+        }));
+        let mut racing = Vec::new();
+        for (&first, source) in &mut own.sources {
+            racing.extend(source.races().map(|_| first));
+            (source.call).take_if(|call| !calls.contains(call) || leaving.contains(&first));
+        }
+        (racing.into_iter()).for_each(|first| self.race(cx, (net, tokens), first));
     }
 
     /// Says whether a new source names bytes that another may have seen in another version. One that
@@ -530,6 +607,7 @@ impl Sources {
         for source in own.sources.values_mut() {
             source.close(cx, tokens, net);
         }
+        own.witness = None;
         own.checking.clear();
         own.absent.clear();
         (own.busy, own.reopening, own.shaken) = (0, 0, None);

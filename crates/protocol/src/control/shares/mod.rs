@@ -30,9 +30,10 @@ pub struct Part {
     pub stake: Stake,
     /// Set if the part is what a reroute changes. The rest of it is then what the host gains.
     pub change: Option<Box<Change>>,
-    /// The call that named its sources came at least this long after the ticket's issue. An addition.
+    /// The position in the log of the call that named its sources, if this steward has yet to answer
+    /// that. An addition.
     #[serde(skip)]
-    pub after_ms: u32,
+    pub call: Option<u32>,
 }
 
 /// What one reroute takes from a host in one batch, and what it does to the other ends of its flows.

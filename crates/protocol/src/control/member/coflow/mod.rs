@@ -239,6 +239,7 @@ impl Member {
         self.content.first_hand |= fresh && !again;
         self.content.replayed_draft = fresh && !brief.again && !restarted && brief.key.is_none();
         self.content.restarted |= restarted;
+        (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
         self.take_on(cx, all, net, share, undecided.then_some(again));
         self.take_readings(cx, brief.read);
         self.retell();

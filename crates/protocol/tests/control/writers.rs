@@ -1,0 +1,102 @@
+//! A file that has a writer is sent only if its digest was taken before its call was answered.
+
+use tagflow_protocol::request::{Call, Response, Verdict};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
+
+use crate::cluster::*;
+
+fn add() -> Call {
+    let (number, batch) = (0, shuffle(&[1], &[2]));
+    Call::Add { number, batch }
+}
+
+/// Host 0 takes a submission or a batch, whose file on host 1 keeps its writer.
+fn begin(is_batch: bool, digest_time: Nanos) -> (Cluster, CoflowId, u64) {
+    let mut cluster = Cluster::new(6);
+    cluster.written.insert("data-1".into(), digest_time);
+    let id = cluster.id();
+    let call = if is_batch {
+        cluster.ok(0, id, open());
+        add()
+    } else {
+        whole(shuffle(&[1], &[2]))
+    };
+    let request = cluster.start(0, id, call);
+    (cluster, id, request)
+}
+
+/// Returns how long that took.
+fn await_answer(cluster: &mut Cluster, request: u64) -> Nanos {
+    let before = cluster.now;
+    let answer = cluster.finish(request);
+    assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+    cluster.now - before
+}
+
+fn is_sent(cluster: &mut Cluster, id: CoflowId) -> bool {
+    cluster.ok(5, id, Call::Seal);
+    cluster.sleep(30 * SECOND);
+    let is_complete = cluster.ok(5, id, Call::Status).verdict == Some(Verdict::Complete);
+    assert_eq!(cluster.stored_bytes(2) > 0, is_complete);
+    is_complete
+}
+
+fn split_off(cluster: &mut Cluster, hosts: &[HostId]) {
+    for other in (0..6).filter(|other| !hosts.contains(other)) {
+        let across = hosts.iter().flat_map(|&it| [(it, other), (other, it)]);
+        cluster.network.cuts.extend(across);
+    }
+}
+
+#[test]
+fn a_call_waits_ten_seconds_for_the_digest_of_a_file_that_has_a_writer() {
+    for is_batch in [false, true] {
+        for ms in [1, 300, 5_000, 9_900, 10_100, 25_000] {
+            let (mut cluster, id, request) = begin(is_batch, ms * MILLISECOND);
+            let waited = await_answer(&mut cluster, request);
+            assert!(waited.abs_diff(ms.min(10_000) * MILLISECOND) < 50 * MILLISECOND);
+            assert_eq!(is_sent(&mut cluster, id), ms < 10_000, "{ms} ms");
+        }
+    }
+}
+
+#[test]
+fn but_not_for_a_silent_sender_whose_digest_then_counts_for_nothing() {
+    for is_batch in [false, true] {
+        let (mut cluster, id, request) = begin(is_batch, 4 * SECOND);
+        cluster.sleep(100 * MILLISECOND);
+        split_off(&mut cluster, &[1]);
+        assert!(await_answer(&mut cluster, request) < 3 * SECOND);
+        cluster.network.cuts.clear();
+        assert!(!is_sent(&mut cluster, id));
+    }
+}
+
+#[test]
+fn nor_does_it_count_on_the_word_of_a_steward_that_is_deposed() {
+    let (mut cluster, id, _) = begin(true, 9 * SECOND);
+    cluster.sleep(100 * MILLISECOND);
+    split_off(&mut cluster, &[0, 1]);
+    let repeat = cluster.start(5, id, add());
+    assert!(await_answer(&mut cluster, repeat) < 8 * SECOND);
+    cluster.sleep(10 * SECOND);
+    cluster.network.cuts.clear();
+    assert!(!is_sent(&mut cluster, id));
+}
+
+#[test]
+fn a_sender_that_restarts_during_the_call_or_after_it_still_sends_the_file() {
+    for is_batch in [false, true] {
+        for ms in [100, 5_000] {
+            let (mut cluster, id, request) = begin(is_batch, 3 * SECOND);
+            cluster.kill(2);
+            cluster.sleep(ms * MILLISECOND);
+            cluster.boot(1);
+            await_answer(&mut cluster, request);
+            cluster.sleep(SECOND);
+            cluster.boot(1);
+            cluster.boot(2);
+            assert!(is_sent(&mut cluster, id), "{is_batch}, {ms} ms");
+        }
+    }
+}
