@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use super::common::Common;
 use super::paths::{Paths, Route};
-use super::queue::{MOST_PASSED_IN_COFLOW, Slot};
+use super::queue::{MOST_PASSED_IN_COFLOW, Slot, Waiting};
 use super::rack::{Claim, Rate};
 use super::side::Side;
 use super::wire::{DataHeader, Frame, Handle};
@@ -100,11 +100,21 @@ impl Common {
     }
 
     /// Counts an offer or a grant to `peer`. Those that a flow has only `for_length` do not make its coflow
-    /// chatty, however little of it a slow or lossy path lets each one bring.
-    pub fn ask(&mut self, now: Nanos, (side, peer): (Side, HostId), slot: Slot, for_length: bool) {
+    /// chatty, however little of it a slow or lossy path lets each one bring. Only one that is for a flow's
+    /// first bytes pays a toll.
+    pub fn ask(
+        &mut self,
+        now: Nanos,
+        (side, peer): (Side, HostId),
+        slot: Slot,
+        offset: u64,
+        for_length: bool,
+    ) {
         if peer != self.host {
             let queue = self.coflows.queue_mut(side);
-            self.budget.pay(now, side, queue.toll(slot));
+            if offset == 0 {
+                self.budget.pay(now, side, queue.toll(slot));
+            }
             if !for_length {
                 queue.ask(slot);
             }
@@ -165,7 +175,10 @@ impl Common {
         let opens_at = Cell::new(None);
         let wait_for = |at| opens_at.set(opens_at.get().into_iter().chain(at).min());
         let has_room = |peer| has_room(&self.paths, peer);
-        let is_open = |slot| {
+        let is_open = |slot, (.., begun): Waiting| {
+            if begun {
+                return true;
+            }
             let at = self.budget.opens_at(now, side, queue.toll(slot));
             wait_for((now < at).then_some(at));
             waits.set(waits.get() || now < at);
@@ -180,9 +193,10 @@ impl Common {
         inside.sort_unstable();
         for class in queue.classes_in_order() {
             let mut passed = 0;
-            for slot in class.filter(|&slot| is_open(slot)) {
+            for slot in class {
                 if passed < MOST_PASSED {
-                    let Some((_, flow, peer)) = queue.best_of(slot, has_room) else {
+                    let best = queue.best_of(slot, has_room);
+                    let Some((_, flow, peer, _)) = best.filter(|&it| is_open(slot, it)) else {
                         continue;
                     };
                     if !self.crosses(peer) {
@@ -197,7 +211,8 @@ impl Common {
                 } else if inside.is_empty() {
                     break;
                 }
-                if let Some((_, flow, _)) = queue.best_with(slot, &inside) {
+                let best = queue.best_with(slot, &inside);
+                if let Some((_, flow, ..)) = best.filter(|&it| is_open(slot, it)) {
                     return (Some(flow), opens_at.get());
                 }
             }

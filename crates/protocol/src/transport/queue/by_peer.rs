@@ -10,23 +10,23 @@ use super::Slot;
 use crate::HostId;
 use crate::transport::wire::Handle;
 
-/// A flow's key within its coflow, the flow, and its peer.
-pub(in crate::transport) type Waiting = (u64, Handle, HostId);
+/// A flow's key within its coflow, the flow, its peer, and whether it is past its first bytes.
+pub(in crate::transport) type Waiting = (u64, Handle, HostId, bool);
 
 #[derive(Default)]
 pub(super) struct ByPeer {
-    flows: BTreeSet<(Slot, HostId, u64, Handle)>,
+    flows: BTreeSet<(Slot, HostId, u64, Handle, bool)>,
     counts: FxHashMap<HostId, usize>,
 }
 
 impl ByPeer {
-    pub fn insert(&mut self, slot: Slot, (key, handle, peer): Waiting) {
-        self.flows.insert((slot, peer, key, handle));
+    pub fn insert(&mut self, slot: Slot, (key, handle, peer, begun): Waiting) {
+        self.flows.insert((slot, peer, key, handle, begun));
         *self.counts.entry(peer).or_default() += 1;
     }
 
-    pub fn remove(&mut self, slot: Slot, (key, handle, peer): Waiting) {
-        self.flows.remove(&(slot, peer, key, handle));
+    pub fn remove(&mut self, slot: Slot, (key, handle, peer, begun): Waiting) {
+        self.flows.remove(&(slot, peer, key, handle, begun));
         if let Entry::Occupied(mut count) = self.counts.entry(peer) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
@@ -46,8 +46,9 @@ impl ByPeer {
 
     /// A coflow's best flow with the first of its peers from `peer` on.
     fn first_from(&self, slot: Slot, peer: HostId) -> Option<Waiting> {
-        let &(of, peer, key, handle) = self.flows.range((slot, peer, 0, 0)..).next()?;
-        (of == slot).then_some((key, handle, peer))
+        let &(of, peer, key, handle, begun) =
+            self.flows.range((slot, peer, 0, 0, false)..).next()?;
+        (of == slot).then_some((key, handle, peer, begun))
     }
 
     /// A coflow's best flow with each of its peers.

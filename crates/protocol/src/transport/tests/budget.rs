@@ -220,6 +220,35 @@ fn short_stages_that_use_up_the_budget_do_not_starve_a_chatty_one() {
     assert_eq!(net.hosts[0].saved(chatty.ticket).0, 3_000);
 }
 
+#[test]
+fn the_long_flow_of_a_chatty_stage_does_not_wait_for_the_budget() {
+    for (seed, sender, tiny) in [(1, 2, 700), (2, 2, 700), (3, 1, 2_000)] {
+        let mut net = Net::new(Policy::Fair, 3, seed);
+        let mut others = [(); 4].map(|()| net.start(&[1], &[0; 484], 200));
+        let mut run = |net: &mut Net, done: &dyn Fn(&Net) -> bool| {
+            while !done(net) {
+                assert!(net.now < 12 * SECOND, "seed {seed}: it starves");
+                net.run_until(net.now + MILLISECOND);
+                for stage in &mut others {
+                    if net.hosts[0].saved(stage.ticket).0 == 484 {
+                        *stage = net.start(&[1], &[0; 484], 200);
+                    }
+                }
+            }
+        };
+        run(&mut net, &|net| net.now >= 2 * SECOND);
+        let skewed = net.start(&[sender], &vec![0; tiny], 100).ticket;
+        let mut long = *net.flows.last().unwrap();
+        (long.key.flow.index, long.meta.length) = (net.flows.len() as u32, RATE);
+        long.source.part = long.key.flow.index;
+        net.flows.push(long);
+        net.hosts[usize::from(sender)].send(net.now, long);
+        run(&mut net, &|net| {
+            net.hosts[0].saved(skewed).0 as usize > tiny
+        });
+    }
+}
+
 /// At this rate the budget allows enough tiny flows to fill the link.
 const FAST: u64 = 625_000_000;
 
