@@ -115,9 +115,7 @@ impl Common {
             if offset == 0 {
                 self.budget.pay(now, side, queue.toll(slot));
             }
-            if !for_length {
-                queue.ask(slot);
-            }
+            queue.ask(now, slot, for_length);
         }
     }
 
@@ -155,22 +153,6 @@ impl Common {
             Side::Receives => &self.paths.lagging_senders,
         };
         (self.coflows.queue_mut(side)).pass_lingering(|peer| laggards.has(peer));
-        let waits = Cell::new(false);
-        let found = self.find_flow(now, side, has_room, &waits);
-        if waits.get() {
-            self.budget.note_wait(now, side);
-        }
-        found
-    }
-
-    /// Sets `waits` if it passes a coflow for the budget's sake.
-    fn find_flow(
-        &mut self,
-        now: Nanos,
-        side: Side,
-        has_room: impl Fn(&Paths, HostId) -> bool,
-        waits: &Cell<bool>,
-    ) -> (Option<Handle>, Option<Nanos>) {
         let queue = self.coflows.queue(side);
         let opens_at = Cell::new(None);
         let wait_for = |at| opens_at.set(opens_at.get().into_iter().chain(at).min());
@@ -180,8 +162,10 @@ impl Common {
                 return true;
             }
             let at = self.budget.opens_at(now, side, queue.toll(slot));
-            wait_for((now < at).then_some(at));
-            waits.set(waits.get() || now < at);
+            if now < at {
+                wait_for(Some(at));
+                queue.budget_waits(slot).inspect(|waits| waits.begin(now));
+            }
             at <= now
         };
         if !self.rack.is_engaged(now, side) {

@@ -14,6 +14,9 @@ const SPAN: Nanos = 150 * MILLISECOND;
 /// spans take off only a part of their time. One that moves more clears all.
 const LAGS_AFTER: Nanos = 600 * MILLISECOND;
 const FADES: u64 = 3;
+/// Hosts that were held back together must not seem far apart because one's estimate rose first. So a host
+/// that keeps up claims no more than held it back, for twice as long as another may go on lagging.
+const MODEST_FOR: Nanos = 2 * FADES * LAGS_AFTER;
 
 /// Follows one direction.
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub(super) struct Stride {
     least: Option<u64>,
     slow_for: Nanos,
     lag: Option<Level>,
+    /// The least rate of its recent slow spans, and until when that counts.
+    low: Option<(u64, Nanos)>,
 }
 
 impl Stride {
@@ -45,12 +50,19 @@ impl Stride {
                 true => (self.slow_for + span.min(2 * SPAN)).min(LAGS_AFTER),
                 false => self.slow_for.saturating_sub(span / FADES),
             };
+            self.low
+                .take_if(|low| low.1 <= now || pace >= link / SLOW_BELOW);
+            if is_slow && pace < link / SLOW_BELOW {
+                let rate = self.low.map_or(least, |low| low.0.min(least));
+                self.low = Some((rate, now + MODEST_FOR));
+            }
             if self.slow_for == 0 {
                 self.lag = None;
             } else if self.slow_for == LAGS_AFTER {
                 self.lag = Some(Level::of(pace.max(least)));
             }
         }
+        let rate = self.low.map_or(rate, |low| low.0.min(rate));
         self.lag.map_or(Gait::Keeps(Level::of(rate)), Gait::Lags)
     }
 }
@@ -60,14 +72,27 @@ mod tests {
     use super::*;
 
     /// For each 100 ms: what the host can move and what it does, in percent of its link.
-    fn lags(steps: &[(usize, u64, u64)]) -> bool {
+    fn gait(steps: &[(usize, u64, u64)]) -> Gait {
         let (mut stride, mut now, mut moved) = (Stride::default(), 0, 0);
         let steps = steps.iter().flat_map(|&step| vec![step; step.0]);
         let gaits = steps.map(|(_, can, does)| {
             (now, moved) = (now + 100 * MILLISECOND, moved + does * 100);
             stride.gait(now, Some(can * 1_000), 100_000, moved)
         });
-        matches!(gaits.last(), Some(Gait::Lags(_)))
+        gaits.last().unwrap()
+    }
+
+    fn lags(steps: &[(usize, u64, u64)]) -> bool {
+        matches!(gait(steps), Gait::Lags(_))
+    }
+
+    #[test]
+    fn a_host_that_was_held_back_too_is_no_measure_for_one_that_still_lags() {
+        let keeps = |percent: u64| Gait::Keeps(Level::of(percent * 1_000));
+        assert!(lags(&[(20, 10, 9), (16, 10, 1)]));
+        assert_eq!(gait(&[(4, 10, 9), (30, 80, 1)]), keeps(10));
+        assert_eq!(gait(&[(4, 10, 9), (50, 80, 1)]), keeps(80));
+        assert_eq!(gait(&[(4, 10, 9), (4, 80, 60)]), keeps(80));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::by_peer::Waiting;
-use crate::transport::budget::Chatter;
+use crate::transport::budget::{Chatter, Waits};
 use crate::transport::rank::Rank;
 use crate::{Nanos, Ticket};
 
@@ -41,6 +41,7 @@ pub(super) struct Unfinished {
     pub listed: Option<u64>,
     /// Since when it has been watched for starvation, and when it is next looked at.
     pub watch: Option<(Nanos, Nanos)>,
+    pub budget_waits: Waits,
 }
 
 impl Unserved {

@@ -127,6 +127,26 @@ fn only_a_coflow_that_the_budget_holds_back_says_so() {
 }
 
 #[test]
+fn a_slow_source_is_not_excused_by_the_waits_of_another_coflow() {
+    let mut net = Net::new(Policy::FifoTiers, 3, 1);
+    net.basis.priority = 3;
+    let slow = net.start(&[0], &[1; 1_000], 200);
+    let flows = net.flows.clone();
+    (flows.iter()).for_each(|flow| net.hosts[0].cancel(flow.key));
+    net.basis.priority = 0;
+    let tiny = net.start(&[0], &[2; 20_000], 200);
+    net.run_until(2 * SECOND);
+    // One flow stays unfinished, as behind a slow read.
+    net.hosts[1].bar(0, flows[0].key, None);
+    for &flow in &flows[..200] {
+        net.hosts[0].send(net.now, flow);
+        net.run_until(net.now + 20 * MILLISECOND);
+        let waits = |of: Profile| net.hosts[0].waits_for_budget(net.now, of.ticket)[0];
+        assert!(waits(tiny) && !waits(slow));
+    }
+}
+
+#[test]
 fn a_spent_budget_holds_no_bulk_flow_on_a_slow_link() {
     const SLOW: u64 = RATE / 4;
     let mut net = Net::with(Config::new(Policy::FifoTiers, SLOW, 1_472), 2, 1);

@@ -2,6 +2,7 @@
 //!
 //! A slow host holds up all its peers, and one that has more to move is late without being slow. So
 //! a straggler is a host whose link carries little, and where flows meet whose other ends are idle.
+//! Flows also meet at every host on the narrow side of a shuffle, so it must be behind one of its like.
 //! `journal/reroutes.md` has the reasons for the constants.
 
 use std::collections::BTreeMap;
@@ -13,6 +14,8 @@ use crate::{HostId, MILLISECOND, Nanos, SECOND};
 const IDLE_BELOW: u64 = 4;
 /// The last few flows of a large fan say more of their other ends.
 const LEAST_PART_LEFT: u32 = 8;
+/// A host is slow beside others that move this many times as much.
+pub const FAR_SLOWER: u64 = 3;
 const SLOW_FOR: Nanos = 750 * MILLISECOND;
 /// A shorter span gives no rate.
 const LEAST_SPAN: Nanos = 100 * MILLISECOND;
@@ -68,9 +71,11 @@ impl Stragglers {
         gauge.pulse = pulse;
     }
 
-    /// Judges the members by their latest pulses.
-    pub fn judge(&mut self, now: Nanos, busy: &[Contestant]) {
-        let slow = [0, 1].map(|way| self.slow_on(way, busy)).concat();
+    /// Judges the members by their latest pulses. `finished` says whether any other had flows each way.
+    pub fn judge(&mut self, now: Nanos, busy: &[Contestant], finished: [bool; 2]) {
+        let slow = [0, 1]
+            .map(|way| self.slow_on(way, busy, finished[way]))
+            .concat();
         for (host, gauge) in &mut self.gauges {
             let since = gauge.slow_since.unwrap_or(now);
             gauge.slow_since = slow.contains(host).then_some(since);
@@ -83,7 +88,7 @@ impl Stragglers {
         since.is_some_and(|since| since + SLOW_FOR <= self.judged_at)
     }
 
-    fn slow_on(&self, way: usize, busy: &[Contestant]) -> Vec<HostId> {
+    fn slow_on(&self, way: usize, busy: &[Contestant], finished: bool) -> Vec<HostId> {
         let (mut waiting, mut explained) = (Vec::new(), 0);
         for member in busy {
             match self.left_if_idle(member, 1 - way) {
@@ -94,15 +99,30 @@ impl Stragglers {
         }
         waiting.sort_unstable();
         let usual = waiting.get(waiting.len().saturating_sub(1) / 2);
+        let like = Vec::from_iter(busy.iter().filter_map(|member| self.standing(member, way)));
+        let least_part = like.iter().map(|it| it.0).fold(1.0, f64::min);
+        let most_rate = like.iter().map(|it| it.1).max().unwrap_or(0);
+        let is_behind = |(part, rate): (f64, u64)| {
+            finished || like.len() == 1 || part >= 2.0 * least_part || FAR_SLOWER * rate < most_rate
+        };
         let is_slow = |member: &&Contestant| match self.left_if_idle(member, way) {
             Ok(left) => {
                 usual.is_some_and(|&usual| left >= 2 * usual)
                     && left >= member.flows[way] / LEAST_PART_LEFT
                     && u64::from(left) > explained
+                    && self.standing(member, way).is_some_and(is_behind)
             }
             Err(_) => false,
         };
         busy.iter().filter(is_slow).map(|slow| slow.host).collect()
+    }
+
+    /// The part of its flows that a member has left one way, and its rate.
+    fn standing(&self, member: &Contestant, way: usize) -> Option<(f64, u64)> {
+        let takes_part = member.flows[way] > 0 && !member.excused;
+        let gauge = self.gauges.get(&member.host).filter(|_| takes_part)?;
+        let part = f64::from(gauge.pulse.left[way]) / f64::from(member.flows[way]);
+        Some((part, gauge.rates?[way]))
     }
 
     /// The flows that a member has left one way: `Ok` if it is known to be idle for no good reason.
@@ -156,7 +176,7 @@ mod tests {
                 };
                 stragglers.on_pulse(host, pulse);
             }
-            stragglers.judge(at, &Vec::from_iter((0..8).map(standing)));
+            stragglers.judge(at, &Vec::from_iter((0..8).map(standing)), [false; 2]);
         }
         (0..8).filter(|&host| stragglers.is_slow(host)).collect()
     }
@@ -167,6 +187,42 @@ mod tests {
         assert_eq!((both(4), both(5)), (vec![], vec![0]));
         assert_eq!(slow(([7, 0], [10, 0]), ([0, 1], [0, 1]), 90, false, 5), [0]);
         assert_eq!(slow(([0, 7], [0, 10]), ([1, 0], [1, 0]), 90, false, 5), [0]);
+    }
+
+    /// Who is slow of two receivers, with these flows left of 800 and percents of the link, from four senders.
+    fn slow_of_two(receivers: [(u32, u64); 2]) -> Vec<HostId> {
+        let mut stragglers = Stragglers::default();
+        stragglers.on_progress(LINK, SECOND);
+        let standing = |host| Contestant {
+            host,
+            flows: if host < 2 { [0, 800] } else { [400, 0] },
+            excused: false,
+        };
+        for at in (0..9).map(|look| look * SECOND / 4) {
+            for host in 0..6 {
+                let (left, percent) = match receivers.get(usize::from(host)) {
+                    Some(&(left, percent)) => ([0, left], [0, percent]),
+                    None => ([if host == 2 { 400 } else { 200 }, 0], [3, 0]),
+                };
+                let pulse = Pulse {
+                    at,
+                    link_bytes_per_s: LINK,
+                    left,
+                    carried: percent.map(|percent| LINK * percent / 100 * at / SECOND),
+                    rack_bound: [false; 2],
+                };
+                stragglers.on_pulse(host, pulse);
+            }
+            stragglers.judge(at, &Vec::from_iter((0..6).map(standing)), [false; 2]);
+        }
+        (0..6).filter(|&host| stragglers.is_slow(host)).collect()
+    }
+
+    #[test]
+    fn the_narrow_side_of_a_shuffle_is_not_slow_while_its_hosts_keep_level() {
+        assert_eq!(slow_of_two([(480, 5), (520, 7)]), []);
+        assert_eq!(slow_of_two([(700, 5), (300, 7)]), [0]);
+        assert_eq!(slow_of_two([(520, 2), (480, 10)]), [0]);
     }
 
     #[test]

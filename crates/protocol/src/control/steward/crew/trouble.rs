@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 
-use super::stragglers::Contestant;
+use super::stragglers::{Contestant, FAR_SLOWER};
 use super::{Crew, MemberView};
 use crate::control::context::{Context, Stewardship};
 use crate::request::{Holdup, Trouble};
@@ -12,9 +12,6 @@ use crate::{HostId, MILLISECOND, Nanos};
 /// How often members are polled for a client that watches. Shorter stages cost nothing.
 /// See `journal/reroutes.md`.
 const LOOK_EVERY: Nanos = 250 * MILLISECOND;
-
-/// A host that lags is slow if the others can move this many times as much.
-const FAR_SLOWER: u64 = 3;
 
 impl MemberView {
     /// A receiver that has all its flows holds their only copies.
@@ -85,7 +82,12 @@ impl Crew {
             .map(|member| member.progress.bytes)
             .max();
         stragglers.on_progress(most.unwrap_or(0), cx.now() - self.gathered_at);
-        stragglers.judge(cx.now(), &busy);
+        let done = || self.members.iter().filter(|member| member.is_done());
+        let finished = [
+            done().any(|it| it.sends > 0),
+            done().any(|it| it.receives > 0),
+        ];
+        stragglers.judge(cx.now(), &busy, finished);
     }
 
     /// Whether a member that has yet to answer seems to be silent, and has not proved to be.
