@@ -12,6 +12,7 @@ from .stories import together
 
 # These only keep records, since the load never names them.
 ADDED = [6, 7, 8]
+REFUSALS = 4
 
 
 class Maintenance:
@@ -19,12 +20,11 @@ class Maintenance:
         self.binary, self.daemons, self.client = binary, daemons, client
         self.rng = random.Random(seed)
 
-    def tagflow(self, *words: str) -> None:
-        command = [self.binary, *words]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=90)
+    def tagflow(self, *words: str) -> str:
+        return subprocess.check_output([self.binary, *words], text=True, timeout=90)
 
-    def at(self, host: int, *words: str) -> None:
-        self.tagflow(*words, f"--socket={self.daemons.homes[host]}/api.sock")
+    def at(self, host: int, *words: str) -> str:
+        return self.tagflow(*words, f"--socket={self.daemons.homes[host]}/api.sock")
 
     def restart(self, host: int) -> None:
         start = time.time()
@@ -100,10 +100,20 @@ class Maintenance:
         fault = Fault("disk", [host], start, time.time(), "replaced")
         self.client.recorder.write("fault", fault)
 
+    def expect_shut_gate(self, host: int) -> None:
+        """Drains a host that the keepers need. Once it is empty, it must say so several times in a row."""
+        end, refusals = time.time() + 90, 0
+        while refusals < REFUSALS:
+            said = self.at(host, "drain")
+            if "can be removed" in said or time.time() > end:
+                raise RuntimeError(f"the gate of host {host} should be shut: {said}")
+            refusals = refusals + 1 if "too few keepers" in said else 0
+            time.sleep(0.5)
+
     def remove(self) -> None:
-        """The list from before the racks still counts, so the last host's gate would stay shut for the retention time."""
+        """The list from before the racks still counts, so the last host's gate must stay shut for the retention time."""
         together(*[partial(self.at, host, "drain", "--wait") for host in ADDED[:-1]])
-        self.at(ADDED[-1], "drain")
+        self.expect_shut_gate(ADDED[-1])
         start, path = time.time(), self.daemons.data / "hosts.txt"
         for _ in ADDED:
             daemon = self.daemons.running.pop()

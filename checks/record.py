@@ -92,8 +92,8 @@ class Record:
     damage: list[tuple[int, str]] = field(default_factory=list)
     # The hosts' `limits.lease_ms`, in seconds.
     lease: float = 600.0
-    # Whether some host ran 0.3.0, whose default lease releases any coflow that is not complete.
-    ran_0_3: bool = False
+    # When each daemon of 0.3.0 began and ended. Its default lease releases any coflow that is not complete.
+    ran_0_3: list[tuple[float, float]] = field(default_factory=list)
     # The hosts' `limits.retention_ms`.
     retention: float = 3600.0
     link_gbps: float = 0.1

@@ -4,7 +4,7 @@ import argparse
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -27,7 +27,11 @@ def configure(home: Path, table: str, key: str, value: str | None) -> None:
 
 
 def roll(
-    args: argparse.Namespace, daemons: Daemons, client: Client, end: float
+    args: argparse.Namespace,
+    daemons: Daemons,
+    client: Client,
+    restarts: list[Fault],
+    end: float,
 ) -> None:
     steps = [(binary, host) for binary in ("new", "old") for host in HOSTS]
     pause = (end - time.time()) / (len(steps) + 1)
@@ -38,15 +42,30 @@ def roll(
         configure(daemons.homes[host], "link", "as_next_version", value)
         start = time.time()
         daemons.restart(host, getattr(args, binary))
-        client.recorder.write(
-            "fault", Fault("down", [host], start, time.time(), binary)
-        )
+        restarts.append(Fault("down", [host], start, time.time(), binary))
+        client.recorder.write("fault", restarts[-1])
+
+
+def lives(binary: str, restarts: list[Fault]) -> Iterator[tuple[float, float]]:
+    """The earliest start and the latest end of each daemon of the "old" or the "new" binary."""
+    for host in HOSTS:
+        runs, since = "old", 0.0
+        for restart in restarts:
+            if restart.hosts == [host]:
+                if runs == binary:
+                    yield since, restart.end
+                runs, since = restart.how, restart.start
+        if runs == binary:
+            yield since, time.time()
+
+
+def is_0_3(path: str) -> bool:
+    version = subprocess.check_output([path, "--version"], text=True)
+    return version.startswith("tagflow 0.3.")
 
 
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
     client.recorder.write("link_gbps", LINK_GBPS)
-    old = subprocess.check_output([args.old, "--version"], text=True)
-    client.recorder.write("ran_0_3", old.startswith("tagflow 0.3."))
     for key, value in note_limits(client.recorder, args).items():
         for home in daemons.homes:
             configure(home, "limits", key, str(value))
@@ -56,8 +75,12 @@ def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -
         "rekey": operator.rekey,
         "reshape": partial(operator.reshape, args.power_cuts),
     }
-    change = changes.get(args.instead, partial(roll, args, daemons, client))
+    restarts: list[Fault] = []
+    change = changes.get(args.instead, partial(roll, args, daemons, client, restarts))
     Load(client, root, args).run(change)
+    binaries = [name for name in ("old", "new") if is_0_3(getattr(args, name))]
+    spans = [span for name in binaries for span in lives(name, restarts)]
+    client.recorder.write("ran_0_3", spans)
     if any(daemon.poll() is not None for daemon in daemons.running):
         sys.exit("A daemon ended unasked.")
 
