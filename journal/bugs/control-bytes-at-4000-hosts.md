@@ -14,4 +14,6 @@ It does not explain 49%. The simulator has no handshakes, and no host in it runs
 
 The daemon of that run also [counted dropped data as control bytes](dropped-data-counts-as-control.md). A host that could not open 3 MB of data would have shown just this. We do not have that host's counters, so that is a guess.
 
-**Fix.** None beyond that count. The figure is published as partly unexplained, and has no test.
+**Fix.** None beyond that count. The figure is published as partly unexplained.
+
+**Test.** `wide_stage_passes_control_budget_on_slow_links.py` is expected to fail. It simulates one stage of 600 senders and 45 receivers, which takes 10% of the worst link at 5 Mbit/s, and 0.45% at 100 Mbit/s with flows 20 times as long.

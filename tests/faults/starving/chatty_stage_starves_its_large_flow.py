@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """CHANGELOG.md, 0.4.0: while tiny flows keep to the budget for control bytes, "other coflows have the link meanwhile".
 

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::control::message::Pulse;
+use crate::transport::ASK_BYTES;
 use crate::{HostId, MILLISECOND, Nanos, SECOND};
 
 /// A link is idle below this part of its rate, and below half of the best that a member has shown.
@@ -31,6 +32,8 @@ pub struct Contestant {
 struct Gauge {
     pulse: Pulse,
     rates: Option<[u64; 2]>,
+    /// In flows that end each second.
+    paces: [u64; 2],
     slow_since: Option<Nanos>,
 }
 
@@ -56,6 +59,7 @@ impl Stragglers {
         let gauge = self.gauges.entry(host).or_insert(Gauge {
             pulse,
             rates: None,
+            paces: [0; 2],
             slow_since: None,
         });
         match pulse.at.checked_sub(gauge.pulse.at) {
@@ -65,6 +69,8 @@ impl Stragglers {
                 let rates = [0, 1].map(|way| rate(more(way), span));
                 self.best_rate = self.best_rate.max(rates[0]).max(rates[1]);
                 gauge.rates = Some(rates);
+                let ended = |way: usize| gauge.pulse.left[way].saturating_sub(pulse.left[way]);
+                gauge.paces = [0, 1].map(|way| rate(ended(way).into(), span));
             }
             None => gauge.rates = None,
         }
@@ -128,8 +134,13 @@ impl Stragglers {
     /// The flows that a member has left one way: `Ok` if it is known to be idle for no good reason.
     fn left_if_idle(&self, member: &Contestant, way: usize) -> Result<u32, u32> {
         let gauge = self.gauges.get(&member.host).ok_or(member.flows[way])?;
-        let limit = (gauge.pulse.link_bytes_per_s / IDLE_BELOW).min(self.best_rate / 2);
-        let (left, idle) = (gauge.pulse.left[way], |rates: [u64; 2]| rates[way] < limit);
+        let part = gauge.pulse.link_bytes_per_s / IDLE_BELOW;
+        let limit = part.min(self.best_rate / 2);
+        // Tiny flows use up the budget for control bytes long before they fill the link.
+        let ends_few = gauge.paces[way] * u64::from(ASK_BYTES) < part;
+        let (left, idle) = (gauge.pulse.left[way], |rates: [u64; 2]| {
+            rates[way] < limit && ends_few
+        });
         match gauge.rates.is_some_and(idle) && !member.excused && !gauge.pulse.rack_bound[way] {
             true => Ok(left),
             false => Err(left),
@@ -223,6 +234,36 @@ mod tests {
         assert_eq!(slow_of_two([(480, 5), (520, 7)]), []);
         assert_eq!(slow_of_two([(700, 5), (300, 7)]), [0]);
         assert_eq!(slow_of_two([(520, 2), (480, 10)]), [0]);
+    }
+
+    #[test]
+    fn a_receiver_that_ends_many_tiny_flows_is_not_idle() {
+        let is_slow = |flows_a_look: u32| {
+            let mut stragglers = Stragglers::default();
+            stragglers.on_progress(LINK, SECOND);
+            let flows = |host| if host == 0 { [0, 800] } else { [200, 0] };
+            let standing = |host| Contestant {
+                host,
+                flows: flows(host),
+                excused: false,
+            };
+            for look in 0..9 {
+                let (at, ended) = (u64::from(look) * SECOND / 4, look * flows_a_look);
+                for host in 0..5 {
+                    let pulse = Pulse {
+                        at,
+                        link_bytes_per_s: LINK,
+                        left: flows(host).map(|flows| flows - flows * ended / 800),
+                        carried: [0; 2],
+                        rack_bound: [false; 2],
+                    };
+                    stragglers.on_pulse(host, pulse);
+                }
+                stragglers.judge(at, &Vec::from_iter((0..5).map(standing)), [false; 2]);
+            }
+            stragglers.is_slow(0)
+        };
+        assert!(is_slow(1) && !is_slow(8));
     }
 
     #[test]
