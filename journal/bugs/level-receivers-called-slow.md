@@ -14,4 +14,6 @@ And a host that keeps up claims no more than the least rate that held it back in
 
 **Cost.** If all of several senders are equally slow, none is named, as was already so for disks. A slow link or disk can be named up to 3.6 s later if most members were just held back too.
 
-**Test.** `the_narrow_side_of_a_shuffle_is_not_slow_while_its_hosts_keep_level` in `stragglers.rs`, and `a_host_that_was_held_back_too_is_no_measure_for_one_that_still_lags` in `gait.rs`. PROBES
+**Test.** `the_narrow_side_of_a_shuffle_is_not_slow_while_its_hosts_keep_level` in `stragglers.rs`, and `a_host_that_was_held_back_too_is_no_measure_for_one_that_still_lags` in `gait.rs`.
+
+**What is left.** On that shared core, a receiver was still named in 1 run of 18, for 0.2 s. That run was not traced, and its host may really have had less of the core.

@@ -9,4 +9,4 @@ Counting those bytes in the best rate too would have raised the bar for a later,
 
 **Cost.** A slow source that still ends over 195 flows a second for each 100 Mbit/s is not named.
 
-**Test.** That script, and `a_receiver_that_ends_many_tiny_flows_is_not_idle` in `stragglers.rs`. RUNS
+**Test.** That script, and `a_receiver_that_ends_many_tiny_flows_is_not_idle` in `stragglers.rs`. The script then passed 20 runs of 20 on a machine as busy.

@@ -21,3 +21,6 @@ A complete coflow must still never go unasked. Runs of 0.4.0 alone keep the stri
 **Cost.** None to the product.
 
 **Test.** The same changed stories pass with the new judge, and still fail if the record's `ran_0_3` is taken out.
+
+**Narrowed since.** That excuse covered the whole run. A steward of 0.3.0 counts only its own time, so `ran_0_3` now lists the lives of its daemons, and the whole silent lease must fit into one.
+No call tells which host is the steward, so any of them will do. Nine runs passed, four of them with many more cancelled coflows. Without the excuse they had 12 findings, in six runs.
