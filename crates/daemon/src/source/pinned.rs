@@ -27,6 +27,8 @@ use super::{Fault, Wait, error};
 const DISKS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
 const OVERLAY: u32 = 0x794c_7630;
 const TMPFS: u32 = 0x0102_1994;
+/// NFS and the two of SMB. They refuse a lease whenever their server has granted none.
+const NEEDS_SERVERS_LEASE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
 /// Where a file's bytes are, which decides whether they can be read without waiting.
 #[derive(Debug, PartialEq, Eq)]
@@ -58,7 +60,7 @@ pub(super) struct Pinned {
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
-    /// A lease is refused only for a writer. A network file system has other reasons.
+    /// A lease is refused only for a writer.
     shows_writers: bool,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
@@ -81,9 +83,9 @@ impl Pinned {
             }
             _ => Medium::Other,
         };
-        // Elsewhere a lease misses writers: those on other hosts, or that map an overlay's file.
+        // Elsewhere a lease may miss writers: those on other hosts, or that map an overlay's file.
         let is_local = disk || kind == TMPFS;
-        let shows_writers = is_local || kind == OVERLAY;
+        let shows_writers = !NEEDS_SERVERS_LEASE.contains(&kind);
         let found = match guarded && is_local {
             true => Guard::new(&file, disk),
             false => file.metadata().map(|meta| {

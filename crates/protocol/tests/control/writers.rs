@@ -4,6 +4,7 @@ use tagflow_protocol::request::{Call, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
+use crate::reroutes::rerun;
 
 fn add() -> Call {
     let (number, batch) = (0, shuffle(&[1], &[2]));
@@ -98,5 +99,25 @@ fn a_sender_that_restarts_during_the_call_or_after_it_still_sends_the_file() {
             cluster.boot(2);
             assert!(is_sent(&mut cluster, id), "{is_batch}, {ms} ms");
         }
+    }
+}
+
+#[test]
+fn a_stand_in_may_send_an_open_file_for_its_reroute_but_not_for_a_repeat() {
+    for misses_call in [false, true] {
+        let mut cluster = Cluster::new(6);
+        cluster.hung.insert(1);
+        cluster.written.insert("rerun".into(), 3 * SECOND);
+        let id = cluster.submit(0, shuffle(&[1], &[2]));
+        if misses_call {
+            cluster.kill(3);
+        }
+        cluster.ok(0, id, rerun(0, 0, 1, 3));
+        if misses_call {
+            cluster.boot(0);
+            cluster.boot(3);
+            cluster.ok(0, id, rerun(0, 0, 1, 3));
+        }
+        assert_eq!(is_sent(&mut cluster, id), !misses_call);
     }
 }

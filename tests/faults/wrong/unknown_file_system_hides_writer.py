@@ -1,0 +1,9 @@
+#!/usr/bin/env python3
+"""The case of overlay_source_is_sent_half_written.py on FUSE, which stands for ZFS and the like. It needs root."""
+
+import runpy
+import sys
+from pathlib import Path
+
+sys.argv.append("--fuse")
+runpy.run_path(str(Path(__file__).with_name("overlay_source_is_sent_half_written.py")))
