@@ -13,6 +13,9 @@
 **What is left.** A stage's output cannot be known beforehand. One that writes all that is free, which is at least as much as the host has saved, before a release can take effect still loses a task. I shortened the check from a second, and that cannot help one that takes its space in a single call.
 Only keeping no flow on a disk that Spark uses would, which turns Tagflow off on most hosts. After a lost task the running stages leave Tagflow on every host, or each of its four attempts could fail on another. So the job passes, with the right rows. `shared_disk_fills_at_once` requires that, and is expected to lose the task.
 
+**Why that has no other fix.** Whatever a host has saved, a task that needs all but a byte less than that of the disk fits on stock shuffle and not here. Its write goes straight to the kernel, so the plugin hears nothing before it fails.
+To free each flow as it is read would pass this script, whose task reads first, and not one that takes its space before it reads. Tagflow has no such call, and it was not built.
+
 **Cost.** On a shared disk, a host takes by Tagflow at most a third of the space that is free when a stage starts. The rest goes by stock shuffle.
 
 **Tests.** `clients/spark/ordeals disk_is_shared shared_disk_fills_later`. Without the fix the first job failed, and the second lost two tasks.

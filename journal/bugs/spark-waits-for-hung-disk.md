@@ -11,4 +11,4 @@ then waits only for the patience.
 
 **Cost.** A disk that takes over 5 s for a sync sends reads by stock shuffle. Where only reads hang, a task first waits until the stage's other flows are saved.
 
-**Test.** `clients/spark/ordeals disks_hang`.
+**Tests.** `clients/spark/ordeals disks_hang`. Its reads hang before a flow begins, so `read_stalls_in_mid_flow` has a relay stop each answer part-way through one.

@@ -12,14 +12,16 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from multiprocessing import Pool
 from pathlib import Path
 
-from harness import install, lost, network
+from harness import install, lost, network, stalling
 from harness.application import PLUGIN, Application, Job, Outcome, Settings
 from harness.testbed import Failure, Testbed, await_true, require, testbed
 
@@ -270,6 +272,50 @@ def disks_hang(ordeal: Ordeal) -> None:
         raise Skipped("no read met the disk")
 
 
+def disk_hangs_beside_urgent_job(ordeal: Ordeal) -> None:
+    """The other job has the healthy hosts' links half of the time."""
+    bed, rows, done = ordeal.bed, 100_000, threading.Event()
+    bed.start_tagflow(0.2, "--disk-gbps", "10")
+    app = ordeal.application(2, {"spark.tagflow.priority": "-1"}, None)
+    counted(app.run(("brief", rows)), rows)
+    file = bed.folder / "urgent"
+    file.write_bytes(bytes(4 << 20))
+
+    def send(sender: int, receiver: int) -> None:
+        body = {"flows": [{"from": sender, "to": receiver, "path": str(file)}]}
+        while not done.wait(0.2):
+            url = "/v1/coflows/" + bed.call(0, "POST", "/v1/ids")[1]["id"]
+            bed.call(0, "PUT", f"{url}?wait_ms=20000", body=body)
+            bed.call(0, "DELETE", url)
+
+    pool = ordeal.cleanup.enter_context(ThreadPoolExecutor())
+    ordeal.cleanup.callback(done.set)
+    others = [pool.submit(send, 1, 2), pool.submit(send, 2, 1)]
+    (bed.disk(3) / "faults" / "slow").write_text("1")
+    known = len(app.coflows())
+    app.start(("brief", rows))
+    await_true("the shuffle", lambda: len(app.coflows()) > known, 600)
+    await_true("the job to end", lambda: not app.running(), 2 * STALL_SECONDS)
+    require(counted(app.finish(), rows).fallbacks, "no flow met the disk")
+    require(not any(other.done() for other in others), "the other job failed")
+
+
+def read_stalls_in_mid_flow(ordeal: Ordeal) -> None:
+    """Each flow has 1 MB, and the workers' daemons give only its start. They answer all else."""
+    bed, rows = ordeal.bed, 9_000
+    bed.start_tagflow(1)
+    for host in bed.workers:
+        ordeal.cleanup.enter_context(stalling.reads_stalled(bed.socket(host), 100_000))
+    app = ordeal.application(1, {}, None)
+    app.start(("sudden", rows, 1))
+    await_true("the shuffle", lambda: bool(app.coflows()), 600)
+    await_true("the job to end", lambda: not app.running(), 2 * STALL_SECONDS)
+    outcome = counted(app.finish(), rows)
+    no_task_failed(outcome)
+    reasons = "".join(outcome.fallbacks) + app.executor_logs()
+    require("gave nothing of a saved flow" in reasons, "no read met its deadline")
+
+
 def many_reads_in_a_task(ordeal: Ordeal) -> None:
     rows = 36_000_000
     app = ordeal.application(2, {"spark.executor.memory": "512m"}, 2)
@@ -285,12 +331,16 @@ def many_reads_in_a_task(ordeal: Ordeal) -> None:
 
 
 def few_descriptors(ordeal: Ordeal) -> None:
-    """With the kernel's default hard limit, and many reads of each executor's own pack."""
+    """With the kernel's default hard limit, and many reads of each executor's own pack. Then
+    with many that are never used."""
     rows = 3_000_000
     ordeal.bed.start_tagflow(1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
     app = ordeal.application(3, {"spark.executor.memory": "3g"}, None)
     no_task_failed(counted(app.run(("thinly_coalesced", rows)), rows))
+    joined = counted(app.run(("sparsely_joined", 20, 2000)), 20)
+    no_task_failed(joined)
+    require(not joined.fallbacks, f"it fell back: {joined.fallbacks[-1:]}")
 
 
 def shuffle_is_cleaned(ordeal: Ordeal) -> None:
@@ -358,6 +408,8 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     workers_stay_cut_apart: 4,
     reader_is_cut_off: 4,
     disks_hang: 4,
+    disk_hangs_beside_urgent_job: 4,
+    read_stalls_in_mid_flow: 3,
     disk_is_shared: 4,
     shared_disk_fills_later: 4,
     shared_disk_fills_at_once: 4,

@@ -102,7 +102,11 @@ final class Lookout {
     private final Coflow coflow;
     private long progress;
     private boolean allSaved;
-    private long wellAtNanos = System.nanoTime();
+    private String lastObstacle;
+    private long lookedAtNanos = System.nanoTime();
+
+    /** How long it has had its turn since it last moved. */
+    private long stillNanos;
 
     Watch(Coflow coflow) {
       this.coflow = coflow;
@@ -129,12 +133,17 @@ final class Lookout {
       progress = status.path("bytes_saved").asLong() + flowsSaved;
       boolean wasAllSaved = allSaved;
       allSaved = flows == flowsSaved;
+      long now = System.nanoTime();
       // Silent hosts are shunned, and the rest of the stage stays on Tagflow.
-      if (obstacle == null || progress != before || allSaved != wasAllSaved || !silent.isEmpty()) {
-        wellAtNanos = System.nanoTime();
+      if (progress != before || allSaved != wasAllSaved || !silent.isEmpty()) {
+        stillNanos = 0;
+      } else if (obstacle != null) {
+        stillNanos += now - lookedAtNanos;
+        lastObstacle = obstacle;
       }
-      boolean still = System.nanoTime() - wellAtNanos > patience.toNanos();
-      String stall = still && !allSaved ? "its coflow has stopped moving: " + obstacle : null;
+      lookedAtNanos = now;
+      boolean still = stillNanos > patience.toNanos();
+      String stall = still && !allSaved ? "its coflow has stopped moving: " + lastObstacle : null;
       return new Standing(silent, stall, still && allSaved);
     }
   }

@@ -226,6 +226,7 @@ final class SavedFlows implements Flows {
     }
   }
 
+  /** Gives up its connections. A later call goes on from the same byte. */
   @Override
   public void close() {
     adds.forEach(Daemon.Call::close);

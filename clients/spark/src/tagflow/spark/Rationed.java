@@ -1,0 +1,85 @@
+package tagflow.spark;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Limits the reads that hold connections. Spark never says that it has left a read, as a join does
+ * where its other side is empty, and one task can leave thousands. So the read that has been idle
+ * longest gives its connections up, and makes new ones if it is used after all.
+ */
+final class Rationed implements Flows {
+  private static final int HOLDERS_MAX = 256;
+
+  /** The executor's, by when each last began a flow. */
+  private static final Set<Rationed> HOLDERS = new LinkedHashSet<>();
+
+  private final SavedFlows flows;
+  private final Lock inUse = new ReentrantLock();
+  private volatile boolean holds;
+
+  Rationed(SavedFlows flows) {
+    this.flows = flows;
+    hold();
+  }
+
+  private void hold() {
+    synchronized (HOLDERS) {
+      HOLDERS.remove(this);
+      for (var oldest = HOLDERS.iterator(); HOLDERS.size() >= HOLDERS_MAX && oldest.hasNext(); ) {
+        if (oldest.next().restIfIdle()) {
+          oldest.remove();
+        }
+      }
+      HOLDERS.add(this);
+      holds = true;
+    }
+  }
+
+  private boolean restIfIdle() {
+    if (!inUse.tryLock()) {
+      return false;
+    }
+    try {
+      holds = false;
+      flows.close();
+      return true;
+    } finally {
+      inUse.unlock();
+    }
+  }
+
+  @Override
+  public int next() throws Unserved {
+    inUse.lock();
+    try {
+      hold();
+      return flows.next();
+    } finally {
+      inUse.unlock();
+    }
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int count) throws Unserved {
+    inUse.lock();
+    try {
+      if (!holds) {
+        hold();
+      }
+      return flows.read(into, offset, count);
+    } finally {
+      inUse.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (HOLDERS) {
+      HOLDERS.remove(this);
+    }
+    flows.close();
+  }
+}
