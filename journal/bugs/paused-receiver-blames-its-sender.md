@@ -11,4 +11,4 @@ That message could only arrive once it had become untrue.
 Seed 80001084 looked the same, and was the checker's mistake. The sender was dead and the copy gone, but a reroute that was about to be refused as too late had been recorded, and the
 checker took the stand-in for the sender. It now judges a complete flow by the ends that it finally has, so such a stand-in's death excuses nothing either.
 
-**Tests.** `a_receiver_that_was_out_of_reach_does_not_blame_its_sender_when_it_is_back`.
+**Tests.** `a_receiver_that_was_out_of_reach_does_not_blame_its_sender_when_it_is_back`, and for the checker `a_stand_in_that_came_too_late_is_not_taken_for_the_sender`.

@@ -6,4 +6,4 @@
 
 **Fix.** A batch whose flows are all on the disk reserves nothing. It is part of [the charge by batches](restart-charges-saved-batches-twice.md).
 
-**Test.** `restart_reserves_finished_shuffles_again.py`.
+**Tests.** `restart_reserves_finished_shuffles_again.py`, and `a_restart_does_not_reserve_saved_batches_again`.

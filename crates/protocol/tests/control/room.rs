@@ -470,6 +470,28 @@ fn the_same_batches_have_the_same_charge_across_a_restart() {
     assert_eq!(failure(&mut cluster, id), None);
 }
 
+/// Each batch saves less than it reserved, as one of a skewed shuffle does.
+#[test]
+fn a_restart_does_not_reserve_saved_batches_again() {
+    let mut cluster = with_quota(10 * FLOW_BYTES);
+    cluster.files.insert("data-1".into(), None);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, late(declaring(&[1], Some(FLOW_BYTES))));
+    for number in 1..4 {
+        add(
+            &mut cluster,
+            id,
+            number,
+            declaring(&[3], Some(5 * FLOW_BYTES)),
+        );
+    }
+    cluster.boot(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.ok(0, id, Call::Status).verdict, None);
+    assert_eq!(cluster.total(|stats| stats.bytes_reserved), FLOW_BYTES);
+}
+
 #[test]
 fn an_undeclared_flow_leaves_its_own_batch_the_room_that_was_declared() {
     let mut cluster = with_quota(2 * FLOW_BYTES + FLOW_BYTES / 2);

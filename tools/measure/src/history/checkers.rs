@@ -567,6 +567,49 @@ mod tests {
     }
 
     #[test]
+    fn a_stand_in_that_came_too_late_is_not_taken_for_the_sender() {
+        let is_excused = |dead| {
+            let mut history = History {
+                patience_ms: 1000.0,
+                ..History::default()
+            };
+            let (coflow, host, batch, index, length, digest) = (0, 1, 0, 0, 1, 0);
+            let (flow, content) = (
+                Flow {
+                    coflow,
+                    batch,
+                    index,
+                },
+                Content { length, digest },
+            );
+            let sent_by = |from| Event::Written {
+                flow,
+                from,
+                to: host,
+                content,
+            };
+            let outcome = Outcome::Complete;
+            history.record(0.0, sent_by(0));
+            history.record(
+                1.0,
+                Event::Verdict {
+                    coflow,
+                    host,
+                    outcome,
+                },
+            );
+            history.record(2.0, Event::Fault(Fault::Restart(host, Disk::Empty)));
+            history.record(2.0, Event::Fault(Fault::Pause(dead)));
+            history.record(3.0, sent_by(2));
+            let result = Err(Cause::HostLost(Some(dead)));
+            history.record(5000.0, Event::Read { flow, result });
+            history.record(5001.0, sent_by(0));
+            resumes(&history).is_empty()
+        };
+        assert_eq!([0, 2].map(is_excused), [true, false]);
+    }
+
+    #[test]
     fn a_cut_link_excuses_only_a_flow_across_it_or_a_host_with_no_way_round() {
         let is_excused = |links: &[(Host, Host)], blamed| {
             let mut history = History {
