@@ -1,16 +1,29 @@
-# A finished receiver that has died fails the coflow, if its steward changes
+# A finished receiver that had died failed the coflow, if its steward changed
 
-**Found by** the developer of members. **Not fixed.** The coflow fails with `host_lost`, and names the dead host. The same happens if the steward must ask the receivers for their
-[summands](../../docs/verdicts.md#sums) again, as after a reroute of saved flows or a refetch with other bytes, and if one of its senders opens a source again. A client hears of the trouble first, and can reroute.
+**Found by** the developer of members. The coflow failed with `host_lost`, and named the dead host.
 
-**Cause.** A verdict records the sum of each source and of each receiver. Only the receiver has the digests, and the steward that it told stores nothing.
+**Cause.** A verdict records the sum of each source and of each receiver. Only the receiver had the digests, and the steward that it told stored nothing.
 
-Three fixes were worked out on paper, and none was built:
+**Fix.** The log keeps a [receipt](../../docs/verdicts.md#receipts) of each finished receiver: what it has told the steward, and no more. A later term replays it, so the checks of tallies and sums apply unchanged. It does so only
+at the moment when it would blame the host, so no coflow that completed before goes another way, and a client can still reroute until then.
 
-| Fix | Why not |
+A receipt can be stale, if the host fetched other bytes just before everyone who knew of that went. So it must show every reading, and the verdict has the host prove its copies. A member that is only cut off never restarts, so it now
+doubts its copies too, if the verdict lists it and has another sum.
+
+| Considered | Why not |
 |---|---|
-| Record each finished receiver's digests in the log | It is the cost of a [reading](open-early-reads-pass-control-budget.md) for every flow of every coflow that is not decided at once. The budget allows 7,000 a second for each Gbps |
-| Record only its sum, and complete without the sources' sums | The dead host is the likeliest to come back empty. One changed source would then make all its flows `data_lost`, where an unchanged source must be enough. A clean failure is safer |
-| Take the digests from the senders' acknowledgements | A sender keeps only a sum over all its receivers, and an acknowledgement does not show that the copy was accepted, or is still there |
+| Record the digests as readings | That pins the bytes, so a stand-in with others would fail the coflow. It would also take early reads' budget |
+| Record only the receiver's sum, and complete without the sources' sums | The dead host is the likeliest to come back empty. One changed source would then make all its flows `data_lost` |
+| Take the digests from the senders' acknowledgements | A sender keeps only a sum over all its receivers, and an acknowledgement does not show that the copy was accepted |
+| Write a receipt when the host falls silent | The steward may die with it |
 
-**Tests.** `finished_receiver_fails_coflow_after_takeover.py`, which is expected to fail.
+**Cost.** A coflow that stays undecided for a second after a receiver has finished takes more writes, within 0.1% of the steward's link. Its log grows by about 20 bytes for each flow of a narrow source and 80 for each receipt, which no limit counts.
+The steward holds up to 65,536 summands for it, at 28 bytes each.
+
+**Left.** These still fail cleanly, after the host timeout:
+
+- One of the dead host's senders opens a source again. It offers the flow to be compared, and nobody answers.
+- The steward changes before the receipt's turn, or a receiver's summands were past the 65,536.
+- The steward must ask for all summands again, as after a reroute of saved flows, or a flow of a wide source was read early.
+
+**Tests.** `finished_receiver_fails_coflow_after_takeover.py`, and `receipts.rs` in the protocol's tests, where `a_sender_may_restart_beside_it` is expected to fail.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A silent host that "has no work left fails nothing". Receiver 1 has saved its only flow, and dies. The steward restarts (not with
 --control), and the coflow is sealed. It must complete, and the flow be read once host 1 is back. The host timeout is 6 s."""
 

@@ -12,6 +12,7 @@ use super::additions::Additions;
 use super::config::MAX_BATCH_BYTES;
 use super::disk;
 use super::packed::Packed;
+use super::receipt::Row;
 use super::sums::{SourceSum, SourceSums};
 use super::tally::{ContentSum, Tally};
 use crate::manifest::Batch;
@@ -200,12 +201,14 @@ const SUMS: u64 = 2 << 32;
 const READINGS: u64 = 3 << 32;
 /// The same for senders' tallies, which are stored in that shape too.
 const TALLIES: u64 = 4 << 32;
+/// And for [receipts](super::receipt).
+const RECEIPTS: u64 = 5 << 32;
 
 /// A flow that was read before the verdict, with its [`content_term`](super::tally::content_term).
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
 
-/// A batch, a reroute, or a page of sums, readings or tallies, as it is stored and sent: encoded and compressed.
+/// A batch, a reroute, or a page of sums or notes, as it is stored and sent: encoded and compressed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     key: u64,
@@ -243,8 +246,18 @@ impl Entry {
         let row = |(FlowId { batch, index }, sum): (_, Digest)| {
             Some((batch.try_into().ok()?, (index, sum.into()).into()))
         };
-        let page = (self.key >= TALLIES).then(|| self.unpack_page())??;
+        let page = (TALLIES..RECEIPTS)
+            .contains(&self.key)
+            .then(|| self.unpack_page())??;
         page.into_iter().map(row).collect()
+    }
+
+    pub fn pack_receipts(number: u32, rows: &[Row]) -> Self {
+        Self::of(RECEIPTS + u64::from(number), disk::encode(&rows)).expect("a page is small")
+    }
+
+    pub fn unpack_receipts(&self) -> Option<Vec<Row>> {
+        (self.key >= RECEIPTS).then(|| self.unpack_page())?
     }
 
     fn of(key: u64, plain: Vec<u8>) -> Result<Self, Error> {

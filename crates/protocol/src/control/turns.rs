@@ -7,6 +7,8 @@ use crate::{Nanos, SECOND};
 /// Readings take one part in so many of the link. Short writes need not queue while they keep to less.
 const LINK_PER_WRITES: u64 = 150;
 const LINK_PER_SHORT_WRITES: u64 = 500;
+/// Nobody waits for receipts, which have a part of their own.
+const LINK_PER_RECEIPTS: u64 = 1_000;
 const SHORT_WRITE_READINGS: usize = 16;
 /// About what a write to six keepers takes of the steward's link, and each reading in it.
 const WRITE_BYTES: u64 = 1_500;
@@ -38,6 +40,7 @@ pub struct Turn {
 pub struct Turns {
     paid_at: Nanos,
     short_paid_at: Nanos,
+    receipts_paid_at: Nanos,
     roll_calls_paid_at: Nanos,
 }
 
@@ -72,6 +75,19 @@ impl Turns {
             self.short_paid_at = short_at + cost(pace, LINK_PER_SHORT_WRITES, readings);
         }
         turn
+    }
+
+    /// When so many rows of receipts may be written, unless that is after `latest`.
+    pub fn book_receipts(
+        &mut self,
+        now: Nanos,
+        latest: Nanos,
+        pace: &Pace,
+        rows: usize,
+    ) -> Option<Nanos> {
+        let at = Some(self.receipts_paid_at.max(now)).filter(|&at| at <= latest)?;
+        self.receipts_paid_at = at + cost(pace, LINK_PER_RECEIPTS, rows);
+        Some(at)
     }
 
     /// Charges for what was written in a turn, in place of what was booked.

@@ -8,7 +8,7 @@ use crate::cluster::*;
 use crate::reroutes::*;
 
 /// The version of flow 0 that a host serves.
-fn read(cluster: &mut Cluster, host: HostId, id: CoflowId) -> Result<u64, Code> {
+pub fn read(cluster: &mut Cluster, host: HostId, id: CoflowId) -> Result<u64, Code> {
     match cluster.call(host, id, locate(0, 0)) {
         Response::Located { digest, .. } => Ok(u128::from(digest.unwrap()) as u64),
         Response::Error(error) => Err(error.code),

@@ -30,6 +30,11 @@ impl Steward {
         let Some(crew) = self.crew.as_mut().filter(|_| undecided) else {
             return;
         };
+        if let Some(record) = &self.term.value
+            && crew.silent_for(cx, nearly_lost(cx)).is_some()
+        {
+            crew.recall_receipts(cx, &self.term.log, record);
+        }
         let silent = crew.silent_for(cx, nearly_lost(cx)).is_some();
         let begins = self.vigil.is_none() && silent && self.term.hears_quorum(cx);
         crew.ask_after_senders(cx, &self.term.log, begins);

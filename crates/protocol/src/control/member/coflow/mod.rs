@@ -37,7 +37,7 @@ use crate::control::link::Watch;
 use crate::control::message::{Brief, Decision, Order, Share};
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Receives};
-use crate::control::tally::Tally;
+use crate::control::tally::{ContentSum, Tally};
 use crate::io::{FlowCopy, Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
@@ -323,7 +323,9 @@ impl Member {
                 self.expect_verdict(cx);
             }
             Order::Decided(decision) => {
-                if self.past == Past::Replayed {
+                // The verdict may rest on a receipt from before this host took other bytes.
+                let has_same = decision.content == self.content_sum().map(ContentSum::Digests);
+                if self.past == Past::Replayed || (decision.revised == Some(true) && !has_same) {
                     self.doubt_restored(&decision);
                 }
                 self.learn(cx, all, net, decision)

@@ -4,6 +4,7 @@
 //! the sources' sums must make the same total as the receivers'. If they do not, the receivers are
 //! asked for everything again.
 
+use super::receipts::Receipts;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
@@ -26,6 +27,7 @@ pub struct Gathering {
     is_in_doubt: bool,
     /// When to give up waiting for what senders have yet to say.
     until: Option<Nanos>,
+    pub receipts: Receipts,
 }
 
 #[derive(Clone, Copy)]
@@ -113,6 +115,7 @@ impl Crew {
             return;
         };
         *told = summands.after();
+        gathering.receipts.hear(from, &summands.parts);
         for (flow, part) in summands.parts {
             let source = gathering.source_of(flow);
             let sum = gathering.sums.get_or_insert(source, Digest::default());
@@ -142,8 +145,9 @@ impl Crew {
         if *gathering.until.get_or_insert(until) <= cx.now() {
             (gathering.sums, gathering.total, gathering.until) = Default::default();
             (gathering.restarted, gathering.is_in_doubt) = (true, false);
+            gathering.receipts.start_again();
             for member in &mut self.members {
-                member.rouse(cx);
+                member.rouse_to_answer(cx);
                 member.order(cx, ticket, Order::Retell);
                 // A receiver has work left until it has answered.
                 (member.told, member.saved) = Default::default();

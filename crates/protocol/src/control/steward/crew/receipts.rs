@@ -1,0 +1,225 @@
+//! Has the log keep the last word of each finished receiver, for a term that cannot ask it.
+//!
+//! Such a term takes a receipt for a report only where it would otherwise blame the host. The tallies
+//! and sums must then agree as ever, and the verdict has that host prove its copies.
+
+use std::collections::BTreeMap;
+
+use super::{Crew, MemberView};
+use crate::control::context::{Context, Stewardship};
+use crate::control::receipt::{Finish, HEAD_ROWS, Receipt, Row};
+use crate::control::record::{Log, Reading, Record, Saved};
+use crate::control::sums::Summands;
+use crate::control::turns::most_readings;
+use crate::sparse::Sparse;
+use crate::{Digest, FlowId, HostId, Nanos};
+
+/// Summands that wait for the log. A receiver whose own are dropped is awaited by the next term.
+const MOST_UNWRITTEN: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Receipts {
+    /// What the log last has of each host.
+    written: Sparse<BTreeMap<HostId, Finish>>,
+    /// The summands that it lacks, in the order heard.
+    unwritten: Vec<(HostId, Row)>,
+    /// When to look for members to write of, and for how many rows a turn is booked then.
+    next: Option<(Nanos, usize)>,
+}
+
+impl Receipts {
+    pub fn hear(&mut self, from: HostId, parts: &[Row]) {
+        if self.unwritten.len() + parts.len() <= MOST_UNWRITTEN {
+            self.unwritten.extend(parts.iter().map(|&row| (from, row)));
+        }
+    }
+
+    /// All summands will come again.
+    pub fn start_again(&mut self) {
+        self.unwritten = Vec::new();
+    }
+
+    /// A member may have finished, or have work again. Most coflows are decided before the look.
+    pub fn look_soon(&mut self, cx: &Context) {
+        self.next
+            .get_or_insert((cx.now() + cx.link().patience(), 0));
+    }
+}
+
+/// What a term knows of a member that an earlier one had too.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Witness {
+    /// The member speaks for itself.
+    #[default]
+    Own,
+    /// It has said nothing in this term, and the log has a receipt of it.
+    Unheard,
+    /// That has been taken for its report.
+    Recalled,
+}
+
+impl MemberView {
+    fn finish(&self) -> Option<Finish> {
+        Some(Finish {
+            routed: self.routed,
+            saved: self.saved,
+            opened: self.opened,
+            content: self
+                .content
+                .filter(|_| self.receives > 0 && self.is_done())?,
+            reopened: self.reopened,
+            bytes: self.progress.bytes,
+        })
+    }
+
+    /// Whether that is about all the work that it has.
+    fn fits(&self, finish: &Finish) -> bool {
+        (finish.routed, finish.saved.flows, finish.opened.flows)
+            == (self.routed, self.receives, self.sends)
+    }
+
+    /// It is back, so nothing rests on its receipt any more.
+    pub(super) fn hear_from(&mut self) {
+        if std::mem::take(&mut self.witness) == Witness::Recalled {
+            self.saved = Default::default();
+        }
+    }
+}
+
+impl Crew {
+    pub fn receipts_deadline(&self) -> Option<Nanos> {
+        Some(self.gathering.as_ref()?.receipts.next?.0)
+    }
+
+    pub(super) fn look_for_receipts(&mut self, cx: &Context) {
+        (self.gathering.iter_mut()).for_each(|it| it.receipts.look_soon(cx));
+    }
+
+    /// The next page for the log, if it is time for one.
+    pub fn take_receipts(&mut self, cx: &mut Context) -> Option<Vec<Row>> {
+        let receipts = &mut self.gathering.as_mut()?.receipts;
+        let (now, (_, room)) = (cx.now(), receipts.next.take_if(|next| next.0 <= cx.now())?);
+        let news = |member: &MemberView| {
+            let (finish, written) = (member.finish(), receipts.written.get(&member.host));
+            let is_untrue =
+                written.is_some_and(|it| member.fits(it) && member.witness == Witness::Own);
+            (finish.as_ref() != written && (finish.is_some() || is_untrue)).then_some(finish)
+        };
+        let news = self.members.iter().filter_map(|it| Some((it, news(it)?)));
+        let news = Vec::from_iter(news.filter(|_| self.faults.is_empty()));
+        if news.is_empty() {
+            return None;
+        }
+        let mut parts = BTreeMap::from_iter(news.iter().map(|it| (it.0.host, Vec::new())));
+        for (host, row) in &receipts.unwritten {
+            parts.entry(*host).and_modify(|all| all.push(*row));
+        }
+        if room == 0 {
+            let longest = cx.config().host_timeout;
+            let (turns, pace) = cx.turns();
+            let rows = parts.values().map(|it| HEAD_ROWS + it.len());
+            let room = rows.sum::<usize>().min(most_readings(pace));
+            let at = turns.book_receipts(now, now + longest, pace, room);
+            receipts.next = Some(at.map_or((now + longest, 0), |at| (at + 1, room)));
+            return None;
+        }
+        let (mut rows, mut taken) = (Vec::new(), BTreeMap::new());
+        for ((member, finish), (host, parts)) in news.into_iter().zip(parts) {
+            let Some(room) = room.checked_sub(rows.len() + HEAD_ROWS) else {
+                break;
+            };
+            let mut summands = Summands { before: 0, parts };
+            summands.before = member.told.wrapping_sub(summands.after());
+            let finish = finish.filter(|_| summands.parts.len() <= room);
+            summands.parts.truncate(room);
+            taken.insert(host, summands.parts.len());
+            receipts.written.edit(|all| match finish {
+                Some(finish) => all.insert(host, finish),
+                None => all.remove(&host),
+            });
+            let finish = finish.unwrap_or_default();
+            Receipt {
+                host,
+                finish,
+                summands,
+            }
+            .write(&mut rows);
+        }
+        receipts.unwritten.retain(|(host, _)| {
+            let left = taken.get_mut(host).filter(|left| **left > 0);
+            left.map(|left| *left -= 1).is_none()
+        });
+        receipts.unwritten.shrink_to_fit();
+        receipts.next = Some((now + 1, 0));
+        Some(rows)
+    }
+
+    /// Finds the members that earlier terms have written of.
+    pub(super) fn find_receipts(&mut self, log: &Log) {
+        for (host, Receipt { finish, .. }) in receipts_in(log, self.shared) {
+            if let (Some(at), Some(gathering)) = (self.find(host), &mut self.gathering) {
+                self.members[at].witness = Witness::Unheard;
+                (gathering.receipts.written).edit(|all| all.insert(host, finish));
+            }
+        }
+    }
+
+    /// Takes the receipts of the silent members that have had no more work since.
+    pub fn recall_receipts(&mut self, cx: &Context, log: &Log, record: &Record) {
+        let is_due =
+            |it: &&MemberView| it.witness == Witness::Unheard && cx.link().is_suspect(it.host);
+        let hosts = Vec::from_iter(self.members.iter().filter(is_due).map(|it| it.host));
+        // What has yet to be shared out may be a reading.
+        if hosts.is_empty() || self.shared < log.len() {
+            return;
+        }
+        let mut receipts = receipts_in(log, self.shared);
+        for (host, (_, read)) in self.deal(log, record, |host| hosts.binary_search(&host).is_ok()) {
+            let (Some(at), Some(receipt)) = (self.find(host), receipts.remove(&host)) else {
+                continue;
+            };
+            let (member, finish) = (&mut self.members[at], receipt.finish);
+            member.witness = Witness::Own;
+            let has_no_order = member.brief_serial == Some(member.busy_serial);
+            if has_no_order && member.fits(&finish) && has_readings(&receipt, &read) {
+                (member.saved, member.opened) = (finish.saved, finish.opened);
+                (member.content, member.reopened) = (Some(finish.content), finish.reopened);
+                // It may have had other bytes since.
+                (member.witness, member.revised) = (Witness::Recalled, true);
+                (member.sending, member.checked) = (false, member.shared);
+                let (flows, bytes) = (finish.saved.flows.into(), finish.bytes);
+                member.progress = Saved { flows, bytes };
+                self.on_summands(host, record.ticket, receipt.summands);
+            }
+        }
+    }
+}
+
+/// Each host's last receipt among so many entries, with all its summands, unless it was taken back.
+fn receipts_in(log: &Log, len: u32) -> BTreeMap<HostId, Receipt> {
+    let mut all = BTreeMap::<HostId, (u32, Receipt)>::new();
+    for page in (0..len).filter_map(|at| log.get(at).unpack_receipts()) {
+        let mut rows = &page[..];
+        while let Some(mut next) = Receipt::read(&mut rows) {
+            let (last, after) = (all.remove(&next.host), next.summands.after());
+            if let Some((_, mut last)) = last.filter(|last| last.0 == next.summands.before) {
+                last.summands.parts.append(&mut next.summands.parts);
+                next.summands = last.summands;
+            }
+            all.insert(next.host, (after, next));
+        }
+    }
+    let stands = |it: &Receipt| it.finish.saved.flows > 0 && it.summands.before == 0;
+    let receipts = all.into_values().map(|it| it.1).filter(stands);
+    receipts.map(|it| (it.host, it)).collect()
+}
+
+/// Whether it shows the bytes that readers have had. It has no digest of a wide source's flow.
+fn has_readings(receipt: &Receipt, read: &[Reading]) -> bool {
+    let mut terms = BTreeMap::<FlowId, Digest>::new();
+    for &(flow, part) in &receipt.summands.parts {
+        let term = terms.entry(flow).or_default();
+        *term = term.plus(part);
+    }
+    (read.iter()).all(|(flow, term)| terms.get(flow) == Some(term))
+}

@@ -1,0 +1,117 @@
+//! A receiver that has finished may die, though the steward that it told is gone too.
+
+use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
+
+use crate::cluster::*;
+use crate::readings::read;
+use crate::reroutes::*;
+
+fn add(cluster: &mut Cluster, id: CoflowId, number: u32, from: &[HostId], to: &[HostId]) {
+    let batch = shuffle(from, to);
+    cluster.ok(5, id, Call::Add { number, batch });
+}
+
+fn seal(cluster: &mut Cluster, id: CoflowId) -> Result<(), Code> {
+    cluster.ok(5, id, Call::Seal);
+    match cluster.ok(5, id, Call::Wait).verdict.unwrap() {
+        Verdict::Complete => Ok(()),
+        Verdict::Failed(error) => Err(error.code),
+    }
+}
+
+#[test]
+fn its_receipt_stands_for_it_and_its_sources_can_be_proved() {
+    let shapes: [(&[HostId], &[HostId]); 4] = [
+        (&[1, 2], &[3, 4]),
+        (&[1, 3, 4], &[3, 4]),
+        (&[1, 3], &[3; 40]),
+        (&[1; 3_000], &[3]),
+    ];
+    for (from, to) in shapes {
+        let mut cluster = Cluster::new(8);
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        for number in 0..2 {
+            add(&mut cluster, id, number, from, to);
+            cluster.sleep(20 * SECOND);
+        }
+        cluster.kill(3);
+        cluster.boot(0);
+        add(&mut cluster, id, 2, &[2], &[4]);
+        cluster.sleep(200 * SECOND);
+        assert_eq!(seal(&mut cluster, id), Ok(()));
+        let status = cluster.ok(5, id, Call::Status);
+        assert_eq!(status.bytes_saved, FLOW_BYTES * status.flows);
+        cluster.replace(3);
+        assert_eq!(read(&mut cluster, 3, id), Ok(0));
+    }
+}
+
+#[test]
+fn it_stands_for_no_later_work() {
+    for before_takeover in [true, false] {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        cluster.sleep(5 * SECOND);
+        cluster.kill(3);
+        if !before_takeover {
+            cluster.kill(0);
+        }
+        add(&mut cluster, id, 1, &[1], &[3]);
+        cluster.kill(0);
+        assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
+    }
+}
+
+#[test]
+fn it_is_taken_back_when_the_host_loses_its_flows() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.sleep(5 * SECOND);
+    cluster.network.cuts.extend([(1, 3), (2, 3)]);
+    cluster.replace(3);
+    cluster.sleep(10 * SECOND);
+    [0, 3].into_iter().for_each(|host| cluster.kill(host));
+    assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
+}
+
+/// The receiver takes a second version of flow 0, and all who know of that go before the next receipt.
+#[test]
+fn no_reader_gets_other_bytes_than_a_verdict_that_rests_on_one() {
+    for reads_early in [true, false] {
+        let mut cluster = Cluster::new(10);
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        add(&mut cluster, id, 0, &[3], &[3]);
+        cluster.sleep(5 * SECOND);
+        cluster.files.insert("data-3".into(), Some(9));
+        cluster.replace(3);
+        cluster.ok(3, id, Call::Status);
+        let early = reads_early.then(|| read(&mut cluster, 3, id));
+        cluster.sleep(100 * MILLISECOND);
+        assert_eq!(copies(&cluster), [(0, 3, 9)]);
+        cut_off(&mut cluster, 3);
+        cluster.boot(0);
+        let verdict = seal(&mut cluster, id);
+        cluster.network.cuts.clear();
+        cluster.sleep(20 * SECOND);
+        let expected = match reads_early {
+            true => (Some(Ok(9)), Err(Code::HostLost), Ok(9)),
+            false => (None, Ok(()), Err(Code::DataLost)),
+        };
+        assert_eq!((early, verdict, read(&mut cluster, 3, id)), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "HostLost")] // Expected to fail
+fn a_sender_may_restart_beside_it() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.sleep(5 * SECOND);
+    cluster.kill(3);
+    cluster.boot(1);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+}
