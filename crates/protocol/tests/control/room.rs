@@ -545,3 +545,20 @@ fn a_source_that_has_grown_past_the_quota_is_not_fetched_again() {
     assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Unavailable);
     assert_eq!(cluster.stored_bytes(2), 0);
 }
+
+#[test]
+fn a_stand_ins_smaller_flow_gives_back_the_rest_of_the_room() {
+    let mut cluster = with_quota(20 * FLOW_BYTES);
+    cluster.flow_bytes = 15 * FLOW_BYTES;
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, declaring(&[1], None));
+    cluster.flow_bytes = FLOW_BYTES;
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(0, id, crate::reroutes::rerun(0, 0, 1, 6));
+    cluster.ok(0, id, Call::Seal);
+    assert_eq!(failure(&mut cluster, id), None);
+    assert_eq!(cluster.total(|stats| stats.bytes_reserved), 0);
+    cluster.flow_bytes = 15 * FLOW_BYTES;
+    assert_eq!(outcome(&mut cluster, declaring(&[1], None)), None);
+}

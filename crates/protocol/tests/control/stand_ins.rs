@@ -398,3 +398,27 @@ fn the_proofs_of_many_batches_are_each_stored_once() {
     }
     assert!((1_600..3_200).contains(&written), "{written}");
 }
+
+#[test]
+fn a_read_ends_though_the_stand_in_is_dead_and_the_receiver_has_restarted() {
+    for (was_read, expected) in [(true, Ok(0)), (false, Err(Code::HostLost))] {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        cluster.ok(5, id, reroute(0, &[(1, 6)], &[]));
+        cluster.sleep(5 * SECOND);
+        if was_read {
+            assert_eq!(crate::readings::read(&mut cluster, 3, id), Ok(0));
+        }
+        cluster.kill(6);
+        cluster.boot(3);
+        let start = cluster.now;
+        assert_eq!(crate::readings::read(&mut cluster, 3, id), expected);
+        assert!(cluster.now - start < 75 * SECOND);
+        cluster.ok(5, id, Call::Seal);
+        assert_eq!(
+            cluster.ok(5, id, Call::Wait).verdict,
+            Some(tagflow_protocol::request::Verdict::Complete)
+        );
+        assert_eq!(crate::readings::read(&mut cluster, 3, id), Ok(0));
+    }
+}

@@ -105,12 +105,12 @@ impl Routed {
         }
     }
 
-    /// The batch with this number, as the first `len` entries of the log have it.
-    pub fn of(log: &Log, len: u32, number: u32) -> Option<Batch> {
+    /// The batch with this number, as the first `len` entries of the log have it. `plans` are theirs.
+    pub fn of(log: &Log, len: u32, plans: &[Plan], number: u32) -> Option<Batch> {
         let position = log.position_of(number).filter(|&at| at < len)?;
         let mut routed = Self::new(number, position, log.get(position).unpack()?);
-        for plan in Plan::all(log, len).ok()? {
-            routed.apply(&plan, |_| false).ok()?;
+        for plan in plans {
+            routed.apply(plan, |_| false).ok()?;
         }
         Some(routed.batch)
     }

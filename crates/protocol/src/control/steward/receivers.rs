@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use crate::control::record::Log;
-use crate::control::shares::routes::Routed;
+use crate::control::shares::routes::{Plan, Routed};
 use crate::control::sizes;
 use crate::{FlowId, HostId};
 
 #[derive(Default)]
 pub struct Receivers {
-    /// How many reroutes the batches have had.
-    reroutes: usize,
+    /// The reroutes that the batches have had.
+    plans: Vec<Plan>,
     batches: BTreeMap<u32, Table>,
 }
 
@@ -24,9 +24,9 @@ struct Table {
 }
 
 impl Table {
-    fn of(log: &Log, len: u32, batch: u32) -> Option<Self> {
+    fn of(log: &Log, len: u32, plans: &[Plan], batch: u32) -> Option<Self> {
         let mut table = Self::default();
-        for (first, group) in sizes::groups(&Routed::of(log, len, batch)?) {
+        for (first, group) in sizes::groups(&Routed::of(log, len, plans, batch)?) {
             table.hosts.extend(group.receivers.iter().map(|it| it.host));
             let end = first + sizes::width(group) as u32;
             table.ends.push((end, table.hosts.len() as u32));
@@ -46,12 +46,13 @@ impl Receivers {
     /// As the first `len` entries of the log have it. That length never falls.
     pub fn find(&mut self, log: &Log, len: u32, flow: FlowId) -> Option<HostId> {
         let reroutes = log.reroutes().partition_point(|&at| at < len);
-        if std::mem::replace(&mut self.reroutes, reroutes) != reroutes {
+        if self.plans.len() != reroutes {
+            self.plans = Plan::all(log, len).ok()?;
             self.batches.clear();
         }
         let table = match self.batches.entry(flow.batch) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(Table::of(log, len, flow.batch)?),
+            Entry::Vacant(place) => place.insert(Table::of(log, len, &self.plans, flow.batch)?),
         };
         table.find(flow.index)
     }

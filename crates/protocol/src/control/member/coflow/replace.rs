@@ -355,7 +355,7 @@ impl Member {
     }
 
     /// The other end cannot send a flow again, or cannot take it. Before the verdict that fails the
-    /// coflow, and readers hear of it that way.
+    /// coflow, and readers hear of it that way, unless the flow is saved.
     pub fn on_lost(
         &mut self,
         cx: &mut Context,
@@ -364,7 +364,17 @@ impl Member {
         flow: FlowId,
         cause: &Error,
     ) {
-        if !self.is_complete() {
+        if self.awaits_stand_in(flow) && cause.code == Code::HostLost {
+            let message = format!(
+                "host {} serves the flow before the verdict only once its stand-in has confirmed it, and {cause}",
+                cx.host()
+            );
+            let error = Error {
+                message,
+                ..cause.clone()
+            };
+            return all.readers.refuse(cx, self.key_of(flow), &error);
+        } else if !self.is_complete() {
             return;
         } else if !self.incoming.contains_key(&flow) {
             return self.sources.decline(cx, (net, &mut all.tokens), flow);

@@ -174,10 +174,12 @@ impl Member {
 
     /// Whether a saved flow is withheld until its stand-in says what it has. A copy that was found
     /// on the disk may be the former sender's, though a reader has had the stand-in's. After the
-    /// verdict it is unproven instead.
+    /// verdict it is unproven instead. One that fits a reading is the only one that can count.
     pub(super) fn awaits_stand_in(&self, flow: FlowId) -> bool {
         let nameless = |it: FlowCopy| it.sender.is_none() && !it.meta.stamp.is_vouched_for();
-        self.is_inherited(flow) && !self.is_decided() && self.copy_of(flow).is_some_and(nameless)
+        let is_open =
+            |it: FlowCopy| nameless(it) && !(self.may_be_read(flow) && self.fits_reading(flow, it));
+        self.is_inherited(flow) && !self.is_decided() && self.copy_of(flow).is_some_and(is_open)
     }
 
     pub(super) fn is_inherited(&self, flow: FlowId) -> bool {

@@ -130,7 +130,8 @@ impl Member {
             true => 0,
             false => self.incoming.len() as u64 - u64::from(self.saved.flows),
         };
-        if self.has_given_up_flows() {
+        // A stand-in's flow has the room of the copy that it replaces, until it is saved.
+        if self.has_given_up_flows() || (self.has_inherited() && !self.lacks_flows()) {
             charge.allowed = charge.allowed.min(uncovered);
         }
         if doomed || !self.lacks_flows() {
