@@ -21,3 +21,4 @@ a coflow that it lets grow.
 **Left.** An old coflow meets the new limit at a host that first joins it after the upgrade, or has lost its disk, as any new coflow does.
 
 **Tests.** `tests/faults/stopping/upgrade_fails_open_coflow_for_memory.py`, and `limits::a_coflow_keeps_the_weights_that_its_host_took_it_on_with`.
+The script is marked as needing a quiet machine. Its sender takes 50 s of CPU, and with a load of 150 to 240 on 32 cores it failed in two runs of eight. One of those was looked at: both batches were taken, and the last wait gave `unavailable`.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs a quiet machine
 # Upgrades from c847ee3
 """An upgrade fails no coflow (docs/upgrades.md).
 
