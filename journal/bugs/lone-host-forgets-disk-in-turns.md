@@ -12,4 +12,4 @@ A disk that returns while the daemon runs hands the same to the keeper, which ta
 
 While a disk was away, a lone host still answered as from an older one: see [lone-host-answers-without-its-later-disk](lone-host-answers-without-its-later-disk.md).
 
-**Tests.** `lone_host_forgets_disk_in_turns.py`, `lone_host_forgets_disk_that_returns.py`, and `a_register_returns_unless_it_was_released_handed_over_or_overtaken`.
+**Tests.** `lone_host_forgets_disk_in_turns.py`, `lone_host_forgets_disk_that_returns.py`, `a_release_that_only_a_returned_disk_knows_is_kept`, and `a_register_returns_unless_it_was_released_handed_over_or_overtaken`.

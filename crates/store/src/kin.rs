@@ -2,6 +2,7 @@
 //!
 //! As a rule their journals' lineages do. But a store that began while a disk was missing has none,
 //! since that disk may have the rest of it. Then the host's keys tell, of which each directory keeps a trace.
+//! They also join the two lineages of a host that was started on an empty directory before a move.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -66,17 +67,22 @@ pub fn remembered(states: &[PathBuf]) -> Vec<String> {
     Vec::from_iter(names.filter_map(|name| Some(name.strip_prefix(KEY_PREFIX)?.to_owned())))
 }
 
-/// Admits a directory to the store, which takes its lineage if it has none.
+/// Admits a directory to the store, which takes its lineage if it has none. One of another lineage
+/// is given another life, since its history is its own.
 pub fn admit(
     (ours, our_keys): (&mut Version, &Keys),
-    (theirs, their_keys): (Version, &Keys),
+    (theirs, their_keys): (&mut Version, &Keys),
     disk: &dyn Disk,
 ) -> Result<(), Error> {
     let is_open = ours.lineage == 0 || theirs.lineage == 0;
     let are_known = !our_keys.0.is_empty() && !their_keys.0.is_empty();
     if is_open && are_known && !our_keys.overlap(their_keys) {
         Err(Error::OtherKey(disk.name()))
-    } else if ours.share_lineage(theirs) {
+    } else if ours.share_lineage(*theirs) {
+        Ok(())
+    } else if our_keys.overlap(their_keys) && ours.first_segment.max(theirs.first_segment) > 0 {
+        // Unless both have numbered their segments from 0, as 0.3.0 did.
+        theirs.life ^= theirs.lineage;
         Ok(())
     } else {
         Err(Error::Unrelated(disk.name()))

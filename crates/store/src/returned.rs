@@ -68,6 +68,10 @@ impl Returned {
         })
     }
 
+    pub fn count(&self) -> u64 {
+        self.theirs.version.count
+    }
+
     /// The records that `ours` should gain from it.
     pub fn missed_records(&self, ours: &Catalog) -> Vec<(Vec<u8>, Vec<u8>)> {
         match self.theirs.records.bytes {

@@ -7,7 +7,6 @@ first is then mounted while it runs, and the coflow is sealed.
 """
 
 import os
-import re
 import subprocess
 import sys
 import time
@@ -24,23 +23,6 @@ if "FAULT_ISOLATED" not in os.environ:
 
 def run(*command):
     subprocess.run(command, check=True, capture_output=True)
-
-
-def restart_with(present, alone=False):
-    """With `alone`, the others are also taken off the list, so the host does not wait for them."""
-    time.sleep(2)
-    c.kill(0)
-    for disk in disks:
-        if os.path.ismount(disk):
-            run("umount", disk)
-        if disk in present:
-            run("mount", "--bind", disk + ".device", disk)
-    names = ", ".join('"%s/d"' % disk for disk in (present if alone else disks))
-    text = re.sub(
-        r"(?m)^dir = .*", "dir = [%s]" % names, open(c.home(0) + "/tagflow.toml").read()
-    )
-    open(c.home(0) + "/tagflow.toml", "w").write(text)
-    c.start(0)
 
 
 def add(number):
@@ -65,15 +47,19 @@ with Cluster(1) as c:
             )
         )
         url = c.submit(0, {"open": True})[0]
-        restart_with(disks[:1], alone=True)
+        time.sleep(2)
+        c.restart_with(disks, disks[:1], alone=True)
         add(0)
         add(1)
-        restart_with(disks[1:], alone=True)
+        time.sleep(2)
+        c.restart_with(disks, disks[1:], alone=True)
         add(5)
         if "--control" in sys.argv:
-            restart_with(disks)
+            time.sleep(2)
+            c.restart_with(disks, disks)
         else:
-            restart_with(disks[1:])
+            time.sleep(2)
+            c.restart_with(disks, disks[1:])
             run("mount", "--bind", disks[0] + ".device", disks[0])
         time.sleep(4)
         c.call(0, "POST", url + "/seal")

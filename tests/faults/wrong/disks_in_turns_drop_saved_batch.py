@@ -6,7 +6,6 @@ It restarts with both disks, and the coflow is sealed. It must not be complete w
 """
 
 import os
-import re
 import subprocess
 import sys
 import time
@@ -23,23 +22,6 @@ if "FAULT_ISOLATED" not in os.environ:
 
 def run(*command):
     subprocess.run(command, check=True, capture_output=True)
-
-
-def restart_with(present, alone=False):
-    """With `alone`, the others are also taken off the list, so the host does not wait for them."""
-    time.sleep(2)
-    c.kill(0)
-    for disk in disks:
-        if os.path.ismount(disk):
-            run("umount", disk)
-        if disk in present:
-            run("mount", "--bind", disk + ".device", disk)
-    names = ", ".join('"%s/d"' % disk for disk in (present if alone else disks))
-    text = re.sub(
-        r"(?m)^dir = .*", "dir = [%s]" % names, open(c.home(0) + "/tagflow.toml").read()
-    )
-    open(c.home(0) + "/tagflow.toml", "w").write(text)
-    c.start(0)
 
 
 def add(number):
@@ -60,11 +42,16 @@ with Cluster(1) as c:
         both = 'dir = ["%s/d", "%s/d"]' % tuple(disks)
         c.boot(lambda host, text: text.replace('dir = "data"', both))
         url = c.submit(0, {"open": True})[0]
-        restart_with(disks[:1], alone=True)
+        time.sleep(2)
+        c.restart_with(disks, disks[:1], alone=True)
         add(0)
-        restart_with(disks if "--control" in sys.argv else disks[1:], alone=True)
+        time.sleep(2)
+        c.restart_with(
+            disks, disks if "--control" in sys.argv else disks[1:], alone=True
+        )
         add(1)
-        restart_with(disks)
+        time.sleep(2)
+        c.restart_with(disks, disks)
         time.sleep(4)
         c.call(0, "POST", url + "/seal")
         end = c.call(0, "GET", url + "?wait_ms=10000")[1]

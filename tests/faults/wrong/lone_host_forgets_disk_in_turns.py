@@ -25,17 +25,6 @@ def run(*command):
     subprocess.run(command, check=True)
 
 
-def restart_with(present):
-    time.sleep(2)
-    c.kill(0)
-    for disk in disks:
-        if os.path.ismount(disk):
-            run("umount", disk)
-        if disk in present:
-            run("mount", "--bind", disk + ".device", disk)
-    c.start(0)
-
-
 run("ip", "link", "set", "lo", "up")
 DATA = os.urandom(100_000)
 with Cluster(1) as c:
@@ -53,12 +42,14 @@ with Cluster(1) as c:
         )
         source = c.file("a", DATA)
         for disk in disks:
-            restart_with(disks if "--control" in sys.argv else [disk])
+            time.sleep(2)
+            c.restart_with(disks, disks if "--control" in sys.argv else [disk])
             urls.append("/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"])
             flows = [{"from": 0, "to": 0, "path": source}]
             c.call(0, "PUT", urls[-1], {"flows": flows})
             assert c.outcome(0, urls[-1], 20) == "complete"
-        restart_with(disks)
+        time.sleep(2)
+        c.restart_with(disks, disks)
         time.sleep(5)
         answers = [
             (c.outcome(0, url, 5), c.call(0, "GET", url + "/flows/0/0")[1] == DATA)

@@ -6,7 +6,6 @@ no call. With both back, the release must stand. `--control` waits 2 s before th
 """
 
 import os
-import re
 import subprocess
 import sys
 import time
@@ -25,22 +24,6 @@ def run(*command):
     subprocess.run(command, check=True, capture_output=True)
 
 
-def restart_with(present, alone=False):
-    """With `alone`, the others are also taken off the list, so the host does not wait for them."""
-    c.kill(0)
-    for disk in disks:
-        if os.path.ismount(disk):
-            run("umount", disk)
-        if disk in present:
-            run("mount", "--bind", disk + ".device", disk)
-    names = ", ".join('"%s/d"' % disk for disk in (present if alone else disks))
-    text = re.sub(
-        r"(?m)^dir = .*", "dir = [%s]" % names, open(c.home(0) + "/tagflow.toml").read()
-    )
-    open(c.home(0) + "/tagflow.toml", "w").write(text)
-    c.start(0)
-
-
 run("ip", "link", "set", "lo", "up")
 with Cluster(1) as c:
     disks = [c.dir + "/a", c.dir + "/b"]
@@ -54,11 +37,11 @@ with Cluster(1) as c:
         url = c.submit(0, {"flows": flows})[0]
         assert c.outcome(0, url, 20) == "complete"
         time.sleep(2)
-        restart_with(disks[:1], alone=True)
+        c.restart_with(disks, disks[:1], alone=True)
         assert c.call(0, "DELETE", url)[1]["released"]
         time.sleep(2 if "--control" in sys.argv else 0)
         for present in disks[1:], disks[1:], disks:
-            restart_with(present)
+            c.restart_with(disks, present)
             time.sleep(2)
         end, read = c.call(0, "GET", url)[1], c.call(0, "GET", url + "/flows/0/0")
     finally:

@@ -28,17 +28,6 @@ def run(*command):
 run("ip", "link", "set", "lo", "up")
 
 
-def restart_with(present):
-    time.sleep(2)
-    c.kill(0)
-    for disk in disks:
-        if os.path.ismount(disk):
-            run("umount", disk)
-        if disk in present:
-            run("mount", "--bind", disk + ".device", disk)
-    c.start(0)
-
-
 def look():
     body = c.call(0, "GET", url + "/flows/0/0", timeout=3)[1]
     return c.outcome(0, url, 1), "read" if body == DATA else body["code"]
@@ -57,11 +46,8 @@ with Cluster(1) as c:
         c.boot(lambda host, text: text.replace('dir = "data"', both))
         url, status, body = c.submit(0, {"open": True})
         assert status < 300, body
-        path = c.home(0) + "/tagflow.toml"
-        config = open(path).read()
-        open(path, "w").write(config.replace(both, 'dir = "%s/d"' % disks[0]))
-        restart_with(disks[:1])
-        open(path, "w").write(config)
+        time.sleep(2)
+        c.restart_with(disks, disks[:1], alone=True)
         flows = [{"from": 0, "to": 0, "path": c.file("a", DATA)}]
         for call in (
             ("PUT", url + "/batches/0", {"flows": flows}),
@@ -70,15 +56,19 @@ with Cluster(1) as c:
             status, body = c.call(0, *call)
             assert status < 300, body
         assert c.outcome(0, url, 20) == "complete" and look() == ("complete", "read")
-        restart_with(disks[1:])
-        restart_with(disks[1:])
+        time.sleep(2)
+        c.restart_with(disks, disks[1:])
+        time.sleep(2)
+        c.restart_with(disks, disks[1:])
         if "--control" in sys.argv:
-            restart_with(disks)
+            time.sleep(2)
+            c.restart_with(disks, disks)
         else:
             run("mount", "--bind", disks[0] + ".device", disks[0])
         time.sleep(6)
         back = look()
-        restart_with(disks)
+        time.sleep(2)
+        c.restart_with(disks, disks)
         time.sleep(3)
         after = look()
         end = c.call(0, "POST", url + "/cancel")[1].get("state")

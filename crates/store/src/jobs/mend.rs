@@ -90,13 +90,14 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, (Returned
         return Err(opened.fault.expect("it has a reason"));
     }
     let keys = storage.keys.lock().clone();
-    let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
-    if let Some(found) = found {
+    let mut ledger = storage.ledger.lock();
+    if let Some(found) = &mut opened.found.version {
         let ours = (&mut ledger.catalog.version, &keys);
         kin::admit(ours, (found, &opened.keys), disk)?;
     }
     let (ours, heard) = (ledger.catalog.version, ledger.heard[volume]);
     drop(ledger);
+    let found = opened.found.version;
     keys.mark(disk);
     let end_if_new = |id| {
         let space = &storage.ledger.lock().catalog.space;

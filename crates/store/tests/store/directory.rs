@@ -450,3 +450,22 @@ fn a_disk_that_was_off_the_list_is_still_awaited() {
     assert!(open(&paths).found.missing_disk.is_some());
     assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
 }
+
+#[test]
+fn a_directory_whose_segments_were_moved_away_does_not_take_their_names() {
+    let directory = tempfile::tempdir().unwrap();
+    let segments = || {
+        let names = fs::read_dir(&directory)
+            .unwrap()
+            .map(|it| it.unwrap().file_name());
+        Vec::from_iter(names.filter(|name| name.as_encoded_bytes().starts_with(b"segment-")))
+    };
+    let open = || Host::in_directory(directory.path(), Options::default()).unwrap();
+    open().store.close();
+    // A compaction may have made it after the journal's last frame.
+    fs::write(directory.path().join("segment-00000000"), "").unwrap();
+    let moved = segments();
+    (moved.iter()).for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
+    open().save(Flow::new(1, 0, 5_000));
+    assert!(matches!(&segments()[..], [new] if !moved.contains(new)));
+}

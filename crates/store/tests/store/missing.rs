@@ -385,3 +385,28 @@ fn bytes_on_a_disk_that_is_gone_do_not_hide_those_that_were_sent_again() {
         assert!(copies == [flow.bytes(0..30_000)]);
     }
 }
+
+#[test]
+fn a_release_that_only_a_returned_disk_knows_is_kept() {
+    // A page with one tombstone, as the control plane stores it.
+    let (key, page) = (b"0\n\0", [&[1][..], &[0x1d; 16], &[1, 2, 3]].concat());
+    let has_it = |host: &Host| host.found.records.iter().any(|it| it.1 == page);
+    let disks = [MemoryDisk::default(), MemoryDisk::default()];
+    let start = |disks: &[MemoryDisk]| Host::on_all(disks, Options::default()).unwrap();
+    start(&disks).store.close();
+    let host = start(&disks[..1]);
+    host.store.persist(key.into(), Some(page.clone()), None);
+    host.store.close();
+    // The other's journal is the later one.
+    for _ in 0..2 {
+        let mut host = start(&disks[1..]);
+        assert!(!has_it(&host));
+        host.set("key", Some(b"value"));
+        host.store.close();
+    }
+    for _ in 0..2 {
+        let host = start(&disks);
+        assert!(has_it(&host));
+        host.store.close();
+    }
+}

@@ -1,0 +1,13 @@
+# Two disks had a segment of one name, and a move overwrote saved flows
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** A host was stopped while it compacted, and moved from disk a to b. It was later started on a, saved 20 coflows, and had b's segments moved back. `mv` replaced a segment, and all 20 gave `data_lost`.
+
+**Cause.** A compaction's segment is journaled only when it is done. So that file went to b under a number that a's journal took for free.
+
+**Fix.** A start that finds its [journal taken away](start-on-used-disk-before-move-fails-complete.md) begins a new life, which numbers its segments from a random start. To stop compactions before the last commit would have closed only this one way to such a file.
+
+**Left.** A crash, or a stop of 0.3.0, leaves no sign that the files were moved afterwards.
+
+**Test.** `a_directory_whose_segments_were_moved_away_does_not_take_their_names`. The tester's script has to catch a compaction, and is too slow to keep.
