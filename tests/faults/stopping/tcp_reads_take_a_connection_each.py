@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A TCP client can make read after read on one connection, as it could with 0.3.0. No fault.
 
 A coflow is complete, and has no lease that could delete its flows. A client reads its flow 20 times, and must need one connection, or many reads
-a second would use up its ports. With --control it asks for the status instead."""
+a second would use up its ports. The same goes for a read before the verdict, and for one that is refused. With --control it asks for the status instead."""
 
 import http.client
 import socket
@@ -33,10 +32,15 @@ with Cluster(3) as c:
     assert status == 200, body
     assert c.outcome(0, url, 20, token=TOKEN) == "complete"
     path = url if "--control" in sys.argv else url + "/flows/0/0"
+    early, status, body = c.submit(0, {"open": True}, token=TOKEN)
+    assert status == 200, body
+    batch = {"flows": [flow]}
+    assert c.call(0, "PUT", early + "/batches/0", batch, token=TOKEN)[0] == 200
+    calls = [(path, True), (early + "/flows/0/0", True), (url + "/flows/0/9", False)]
     link, connections = http.client.HTTPConnection(address, timeout=30), 0
-    for _ in range(CALLS):
+    for path, exists in calls * CALLS:
         connections += link.sock is None
         link.request("GET", path, headers={"Authorization": "Bearer " + TOKEN})
         answer = link.getresponse()
-        assert answer.status == 200 and answer.read()
-finish(connections == 1, "%d calls took %d connections" % (CALLS, connections))
+        assert (answer.status == 200) == exists and answer.read()
+finish(connections == 1, "%d calls took %d connections" % (3 * CALLS, connections))

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use tagflow_protocol::request::Lapse;
 use tokio::sync::oneshot;
 
 use super::Refusal;
@@ -203,6 +204,20 @@ impl Connection {
     /// Keeps it until the next call, which shows that the client has had this one's answer.
     pub fn keep(&self, renewal: Renewal) {
         *self.0.renewal.lock().unwrap() = Some(renewal);
+    }
+
+    /// Holds the lease for the present read no more firmly than it needs.
+    pub fn loosen_hold(&self, lapse: Lapse) {
+        let mut renewal = self.0.renewal.lock().unwrap();
+        match lapse {
+            Lapse::MayDelete => {}
+            Lapse::Fails => renewal.iter_mut().for_each(|it| it.wants_close = false),
+            Lapse::Never => *renewal = None,
+        }
+    }
+
+    pub fn must_close_after_read(&self) -> bool {
+        (self.0.renewal.lock().unwrap().as_ref()).is_some_and(|it| it.wants_close)
     }
 
     pub fn last_call_was_read(&self) -> bool {

@@ -25,7 +25,12 @@ pub struct Hold {
 }
 
 /// The task behind a [`Hold`], which its connection ends by dropping this.
-pub struct Renewal(AbortHandle);
+pub struct Renewal {
+    task: AbortHandle,
+    /// Only its closing shows that a TCP client, and not just its kernel, has the bytes. One that is
+    /// not told to close may hold the lease while it idles, which only the default lease can afford.
+    pub wants_close: bool,
+}
 
 impl Hold {
     pub fn start(app: &App, id: CoflowId, caller: &Caller, connection: &Connection) -> Self {
@@ -55,13 +60,16 @@ impl Hold {
                 () = renew => {}
             }
         }));
-        connection.keep(Renewal(task.abort_handle()));
+        connection.keep(Renewal {
+            task: task.abort_handle(),
+            wants_close: is_tcp,
+        });
         Self { _writing: writing }
     }
 }
 
 impl Drop for Renewal {
     fn drop(&mut self) {
-        self.0.abort();
+        self.task.abort();
     }
 }

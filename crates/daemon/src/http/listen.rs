@@ -19,6 +19,7 @@ use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 use rustix::net::{SocketAddrAny, SocketFlags, acceptfrom_with, sockopt};
 use rustix::process::{Resource, geteuid, getrlimit};
+use tagflow_protocol::request::Lapse;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::JoinHandle;
@@ -204,8 +205,10 @@ async fn serve(
             let hold = |body: Body| body.map_err(move |error| (&call, error).1);
             let connection = connection.clone();
             router.call(request).map_ok(move |mut answer| {
-                // Only its closing shows that a TCP client, and not just its kernel, has the bytes.
-                if connection.is_tcp() && connection.last_call_was_read() {
+                if !answer.status().is_success() {
+                    // A refused read leaves its client no bytes to take.
+                    connection.loosen_hold(Lapse::Never);
+                } else if connection.must_close_after_read() {
                     let close = HeaderValue::from_static("close");
                     answer.headers_mut().insert(CONNECTION, close);
                 }

@@ -76,6 +76,10 @@ pub struct Leases {
 }
 
 impl Leases {
+    pub fn keeps_flows(self) -> bool {
+        self.complete_ms.is_none()
+    }
+
     pub fn shortest_ms(self) -> u64 {
         self.ms.min(self.complete_ms.unwrap_or(u64::MAX))
     }

@@ -2,7 +2,7 @@
 
 use tagflow_protocol::control::Config;
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::{Call, Code, Response, Selection, Verdict};
+use tagflow_protocol::request::{Call, Code, Lapse, Response, Selection, Verdict};
 use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
@@ -77,6 +77,45 @@ fn a_reader_keeps_the_lease_until_it_goes() {
         assert_eq!(cluster.total(|stats| stats.coflows_joined), 2);
         cluster.sleep(SECOND);
         assert_eq!(cluster.total(|stats| stats.coflows_joined), 0);
+    }
+}
+
+#[test]
+fn a_reader_learns_what_a_lapse_would_do_from_every_steward() {
+    let minutes = Some(600_000);
+    for (owners, operators) in [(None, None), (minutes, None), (None, minutes)] {
+        let limits = Config {
+            complete_lease: operators.map(|ms| ms * MILLISECOND),
+            ..Config::default()
+        };
+        let mut cluster = Cluster::with(6, limits);
+        let [early, whole] = [None, Some(shuffle(&[1], &[2]))].map(|whole| {
+            let (id, estimate, lease_ms) = (cluster.id(), None, owners);
+            cluster.ok(
+                0,
+                id,
+                Call::Submit {
+                    whole,
+                    estimate,
+                    lease_ms,
+                },
+            );
+            id
+        });
+        let batch = shuffle(&[1], &[2]);
+        cluster.ok(0, early, Call::Add { number: 0, batch });
+        for restarted in [0, 2, 2] {
+            cluster.sleep(10 * SECOND);
+            let lapses = [early, whole].map(|id| match cluster.call(2, id, locate(0, 0)) {
+                Response::Located { lapse, .. } => lapse,
+                other => panic!("{other:?}"),
+            });
+            match owners.or(operators) {
+                Some(_) => assert_eq!(lapses, [Lapse::MayDelete; 2]),
+                None => assert_eq!(lapses, [Lapse::Fails, Lapse::Never]),
+            }
+            cluster.boot(restarted);
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::Member;
 use crate::control::context::{Context, Timer};
+use crate::request::Lapse;
 use crate::{MILLISECOND, Nanos};
 
 #[derive(Default)]
@@ -11,6 +12,8 @@ pub struct Lease {
     due: Option<Nanos>,
     /// There has been a reader since the last renewal started.
     pub owed: bool,
+    /// The steward has said that it deletes no flow.
+    pub keeps_flows: bool,
 }
 
 impl Lease {
@@ -22,6 +25,7 @@ impl Lease {
             period,
             due,
             owed: false,
+            keeps_flows: false,
         }
     }
 
@@ -39,6 +43,14 @@ impl Lease {
 }
 
 impl Member {
+    pub(super) fn lapse(&self) -> Lapse {
+        match self.lease.keeps_flows {
+            false => Lapse::MayDelete,
+            true if self.is_decided() => Lapse::Never,
+            true => Lapse::Fails,
+        }
+    }
+
     pub fn note_reader(&mut self, cx: &mut Context) {
         self.lease.owed = true;
         if let Some(due) = self.lease.due {

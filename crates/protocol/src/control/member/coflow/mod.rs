@@ -212,6 +212,7 @@ impl Member {
             self.label = brief.label.into();
             self.lease = Lease::new(cx, brief.lease_ms, brief.again);
         }
+        self.lease.keeps_flows = brief.kept;
         let old = std::mem::replace(&mut self.tie, Tie::Led(brief.ballot)).term();
         cx.rewatch(
             old.map(|term| term.host),
@@ -317,7 +318,8 @@ impl Member {
                 self.retell();
                 self.report_at = Some(cx.now());
             }
-            Order::Confirm(key, tells_verdict) => {
+            Order::Confirm(key, tells_verdict, kept) => {
+                self.lease.keeps_flows = kept;
                 self.is_told_verdict |= tells_verdict;
                 self.admission.hear(key);
                 self.expect_verdict(cx);
