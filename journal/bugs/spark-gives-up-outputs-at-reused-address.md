@@ -6,4 +6,4 @@
 
 **Fix.** An address that any other executor has had is left alone. A read of the lost executors' outputs still reports a fetch failure at once.
 
-**Test.** None shows it: the test bed has one address for each host. `host_is_lost` and `host_is_lost_before_packing` cover the usual case.
+**Test.** `harness/unit/AddressCheck.java`, on the driver's table alone, since the test bed has one address for each host. `host_is_lost` and `host_is_lost_before_packing` cover the usual case.

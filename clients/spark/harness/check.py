@@ -1,6 +1,7 @@
 """Checks that Spark gives the same rows on Tagflow as on stock shuffle, with and without faults."""
 
 import argparse
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -183,9 +184,20 @@ def run(bed: Testbed, tpch: Path, wanted: list[Group], *options: str) -> None:
         judge.await_release()
 
 
+def check_addresses(spark: install.Spark) -> None:
+    classes = install.TARGET / f"unit-classes-{spark.version}"
+    path = f"{classes}:{spark.plugin}:{spark.home}/jars/*"
+    source = Path(__file__).with_name("unit") / "AddressCheck.java"
+    subprocess.run(
+        ["javac", "-proc:none", "-cp", path, "-d", classes, source], check=True
+    )
+    subprocess.run(["java", "-cp", path, "tagflow.spark.AddressCheck"], check=True)
+
+
 def check(
     spark: install.Spark, tagflow: Path, tpch: Path, short: bool, only: list[str]
 ) -> None:
+    check_addresses(spark)
     if wanted := chosen(groups(spark, short), only):
         with testbed(spark, tagflow, network.loopback(4)) as bed:
             if short:

@@ -59,9 +59,13 @@ final class Executors {
     return known.sorted(Comparator.comparingLong(Known::version)).map(Known::site).toList();
   }
 
-  synchronized List<Site> sitesAt(String address) {
-    var all = sites.values().stream().map(Known::site);
-    return all.filter(site -> site.server().host().equals(address)).toList();
+  /** Those that no other executor has had. One can pass to a host whose outputs must stay. */
+  synchronized Set<String> ownAddresses(List<Site> some) {
+    Set<String> addresses = new HashSet<>();
+    some.forEach(site -> addresses.add(site.server().host()));
+    var others = sites.values().stream().map(Known::site).filter(site -> !some.contains(site));
+    others.forEach(site -> addresses.remove(site.server().host()));
+    return addresses;
   }
 
   /** Every block server that should answer for these executors. */

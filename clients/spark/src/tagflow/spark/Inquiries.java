@@ -14,7 +14,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Option;
 import tagflow.spark.Messages.Knock;
-import tagflow.spark.Messages.Server;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.Testimony;
 
@@ -147,14 +146,8 @@ final class Inquiries {
         backend.removeExecutor(site.executor(), loss);
       }
     }
-    // A shuffle service would otherwise be trusted to have the outputs still. An address that one
-    // of them had can have passed to an executor elsewhere, whose outputs must stay.
-    sites.stream()
-        .map(Site::server)
-        .map(Server::host)
-        .distinct()
-        .filter(address -> sites.containsAll(executors.sitesAt(address)))
-        .forEach(address -> backend.removeWorker(address, address, reason));
+    // A shuffle service would otherwise be trusted to have the outputs still.
+    executors.ownAddresses(sites).forEach(each -> backend.removeWorker(each, each, reason));
   }
 
   void stop() {
