@@ -12,7 +12,6 @@ One sum for many flows would take far fewer bytes. But a reroute can send any of
 **Cost.** A steward's host records about 7,000 early reads a second for each Gbps of its link, however long that makes them wait. The script, whose 48,000 flows are all read before any seal,
 took 86 s at 0.64% on a busy machine. The tester had measured 26 s before, and half of that under 0.3.0. Its bystander waited up to 1 s. A verdict ends the wait, so seal early.
 
-**What is left.** Each write is an entry in the coflow's log until the release, as the log is a chain of hashes that cannot be rewritten. There is at most one for each flow and share, and the budget
-allows about 500 a second for each Gbps.
+Each write was also [an entry in the log](early-reads-grow-the-log.md).
 
 **Tests.** `open_early_reads_pass_control_budget.py`, and `readings_keep_to_the_budget_however_many_wait_and_a_lone_one_passes_them`.

@@ -7,7 +7,8 @@
 **Cause.** The hosts where the owner has called are known only to one term. The keeper that took over knew of none, so its roll call did not wait for the old steward's host.
 
 **Fix.** A term that took over waits for the admitting host and the keepers as it does for a receiver: until they answer or are lost. Those are the hosts that become stewards.
-A host that is asked also ends any earlier term of its own first, so that its calls go ahead of its answer. That step rests on reading alone: three sweeps over the length of a pause or a cut passed without it.
+A host that is asked also ends any earlier term of its own first, so that its calls go ahead of its answer. Three sweeps over the length of a pause or a cut passed without that step, and a fourth later. It has given way to renewing for every call that the steward lacks,
+which also covers a later term. `a_term_that_has_yet_to_hear_of_the_stewards_hides_no_waiter` fails without that.
 
 **Cost.** After a takeover, a dead keeper or admitting host delays a lapse by up to the host timeout.
 

@@ -6,7 +6,6 @@ use super::Control;
 use super::context::Timer;
 use super::message::Message;
 use super::register::Ballot;
-use super::steward::End;
 use crate::{CoflowId, MILLISECOND, Nanos};
 
 /// A host that was paused or busy may see the question before calls that reached its machine long
@@ -34,10 +33,6 @@ impl Control {
 
     /// All that would renew the lease goes ahead of the answer.
     fn answer_roll_call(&mut self, id: CoflowId, term: Ballot) {
-        // An earlier term that has yet to hear of this one would keep this host's calls to itself.
-        if self.stewards.get(&id).is_some_and(|it| it.ballot() < term) {
-            self.with_steward(id, |steward, _| steward.stop(End::Deposed(term)));
-        }
         for ticket in self.members.start_owed_renewals(id) {
             self.renew(id, ticket);
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::additions::Additions;
+use super::additions::{self, Additions};
 use super::config::MAX_BATCH_BYTES;
 use super::disk;
 use super::packed::Packed;
@@ -20,7 +20,7 @@ use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
 use crate::reroute::Reroute;
 use crate::sparse::Sparse;
 use crate::transport::Basis;
-use crate::{Digest, FlowId, HostId, Ticket};
+use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 
 /// A register's value. `None` says that the ID has not been admitted.
 pub type Value = Option<Arc<Record>>;
@@ -55,8 +55,20 @@ pub struct Record {
     /// releases did not record it.
     pub revised: Option<bool>,
     pub released: bool,
-    /// The first lists the receivers that `revised` is true of, unless it is empty.
+    /// The first is [`Added`].
     pub additions: Additions,
+}
+
+/// What a steward of the release before copies, and neither reads nor sets.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Added {
+    /// The receivers that [`Record::revised`] is true of, unless it is empty.
+    pub revised: Vec<HostId>,
+    /// The coflow completed with the bytes of its readings, so they can prove a copy. It is set only
+    /// if a disk may have other versions.
+    pub fits_readings: bool,
+    /// Readings that are too few yet to be worth an entry in the log.
+    pub unpaged: Vec<Reading>,
 }
 
 /// How much of a coflow its receivers have made durable: whole flows, and bytes of any flow.
@@ -75,6 +87,11 @@ pub struct Leases {
     pub complete_ms: Option<u64>,
 }
 
+/// How long a host may take to tell the steward of a read, given the shortest lease.
+pub fn renewal_period(lease_ms: u64) -> Nanos {
+    lease_ms.saturating_mul(MILLISECOND) / 8
+}
+
 impl Leases {
     pub fn keeps_flows(self) -> bool {
         self.complete_ms.is_none()
@@ -86,6 +103,16 @@ impl Leases {
 }
 
 impl Record {
+    pub fn added(&self) -> Added {
+        additions::first(&self.additions).unwrap_or_default()
+    }
+
+    pub fn edit_added(&mut self, edit: impl FnOnce(&mut Added)) {
+        let mut added = self.added();
+        edit(&mut added);
+        additions::set_first(&mut self.additions, &added);
+    }
+
     /// The lease that runs now, if one does.
     pub fn lease_ms(&self) -> Option<u64> {
         match self.verdict {
@@ -388,6 +415,10 @@ impl Log {
         let mut positions = Vec::from_iter(first.map(|_| 0).into_iter().chain(later));
         positions.sort_unstable();
         positions
+    }
+
+    pub fn has_pages_of_readings(&self, count: usize) -> bool {
+        self.later.range(READINGS..TALLIES).take(count).count() == count
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {

@@ -1,6 +1,5 @@
 //! What a record says to a call, and to a member.
 
-use super::additions;
 use super::message::{Decision, Op};
 use super::record::{Record, not_found, permit_owner, released};
 use crate::HostId;
@@ -37,7 +36,7 @@ impl Record {
     pub fn decision_for(&self, host: HostId) -> Option<Decision> {
         let at = self.contents.binary_search_by_key(&host, |entry| entry.0);
         let concerns_host = || {
-            let listed: Vec<HostId> = additions::first(&self.additions).unwrap_or_default();
+            let listed = self.added().revised;
             listed.is_empty() || listed.contains(&host)
         };
         Some(Decision {

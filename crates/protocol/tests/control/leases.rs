@@ -120,6 +120,38 @@ fn a_reader_learns_what_a_lapse_would_do_from_every_steward() {
 }
 
 #[test]
+fn a_read_renews_the_lease_though_its_host_stops_before_it_says_so() {
+    const LEASE: u64 = 4_000 * SECOND;
+    for (read_after, returns) in [(LEASE / 10, true), (LEASE / 10, false), (LEASE / 2, true)] {
+        let mut cluster = Cluster::new(6);
+        let (id, whole) = (cluster.id(), Some(shuffle(&[1], &[2, 3])));
+        let (estimate, lease_ms) = (None, Some(LEASE / MILLISECOND));
+        cluster.ok(
+            0,
+            id,
+            Call::Submit {
+                whole,
+                estimate,
+                lease_ms,
+            },
+        );
+        for pause in [read_after, LEASE / 100] {
+            cluster.sleep(pause);
+            let read = cluster.call(2, id, locate(0, 0));
+            assert!(matches!(read, Response::Located { .. }), "{read:?}");
+        }
+        match returns {
+            true => cluster.boot(2),
+            false => cluster.kill(2),
+        }
+        cluster.sleep(LEASE - SECOND);
+        assert_eq!(cluster.stored_bytes(3), FLOW_BYTES);
+        cluster.sleep(LEASE / 6);
+        assert_eq!(cluster.stored_bytes(3), 0);
+    }
+}
+
+#[test]
 fn no_one_else_can_keep_a_lease() {
     let mut cluster = Cluster::new(6);
     let id = cluster.id();
@@ -169,6 +201,8 @@ fn a_lease_starts_afresh_however_late_its_steward_loses_the_quorum() {
         let mut cluster = Cluster::new(6);
         let id = cluster.id();
         cluster.ok(0, id, leased(lease_ms));
+        // The steward adds the time in which a read may be untold.
+        let lease_ms = lease_ms + lease_ms / 8;
         cluster.sleep((lease_ms - before_ms) * MILLISECOND);
         cluster.network.deaf_to_control.extend([2, 3, 4, 5]);
         cluster.sleep(8 * SECOND);
@@ -327,6 +361,25 @@ fn a_waiter_at_a_steward_that_is_cut_off_keeps_the_lease() {
             cluster.sleep(15 * SECOND);
             assert!(cluster.ok(1, id, Call::Status).released);
         }
+    }
+}
+
+/// The waiter's host has found no keeper, and so has begun a term of its own, which holds the call.
+#[test]
+fn a_term_that_has_yet_to_hear_of_the_stewards_hides_no_waiter() {
+    for host in 1..12 {
+        let mut cluster = Cluster::new(12);
+        cluster.network.delay = 10 * MILLISECOND;
+        let id = admit_open(&mut cluster, 15_000);
+        cut_off(&mut cluster, host);
+        let wait = cluster.start(host, id, Call::Wait);
+        cluster.sleep(14_950 * MILLISECOND);
+        (cluster.network.cuts).retain(|&pair| pair != (0, host) && pair != (host, 0));
+        cluster.sleep(SECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep(3 * SECOND);
+        let reply = cluster.take_reply(wait);
+        assert!(reply.is_none(), "host {host}: {reply:?}");
     }
 }
 

@@ -148,7 +148,8 @@ fn a_vanished_client_leaves_nothing_and_its_id_expires() {
     let mut cluster = Cluster::with(8, limits);
     let baseline = cluster.disks[&2].records.len();
     let id = cluster.submit(0, shuffle(&[1], &[2]));
-    cluster.sleep(590 * SECOND);
+    // A lease runs an eighth longer, for reads that a receiver has yet to tell of.
+    cluster.sleep(665 * SECOND);
     assert_eq!(cluster.total(|stats| stats.coflows_joined), 2);
     cluster.sleep(20 * SECOND);
     assert!(cluster.disks[&2].flows.is_empty());

@@ -146,6 +146,39 @@ fn a_read_before_the_verdict_can_be_resumed_after_a_restart() {
     }
 }
 
+/// Flow 0 is read last, so its reading is not in the log.
+#[test]
+fn reads_one_by_one_share_the_entries_of_a_long_log_and_bind_all_the_same() {
+    const FLOWS: u32 = 4_096 + 16 * 50 + 5;
+    for (version, steward_dies) in [(0, true), (9, false), (9, true)] {
+        let mut cluster = Cluster::new(6);
+        let (id, mut batch) = (cluster.id(), shuffle(&[1], &[3]));
+        batch
+            .groups
+            .extend(shuffle(&[2], &[4; FLOWS as usize - 1]).groups);
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.sleep(10 * SECOND);
+        let before = cluster.disks[&2].records.len();
+        for index in 1..FLOWS {
+            let found = cluster.call(4, id, locate(0, index));
+            assert!(matches!(found, Response::Located { .. }), "{found:?}");
+        }
+        assert_eq!(read(&mut cluster, 3, id), Ok(0));
+        let grown = cluster.disks[&2].records.len() - before;
+        assert!((4_096..4_096 + 60).contains(&grown), "{grown} records");
+        cluster.kill(3);
+        if steward_dies {
+            cluster.kill(0);
+        }
+        move_both_ends(&mut cluster, id, (3, 5), version);
+        match version {
+            0 => completes(&mut cluster, id),
+            _ => assert_eq!(fails(&mut cluster, id), Code::SourceChanged),
+        };
+    }
+}
+
 #[test]
 fn a_paced_read_is_answered_within_a_short_call_timeout() {
     let limits = control::Config {

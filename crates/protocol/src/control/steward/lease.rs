@@ -9,7 +9,7 @@ use super::crew::Crew;
 use super::roll_call::{RollCall, is_gone};
 use super::term::Term;
 use crate::control::context::Context;
-use crate::control::record::Record;
+use crate::control::record::{Record, renewal_period};
 use crate::control::register::Ballot;
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -36,6 +36,12 @@ pub struct Lease {
     held_up: bool,
     /// It outlasts a renewal, or its answers would pass for those of the next.
     roll_call: Option<Box<RollCall>>,
+}
+
+/// How long the steward lets a lease of `ms` run. A receiver may stop with a read that it has yet to tell of.
+fn length_of(record: &Record, ms: u64) -> Nanos {
+    let untold = (record.flows > 0).then(|| renewal_period(record.lease.shortest_ms()));
+    ms * MILLISECOND + untold.unwrap_or(0)
 }
 
 /// The end of a lease, in which the keepers must answer promptly. A call keeps trying for as long.
@@ -158,6 +164,7 @@ impl Steward {
         let Some((ms, record)) = record.and_then(Record::lease_ms).zip(record) else {
             return self.lease.close(cx);
         };
+        let length = length_of(record, ms);
         let releases = record.release_ms().is_some_and(|after| after <= ms);
         for held in self.held.iter().filter(|held| held.from != cx.host()) {
             if held.renews || matches!(held.hold, Hold::Admission { .. }) {
@@ -167,12 +174,12 @@ impl Steward {
         }
         // A term that takes over gathers its crew once its first write is chosen.
         let is_renewed = self.held.iter().any(|held| held.renews);
-        let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(ms * MILLISECOND);
+        let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(length);
         let is_found = |crew: &Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
         if is_renewed || !self.crew.as_ref().is_some_and(is_found) {
             return self.lease.renew(cx.now());
         }
-        if (self.lease).has_lapsed(cx, self.id, &mut self.term, ms * MILLISECOND) {
+        if (self.lease).has_lapsed(cx, self.id, &mut self.term, length) {
             let message = format!("its owner made no call for {ms} ms");
             let error = Error::new(Code::LeaseExpired, message);
             match releases {
@@ -183,7 +190,8 @@ impl Steward {
     }
 
     pub(super) fn next_look_at_lease(&self, cx: &Context) -> Option<Nanos> {
-        let length = self.term.value.as_ref()?.lease_ms()? * MILLISECOND;
+        let record = self.term.value.as_ref()?;
+        let length = length_of(record, record.lease_ms()?);
         Some(self.lease.next_look(cx, length))
     }
 

@@ -9,11 +9,15 @@ use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
 use crate::control::earlier;
 use crate::control::message::Answer;
-use crate::control::record::Entry;
+use crate::control::record::{Entry, Reading};
 use crate::control::turns::{Turn, most_readings};
 use crate::request::{Code, Error};
 
 const PAGE_READINGS: usize = 65_536;
+/// An entry takes ten times the memory of a reading. So a log that has so many pages of them takes
+/// no more with fewer readings than this, which wait in the record.
+const MOST_SHORT_PAGES: usize = 4_096;
+const LEAST_READINGS: usize = 16;
 
 /// The last write of readings. Those that come meanwhile share the next.
 #[derive(Default)]
@@ -98,15 +102,32 @@ impl Steward {
                 };
             }
         });
-        self.recording.end_turn(cx, flows.len());
-        if !flows.is_empty() {
-            let log = &mut self.term.log;
-            (flows.chunks(PAGE_READINGS))
-                .for_each(|page| log.push(Entry::pack_readings(log.len(), page)));
-            let tip = log.tip();
-            self.change(|record| record.tip = tip);
-            self.recording.write = self.term.latest_write();
-        }
+        let written = if flows.is_empty() {
+            0
+        } else {
+            self.write_readings(flows)
+        };
+        self.recording.end_turn(cx, written);
         true
+    }
+
+    /// Returns how many the write carries.
+    fn write_readings(&mut self, mut flows: Vec<Reading>) -> usize {
+        let unpaged = (self.term.value.as_ref()).map_or(Vec::new(), |it| it.added().unpaged);
+        flows.extend(&unpaged);
+        let (count, log) = (flows.len(), &mut self.term.log);
+        if count >= LEAST_READINGS || !log.has_pages_of_readings(MOST_SHORT_PAGES) {
+            (std::mem::take(&mut flows).chunks(PAGE_READINGS))
+                .for_each(|page| log.push(Entry::pack_readings(log.len(), page)));
+        }
+        let tip = log.tip();
+        self.change(|record| {
+            record.tip = tip;
+            if flows != unpaged {
+                record.edit_added(|it| it.unpaged = flows);
+            }
+        });
+        self.recording.write = self.term.latest_write();
+        count
     }
 }

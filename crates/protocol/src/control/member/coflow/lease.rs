@@ -1,9 +1,10 @@
 //! When this host next renews the coflow's lease for its readers.
 
 use super::Member;
+use crate::Nanos;
 use crate::control::context::{Context, Timer};
+use crate::control::record::renewal_period;
 use crate::request::Lapse;
-use crate::{MILLISECOND, Nanos};
 
 #[derive(Default)]
 pub struct Lease {
@@ -19,7 +20,7 @@ pub struct Lease {
 impl Lease {
     /// A first share follows a call by the owner. Of a share sent `again`, nothing is known.
     pub fn new(cx: &Context, lease_ms: u64, again: bool) -> Self {
-        let period = lease_ms.saturating_mul(MILLISECOND) / 8;
+        let period = renewal_period(lease_ms);
         let due = Some(cx.now() + if again { 0 } else { period });
         Self {
             period,
