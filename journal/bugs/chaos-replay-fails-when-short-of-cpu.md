@@ -17,4 +17,7 @@ To pass, the replay would have to cut the power of all hosts at once, and be pat
 A second look tested the promise apart from the replay. 24 daemons with a host timeout of 4 s shared a core with eight spinners for 60 s, and their clients had other cores. No host was blamed and every call ended, the longest after 19 to 60 s by the machine's other load. But in two runs of five [a source never opened](source-never-opens-after-cpu-was-short.md), which is fixed.
 The replay itself passed with `--starved`, in 172 s, on one core of a machine at a load of 70 to 220, with no spinners.
 
+A later run of the script, on a machine at a load of 90 to 300, still failed. All 150 stages failed, and the ten that it listed had had no answer from their daemon. Eight misbehaving clients gave up at about 150 s, and no verdict was judged wrong.
+At 420 s two hosts each still held one coflow with no bytes. That was not traced, and may be the coflows of clients that gave up.
+
 **Test.** The script `hosts_short_of_cpu_are_not_blamed.py`, and `chaos_replay_fails_when_short_of_cpu.py`, which is still expected to fail. `tests/control/storms.rs` checks in simulated time that a host whose socket is 15 s behind is not blamed.
