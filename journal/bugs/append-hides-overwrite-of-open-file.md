@@ -25,14 +25,18 @@ A share says which of its calls are unanswered. So a sender that comes later, or
 | Hold the call for a silent sender too | No submission could then name a dead host, and hear of that in a second |
 
 My first build held the call for a dead sender for up to 6 s, since a steward probes its members only every 5 s. It now probes those that it holds a call for.
+It also failed an open file that came after 40,000 closed ones, as the sender took over a second to reach it. So a sender that is still finishing openings after a quarter of that holds the call too. One that only hangs does not.
 
 **Cost.**
 
 - A file that stays open waits for its writer, and fails its coflow after the host timeout, if its sender misses the call: it is down, silent, or over a second late, or the digests take over 10 s. So it does if the source is
   late, or the steward is of 0.3.0 or changes during the call. 0.3.0 sent such a file, changed or not. [Nothing tells the two apart](dirty-map-hides-write-on-disk.md).
-- A call that names an open file waits for its digest for up to 10 s, where it was 1 s. It takes a round trip more, and a batch a write too. None of that sender's open files in the call is sent before the last has its digest.
+- A call that names an open file, or very many files, waits for its sender for up to 10 s, where it was 1 s. It takes a round trip more, and a batch a write too. None of that sender's open files in the call is sent before the last has its digest.
 - A share with sources has about 4 more bytes. Each index takes two leases, and so does each file that is not on a local disk or tmpfs.
 - In return, a call no longer waits 0.1 s for a sender that is known to be silent, and writes outside the extents are harmless.
+
+**Still open.** With no fault, an open file whose digest takes over 10 s waits for its writer: 16 GiB did on a busy machine. To hold the call for longer, its host would answer `unavailable` and the
+client's repeats would have to renew the hold, while a draft keeps every other call on its ID waiting. That was not built. `an_open_file_is_sent_however_long_its_digest_takes` is expected to fail.
 
 **Limit.** The version is one that the file had before the answer. A write to the named bytes *during* the call cannot be told from one just before it.
 

@@ -10,7 +10,7 @@
 
 That left a file that is first looked at over 100 ms after the call waiting for its writer, and [an overwrite unseen](append-hides-overwrite-of-open-file.md).
 
-**Fix.** The call now [waits for the digests](append-hides-overwrite-of-open-file.md) of an open file, and what is written after them does not matter. The sender must reach the file within about a second, the
+**Fix.** The call now [waits for the digests](append-hides-overwrite-of-open-file.md) of an open file, and what is written after them does not matter. The sender must reach the file, or be seen to get through others, within about a second, the
 time for which a call waits for any member.
 
 **Tests.** `a_call_waits_ten_seconds_for_the_digest_of_a_file_that_has_a_writer`, and the script `open_spill_fails_with_no_fault.py`. That seldom failed, so `open_spill_fails_on_slow_sender.py` holds the sender up for 0.25 s.

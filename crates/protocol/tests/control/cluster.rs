@@ -24,7 +24,7 @@ pub enum Input {
     Persisted(u64),
     Reread(FlowKey),
     Freed,
-    Opened(u64, SourceInfo),
+    Opened(u64, Result<SourceInfo, Error>),
 }
 
 impl From<(HostId, Packet)> for Input {
@@ -58,6 +58,8 @@ pub struct Cluster {
     pub touched: BTreeSet<String>,
     /// Paths that have a writer for good, and how long their digests take.
     pub written: BTreeMap<String, Nanos>,
+    /// Paths whose openings take so long to begin.
+    pub queued: BTreeMap<String, Nanos>,
     /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
     pub partly_changed: BTreeSet<String>,
     /// By host and token, each opening's path, and the version that it gives unless it was checked.
@@ -123,6 +125,7 @@ impl Cluster {
             files: BTreeMap::new(),
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
+            queued: BTreeMap::new(),
             partly_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
             checks: 0,
@@ -341,8 +344,8 @@ impl Cluster {
                 }
                 self.receive(from, to, packet);
             }
-            Input::Opened(token, info) => {
-                self.on(to, |host, now| host.handle_source(now, token, Ok(info)))
+            Input::Opened(token, result) => {
+                self.on(to, |host, now| host.handle_source(now, token, result))
             }
             Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
             Input::Saved(piece) => {
@@ -505,21 +508,16 @@ impl Cluster {
                         digests: digests.take(parts as usize).collect(),
                     }
                 });
-                if let Some((time, info)) = digest_time.zip(result.clone()) {
-                    let error = Error::new(Code::SourceChanged, path);
-                    match writers {
-                        Writers::Refuse => (self.hosts.get_mut(&host).unwrap()).handle_source(
-                            self.now,
-                            token,
-                            Err(error),
-                        ),
-                        Writers::Await => {}
-                        Writers::Allow => (self.network).schedule(
-                            self.now + time,
-                            host,
-                            Input::Opened(token, info),
-                        ),
-                    }
+                let wait = self.queued.get(&path).copied();
+                if let Some(info) = result.clone().filter(|_| digest_time.or(wait).is_some()) {
+                    let (time, result) = match (digest_time, writers) {
+                        (None, _) => (wait, Ok(info)),
+                        (_, Writers::Refuse) => (wait, Err(Error::new(Code::SourceChanged, path))),
+                        (_, Writers::Await) => return,
+                        (_, Writers::Allow) => (digest_time, Ok(info)),
+                    };
+                    let at = self.now + time.unwrap_or(0);
+                    (self.network).schedule(at, host, Input::Opened(token, result));
                 } else if result.is_some() || !late {
                     let result = result.ok_or(Error::new(Code::SourceMissing, path));
                     self.hosts

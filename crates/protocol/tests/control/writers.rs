@@ -121,3 +121,26 @@ fn a_stand_in_may_send_an_open_file_for_its_reroute_but_not_for_a_repeat() {
         assert_eq!(is_sent(&mut cluster, id), !misses_call);
     }
 }
+
+#[test]
+fn a_call_waits_for_a_sender_that_is_getting_through_other_files_first() {
+    let mut cluster = Cluster::new(6);
+    let mut batch = shuffle(&[3, 1], &[2]);
+    batch.groups[0].senders[0].host = 1;
+    cluster.queued.insert("data-3".into(), SECOND / 2);
+    cluster.queued.insert("data-1".into(), 3 * SECOND);
+    cluster.written.insert("data-1".into(), MILLISECOND);
+    let id = cluster.id();
+    let request = cluster.start(0, id, whole(batch));
+    assert!(await_answer(&mut cluster, request) < 3_100 * MILLISECOND);
+    assert!(is_sent(&mut cluster, id));
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "it waits for its writer"]
+fn an_open_file_is_sent_however_long_its_digest_takes() {
+    let (mut cluster, id, request) = begin(false, 15 * SECOND);
+    await_answer(&mut cluster, request);
+    assert!(is_sent(&mut cluster, id), "it waits for its writer");
+}

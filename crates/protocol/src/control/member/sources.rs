@@ -259,6 +259,7 @@ impl Sources {
                         // No call waits for a late source.
                         let needs_call = !source.late && !source.declares_crc() && stored.is_none();
                         source.call = part.call.filter(|_| needs_call);
+                        source.named_at = cx.now();
                         source.open(cx, tokens, net, Phase::Undecided);
                     }
                 });
@@ -289,6 +290,20 @@ impl Sources {
         if source.refuses_writers() && result.as_ref().is_err_and(doubt) {
             self.race(cx, (net, tokens), first);
             return Ok(());
+        }
+        // A call would give up on a sender that is still getting through many, and the last may have a writer.
+        let is_slow = source.named_at + cx.link().patience() / 4 <= cx.now();
+        let has_more = || {
+            let mut others = self
+                .own
+                .checking
+                .range((before, FlowId { batch: 0, index: 0 })..);
+            others
+                .find(|it| it.1 != first)
+                .is_some_and(|it| it.0 == before)
+        };
+        if let Some(call) = source.call.filter(|_| is_slow && has_more()) {
+            self.own.witness.get_or_insert_default().hold(call);
         }
         self.with(first, |source| {
             source.call = raced.filter(|_| result.is_ok())
@@ -356,8 +371,12 @@ impl Sources {
     }
 
     pub fn take_digesting(&mut self) -> Vec<Digesting> {
-        let witness = self.own.made().and_then(|own| own.witness.as_mut());
-        witness.map_or(Vec::new(), |witness| witness.take_untold())
+        let Some(own) = self.own.made() else {
+            return Vec::new();
+        };
+        let untold = own.witness.as_mut().map(|witness| witness.take_untold());
+        own.witness.take_if(|_| own.checking.is_empty());
+        untold.unwrap_or_default()
     }
 
     /// Returns the openings that now count. The others start again, and wait for their writers.

@@ -15,18 +15,23 @@ pub struct Witness {
     /// By position in the log, until all of a call's digests are taken. One question serves them all.
     taking: BTreeMap<u32, (BTreeSet<FlowId>, Found)>,
     asked: BTreeMap<u64, Found>,
+    held: BTreeSet<u32>,
     untold: Vec<Digesting>,
 }
 
 impl Witness {
-    /// The driver has been asked for a source's digests.
-    pub fn begin(&mut self, call: u32, first: FlowId) {
-        let (left, _) = self.taking.entry(call).or_default();
-        if left.is_empty() {
+    /// Asks for the call to wait for this host.
+    pub fn hold(&mut self, call: u32) {
+        if self.held.insert(call) {
             let question = None;
             self.untold.push(Digesting { call, question });
         }
-        left.insert(first);
+    }
+
+    /// The driver has been asked for a source's digests.
+    pub fn begin(&mut self, call: u32, first: FlowId) {
+        self.hold(call);
+        self.taking.entry(call).or_default().0.insert(first);
     }
 
     /// It has answered. No boot may use a `question` again.

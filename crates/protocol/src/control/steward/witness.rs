@@ -17,14 +17,15 @@ pub struct Unanswered(Sparse<BTreeMap<u32, Call>>);
 struct Call {
     /// It waits no longer than this for digests. Its own host may soon give up on it.
     due: Nanos,
-    /// The senders that are taking some.
+    /// The senders that have asked it to wait until they have checked their sources.
     digesting: BTreeSet<HostId>,
     /// When to see whether they are still alive.
     probe_at: Nanos,
 }
 
 impl Call {
-    fn waits(&mut self, cx: &mut Context) -> bool {
+    fn waits(&mut self, cx: &mut Context, has_checked: impl Fn(HostId) -> bool) -> bool {
+        self.digesting.retain(|&host| !has_checked(host));
         if self.probe_at <= cx.now() {
             self.probe_at = cx.now() + cx.link().patience() / 2;
             self.digesting.iter().for_each(|&host| cx.probe(host));
@@ -48,9 +49,16 @@ impl Unanswered {
     }
 
     /// For a call that is otherwise ready for its answer. Returns false if it must wait for digests.
-    pub fn end(&mut self, cx: &mut Context, position: u32) -> bool {
+    pub fn end(
+        &mut self,
+        cx: &mut Context,
+        position: u32,
+        has_checked: impl Fn(HostId) -> bool,
+    ) -> bool {
         self.0.edit(|all| {
-            let waits = all.get_mut(&position).is_some_and(|call| call.waits(cx));
+            let waits = all
+                .get_mut(&position)
+                .is_some_and(|call| call.waits(cx, has_checked));
             if !waits {
                 all.remove(&position);
             }
@@ -65,13 +73,10 @@ impl Unanswered {
     }
 
     /// Returns whether the sender is in time.
-    fn note(&mut self, now: Nanos, sender: HostId, word: Digesting) -> bool {
+    fn note(&mut self, now: Nanos, sender: HostId, position: u32) -> bool {
         self.0.edit(|all| {
-            all.get_mut(&word.call).is_some_and(|call| {
-                match word.question {
-                    None => call.digesting.insert(sender),
-                    Some(_) => call.digesting.remove(&sender),
-                };
+            all.get_mut(&position).is_some_and(|call| {
+                call.digesting.insert(sender);
                 now < call.due
             })
         })
@@ -90,7 +95,7 @@ impl Steward {
             return;
         };
         let decided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_some());
-        let in_time = crew.unanswered.note(cx.now(), from, word) && !decided;
+        let in_time = crew.unanswered.note(cx.now(), from, word.call) && !decided;
         let Some(question) = word.question else {
             return;
         };
