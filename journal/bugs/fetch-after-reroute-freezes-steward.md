@@ -6,7 +6,8 @@
 
 **Cause.** For each batch in a request, the steward unpacked and indexed every reroute again. So did its table of receivers, for each batch that a reader asked about.
 
-**Fix.** Reroutes are unpacked once for a request, and the table keeps them until the next reroute.
+**Fix.** Reroutes are unpacked once for a request, and the table keeps them until the next reroute. They are also indexed by the batches that they name, since
+with hundreds of small reroutes each batch still paid for every one.
 
 **Cost.** A steward that has told a reader where a flow is holds the coflow's reroutes unpacked.
 

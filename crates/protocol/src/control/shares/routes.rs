@@ -4,7 +4,7 @@
 //! the rank stays, and every steward deals the same shares. An entry never returns to a host that
 //! has had it. What a host was once told to give up therefore stays so, however late it hears.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -49,19 +49,6 @@ impl Plan {
         }
     }
 
-    /// Those among the first `len` entries of the log, in order.
-    pub fn all(log: &Log, len: u32) -> Result<Vec<Self>, Error> {
-        let positions = log.reroutes().into_iter().filter(|&at| at < len);
-        positions
-            .map(|at| {
-                Ok(Self::new(
-                    at,
-                    log.get(at).unpack_reroute().ok_or_else(undecodable)?,
-                ))
-            })
-            .collect()
-    }
-
     /// The moves that name a flow of this batch.
     fn named(&self, side: usize, batch: u32) -> impl Iterator<Item = (&FlowId, &usize)> {
         let flow = |index| FlowId { batch, index };
@@ -73,6 +60,52 @@ impl Plan {
             SENDS => self.reroute.senders[at].hosts,
             _ => self.reroute.receivers[at],
         }
+    }
+}
+
+/// A log's reroutes, by the batches that they may concern.
+#[derive(Default)]
+pub struct Plans {
+    all: Vec<Plan>,
+    /// Places in `all`: of those that move a whole host, and of the others by the batches that they name.
+    general: Vec<usize>,
+    named: BTreeSet<(u32, usize)>,
+}
+
+impl Plans {
+    /// Those among the first `len` entries of the log.
+    pub fn of(log: &Log, len: u32) -> Result<Self, Error> {
+        let mut this = Self::default();
+        for (at, position) in log
+            .reroutes()
+            .into_iter()
+            .filter(|&at| at < len)
+            .enumerate()
+        {
+            let reroute = log.get(position).unpack_reroute().ok_or_else(undecodable)?;
+            match reroute.moves().any(|one| one.flow.is_none()) {
+                true => this.general.push(at),
+                false => this.named.extend(
+                    reroute
+                        .moves()
+                        .filter_map(|one| Some((one.flow?.batch, at))),
+                ),
+            }
+            this.all.push(Plan::new(position, reroute));
+        }
+        Ok(this)
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    /// In the log's order.
+    pub fn concerning(&self, batch: u32) -> impl ExactSizeIterator<Item = &Plan> {
+        let named = self.named.range((batch, 0)..=(batch, usize::MAX));
+        let mut places = Vec::from_iter(named.map(|it| it.1).chain(self.general.iter().copied()));
+        places.sort_unstable();
+        places.into_iter().map(|at| &self.all[at])
     }
 }
 
@@ -106,10 +139,10 @@ impl Routed {
     }
 
     /// The batch with this number, as the first `len` entries of the log have it. `plans` are theirs.
-    pub fn of(log: &Log, len: u32, plans: &[Plan], number: u32) -> Option<Batch> {
+    pub fn of(log: &Log, len: u32, plans: &Plans, number: u32) -> Option<Batch> {
         let position = log.position_of(number).filter(|&at| at < len)?;
         let mut routed = Self::new(number, position, log.get(position).unpack()?);
-        for plan in plans {
+        for plan in plans.concerning(number) {
             routed.apply(plan, |_| false).ok()?;
         }
         Some(routed.batch)
@@ -494,12 +527,14 @@ pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
     if let Some(flow) = reroute.moves().filter_map(|one| one.flow).find(is_unknown) {
         return Err(no_flow(flow));
     }
-    let (plans, new) = (Plan::all(log, log.len())?, Plan::new(log.len(), reroute));
+    let (plans, new) = (Plans::of(log, log.len())?, Plan::new(log.len(), reroute));
     for position in 0..log.len() {
         let entry = log.get(position);
         if let Some(number) = entry.batch_number() {
             let mut routed = Routed::new(number, position, entry.unpack().ok_or_else(undecodable)?);
-            (plans.iter()).try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
+            plans
+                .concerning(number)
+                .try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
             routed.vet(&new, by_root)?;
             routed.apply(&new, |_| false)?;
         }

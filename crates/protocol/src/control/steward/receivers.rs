@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use crate::control::record::Log;
-use crate::control::shares::routes::{Plan, Routed};
+use crate::control::shares::routes::{Plans, Routed};
 use crate::control::sizes;
 use crate::{FlowId, HostId};
 
 #[derive(Default)]
 pub struct Receivers {
     /// The reroutes that the batches have had.
-    plans: Vec<Plan>,
+    plans: Plans,
     batches: BTreeMap<u32, Table>,
 }
 
@@ -24,7 +24,7 @@ struct Table {
 }
 
 impl Table {
-    fn of(log: &Log, len: u32, plans: &[Plan], batch: u32) -> Option<Self> {
+    fn of(log: &Log, len: u32, plans: &Plans, batch: u32) -> Option<Self> {
         let mut table = Self::default();
         for (first, group) in sizes::groups(&Routed::of(log, len, plans, batch)?) {
             table.hosts.extend(group.receivers.iter().map(|it| it.host));
@@ -47,7 +47,7 @@ impl Receivers {
     pub fn find(&mut self, log: &Log, len: u32, flow: FlowId) -> Option<HostId> {
         let reroutes = log.reroutes().partition_point(|&at| at < len);
         if self.plans.len() != reroutes {
-            self.plans = Plan::all(log, len).ok()?;
+            self.plans = Plans::of(log, len).ok()?;
             self.batches.clear();
         }
         let table = match self.batches.entry(flow.batch) {

@@ -10,7 +10,7 @@ use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::{Delivery, Order};
 use crate::control::record::Log;
-use crate::control::shares::routes::{Plan, Routed};
+use crate::control::shares::routes::{Plans, Routed};
 use crate::control::sizes;
 use crate::control::tally::Tally;
 use crate::{FlowId, HostId, Nanos, Run, Ticket};
@@ -105,13 +105,15 @@ impl Crew {
 
     /// `senders` must be in order.
     fn flows_of(&self, log: &Log, senders: &[HostId]) -> Option<Flows> {
-        let (plans, mut flows) = (Plan::all(log, self.shared).ok()?, Flows::new());
+        let (plans, mut flows) = (Plans::of(log, self.shared).ok()?, Flows::new());
         for position in 0..self.shared {
             let Some(batch) = log.get(position).batch_number() else {
                 continue;
             };
             let mut routed = Routed::new(batch, position, log.get(position).unpack()?);
-            (plans.iter()).try_for_each(|plan| routed.apply(plan, |_| false).ok().map(drop))?;
+            plans
+                .concerning(batch)
+                .try_for_each(|plan| routed.apply(plan, |_| false).ok().map(drop))?;
             for (first, group) in sizes::groups(&routed.batch) {
                 let rows = group
                     .senders
