@@ -6,6 +6,7 @@
 
 **Fix.** The log keeps a [receipt](../../docs/verdicts.md#receipts) of each finished receiver: what it has told the steward, and no more. A later term replays it, so the checks of tallies and sums apply unchanged. It does so only
 at the moment when it would blame the host, so no coflow that completed before goes another way, and a client can still reroute until then.
+A steward that has asked for all summands again, as after a reroute of saved flows, does the same.
 
 A receipt can be stale, if the host fetched other bytes just before everyone who knew of that went. So it must show every reading, and the verdict has the host prove its copies. A member that is only cut off never restarts, so it now
 doubts its copies too, if the verdict lists it and has another sum.
@@ -18,12 +19,13 @@ doubts its copies too, if the verdict lists it and has another sum.
 | Write a receipt when the host falls silent | The steward may die with it |
 
 **Cost.** A coflow that stays undecided for a second after a receiver has finished takes more writes, within 0.1% of the steward's link. Its log grows by about 20 bytes for each flow of a narrow source and 80 for each receipt, which no limit counts.
-The steward holds up to 65,536 summands for it, at 28 bytes each.
+The steward holds up to 65,536 summands for it, at 28 bytes each. With 49,000 open coflows of one saved flow each, their steward and sender peaked at 307 MiB, against 290 (one run each).
 
-**Left.** These still fail cleanly, after the host timeout:
+**Left.** These still fail cleanly, after the host timeout. Before the fix the tester of the core met this bug in 2 of 114 rerouted coflows, and we do not know of which kind those were.
 
-- One of the dead host's senders opens a source again. It offers the flow to be compared, and nobody answers.
+- One of the dead host's senders opens a source again, after a restart or for another receiver that was rerouted. It offers the flow to be compared, and nobody answers.
+  The next design is to compare the tallies by digests, which the receipt has, where they now go by the stamps of an opening.
 - The steward changes before the receipt's turn, or a receiver's summands were past the 65,536.
-- The steward must ask for all summands again, as after a reroute of saved flows, or a flow of a wide source was read early.
+- The host has sources or flows of a shuffle with over 32 receivers, and either one of those flows was read early, or the steward must ask for all summands again.
 
 **Tests.** `finished_receiver_fails_coflow_after_takeover.py`, and `receipts.rs` in the protocol's tests, where `a_sender_may_restart_beside_it` is expected to fail.

@@ -144,3 +144,23 @@ fn a_daemon_that_takes_no_questions_keeps_only_the_latest() {
     let listening = cluster.start(1, NO_ID, Call::Interview(Interview::Listen));
     assert_eq!(note(&mut cluster, listening).text, "36");
 }
+
+#[test]
+fn an_unfinished_flow_and_its_spare_are_listed_once_before_a_steward_speaks() {
+    let mut cluster = Cluster::new(3);
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.ok(0, id, Call::Wait);
+    (0..3).for_each(|host| cluster.kill(host));
+    let flows = &mut cluster.disks.get_mut(&2).unwrap().flows;
+    let mut flow = flows.pop_first().unwrap().1;
+    (flow.durable, flow.sums) = (FLOW_BYTES - 1, None);
+    for number in [0, tagflow_protocol::FlowKey::FIRST_SPARE] {
+        flow.key = flow.key.with_copy(number);
+        flows.insert(flow.key, flow);
+    }
+    cluster.boot(2);
+    match cluster.call(2, NO_ID, Call::List(Selection::These(vec![id]))) {
+        Response::Listed(listed) => assert_eq!(listed[0].bytes, FLOW_BYTES - 1),
+        other => panic!("{other:?}"),
+    }
+}

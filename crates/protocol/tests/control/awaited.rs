@@ -354,3 +354,21 @@ fn one_that_is_down_meanwhile_is_not_asked_before_the_seal() {
     cluster.ok(5, id, Call::Seal);
     completes(&mut cluster, id);
 }
+
+#[test]
+fn a_sender_that_was_cut_off_before_its_last_acknowledgement_blames_nobody() {
+    let mut cluster = Cluster::new(8);
+    let (id, batch) = (cluster.id(), shuffle(&[1], &[3]));
+    cluster.ok(0, id, open());
+    cluster.start(0, id, Call::Add { number: 0, batch });
+    while copies(&cluster).is_empty() {
+        cluster.step(cluster.now + SECOND);
+    }
+    cut_off(&mut cluster, 1);
+    cluster.sleep(200 * SECOND);
+    assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);
+    cluster.network.cuts.clear();
+    cluster.sleep(100 * SECOND);
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+}

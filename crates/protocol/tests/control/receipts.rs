@@ -67,9 +67,12 @@ fn it_stands_for_no_later_work() {
 #[test]
 fn it_is_taken_back_when_the_host_loses_its_flows() {
     let mut cluster = Cluster::new(8);
-    let id = saved_and_open(&mut cluster);
+    let (id, mut batch) = (cluster.id(), shuffle(&[3], &[3]));
+    batch.groups[0].senders[0].late = true;
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
     cluster.sleep(5 * SECOND);
-    cluster.network.cuts.extend([(1, 3), (2, 3)]);
+    cluster.files.insert("data-3".into(), None);
     cluster.replace(3);
     cluster.sleep(10 * SECOND);
     [0, 3].into_iter().for_each(|host| cluster.kill(host));
@@ -101,6 +104,50 @@ fn no_reader_gets_other_bytes_than_a_verdict_that_rests_on_one() {
             false => (None, Ok(()), Err(Code::DataLost)),
         };
         assert_eq!((early, verdict, read(&mut cluster, 3, id)), expected);
+    }
+}
+
+/// It lacks another flow, so it cannot compare its sum with the verdict's.
+#[test]
+fn nor_does_one_at_a_host_that_was_only_cut_off() {
+    let mut cluster = Cluster::new(10);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, &[3, 2], &[3]);
+    cluster.sleep(5 * SECOND);
+    cluster.files.insert("data-3".into(), Some(9));
+    cluster.kill(2);
+    cluster.replace(3);
+    while copies(&cluster).is_empty() {
+        cluster.sleep(MILLISECOND);
+    }
+    assert_eq!(copies(&cluster), [(0, 3, 9)]);
+    cut_off(&mut cluster, 3);
+    cluster.boot(0);
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+    cluster.network.cuts.clear();
+    cluster.sleep(20 * SECOND);
+    assert_eq!(read(&mut cluster, 3, id), Err(Code::HostLost));
+}
+
+#[test]
+fn it_also_stands_for_summands_that_are_asked_for_again() {
+    for steward_restarts in [false, true] {
+        let mut cluster = Cluster::new(8);
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        add(&mut cluster, id, 0, &[1], &[3]);
+        add(&mut cluster, id, 1, &[2], &[4]);
+        cluster.sleep(5 * SECOND);
+        cluster.kill(3);
+        cluster.ok(5, id, reroute(0, &[], &[(4, 6)]));
+        cluster.sleep(10 * SECOND);
+        if steward_restarts {
+            cluster.boot(0);
+        }
+        assert_eq!(seal(&mut cluster, id), Ok(()));
+        cluster.replace(3);
+        assert_eq!(read(&mut cluster, 3, id), Ok(0));
     }
 }
 

@@ -473,7 +473,7 @@ fn the_same_batches_have_the_same_charge_across_a_restart() {
 /// Each batch saves less than it reserved, as one of a skewed shuffle does.
 #[test]
 fn a_restart_does_not_reserve_saved_batches_again() {
-    let mut cluster = with_quota(10 * FLOW_BYTES);
+    let mut cluster = with_disk(10);
     cluster.files.insert("data-1".into(), None);
     let id = cluster.id();
     cluster.ok(0, id, open());

@@ -195,6 +195,7 @@ impl Members {
             .of(id)
             .max_by_key(|member| member.admission.key().is_some())?;
         let unclaimed = self.all.stored.get(&member.ticket).into_iter().flatten();
+        let unclaimed = unclaimed.filter(restart::takes_room);
         Some(Listed {
             id,
             ticket: member.ticket,

@@ -9,7 +9,7 @@ use super::ledger::Charge;
 use crate::io::StoredFlow;
 
 /// An unfinished spare as a rule shares its bytes with its flow.
-fn takes_room(flow: &&StoredFlow) -> bool {
+pub(super) fn takes_room(flow: &&StoredFlow) -> bool {
     !flow.key.is_spare() || flow.whole().is_some()
 }
 

@@ -102,7 +102,11 @@ impl Member {
         if stalled && self.is_stranded && self.is_complete() {
             self.refuse_lost(cx, all);
         }
-        let before = self.unanswered.take();
+        let mut before = self.unanswered.take();
+        if self.term().is_some_and(|it| cx.link().is_suspect(it.host)) && !self.is_decided() {
+            // The fault may be on this side, so its receivers' time begins again.
+            before.clear();
+        }
         if self.failure().is_none() {
             for receiver in self.sources.awaited() {
                 // It has its whole timeout for this coflow, however long it has been silent.

@@ -1,6 +1,6 @@
-//! Has the log keep the last word of each finished receiver, for a term that cannot ask it.
+//! Has the log keep the last word of each finished receiver, for when it cannot be asked again.
 //!
-//! Such a term takes a receipt for a report only where it would otherwise blame the host. The tallies
+//! A term takes a receipt for a report only where it would otherwise blame the host. The tallies
 //! and sums must then agree as ever, and the verdict has that host prove its copies.
 
 use std::collections::BTreeMap;
@@ -39,6 +39,15 @@ impl Receipts {
         self.unwritten = Vec::new();
     }
 
+    /// Who may speak for a member that is about to be asked for them.
+    pub(super) fn witness_of(&self, member: &MemberView) -> Witness {
+        let written = self.written.get(&member.host);
+        match written.is_some() && member.finish().as_ref() == written {
+            true => Witness::Unheard,
+            false => Witness::Own,
+        }
+    }
+
     /// A member may have finished, or have work again. Most coflows are decided before the look.
     pub fn look_soon(&mut self, cx: &Context) {
         self.next
@@ -46,13 +55,13 @@ impl Receipts {
     }
 }
 
-/// What a term knows of a member that an earlier one had too.
+/// Who speaks for a member.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Witness {
     /// The member speaks for itself.
     #[default]
     Own,
-    /// It has said nothing in this term, and the log has a receipt of it.
+    /// The log has a receipt of it, and it has yet to answer a request to say that again.
     Unheard,
     /// That has been taken for its report.
     Recalled,
@@ -78,7 +87,7 @@ impl MemberView {
             == (self.routed, self.receives, self.sends)
     }
 
-    /// It is back, so nothing rests on its receipt any more.
+    /// It is back, or has more to do, so nothing rests on its receipt any more.
     pub(super) fn hear_from(&mut self) {
         if std::mem::take(&mut self.witness) == Witness::Recalled {
             self.saved = Default::default();
@@ -174,14 +183,17 @@ impl Crew {
             return;
         }
         let mut receipts = receipts_in(log, self.shared);
+        let retold = self.gathering.as_ref().is_some_and(|it| it.restarted);
         for (host, (_, read)) in self.deal(log, record, |host| hosts.binary_search(&host).is_ok()) {
             let (Some(at), Some(receipt)) = (self.find(host), receipts.remove(&host)) else {
                 continue;
             };
             let (member, finish) = (&mut self.members[at], receipt.finish);
             member.witness = Witness::Own;
-            let has_no_order = member.brief_serial == Some(member.busy_serial);
-            if has_no_order && member.fits(&finish) && has_readings(&receipt, &read) {
+            if member.fits(&finish)
+                && has_readings(&receipt, &read)
+                && (!retold || has_all_flows(&receipt))
+            {
                 (member.saved, member.opened) = (finish.saved, finish.opened);
                 (member.content, member.reopened) = (Some(finish.content), finish.reopened);
                 // It may have had other bytes since.
@@ -212,6 +224,12 @@ fn receipts_in(log: &Log, len: u32) -> BTreeMap<HostId, Receipt> {
     let stands = |it: &Receipt| it.finish.saved.flows > 0 && it.summands.before == 0;
     let receipts = all.into_values().map(|it| it.1).filter(stands);
     receipts.map(|it| (it.host, it)).collect()
+}
+
+/// Whether its summands are those of all its flows, and no others.
+fn has_all_flows(receipt: &Receipt) -> bool {
+    let parts = receipt.summands.parts.iter().map(|part| part.1);
+    parts.fold(Digest::default(), Digest::plus) == receipt.finish.content
 }
 
 /// Whether it shows the bytes that readers have had. It has no digest of a wide source's flow.

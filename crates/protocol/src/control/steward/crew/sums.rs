@@ -22,7 +22,7 @@ pub struct Gathering {
     sums: SmallMap<FlowId, Digest>,
     total: Digest,
     /// Receivers have been asked for all flows, so no sender is awaited.
-    restarted: bool,
+    pub restarted: bool,
     /// A share has been sent again or moved since the totals last agreed.
     is_in_doubt: bool,
     /// When to give up waiting for what senders have yet to say.
@@ -147,7 +147,9 @@ impl Crew {
             (gathering.restarted, gathering.is_in_doubt) = (true, false);
             gathering.receipts.start_again();
             for member in &mut self.members {
+                let witness = gathering.receipts.witness_of(member);
                 member.rouse_to_answer(cx);
+                member.witness = witness;
                 member.order(cx, ticket, Order::Retell);
                 // A receiver has work left until it has answered.
                 (member.told, member.saved) = Default::default();
