@@ -10,6 +10,6 @@
 That alone would open the gate when this host has left the list and others have yet to, so each host also names the removed ones that it still counts.
 
 **Cost.** After two hosts or a rack are removed, the next drain waits out the retention time. Three hosts that drain together wait until one drain is cancelled, unless they share a rack or the cluster is large.
-A rack whose name is newer than the retention time does not yet count as one: `checks/maintenance.py` drained such a rack, and now waits for only two of its three hosts. Hosts of 0.3.0 name no removed hosts.
+A rack whose name is newer than the retention time does not yet count as one: `checks/maintenance.py` drained such a rack, and now waits for only two of its three hosts. Hosts of 0.3.0 name no removed hosts. Hosts have since come to [tell their whole lists](drain-passes-while-others-count-small-list.md).
 
 **Tests.** `tests/faults/wrong/drain_forgets_removed_and_leaving_hosts.py`, also with `--together`, and those in `operator/drain.rs`.

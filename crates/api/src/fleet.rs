@@ -43,16 +43,19 @@ pub struct Vitals {
     pub clock_micros: u64,
     /// A digest of its host list.
     pub host_list: String,
+    /// A digest of the list before that, while coflows need a quorum under both.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous_list: Option<String>,
+    /// Those lists in full, the present one first. Only a draining host asks for them, and of one
+    /// host among those that count the same.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<Vec<ListedHost>>,
     pub draining: bool,
     pub disk_bound: bool,
     /// Why it can write no flow bytes.
     pub disk_fault: Option<String>,
     pub live_coflows: u64,
     pub handovers_left: u64,
-    /// The hosts that have been taken off its list, and still count as keepers that are down.
-    #[schema(value_type = Vec<u16>)]
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub removed_hosts: Vec<HostId>,
     pub stored_bytes: u64,
     pub free_bytes: u64,
     pub link_bytes_per_s: u64,
@@ -65,6 +68,23 @@ pub struct Vitals {
     pub slow_hosts: Vec<HostId>,
     /// Limits of the machine that it has met and is working around.
     pub warnings: Vec<String>,
+}
+
+impl Vitals {
+    /// Equal for hosts that count the same lists.
+    pub fn list_digests(&self) -> (&str, Option<&str>) {
+        (&self.host_list, self.previous_list.as_deref())
+    }
+}
+
+/// An entry of a host list, as far as it decides which hosts keep a coflow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListedHost {
+    #[schema(value_type = u16)]
+    pub host: HostId,
+    /// The lowest host of its rack.
+    #[schema(value_type = u16)]
+    pub rack: HostId,
 }
 
 /// Which coflows to find.

@@ -31,10 +31,6 @@ pub struct HostInfo {
     pub kept_coflows: u64,
     /// Records still to pass to other keepers, after a drain or a change of the host list.
     pub handovers_left: u64,
-    /// The host list before this one, while coflows need a quorum under that too. Only operators
-    /// are told it, by a host that is draining.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub previous_hosts: Vec<PreviousHost>,
     pub calls_in_progress: u64,
     /// Peers that this host has keys for, having talked to them lately.
     pub peers_connected: u64,
@@ -126,16 +122,6 @@ pub struct Peer {
     pub host: HostId,
     /// Its UDP address, as `ip:port`.
     pub address: String,
-}
-
-/// An entry of the host list before the present one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct PreviousHost {
-    #[schema(value_type = u16)]
-    pub host: HostId,
-    /// The lowest host of its rack.
-    #[schema(value_type = u16)]
-    pub rack: HostId,
 }
 
 /// Whether the daemon can read what lies under its roots.

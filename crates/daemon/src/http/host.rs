@@ -7,8 +7,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tagflow_api::{Code, Counters, HostInfo, Peer, PreviousHost, Queued, Survey, limits};
-use tagflow_protocol::control::Roster;
+use tagflow_api::{Code, Counters, HostInfo, Peer, Queued, Survey, limits};
 use tagflow_protocol::{MILLISECOND, request};
 use utoipa::IntoParams;
 
@@ -68,9 +67,6 @@ pub async fn host(
         live_coflows: snapshot.control.coflows_joined,
         kept_coflows: snapshot.control.coflows_kept,
         handovers_left: snapshot.control.handovers_left,
-        previous_hosts: (snapshot.previous_list.as_ref())
-            .filter(|_| caller.operator && snapshot.control.draining)
-            .map_or(Vec::new(), previous_hosts),
         calls_in_progress: snapshot.control.calls_in_progress,
         peers_connected: snapshot.sealing.peers,
         peers_silent: snapshot.control.peers_silent,
@@ -105,14 +101,6 @@ pub fn long_answer(
     let share = app.bodies.keep(connection.client(), json.capacity())?;
     let kind = [(header::CONTENT_TYPE, "application/json")];
     Ok((kind, holding(json.into(), share)).into_response())
-}
-
-fn previous_hosts(list: &Roster) -> Vec<PreviousHost> {
-    let entry = |&host| PreviousHost {
-        host,
-        rack: list.rack_of(host),
-    };
-    list.hosts.iter().map(entry).collect()
 }
 
 fn counters(snapshot: &Snapshot) -> Counters {

@@ -4,8 +4,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use aws_lc_rs::digest::{Context, SHA256};
 use futures_util::{StreamExt, stream};
-use tagflow_api::{Found, Search, Vitals, limits};
+use tagflow_api::{Found, ListedHost, Search, Vitals, limits};
 use tagflow_protocol::CoflowId;
+use tagflow_protocol::control::Roster;
 use tagflow_protocol::request::{
     Call, Caller, Code, Error, Interview, Listed, Note, Request, Response, Selection,
 };
@@ -57,7 +58,8 @@ pub async fn interview(app: &App, step: Interview) -> Result<Note, Error> {
 
 async fn answer(app: &App, question: &str) -> Result<String, Refusal> {
     let text = match serde_json::from_str(question) {
-        Ok(Question::Vitals) => serde_json::to_string(&vitals(app).await?),
+        Ok(Question::Vitals) => serde_json::to_string(&vitals(app, false).await?),
+        Ok(Question::VitalsWithLists) => serde_json::to_string(&vitals(app, true).await?),
         Ok(Question::Search(search)) => serde_json::to_string(&find(app, &search).await?),
         Err(error) => {
             tracing::warn!(%error, "a later version has asked what this one cannot answer");
@@ -67,7 +69,7 @@ async fn answer(app: &App, question: &str) -> Result<String, Refusal> {
     Ok(text.expect("the API's types are plain JSON"))
 }
 
-async fn vitals(app: &App) -> Result<Vitals, Refusal> {
+async fn vitals(app: &App, with_lists: bool) -> Result<Vitals, Refusal> {
     let (before, start) = (app.engine.snapshot(0).await?, Instant::now());
     let slow_hosts = metrics::accounts(app).await?.slow_hosts;
     sleep(SAMPLE).await;
@@ -76,18 +78,22 @@ async fn vitals(app: &App) -> Result<Vitals, Refusal> {
         (count(&now).saturating_sub(count(&before)) as f64 / seconds) as u64
     };
     let list = app.engine.hosts();
-    let previous = now.previous_list.iter().flat_map(|it| it.hosts.iter());
-    let removed = previous.copied().filter(|&host| list.get(host).is_none());
+    let previous = now.previous_list.as_ref().map(entries);
+    let line = |it: &ListedHost| format!("{} {}\n", it.host, it.rack);
+    let previous_list = previous.as_ref().map(|all| digest_of(all.iter().map(line)));
+    let present = || entries(&Roster::new(list.ids(), list.racks()));
+    let lists = with_lists.then(|| [present()].into_iter().chain(previous).collect());
     Ok(Vitals {
         version: env!("CARGO_PKG_VERSION").into(),
         uptime_ms: now.uptime.as_millis() as u64,
         clock_micros: clock().as_micros() as u64,
         host_list: digest(&list),
+        previous_list,
+        lists: lists.unwrap_or_default(),
         draining: now.control.draining,
         disk_bound: before.disk_bound && now.disk_bound,
         live_coflows: now.control.coflows_joined,
         handovers_left: now.control.handovers_left,
-        removed_hosts: removed.collect(),
         stored_bytes: now.store.disk_bytes,
         free_bytes: now.store.free_bytes,
         link_bytes_per_s: app.engine.config().link.bytes_per_s(),
@@ -100,6 +106,14 @@ async fn vitals(app: &App) -> Result<Vitals, Refusal> {
     })
 }
 
+fn entries(list: &Roster) -> Vec<ListedHost> {
+    let entry = |&host| ListedHost {
+        host,
+        rack: list.rack_of(host),
+    };
+    list.hosts.iter().map(entry).collect()
+}
+
 pub fn clock() -> Duration {
     let now = SystemTime::now().duration_since(UNIX_EPOCH);
     now.unwrap_or_default()
@@ -107,11 +121,15 @@ pub fn clock() -> Duration {
 
 /// The same for lists that differ only in their comments, spaces and order.
 pub fn digest(list: &HostList) -> String {
-    let mut digest = Context::new(&SHA256);
-    for entry in list.entries() {
+    digest_of(list.entries().iter().map(|entry| {
         let rack = list.racks().get(&entry.host).map_or("", String::as_str);
-        digest.update(format!("{entry} {rack}\n").as_bytes());
-    }
+        format!("{entry} {rack}\n")
+    }))
+}
+
+fn digest_of(lines: impl Iterator<Item = String>) -> String {
+    let mut digest = Context::new(&SHA256);
+    lines.for_each(|line| digest.update(line.as_bytes()));
     hex::encode(&digest.finish().as_ref()[..4])
 }
 
