@@ -459,3 +459,85 @@ fn a_lone_host_votes_on_no_older_id_while_a_disk_is_missing() {
     cluster.on(0, |host, _| host.handle_all_disks_read());
     assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 9]);
 }
+
+/// Six hosts, of which the first is dead, have grown to ten, and the previous list has had its time.
+fn grown_beside_a_dead_host() -> Cluster {
+    let mut cluster = brisk(6);
+    admit(&mut cluster, 1);
+    cluster.kill(0);
+    grow_without_host_0(&mut cluster, 10);
+    cluster.sleep(200 * SECOND);
+    cluster
+}
+
+fn grow_without_host_0(cluster: &mut Cluster, size: HostId) {
+    let was = cluster.list.len() as HostId;
+    cluster.list = (0..size).collect();
+    for host in 1..was {
+        let list = cluster.list.clone();
+        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+    }
+    (was..size).for_each(|host| cluster.boot(host));
+    await_handovers(cluster);
+}
+
+/// How many of 100 IDs that a client has made are refused.
+fn refused_own_ids(cluster: &mut Cluster) -> usize {
+    let ids = Vec::from_iter((0..100).map(|_| cluster.id()));
+    let answers = ask(cluster, 1, &ids, open());
+    answers.iter().filter(|it| it.is_err()).count()
+}
+
+#[test]
+fn hosts_added_beside_a_dead_one_refuse_no_id_once_the_previous_list_has_had_its_time() {
+    let mut cluster = grown_beside_a_dead_host();
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+    for host in 1..10 {
+        cluster.boot(host);
+        cluster.sleep(7 * SECOND);
+        assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+    }
+    cluster.sleep(200 * SECOND);
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+}
+
+#[test]
+fn that_list_goes_once_the_dead_host_is_back_though_another_has_died() {
+    for other_dies in [false, true] {
+        let mut cluster = brisk(6);
+        cluster.kill(0);
+        grow_without_host_0(&mut cluster, 10);
+        if other_dies {
+            cluster.kill(5);
+        }
+        cluster.sleep(200 * SECOND);
+        cluster.boot(0);
+        cluster.sleep(200 * SECOND);
+        assert!((cluster.hosts.values()).all(|host| host.previous_list().is_none()));
+        assert_eq!(refused_own_ids(&mut cluster), 0);
+    }
+}
+
+#[test]
+fn removing_the_dead_host_ends_the_need_for_that_list() {
+    let mut cluster = grown_beside_a_dead_host();
+    change_list(&mut cluster, 1..10);
+    await_handovers(&mut cluster);
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+    cluster.sleep(200 * SECOND);
+    assert!((cluster.hosts.values()).all(|host| host.previous_list().is_none()));
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+}
+
+/// An open bug. See `journal/bugs/hosts-added-beside-dead-one-refuse-ids.md`.
+#[test]
+#[should_panic(expected = "refused after the second change")]
+fn a_second_change_beside_a_dead_host_refuses_no_id() {
+    let mut cluster = grown_beside_a_dead_host();
+    grow_without_host_0(&mut cluster, 11);
+    assert_eq!(
+        refused_own_ids(&mut cluster),
+        0,
+        "refused after the second change"
+    );
+}

@@ -297,6 +297,24 @@ impl Keeper {
         }
     }
 
+    /// An answer to no question, from which the peer learns which lists this host counts.
+    pub(super) fn show_lists(&self, cx: &mut Context, peer: HostId) {
+        let hello = Hello {
+            want: Want::Receipt,
+            number: 0,
+            list: cx.placement().digests().current,
+            lacks_list: false,
+            old_until_ms: None,
+        };
+        let question = Question {
+            hello,
+            vouches: false,
+            whole: false,
+            held_back_ms: 0,
+        };
+        self.welcome(cx, peer, question);
+    }
+
     pub(super) fn welcome(&self, cx: &mut Context, from: HostId, question: Question) {
         let (hello, want) = (question.hello, question.hello.want);
         let same = hello.list == cx.placement().digests().current;

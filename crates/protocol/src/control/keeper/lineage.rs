@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::Keeper;
+use super::membership::previous_list_time;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::message::Welcome;
@@ -18,18 +19,29 @@ pub struct Lineage {
     pub gap: bool,
     /// A peer has a list that this host has no place for, so it cannot close a peer's gap.
     incomplete: bool,
-    /// Once the previous list has had its time: the hosts that have passed on what they keep since, for
-    /// each list. Under the new one an answer is enough: hosts that were added together cannot vouch for
-    /// each other while any is dead, and had nothing to forget.
-    leaving: Option<[Recall; 2]>,
+    /// Once the previous list has had its time.
+    leaving: Option<Leaving>,
     /// The peers that have this list, no gap and no previous one, until those are most of the hosts.
     done: BTreeSet<HostId>,
     most_are_done: bool,
 }
 
+/// The hosts that have passed on what they keep, since this one began to leave the previous list.
+#[derive(Default)]
+struct Leaving {
+    /// Each counts as vouching.
+    answered: Recall,
+    /// Only those that have forgotten nothing do.
+    whole: Recall,
+    /// The list stays only because too few hosts of the new one are whole.
+    is_held: bool,
+    /// The peers that first answered while it was. They were down, and would count it for its whole time again.
+    returned: Vec<HostId>,
+}
+
 impl Lineage {
     pub fn lacks_answer(&self, peer: HostId) -> bool {
-        (self.leaving.as_ref()).is_some_and(|[new, _]| new.lacks_answer(peer))
+        (self.leaving.as_ref()).is_some_and(|it| it.whole.lacks_answer(peer))
     }
 
     pub fn on_new_list(&mut self) {
@@ -133,7 +145,11 @@ impl Keeper {
     /// Every register should have moved by now. One whose keepers under either list have been down all this
     /// time has not, so the list counts until enough hosts of each have passed on what they keep.
     pub fn start_leaving_previous_list(&mut self, cx: &mut Context) {
-        self.catch_up.lineage.leaving.get_or_insert_default();
+        let leaving = self.catch_up.lineage.leaving.get_or_insert_default();
+        if std::mem::take(&mut leaving.is_held) {
+            // They may have recalled since.
+            leaving.whole.forget_unvouched();
+        }
         self.start_recall(cx);
     }
 
@@ -141,9 +157,12 @@ impl Keeper {
     pub(super) fn on_passed_on(&mut self, cx: &Context, peer: HostId, welcome: &Welcome) {
         let has_list = [welcome.lists.current, welcome.lists.previous]
             .contains(&cx.placement().digests().current);
-        if let Some([new, old]) = self.catch_up.lineage.leaving.as_mut().filter(|_| has_list) {
-            new.on_answer(peer, true);
-            old.on_answer(peer, welcome.whole);
+        if let Some(leaving) = self.catch_up.lineage.leaving.as_mut().filter(|_| has_list) {
+            if leaving.is_held && leaving.answered.lacks_answer(peer) {
+                leaving.returned.push(peer);
+            }
+            leaving.answered.on_answer(peer, true);
+            leaving.whole.on_answer(peer, welcome.whole);
         }
     }
 
@@ -151,19 +170,29 @@ impl Keeper {
         if self.boot.recall.is_whole() && !self.catch_up.lineage.incomplete {
             self.catch_up.lineage.set_gap(cx, false);
         }
-        let Some(recalls) = &self.catch_up.lineage.leaving else {
+        let Some(leaving) = &mut self.catch_up.lineage.leaving else {
             return;
         };
         let covers = |((all, listed), recall): (_, &Recall)| recall.covers(cx.host(), &all, listed);
-        if !cx.placement().all_keepers().zip(recalls).all(covers) {
+        let lists = || cx.placement().all_keepers();
+        if !lists().zip([&leaving.answered, &leaving.whole]).all(covers) {
             return;
         }
+        // Hosts that were added together cannot vouch for each other, so beside a dead one they stay
+        // unsure of every new ID. Only the former keepers can then tell that one is unused.
+        leaving.is_held = !lists().zip([&leaving.whole]).all(covers);
         if self.catch_up.lineage.most_are_done {
             // What it has yet to hand over is stale.
             self.set_previous_list(cx, None);
             self.catch_up.lineage.set_gap(cx, false);
+        } else if leaving.is_held {
+            cx.hasten_timer(Timer::PreviousList, cx.now() + previous_list_time(cx));
         } else if self.handovers.is_empty() {
+            let returned = std::mem::take(&mut leaving.returned);
             self.forget_previous_list(cx);
+            returned
+                .into_iter()
+                .for_each(|peer| self.show_lists(cx, peer));
         } else {
             cx.hasten_timer(Timer::PreviousList, cx.now() + cx.config().host_timeout);
         }

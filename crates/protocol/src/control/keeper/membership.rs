@@ -3,9 +3,14 @@
 use super::Keeper;
 use super::catch_up::FEW_HOSTS;
 use super::supply::Pass;
+use crate::Nanos;
 use crate::control::Roster;
 use crate::control::context::{Context, Records, Settings, Timer};
 use crate::control::disk::{self, Key};
+
+pub(super) fn previous_list_time(cx: &Context) -> Nanos {
+    cx.config().retention.max(10 * cx.config().host_timeout)
+}
 
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, list: Roster) {
@@ -69,7 +74,7 @@ impl Keeper {
         self.store_lists(cx);
         self.catch_up.lineage.stop_leaving();
         self.passes.values_mut().for_each(Pass::restart);
-        let wait = cx.config().retention.max(10 * cx.config().host_timeout);
+        let wait = previous_list_time(cx);
         let at = cx.placement().previous().map(|_| cx.now() + wait);
         cx.set_timer(Timer::PreviousList, at);
     }
