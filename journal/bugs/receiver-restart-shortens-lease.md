@@ -8,10 +8,11 @@
 
 **Fix.** The steward adds that eighth to the lease of a coflow with flows. That needs no state, and covers a receiver that never returns.
 
-To start afresh at a receiver's restart would miss a dead one. And among a thousand receivers, a lease of a day might never end.
+I first thought that enough. But the first read after a quiet time is told at once, and a cut of half a second before the restart lost it, with most of the lease. So the lease also starts afresh whenever a member needs its share again.
 
-**Cost.** Such a lease runs an eighth longer: the default one fails a coflow after 11¼ minutes.
+**Cost.** Such a lease runs an eighth longer: the default one fails a coflow after 11¼ minutes. A coflow does not lapse while one of its hosts restarts in every lease, as may happen with a thousand hosts and a lease of a day.
+A note of reads on the receiver's disk would end that, for a synced write before such reads.
 
-**Left.** A receiver that is cut off for longer than that eighth, serves reads, and stops before the cut ends, has told nobody of them. If it is dead, nobody can know. If it returns, a note on its disk would tell, at the cost of a synced write before such reads. That was not built.
+**What has no fix.** A receiver that serves a read while it is cut off, and never returns, has told nobody. To wait for the steward first would end reading with no quorum.
 
-**Tests.** `leases::a_read_renews_the_lease_though_its_host_stops_before_it_says_so` fails without the fix. `a_lease_starts_afresh_however_late_its_steward_loses_the_quorum` and `a_vanished_client_leaves_nothing_and_its_id_expires` now count their times from the later end.
+**Tests.** `leases::a_read_renews_the_lease_though_its_host_stops_before_it_says_so` and `so_does_a_read_at_a_host_that_is_cut_off_until_it_restarts` fail without the fix. `a_lease_starts_afresh_however_late_its_steward_loses_the_quorum` and `a_vanished_client_leaves_nothing_and_its_id_expires` now count their times from the later end.

@@ -152,6 +152,24 @@ fn a_read_renews_the_lease_though_its_host_stops_before_it_says_so() {
 }
 
 #[test]
+fn so_does_a_read_at_a_host_that_is_cut_off_until_it_restarts() {
+    let mut cluster = Cluster::new(12);
+    for id in [(); 10].map(|()| cluster.id()) {
+        cluster.ok(0, id, leased(48_000));
+        cluster.sleep(10 * SECOND);
+        cut_off(&mut cluster, 2);
+        cluster.sleep(SECOND / 2);
+        let read = cluster.call(2, id, locate(0, 0));
+        assert!(matches!(read, Response::Located { .. }), "{read:?}");
+        cluster.boot(2);
+        cluster.network.cuts.clear();
+        cluster.sleep(47 * SECOND);
+        let status = cluster.ok(0, id, Call::Status);
+        assert!(!status.released, "the lease ran short");
+    }
+}
+
+#[test]
 fn no_one_else_can_keep_a_lease() {
     let mut cluster = Cluster::new(6);
     let id = cluster.id();

@@ -172,8 +172,9 @@ impl Steward {
                 (self.lease.callers).edit(|all| all.insert(held.from, position));
             }
         }
+        // A member that needs its share again may have forgotten a read.
+        let is_renewed = (self.held.iter()).any(|it| it.renews || matches!(it.hold, Hold::Rejoin));
         // A term that takes over gathers its crew once its first write is chosen.
-        let is_renewed = self.held.iter().any(|held| held.renews);
         let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(length);
         let is_found = |crew: &Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
         if is_renewed || !self.crew.as_ref().is_some_and(is_found) {
