@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After the last release no host holds a coflow, a byte or a reservation.
 Host 0 dies during a submission that has no quorum yet, but whose flow host 1 has saved. Host 1 restarts with a damaged journal (not with --control).
-The client repeats its submission, which completes, and releases it. The host timeout is 3 s."""
+The client repeats its submission, which completes, and releases it. The host timeout is 3 s.
+With --sender-too the draft's sender restarts as well, before the release."""
 
 import glob
 import os
@@ -37,6 +37,10 @@ with rig.Cluster(6) as c:
         c.start(host)
     assert c.call(2, "PUT", url, manifest)[0] == 200
     assert c.outcome(2, url, 20) == "complete"
+    if "--sender-too" in sys.argv:
+        time.sleep(5)
+        c.kill(2)
+        c.start(2)
     assert c.call(2, "DELETE", url)[0] == 200
     time.sleep(20)
     items = c.call(1, "GET", "/v1/coflows")[1]

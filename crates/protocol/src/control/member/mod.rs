@@ -38,7 +38,7 @@ pub use self::room::Reservation;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::state::{Admission, Tie};
-use self::unclaimed::Unclaimed;
+use self::unclaimed::{Refused, Unclaimed};
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key};
 use super::footprint::Weights;
@@ -58,6 +58,7 @@ pub struct Members {
     tickets: BTreeMap<CoflowId, SmallVec<[Ticket; 1]>>,
     all: Resources,
     unclaimed: Unclaimed,
+    refused: Refused,
     /// Since when the disk has had less free than is promised.
     short_since: Option<Nanos>,
 }
