@@ -54,6 +54,19 @@ Only the memory lies wholly outside 0.3.0's range. One read and the small stage'
 
 The small stage's median is 3% worse, and its p99 beside a giant 9%. Both lie wholly outside 0.3.0's range.
 
+`tagflow bench --only small-flows,small-stage --mtu 9000 --runs 1`, at 971851d, after the new rules for open sources and leases:
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| A small stage, p50 in ms | 4.30, 4.38, 4.67 | 4.50, 4.67, 4.89 |
+| Its p99 | 9.46, 7.90, 8.49 | 8.84, 8.85, 8.98 |
+| Beside a giant, p50 | 14.8, 16.3, 15.4 | 13.9, 15.9, 16.8 |
+| Its p99 | 26.4, 26.0, 28.4 | 25.8, 25.1, 29.2 |
+| Small flows a second | 39,448, 36,522, 31,079 | 32,900, 30,592, 32,526 |
+| Listed flows a second | 28,804, 27,490, 24,713 | 28,005, 25,419, 24,961 |
+
+The small stage's median is 7% worse, and was worse in each pair. The median rate of small flows is 11% lower, within 0.3.0's range.
+
 ## The real rack
 
 At 00a25ca, on the file that 0.3.0 generated. All 300 stages completed in each run, and every byte was right.
@@ -71,6 +84,17 @@ At 00a25ca, on the file that 0.3.0 generated. All 300 stages completed in each r
 | The daemons' CPU, s | 152, 149, 149 | 165, 157, 160 |
 
 The mean is within 0.5%, and the daemons take 7% more CPU.
+
+The same at 88defcc, where stewards also write receipts:
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| Mean, ms | 567, 568, 568 | 571, 570, 570 |
+| p99, s | 7.80, 7.84, 7.81 | 7.85, 7.84, 7.85 |
+| Control bytes on the worst link, % | 0.73, 0.77, 0.78 | 0.73, 0.79, 0.76 |
+| The daemons' CPU, s | 151, 146, 145 | 164, 158, 169 |
+
+The mean is still within 0.5%, and the daemons take 12% more CPU.
 
 ## Spark
 
