@@ -541,3 +541,98 @@ fn a_second_change_beside_a_dead_host_refuses_no_id() {
         "refused after the second change"
     );
 }
+
+/// A cluster grows twice and completes coflows. Then the added hosts are down, and all old ones but the
+/// last are restored with their disks and host lists from before. Returns the coflows that some keeper remembers.
+fn restored_beside_an_intact_host(size: HostId) -> (Cluster, Vec<CoflowId>) {
+    let mut cluster = brisk(size);
+    cluster.sleep(SECOND);
+    let backup = cluster.disks.clone();
+    for size in [size + 6, size + 12] {
+        change_list(&mut cluster, 0..size);
+        await_handovers(&mut cluster);
+    }
+    let mut ids = complete(&mut cluster, 100);
+    let has = |disk: &Disk, id: &CoflowId| (disk.records.keys()).any(|key| key.ends_with(&id.0));
+    ids.retain(|id| cluster.disks.range(size - 1..).any(|it| has(it.1, id)));
+    ((0..size - 1).chain(size..size + 12)).for_each(|host| cluster.kill(host));
+    cluster.list = (0..size).collect();
+    for host in 0..size - 1 {
+        cluster.disks.insert(host, backup[&host].clone());
+        cluster.boot(host);
+    }
+    cluster.sleep(3 * SECOND);
+    (cluster, ids)
+}
+
+#[track_caller]
+fn assert_none_is_denied(cluster: &mut Cluster, ids: &[CoflowId]) {
+    for call in [Call::Status, open()] {
+        for answer in ask(cluster, 0, ids, call) {
+            let is_right = matches!(
+                answer,
+                Ok(Some(Verdict::Complete)) | Err(Code::Unavailable | Code::Conflict)
+            );
+            assert!(is_right, "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn hosts_restored_with_an_old_list_deny_no_coflow_while_one_of_that_list_knows_better() {
+    for size in [6, 12] {
+        let (mut cluster, ids) = restored_beside_an_intact_host(size);
+        assert_none_is_denied(&mut cluster, &ids);
+        // They take up the present list by reloads, which pass over the one between.
+        cluster.list = (0..size + 12).collect();
+        for host in 0..size - 1 {
+            let list = cluster.list.clone();
+            (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+            cluster.sleep(SECOND);
+        }
+        assert_none_is_denied(&mut cluster, &ids);
+        change_list(&mut cluster, 0..size + 12);
+        cluster.sleep(30 * SECOND);
+        let answers = ask(&mut cluster, 0, &ids, Call::Status);
+        let wrong = answers
+            .iter()
+            .find(|it| **it != Ok(Some(Verdict::Complete)));
+        assert_eq!(wrong, None, "among {size}");
+    }
+}
+
+#[test]
+fn a_live_host_with_an_old_list_holds_up_no_restart_in_turn() {
+    let mut cluster = brisk(12);
+    cluster.list = (0..14).collect();
+    for host in 0..11 {
+        let list = cluster.list.clone();
+        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+    }
+    (12..14).for_each(|host| cluster.boot(host));
+    cluster.sleep(200 * SECOND);
+    for host in (0..14).filter(|&host| host != 11) {
+        cluster.boot(host);
+        cluster.sleep(7 * SECOND);
+        assert_eq!(cluster.hosts[&host].stats().handovers_left, 0);
+    }
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+}
+
+#[test]
+fn nor_a_cluster_that_it_starts_with_after_a_power_cut() {
+    let mut cluster = brisk(12);
+    let ids = complete(&mut cluster, 30);
+    cluster.kill(11);
+    let backup = cluster.disks[&11].clone();
+    change_list(&mut cluster, 0..14);
+    cluster.sleep(200 * SECOND);
+    power_cut(&mut cluster, 0);
+    (0..14).filter(|&h| h != 11).for_each(|h| cluster.boot(h));
+    cluster.disks.insert(11, backup);
+    cluster.list = (0..12).collect();
+    cluster.boot(11);
+    cluster.sleep(7 * SECOND);
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+    assert!((ask(&mut cluster, 0, &ids, Call::Status).iter()).all(Result::is_ok));
+}

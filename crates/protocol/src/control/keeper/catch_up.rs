@@ -331,7 +331,7 @@ impl Keeper {
             number: hello.number,
             list: other.filter(|_| hello.lacks_list).cloned(),
             lists: cx.placement().digests(),
-            gap: self.catch_up.lineage.gap,
+            gap: self.has_gap(cx),
             mark: self.archive.mark(),
             in_use: self.kept() > 0 || has_tombstones,
             accepts: self.catch_up.accepted || (has_past && !self.is_newcomer()),

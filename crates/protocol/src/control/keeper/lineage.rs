@@ -90,9 +90,29 @@ impl Keeper {
     pub(super) fn can_place(&self, cx: &Context, id: CoflowId) -> bool {
         // Peers with other lists have passed the register only to those that keep it now.
         let is_keeper = || cx.placement().keepers(id).hosts.contains(&cx.host());
-        !self.catch_up.lineage.gap
+        !self.has_gap(cx)
             || self.boot.has_issued(id)
             || (self.boot.recall.is_whole() && is_keeper())
+    }
+
+    pub(super) fn has_gap(&self, cx: &Context) -> bool {
+        self.catch_up.lineage.gap || self.is_contradicted(cx)
+    }
+
+    /// A host whose list was contradicted may pass over others on its way to the next, like one that
+    /// starts with another list. Call it before the list changes.
+    pub(super) fn keep_gap_if_contradicted(&mut self, cx: &mut Context) {
+        if self.is_contradicted(cx) {
+            self.catch_up.lineage.set_gap(cx, true);
+            for (&id, copy) in self.copies.iter_mut().filter(|it| it.1.placed) {
+                copy.placed = false;
+                copy.store_slot(cx, id, None);
+            }
+        }
+    }
+
+    pub(super) fn is_contradicted(&self, cx: &Context) -> bool {
+        (self.boot.recall).is_contradicted(|peer| cx.placement().contains(peer))
     }
 
     /// Whether this is a new cluster, in which no other list can have had other keepers for a client's

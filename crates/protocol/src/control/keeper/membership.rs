@@ -14,6 +14,7 @@ pub(super) fn previous_list_time(cx: &Context) -> Nanos {
 
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, list: Roster) {
+        self.keep_gap_if_contradicted(cx);
         cx.change_list(list);
         self.catch_up.lineage.on_new_list();
         self.stop_asking_unlisted(cx);

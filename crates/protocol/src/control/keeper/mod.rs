@@ -326,7 +326,7 @@ impl Keeper {
             },
             marked: self.archive.floor_for(cx, id).is_some(),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
-            placed: copy.placed || self.can_place(cx, id),
+            placed: (copy.placed && !self.is_contradicted(cx)) || self.can_place(cx, id),
         };
         ToSteward::Promise(ballot, promise)
     }
