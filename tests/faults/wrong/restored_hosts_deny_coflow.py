@@ -24,7 +24,11 @@ with Cluster(6) as c, ThreadPoolExecutor(40) as pool:
     )
     time.sleep(2)
     for host in range(6):
-        shutil.copytree(c.home(host) + "/data", c.home(host) + "/backup")
+        shutil.copytree(
+            c.home(host) + "/data",
+            c.home(host) + "/backup",
+            ignore=shutil.ignore_patterns("reached-*"),
+        )
     shutil.copy(c.dir + "/c/hosts.txt", c.dir + "/backup.txt")
     for added in (range(6, 9), range(9, 12)):
         with open(c.dir + "/addresses", "a") as out:
