@@ -261,7 +261,11 @@ impl Owner {
     /// Puts an earlier state on a disk, and excuses the flows that have bytes only in the later.
     fn restore(&mut self, at: usize, earlier: Image) {
         let later = self.disks[at].state().image();
-        let is_gone = |piece: &[u8]| has_frame_of(&later, piece) && !has_frame_of(&earlier, piece);
+        // A compaction may have moved it into the middle of a frame.
+        let has = |piece: &[u8]| {
+            (later.values()).any(|it| it.durable.windows(32).any(|at| at == &piece[..32]))
+        };
+        let is_gone = |piece: &[u8]| has(piece) && !has_frame_of(&earlier, piece);
         for source in &mut self.sources {
             let is_single = source.sent_bytes == source.flow.meta.length;
             source.confirmed &= is_single && !source.bytes().chunks(PIECE as usize).any(is_gone);
