@@ -4,6 +4,7 @@
 //! *rushes* it as it starts and as it ends: lower priorities stop, which lets the queues drain. That
 //! can idle a link, so it has a budget. In between, and for a while after, they keep the queues short.
 //! The senders that hold such a host's credit do the same, since their bytes are the next in its queue.
+//! So do a few that wait for it, since a crawling host has credit out with very few.
 //! `journal/tenants.md` has the reasons for the constants.
 
 use crate::transport::config::Config;

@@ -168,7 +168,7 @@ pub enum Frame {
     },
     /// To a rack-mate, about the link to the core or the one from it.
     Usage(Side, UsageFields),
-    /// To a sender that holds credit: its receiver has begun to rush a coflow of this priority.
+    /// To a sender that holds or awaits credit: its receiver has begun to rush a coflow of this priority.
     MakeWay {
         priority: i8,
     },
