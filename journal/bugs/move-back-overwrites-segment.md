@@ -11,3 +11,4 @@
 **Left.** A crash, or a stop of 0.3.0, leaves no sign that the files were moved afterwards.
 
 **Test.** `a_directory_whose_segments_were_moved_away_does_not_take_their_names`. The tester's script has to catch a compaction, and is too slow to keep.
+`move_after_crash_reuses_segment_name.py` shows what is left, and is expected to fail. It needs no compaction: a crash just after any segment's first write leaves its number out of the journal.
