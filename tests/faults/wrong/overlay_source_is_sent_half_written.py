@@ -4,14 +4,17 @@
 The root is on overlayfs, as a container's files are. A finished, closed file of 256 MiB is submitted as `late`. Once that is answered and the sender has begun to read,
 a second run of the job rewrites half of the last 2 MiB in place, and the other half when the coflow has a verdict, or after 4 s. The coflow must fail, or have the old or the new bytes.
 With --paused the source is not `late`, and the sender is paused for a moment during its first pass. With --control the root is on ext4, and with --fuse on a file system that
-the daemon does not know. It needs root."""
+the daemon does not know, and with --ramfs on one that grants no leases. With --mapped the second run maps the file and closes it. It needs root."""
 
+import ctypes
+import mmap
 import os
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from rig import MIB, Cluster, finish
 
@@ -24,10 +27,23 @@ def bytes_read():
         return int(counts.readline().split()[1])
 
 
+def write_through_map(file):
+    """Python's own maps keep a descriptor."""
+    libc, size = ctypes.CDLL(None), ctypes.c_size_t(SIZE)
+    libc.mmap.restype = ctypes.c_void_p
+    at = libc.mmap(
+        None, size, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)
+    )
+    file.close()
+    return lambda data, offset: ctypes.memmove(at + offset, data, len(data))
+
+
 with Cluster(4) as c, ThreadPoolExecutor() as pool:
     if "--fuse" in sys.argv:
         os.mkdir(c.dir + "/real")
         subprocess.run(["bindfs", c.dir + "/real", c.root], check=True)
+    elif "--ramfs" in sys.argv:
+        subprocess.run(["mount", "-t", "ramfs", "none", c.root], check=True)
     elif "--control" not in sys.argv:
         for name in "lower", "upper", "work":
             os.mkdir(c.dir + "/" + name)
@@ -50,10 +66,15 @@ with Cluster(4) as c, ThreadPoolExecutor() as pool:
     url, status, body = call.result()
     assert status == 200, body
     with open(path, "r+b", buffering=0) as writer:
-        os.pwrite(writer.fileno(), NEW[:MIB], TAIL)
+        write = (
+            write_through_map(writer)
+            if "--mapped" in sys.argv
+            else partial(os.pwrite, writer.fileno())
+        )
+        write(NEW[:MIB], TAIL)
         sender.send_signal(signal.SIGCONT)
         c.outcome(2, url, 4)
-        os.pwrite(writer.fileno(), NEW[MIB:], TAIL + MIB)
+        write(NEW[MIB:], TAIL + MIB)
     end = c.outcome(2, url, 120)
     status, data = c.call(1, "GET", url + "/flows/0/0")
     subprocess.run(["umount", "--lazy", "--quiet", c.root], check=False)

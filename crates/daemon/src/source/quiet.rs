@@ -112,19 +112,23 @@ pub(super) fn is_old(meta: &Metadata) -> bool {
 }
 
 pub(super) fn lacks_writer(file: &File) -> Result<(), Unrest> {
-    static WARN: Once = Once::new();
+    static NO_RIGHT: Once = Once::new();
+    static NO_LEASES: Once = Once::new();
     // SAFETY: the descriptor is open, and this command takes an integer.
     let lease =
         |kind: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) } == 0;
     if lease(libc::F_RDLCK) {
         return lease(libc::F_UNLCK).then_some(()).ok_or(Unrest::Writer);
     }
-    match std::io::Error::last_os_error().raw_os_error() {
+    let error = std::io::Error::last_os_error();
+    match error.raw_os_error() {
         Some(libc::EAGAIN) => return Err(Unrest::Writer),
-        Some(libc::EACCES) => WARN.call_once(|| {
-            tracing::warn!("without CAP_LEASE, sources that other users own are read twice")
+        Some(libc::EACCES) => NO_RIGHT.call_once(|| {
+            tracing::warn!("without CAP_LEASE, sources that other users own are read twice, and their writers are not seen")
         }),
-        _ => {}
+        _ => NO_LEASES.call_once(|| {
+            tracing::warn!(%error, "a file system grants no leases, so its sources are read twice, and their writers are not seen")
+        }),
     }
     Err(Unrest::Unknown)
 }

@@ -136,6 +136,68 @@ fn a_call_waits_for_a_sender_that_is_getting_through_other_files_first() {
     assert!(is_sent(&mut cluster, id));
 }
 
+#[test]
+fn a_source_that_hangs_holds_its_call_only_briefly() {
+    let mut cluster = Cluster::new(6);
+    let mut batch = shuffle(&[3, 1], &[2]);
+    batch.groups[0].senders[0].host = 1;
+    cluster.queued.insert("data-3".into(), 15 * SECOND);
+    cluster.queued.insert("data-1".into(), 260 * MILLISECOND);
+    let id = cluster.id();
+    let request = cluster.start(0, id, whole(batch));
+    assert!(await_answer(&mut cluster, request) < 3_500 * MILLISECOND);
+    assert!(is_sent(&mut cluster, id));
+}
+
+#[test]
+fn a_blocked_source_does_not_hold_later_calls() {
+    for (hangs, most) in [(false, 50 * MILLISECOND), (true, 1_100 * MILLISECOND)] {
+        let mut cluster = Cluster::new(6);
+        match hangs {
+            true => cluster.queued.insert("data-1".into(), 50 * SECOND),
+            false => cluster.written.insert("data-1".into(), 11 * SECOND),
+        };
+        cluster.written.insert("data-3".into(), MILLISECOND);
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, add());
+        cluster.sleep(2 * SECOND);
+        for number in 1..4 {
+            let mut batch = shuffle(&[3], &[2]);
+            batch.groups[0].senders[0].host = 1;
+            let request = cluster.start(0, id, Call::Add { number, batch });
+            let waited = await_answer(&mut cluster, request);
+            assert!(waited < most, "{hangs}: {waited} ns");
+        }
+    }
+}
+
+#[test]
+fn the_wait_for_a_sender_starts_when_the_keepers_have_chosen_its_work() {
+    for (is_reroute, seconds) in [(false, 3), (true, 3), (false, 12), (true, 12)] {
+        let mut cluster = Cluster::new(6);
+        let id = cluster.id();
+        let call = if is_reroute {
+            cluster.hung.insert(3);
+            cluster.ok(0, id, whole(shuffle(&[3], &[2])));
+            rerun(0, 0, 3, 1)
+        } else {
+            cluster.ok(0, id, open());
+            add()
+        };
+        for path in ["data-1", "rerun"] {
+            cluster.written.insert(path.into(), 100 * MILLISECOND);
+        }
+        (2..6).for_each(|host| cluster.kill(host));
+        let request = cluster.start(0, id, call);
+        cluster.sleep(seconds * SECOND);
+        assert!(cluster.take_reply(request).is_none());
+        (2..6).for_each(|host| cluster.boot(host));
+        await_answer(&mut cluster, request);
+        assert!(is_sent(&mut cluster, id), "{is_reroute}, {seconds} s");
+    }
+}
+
 /// A known issue.
 #[test]
 #[should_panic = "it waits for its writer"]

@@ -92,6 +92,34 @@ fn the_writer_of_a_file_or_its_index_is_found_however_old_its_times() {
 }
 
 #[test]
+fn a_writer_of_a_file_that_gives_no_bytes_has_digests_taken_too() {
+    for (name, cut) in [("in/index", 4), ("in/data", 0)] {
+        let mut disk = Disk::new();
+        disk.write("in/data", "0123456789");
+        disk.write_index("in/index", &[0, cut, 2 * cut]);
+        let _writer = fs::File::options()
+            .write(true)
+            .open(disk.path(name))
+            .unwrap();
+        for (source, parts) in cut_sources(&disk) {
+            let digests = disk.open(source, parts).unwrap().info().digests;
+            assert_eq!(digests.len(), parts as usize, "{name}");
+        }
+    }
+}
+
+#[test]
+fn what_follows_an_extent_is_of_its_version_only_if_the_file_is_closed() {
+    let mut disk = Disk::new();
+    let path = disk.write("in/a", "0123456789");
+    let source = disk.extents(&[("in/a", 2, Some(3))], None);
+    let mut length = || disk.open(source.clone(), 1).unwrap().files[0].length;
+    assert_eq!(length(), 10);
+    let _writer = fs::File::options().write(true).open(path).unwrap();
+    assert_eq!(length(), 5);
+}
+
+#[test]
 fn a_reload_stops_an_open_source_only_if_it_takes_something_from_its_tenant() {
     let mut disk = Disk::new();
     fs::create_dir(disk.path("in/a")).unwrap();

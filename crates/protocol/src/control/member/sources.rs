@@ -229,6 +229,7 @@ impl Sources {
         start: Option<u32>,
         again: bool,
     ) {
+        self.pass_over_blocked(cx);
         for sends in part.sends {
             for feed in sends.feeds {
                 let flow = FlowId {
@@ -267,6 +268,16 @@ impl Sources {
         }
     }
 
+    /// A source that has outlasted its own call's wait, as for a writer, must not hold up later calls.
+    fn pass_over_blocked(&mut self, cx: &Context) {
+        let Some(own) = self.own.made() else { return };
+        let is_over =
+            |it: &Source| it.call.is_none() && it.named_at + cx.link().patience() <= cx.now();
+        while (own.checking.first()).is_some_and(|first| is_over(&own.sources[&first.1])) {
+            own.checking.edit(|all| all.pop_first());
+        }
+    }
+
     /// Takes the driver's answer, or its word that a source that is open could not be read.
     pub fn on_opened(
         &mut self,
@@ -292,7 +303,8 @@ impl Sources {
             return Ok(());
         }
         // A call would give up on a sender that is still getting through many, and the last may have a writer.
-        let is_slow = source.named_at + cx.link().patience() / 4 <= cx.now();
+        let pause = cx.link().patience() / 4;
+        let is_slow = raced.is_none() && source.named_at + pause <= cx.now();
         let has_more = || {
             let mut others = self
                 .own
@@ -303,7 +315,8 @@ impl Sources {
                 .is_some_and(|it| it.0 == before)
         };
         if let Some(call) = source.call.filter(|_| is_slow && has_more()) {
-            self.own.witness.get_or_insert_default().hold(call);
+            let witness = self.own.witness.get_or_insert_default();
+            witness.search_on(call, cx.now(), pause);
         }
         self.with(first, |source| {
             source.call = raced.filter(|_| result.is_ok())
@@ -443,8 +456,9 @@ impl Sources {
             });
             if seen.state != state {
                 seen.stale_below = seen.stale_below.max(seen.length).max(1);
-                (seen.state, seen.length) = (state, length);
+                (seen.state, seen.length) = (state, 0);
             }
+            seen.length = seen.length.max(length);
             if is_new && source.start_in(nth) < seen.stale_below {
                 (is_due, seen.stale_below) = (true, source.start_in(nth));
             }

@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::FlowId;
-use crate::control::message::Digesting;
+use crate::control::message::{DigestStage, Digesting};
 use crate::io::SourceInfo;
+use crate::{FlowId, Nanos};
 
 /// Sources, by first flow, and what the driver found.
 pub type Found = Vec<(FlowId, SourceInfo)>;
@@ -15,23 +15,30 @@ pub struct Witness {
     /// By position in the log, until all of a call's digests are taken. One question serves them all.
     taking: BTreeMap<u32, (BTreeSet<FlowId>, Found)>,
     asked: BTreeMap<u64, Found>,
-    held: BTreeSet<u32>,
+    /// When each call may next be told that this host is still getting through its sources.
+    searching: BTreeMap<u32, Nanos>,
     untold: Vec<Digesting>,
 }
 
 impl Witness {
-    /// Asks for the call to wait for this host.
-    pub fn hold(&mut self, call: u32) {
-        if self.held.insert(call) {
-            let question = None;
-            self.untold.push(Digesting { call, question });
+    /// Asks for the call to wait a little longer, unless it has asked within the last `pause`.
+    pub fn search_on(&mut self, call: u32, now: Nanos, pause: Nanos) {
+        let due = self.searching.entry(call).or_default();
+        if *due <= now {
+            *due = now + pause;
+            let stage = DigestStage::Searching;
+            self.untold.push(Digesting { call, stage });
         }
     }
 
     /// The driver has been asked for a source's digests.
     pub fn begin(&mut self, call: u32, first: FlowId) {
-        self.hold(call);
-        self.taking.entry(call).or_default().0.insert(first);
+        let (left, _) = self.taking.entry(call).or_default();
+        if left.is_empty() {
+            let stage = DigestStage::Begun;
+            self.untold.push(Digesting { call, stage });
+        }
+        left.insert(first);
     }
 
     /// It has answered. No boot may use a `question` again.
@@ -44,8 +51,8 @@ impl Witness {
         if left.is_empty() {
             self.asked.insert(question, std::mem::take(found));
             self.taking.remove(&call);
-            let question = Some(question);
-            self.untold.push(Digesting { call, question });
+            let stage = DigestStage::Taken(question);
+            self.untold.push(Digesting { call, stage });
         }
     }
 

@@ -1,12 +1,12 @@
 //! Tells a sender whether it took its digests before their call was answered. Nothing else shows that
 //! a file with a writer had the bytes that its caller meant: `docs/sources.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::calls::Hold;
 use super::{NO_CALL, Steward};
 use crate::control::context::Context;
-use crate::control::message::{Digesting, ToMember};
+use crate::control::message::{DigestStage, Digesting, ToMember};
 use crate::sparse::Sparse;
 use crate::{HostId, Nanos, Ticket};
 
@@ -14,31 +14,46 @@ use crate::{HostId, Nanos, Ticket};
 #[derive(Default)]
 pub struct Unanswered(Sparse<BTreeMap<u32, Call>>);
 
+/// In patiences, how long a sender that has been getting through sources may then spend on one. A source
+/// that hangs costs its call this, so it is below the 5 s after which Spark suspects a host.
+const SEARCH_GAP: u64 = 3;
+
 struct Call {
     /// It waits no longer than this for digests. Its own host may soon give up on it.
     due: Nanos,
-    /// The senders that have asked it to wait until they have checked their sources.
-    digesting: BTreeSet<HostId>,
+    /// The senders that have asked it to wait, and have yet to check their sources.
+    holders: BTreeMap<HostId, Holder>,
     /// When to see whether they are still alive.
     probe_at: Nanos,
 }
 
+/// A sender may never have checked all its sources, so that cannot be all that ends its hold.
+#[derive(Default)]
+struct Holder {
+    is_digesting: bool,
+    /// Otherwise its hold ends then.
+    until: Nanos,
+}
+
 impl Call {
     fn waits(&mut self, cx: &mut Context, has_checked: impl Fn(HostId) -> bool) -> bool {
-        self.digesting.retain(|&host| !has_checked(host));
-        if self.probe_at <= cx.now() {
-            self.probe_at = cx.now() + cx.link().patience() / 2;
-            self.digesting.iter().for_each(|&host| cx.probe(host));
+        let now = cx.now();
+        (self.holders)
+            .retain(|&host, it| !has_checked(host) && (it.is_digesting || now < it.until));
+        if self.probe_at <= now {
+            self.probe_at = now + cx.link().patience() / 2;
+            self.holders.keys().for_each(|&host| cx.probe(host));
         }
-        cx.now() < self.due && (self.digesting.iter()).any(|&host| !cx.link().is_silent(host))
+        now < self.due && (self.holders.keys()).any(|&host| !cx.link().is_silent(host))
     }
 }
 
 impl Unanswered {
-    pub fn add(&mut self, cx: &Context, position: u32, since: Nanos) {
+    /// For a call whose senders are about to hear of it.
+    pub fn add(&mut self, cx: &Context, position: u32) {
         let call = Call {
-            due: since + cx.config().call_timeout / 2,
-            digesting: BTreeSet::new(),
+            due: cx.now() + cx.config().call_timeout / 2,
+            holders: BTreeMap::new(),
             probe_at: 0,
         };
         self.0.edit(|all| _ = all.entry(position).or_insert(call));
@@ -67,17 +82,28 @@ impl Unanswered {
     }
 
     pub fn deadline(&self, now: Nanos) -> Option<Nanos> {
-        let waiting = self.0.values().filter(|call| !call.digesting.is_empty());
-        let times = waiting.flat_map(|call| [call.due, call.probe_at]);
+        let waiting = self.0.values().filter(|call| !call.holders.is_empty());
+        let times = waiting.flat_map(|call| {
+            let ends = call.holders.values().map(|holder| holder.until);
+            ends.chain([call.due, call.probe_at])
+        });
         times.filter(|&at| at > now).min()
     }
 
     /// Returns whether the sender is in time.
-    fn note(&mut self, now: Nanos, sender: HostId, position: u32) -> bool {
+    fn note(&mut self, cx: &Context, sender: HostId, word: Digesting) -> bool {
         self.0.edit(|all| {
-            all.get_mut(&position).is_some_and(|call| {
-                call.digesting.insert(sender);
-                now < call.due
+            all.get_mut(&word.call).is_some_and(|call| {
+                let holder = call.holders.entry(sender).or_default();
+                let (is_digesting, patiences) = match word.stage {
+                    DigestStage::Begun => (true, 0),
+                    // It has yet to hear the answer, and to store their sum.
+                    DigestStage::Taken(_) => (false, 1),
+                    DigestStage::Searching => (holder.is_digesting, SEARCH_GAP),
+                };
+                holder.is_digesting = is_digesting;
+                holder.until = (holder.until).max(cx.now() + patiences * cx.link().patience());
+                cx.now() < call.due
             })
         })
     }
@@ -95,8 +121,8 @@ impl Steward {
             return;
         };
         let decided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_some());
-        let in_time = crew.unanswered.note(cx.now(), from, word.call) && !decided;
-        let Some(question) = word.question else {
+        let in_time = crew.unanswered.note(cx, from, word) && !decided;
+        let DigestStage::Taken(question) = word.stage else {
             return;
         };
         if in_time && self.draft.is_none() {

@@ -1,0 +1,10 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""The case of overlay_source_is_sent_half_written.py with a writer that has only a map. It needs root."""
+
+import runpy
+import sys
+from pathlib import Path
+
+sys.argv += ["--mapped", "--paused"]
+runpy.run_path(str(Path(__file__).with_name("overlay_source_is_sent_half_written.py")))
