@@ -17,7 +17,7 @@ use crate::source::Confined;
 impl Node {
     pub fn handle_mail(&mut self, now: Nanos, hub: &Hub, mail: Mail) {
         match mail {
-            Mail::Request(id, request, caller) => {
+            Mail::Request(id, request, caller, _parsed) => {
                 self.calls.insert(id, caller);
                 self.plane.handle_request(now, id, request);
             }

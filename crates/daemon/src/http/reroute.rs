@@ -7,7 +7,7 @@ use tagflow_protocol::request::Call;
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 
 use super::auth::Author;
-use super::coflows::{Answer, answer};
+use super::coflows::{Answer, answer_parsed};
 use super::extract::{Path, Query};
 use super::patience::Patience;
 use super::upload::Upload;
@@ -24,13 +24,14 @@ pub async fn reroute(
     Query(patience): Query<Patience>,
     body: Upload,
 ) -> Answer {
-    let moves = app.bodies.json(body, api::Code::BadManifest, moves).await?;
+    let (moves, parsed) = app.bodies.json(body, api::Code::BadManifest, moves).await?;
     let reroute = Reroute { user, ..moves };
-    answer(
+    answer_parsed(
         &app,
         id,
         &caller,
         patience.after(Call::Reroute { number, reroute })?,
+        parsed,
     )
     .await
 }

@@ -23,12 +23,13 @@ use super::Refusal;
 use super::connections::Connection;
 use super::shares::{Allotment, Budget, Client, Group};
 use super::threads::Threads;
+use crate::engine::Parsed;
 
 /// What any call may hold without a share of the budget.
 const FREE_BYTES: usize = 16 << 10;
 /// Bodies up to this size are taken and parsed on the raised thread.
 const SMALL_BODY_BYTES: usize = 64 << 10;
-/// The most memory that bodies take while they are parsed, and what each object and string takes of it.
+/// The most memory that bodies take from their parse until the engine has them, and what each object and string takes of it.
 const PARSED_BYTES: usize = 256 << 20;
 const OBJECT_BYTES: usize = 160;
 const STRING_BYTES: usize = 48;
@@ -60,7 +61,7 @@ pub struct Uploads {
     /// Each group has one upload at a time in the queue of the group around it.
     queues: Mutex<FxHashMap<Group, Weak<FairMutex<()>>>>,
     waiting: AtomicUsize,
-    /// The memory of the bodies that are being parsed.
+    /// The memory of the bodies that are being parsed, or that wait for the engine.
     parsing: Arc<Semaphore>,
 }
 
@@ -83,12 +84,13 @@ impl Uploads {
     }
 
     /// Reads a JSON body and passes it through `convert`. Bad JSON is refused with `code`.
+    /// Other long bodies may wait until the [`Parsed`] is dropped.
     pub async fn json<T: DeserializeOwned + 'static, U: Send + 'static>(
         &self,
         Upload(mut body, connection): Upload,
         code: Code,
         convert: impl FnOnce(T) -> Result<U, Refusal> + Send + 'static,
-    ) -> Result<U, Refusal> {
+    ) -> Result<(U, Parsed), Refusal> {
         let most = body.size_hint().upper().unwrap_or(u64::MAX);
         let _long = (most > SMALL_BODY_BYTES as u64).then(|| connection.begin_long());
         let (bytes, _room) = match self.receive(&mut body, connection.client()).await {
@@ -107,7 +109,7 @@ impl Uploads {
             convert(value?)
         };
         if bytes.len() <= SMALL_BODY_BYTES {
-            return parse(bytes);
+            return Ok((parse(bytes)?, None));
         }
         let (pool, tenant) = (&self.threads.pool, || connection.client().tenant());
         // Other bodies are numbers, which take less than their text.
@@ -125,7 +127,9 @@ impl Uploads {
         }
         // The parser has the permit, because it goes on if the client leaves.
         let permit = self.parsing.clone().acquire_many_owned(needed as u32).await;
-        let parsed = pool.run(tenant(), move || (parse(bytes), permit).0).await;
+        let parsed = pool
+            .run(tenant(), move || Ok((parse(bytes)?, permit.ok())))
+            .await;
         parsed.map_err(|_| Refusal::stopping())?
     }
 
@@ -306,7 +310,7 @@ mod tests {
         let parsed = uploads
             .json(Upload(body, admitted.unwrap().0), Code::BadRequest, Ok)
             .await;
-        parsed.map_err(|refusal| refusal.0.code)
+        parsed.map(|it| it.0).map_err(|refusal| refusal.0.code)
     }
 
     /// How long, on a virtual clock, an upload takes behind `count` of tenant a's that never end.
@@ -353,7 +357,7 @@ mod tests {
                 .0;
             let upload = Upload((" ".repeat(spaces) + "7").into(), connection.clone());
             let asked = uploads.json(upload, Code::BadRequest, move |_: u8| Ok(connection.seat()));
-            assert_eq!(asked.await.unwrap(), seat);
+            assert_eq!(asked.await.unwrap().0, seat);
         }
     }
 
@@ -363,6 +367,17 @@ mod tests {
         let all = join_all((0..4).map(|_| upload(&uploads, "a", 63, None))).await;
         assert_eq!(all, [Ok(7); 4]);
         assert_eq!(upload(&uploads, "a", 64, None).await, Err(Code::TooLarge));
+    }
+
+    #[tokio::test]
+    async fn a_parsed_body_is_charged_until_it_is_handed_on() {
+        let uploads = Uploads::new(Threads::start(false).unwrap());
+        let admitted = Connections::new(1).admit(None, Origin::process(1, 1));
+        let upload = Upload((" ".repeat(MIB - 1) + "7").into(), admitted.unwrap().0);
+        let parsed = uploads.json(upload, Code::BadManifest, Ok::<u8, _>).await;
+        assert_eq!(uploads.parsing.available_permits(), PARSED_BYTES - MIB);
+        drop(parsed);
+        assert_eq!(uploads.parsing.available_permits(), PARSED_BYTES);
     }
 
     #[test]
