@@ -69,6 +69,8 @@ pub struct Added {
     pub fits_readings: bool,
     /// Readings that are too few yet to be worth an entry in the log.
     pub unpaged: Vec<Reading>,
+    /// It was opened under the limit on the memory of manifests, so its batches may be refused for that.
+    pub is_limited: bool,
 }
 
 /// How much of a coflow its receivers have made durable: whole flows, and bytes of any flow.

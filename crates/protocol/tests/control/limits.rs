@@ -458,6 +458,36 @@ fn open_coflows_do_not_wait_for_each_others_memory_for_ever() {
 }
 
 #[test]
+fn a_coflow_that_was_opened_before_the_limit_on_manifests_is_not_held_to_it() {
+    for is_old in [true, false] {
+        let (mut cluster, batch) = (Cluster::new(1), incompressible());
+        let (id, add) = (cluster.id(), |number| {
+            let batch = batch.clone();
+            Call::Add { number, batch }
+        });
+        cluster.ok(0, id, open());
+        cluster.sleep(SECOND);
+        cluster.kill(0);
+        // The record's additions, of which 0.3.0 stored none.
+        let added = [1, 4, 0, 0, 0, 1];
+        let mut records = cluster.disks.get_mut(&0).unwrap().records.values_mut();
+        let found = records.find_map(|it| Some((it.windows(6).position(|it| it == added)?, it)));
+        let (at, record) = found.unwrap();
+        if is_old {
+            record.splice(at..at + added.len(), [0]);
+        }
+        cluster.boot(0);
+        cluster.ok(0, id, add(0));
+        (0..4).for_each(|_| _ = cluster.submit(0, batch.clone()));
+        let answer = cluster.call(0, id, add(1));
+        assert_eq!(matches!(answer, Response::Status(_)), is_old, "{answer:?}");
+        let other = cluster.id();
+        cluster.ok(0, other, open());
+        assert_eq!(cluster.refusal(0, other, add(0)).code, Code::Overloaded);
+    }
+}
+
+#[test]
 fn fewer_bytes_than_either_end_declares_fail_the_coflow() {
     for (sent, received) in [
         (Some(2 * FLOW_BYTES + 1), None),

@@ -4,6 +4,7 @@ use super::Steward;
 use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
 use crate::control::footprint::SMALL_LOG_BYTES;
+use crate::control::record::Record;
 use crate::control::stewarded::Holding;
 use crate::request::{Code, Error};
 
@@ -71,15 +72,19 @@ pub struct Refusals {
 impl Steward {
     /// The same for an open coflow's next batch. Coflows that hold memory while they wait for more may
     /// be waiting for each other, so one that has tried in vain for the host timeout fails.
+    /// One that 0.3.0 admitted grows as it could then, or the upgrade would fail it.
     pub(super) fn find_memory(
         &mut self,
         cx: &mut Context,
-        tenant: &str,
+        record: &Record,
         manifest_bytes: u64,
     ) -> Result<(), Error> {
+        if !record.added().is_limited {
+            return Ok(());
+        }
         let (now, longest) = (cx.now(), cx.config().host_timeout);
         let earlier = self.refusals.take().filter(|it| now < it.last + longest);
-        let Err(mut error) = check_memory(cx, tenant, self.holding, manifest_bytes) else {
+        let Err(mut error) = check_memory(cx, &record.tenant, self.holding, manifest_bytes) else {
             return Ok(());
         };
         let first = earlier.map_or(now, |it| it.first);
