@@ -27,5 +27,6 @@ The steward holds up to 65,536 summands for it, at 28 bytes each. With 49,000 op
   The next design is to compare the tallies by digests, which the receipt has, where they now go by the stamps of an opening.
 - The steward changes before the receipt's turn, or a receiver's summands were past the 65,536.
 - The host has sources or flows of a shuffle with over 32 receivers, and either one of those flows was read early, or the steward must ask for all summands again.
+  A new steward must if a host that only sends is dead too, since that has no receipt. The next design is to give it one. `a_wide_shuffle_may_have_been_read_there` and `a_wide_shuffles_sender_may_die_beside_it` are expected to fail.
 
 **Tests.** `finished_receiver_fails_coflow_after_takeover.py`, and `receipts.rs` in the protocol's tests, where `a_sender_may_restart_beside_it` is expected to fail.

@@ -7,3 +7,4 @@
 **Fix.** A batch whose flows are all on the disk reserves nothing. It is part of [the charge by batches](restart-charges-saved-batches-twice.md).
 
 **Tests.** `restart_reserves_finished_shuffles_again.py`, and `a_restart_does_not_reserve_saved_batches_again`.
+The second runs against a small disk. Against a quota, as it first did, it also passes when flows on the disk are not counted as saved: a share that is replayed is vetted only for the disk's room.

@@ -1,5 +1,6 @@
 //! A receiver that has finished may die, though the steward that it told is gone too.
 
+use tagflow_protocol::control::Config;
 use tagflow_protocol::request::{Call, Code, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
@@ -149,6 +150,107 @@ fn it_also_stands_for_summands_that_are_asked_for_again() {
         cluster.replace(3);
         assert_eq!(read(&mut cluster, 3, id), Ok(0));
     }
+}
+
+#[test]
+fn it_proves_each_copy_of_a_host_that_returns_with_only_some() {
+    let mut cluster = Cluster::new(8);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, &[1, 2], &[3]);
+    cluster.sleep(5 * SECOND);
+    cluster.kill(3);
+    cluster.boot(0);
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+    [1, 2].into_iter().for_each(|host| cluster.kill(host));
+    cluster.disks.get_mut(&3).unwrap().flows.pop_last();
+    cluster.boot(3);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
+}
+
+#[test]
+fn it_is_looked_at_while_batches_keep_coming() {
+    let limits = Config {
+        host_timeout: 6 * SECOND,
+        ..Config::default()
+    };
+    let mut cluster = Cluster::with(8, limits);
+    let id = saved_and_open(&mut cluster);
+    cluster.sleep(5 * SECOND);
+    cluster.kill(3);
+    cluster.boot(0);
+    cluster.ok(5, id, Call::Status);
+    cluster.network.delay = 10 * MILLISECOND;
+    for number in 1..2_000 {
+        let batch = shuffle(&[6], &[7]);
+        cluster.start(5, id, Call::Add { number, batch });
+        cluster.sleep(7 * MILLISECOND);
+    }
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+}
+
+#[test]
+fn summands_that_a_restart_has_put_out_of_step_are_mended_before_the_others_finish() {
+    for is_sealed in [false, true] {
+        let mut cluster = Cluster::new(9);
+        let id = saved_and_open(&mut cluster);
+        for (number, from, to) in [(1, 8, 3), (2, 6, 7)] {
+            let mut batch = shuffle(&[from], &[to]);
+            batch.groups[0].senders[0].late = true;
+            cluster.files.insert(format!("data-{from}"), None);
+            cluster.ok(0, id, Call::Add { number, batch });
+        }
+        is_sealed.then(|| cluster.ok(0, id, Call::Seal));
+        cluster.sleep(5 * SECOND);
+        cluster.boot(3);
+        cluster.files.remove("data-8");
+        cluster.boot(8);
+        cluster.sleep(20 * SECOND);
+        cluster.kill(3);
+        cluster.files.remove("data-6");
+        cluster.boot(6);
+        assert_eq!(seal(&mut cluster, id), Ok(()));
+    }
+}
+
+/// Host 3 has all flows of a shuffle with 40 reducers, and dies after `meanwhile`. The steward restarts.
+fn after_a_wide_shuffle(meanwhile: fn(&mut Cluster, CoflowId)) -> (Cluster, CoflowId) {
+    let mut cluster = Cluster::new(8);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, &[1], &[3; 40]);
+    cluster.sleep(5 * SECOND);
+    meanwhile(&mut cluster, id);
+    cluster.kill(3);
+    cluster.boot(0);
+    (cluster, id)
+}
+
+#[test]
+#[should_panic(expected = "DataLost")] // Expected to fail
+fn it_proves_the_copies_of_a_wide_shuffle_too() {
+    let (mut cluster, id) = after_a_wide_shuffle(|_, _| {});
+    assert!(seal(&mut cluster, id).is_ok());
+    cluster.files.insert("data-1".into(), None);
+    cluster.boot(1);
+    cluster.disks.get_mut(&3).unwrap().flows.pop_last();
+    cluster.boot(3);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
+}
+
+#[test]
+#[should_panic(expected = "HostLost")] // Expected to fail
+fn a_wide_shuffles_sender_may_die_beside_it() {
+    let (mut cluster, id) = after_a_wide_shuffle(|cluster, _| cluster.kill(1));
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "HostLost")] // Expected to fail
+fn a_wide_shuffle_may_have_been_read_there() {
+    let (mut cluster, id) =
+        after_a_wide_shuffle(|cluster, id| assert!(read(cluster, 3, id).is_ok()));
+    assert_eq!(seal(&mut cluster, id), Ok(()));
 }
 
 #[test]

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use super::{Crew, MemberView};
+use super::{Crew, MemberView, of_flows};
 use crate::control::context::{Context, Stewardship};
 use crate::control::receipt::{Finish, HEAD_ROWS, Receipt, Row};
 use crate::control::record::{Log, Reading, Record, Saved};
+use crate::control::shares::Part;
 use crate::control::sums::Summands;
+use crate::control::tally::ContentSum;
 use crate::control::turns::most_readings;
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, HostId, Nanos};
@@ -178,20 +180,22 @@ impl Crew {
         let is_due =
             |it: &&MemberView| it.witness == Witness::Unheard && cx.link().is_suspect(it.host);
         let hosts = Vec::from_iter(self.members.iter().filter(is_due).map(|it| it.host));
-        // What has yet to be shared out may be a reading.
-        if hosts.is_empty() || self.shared < log.len() {
+        if hosts.is_empty() {
             return;
         }
-        let mut receipts = receipts_in(log, self.shared);
+        // A busy log always has entries that are yet to be chosen, and a verdict would follow them.
+        let mut receipts = receipts_in(log, log.len());
+        let read = self.readings(log, log.len(), record);
         let retold = self.gathering.as_ref().is_some_and(|it| it.restarted);
-        for (host, (_, read)) in self.deal(log, record, |host| hosts.binary_search(&host).is_ok()) {
+        for (host, (parts, _)) in self.deal(log, record, |host| hosts.binary_search(&host).is_ok())
+        {
             let (Some(at), Some(receipt)) = (self.find(host), receipts.remove(&host)) else {
                 continue;
             };
             let (member, finish) = (&mut self.members[at], receipt.finish);
             member.witness = Witness::Own;
             if member.fits(&finish)
-                && has_readings(&receipt, &read)
+                && has_readings(&receipt, &of_flows(&parts, &read))
                 && (!retold || has_all_flows(&receipt))
             {
                 (member.saved, member.opened) = (finish.saved, finish.opened);
@@ -226,6 +230,27 @@ fn receipts_in(log: &Log, len: u32) -> BTreeMap<HostId, Receipt> {
     receipts.map(|it| (it.host, it)).collect()
 }
 
+/// The receipts of a complete coflow, as proofs for the receivers that it has prove their copies.
+pub(super) struct Proofs(BTreeMap<HostId, Receipt>);
+
+impl Proofs {
+    pub fn of(log: &Log, record: &Record) -> Self {
+        let len = match record.revised {
+            Some(true) => record.tip.len.min(log.len()),
+            _ => 0,
+        };
+        Self(receipts_in(log, len))
+    }
+
+    /// The terms of a host's flows, if they make the verdict's sum.
+    pub fn terms(&self, record: &Record, host: HostId, parts: &[Part]) -> Option<Vec<Reading>> {
+        let (receipt, decision) = (self.0.get(&host)?, record.decision_for(host)?);
+        let terms = (decision.revised?).then(|| of_flows(parts, &terms_of(receipt)))?;
+        let sum = (terms.iter().map(|it| it.1)).fold(Digest::default(), Digest::plus);
+        (decision.content? == ContentSum::Digests(sum)).then_some(terms)
+    }
+}
+
 /// Whether its summands are those of all its flows, and no others.
 fn has_all_flows(receipt: &Receipt) -> bool {
     let parts = receipt.summands.parts.iter().map(|part| part.1);
@@ -234,10 +259,15 @@ fn has_all_flows(receipt: &Receipt) -> bool {
 
 /// Whether it shows the bytes that readers have had. It has no digest of a wide source's flow.
 fn has_readings(receipt: &Receipt, read: &[Reading]) -> bool {
+    let terms = terms_of(receipt);
+    (read.iter()).all(|(flow, term)| terms.get(flow) == Some(term))
+}
+
+fn terms_of(receipt: &Receipt) -> BTreeMap<FlowId, Digest> {
     let mut terms = BTreeMap::<FlowId, Digest>::new();
     for &(flow, part) in &receipt.summands.parts {
         let term = terms.entry(flow).or_default();
         *term = term.plus(part);
     }
-    (read.iter()).all(|(flow, term)| terms.get(flow) == Some(term))
+    terms
 }

@@ -82,15 +82,18 @@ impl Crew {
         (self.gathering.iter_mut()).for_each(|gathering| gathering.is_in_doubt = true);
     }
 
-    /// Mends the sums of an open coflow while its receivers answer, as they may not live to the seal.
-    pub fn mend_sums(&mut self, cx: &mut Context) {
+    /// Mends the sums while the receivers answer, as they may not live to the verdict.
+    pub fn mend_sums(&mut self, cx: &mut Context, is_sealed: bool) {
         if !self.gathering.as_ref().is_some_and(|it| it.is_in_doubt) {
             return;
         }
         let answers = |it: &MemberView| it.receives == 0 || !cx.link().is_doubtful(it.host);
-        let can_tell = self.has_all_contents() && self.members.iter().all(answers);
+        let all_answer = self.members.iter().all(answers);
+        let can_tell = !is_sealed && all_answer && self.has_all_contents();
         let is_mended = can_tell && self.sums_agree();
-        if can_tell && !is_mended {
+        // That much is known before the others have finished.
+        let is_missed = |it: &MemberView| it.is_out_of_step && it.receives > 0 && it.has_content();
+        if !is_mended && (can_tell || (all_answer && self.members.iter().any(is_missed))) {
             self.retell_if_due(cx);
         } else if let Some(gathering) = &mut self.gathering {
             (gathering.is_in_doubt, gathering.until) = (!is_mended, None);
@@ -109,12 +112,15 @@ impl Crew {
 
     pub fn on_summands(&mut self, from: HostId, ticket: Ticket, summands: Summands) {
         let at = self.find(from).filter(|_| ticket == self.ticket());
-        let told = at.map(|at| &mut self.members[at].told);
-        let told = told.filter(|told| **told == summands.before);
-        let (Some(told), Some(gathering)) = (told, &mut self.gathering) else {
+        let (Some(at), Some(gathering)) = (at, &mut self.gathering) else {
             return;
         };
-        *told = summands.after();
+        let (member, after) = (&mut self.members[at], summands.after());
+        member.is_out_of_step = member.told != summands.before && member.told != after;
+        if member.told != summands.before {
+            return;
+        }
+        member.told = after;
         gathering.receipts.hear(from, &summands.parts);
         for (flow, part) in summands.parts {
             let source = gathering.source_of(flow);
@@ -152,7 +158,7 @@ impl Crew {
                 member.witness = witness;
                 member.order(cx, ticket, Order::Retell);
                 // A receiver has work left until it has answered.
-                (member.told, member.saved) = Default::default();
+                (member.told, member.saved, member.is_out_of_step) = Default::default();
                 member.retell_serial = member.serial;
             }
         }
