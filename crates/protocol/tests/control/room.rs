@@ -546,6 +546,36 @@ fn a_source_that_has_grown_past_the_quota_is_not_fetched_again() {
     assert_eq!(cluster.stored_bytes(2), 0);
 }
 
+/// What the last of several readers hears, once host 2 has lost both flows of one source and that
+/// has changed to flows of this length.
+fn read_of_a_changed_source(flow_bytes: u64) -> Code {
+    let (mut cluster, mut batch) = (with_quota(4 * FLOW_BYTES), shuffle(&[3], &[2, 2]));
+    batch.groups[0].senders[0].bytes = None;
+    let id = cluster.submit(0, batch);
+    assert_eq!(failure(&mut cluster, id), None);
+    cluster.disks.get_mut(&2).unwrap().flows.clear();
+    cluster.files.insert("data-3".into(), Some(7));
+    cluster.flow_bytes = flow_bytes;
+    cluster.boot(2);
+    for _ in 0..5 {
+        cluster.refusal(2, id, locate(0, 0));
+        assert!(cluster.stored_bytes(2) <= 4 * FLOW_BYTES);
+        cluster.sleep(5 * SECOND);
+    }
+    cluster.refusal(2, id, locate(0, 0)).code
+}
+
+#[test]
+fn flows_of_a_source_that_has_grown_within_the_quota_are_reported_lost() {
+    assert_eq!(read_of_a_changed_source(2 * FLOW_BYTES), Code::DataLost);
+}
+
+#[test]
+#[should_panic(expected = "left: Unavailable")] // Expected to fail
+fn flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost() {
+    assert_eq!(read_of_a_changed_source(3 * FLOW_BYTES), Code::DataLost);
+}
+
 #[test]
 fn a_stand_ins_smaller_flow_gives_back_the_rest_of_the_room() {
     let mut cluster = with_quota(20 * FLOW_BYTES);

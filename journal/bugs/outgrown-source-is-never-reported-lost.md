@@ -1,0 +1,30 @@
+# Flows whose source has outgrown the quota are never reported lost
+
+**Open.**
+
+**Found by** the soak: `tagflow soak --explain 73200445` breaks P4 at 6273d764, 6a50a41e and 8c1881f6. It has not been tried on real daemons.
+
+**How it showed.** A complete coflow had three flows of one source, 164,852 bytes in all, under a quota of 432,610. The source was rewritten with 456,668 bytes, and
+the receiver got an empty disk. Every read then gave `unavailable` with a time to retry, where `data_lost` is due. No wrong byte was served, and the quota held.
+
+**Cause.** The sender knows only that its source no longer makes its sum, not which flows differ. The receiver can tell by its own sum, but takes the terms of that only
+from saved copies. `turn_away_doubted` refuses a flow that does not fit, so the sum is never compared. This is the cost recorded for
+[an earlier fix](grown-source-blocks-repair-of-others.md), which ends the wait only for a source of one flow.
+
+**Wrong guess.** That the quota refuses bytes which could be served. In this seed both the copy and the source are gone, and only the answer is at fault.
+
+**Rejected, on reading the code.** None of these was built.
+
+- To answer `data_lost` when the offers alone pass the quota. After a quota is lowered, that calls a flow lost whose source changed only in other partitions, and
+  which more room would bring back.
+- To compare the offers with the declared sizes. Those are only lower bounds, and a verdict tells a receiver no length.
+- To take the terms from the offers. A doubted stamp has 63 bits of the digest, and `content_term` needs all 128.
+- To fetch past the quota. That brings back [a worse bug](refetch-of-grown-source-passes-quota.md).
+- To let the sender refuse when all its source's flows go to one receiver. That receiver may still have good copies of those that changed.
+
+**Next design.** The sender has every flow's digest from its check. Let it answer a declined flow with that flow's `content_term`, in a new message or an addition. When each
+flow has a saved copy or such a term, and no choice among them makes the verdict's sum, the readers get `data_lost`. Forget the terms when a source is opened again, since it
+may have been put right. It changes the wire, and there was no time to test that beside 0.3.0.
+
+**Test.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, expected to fail. The one before it is
+the same with a source that still fits, and passes.
