@@ -2,8 +2,8 @@
 """No flow has data that was cut by another run's index, and a source that is replaced while receivers have old bytes fails the coflow.
 
 A map's output is committed again in Spark's order, the index and then the data, each by a rename. The submission falls between the two, and the
-data is replaced while its bytes are on their way. The coflow must fail, or give one run's partitions. A try counts only if the coflow went on for 20 ms
-after the rename. With `--control` the data comes first, and the index is replaced on the way."""
+data is replaced while its bytes are on their way. The coflow must fail, or give one run's partitions. A try counts only if the sender had over 1 MiB
+left to read after the rename. With `--control` the data comes first, and the index is replaced on the way."""
 
 import os
 import struct
@@ -29,13 +29,20 @@ def commit(directory, run):
     }
 
 
+def bytes_read():
+    with open("/proc/%d/io" % c.daemons[0].pid) as counts:
+        return int(counts.readline().split()[1])
+
+
 with Cluster(3) as c:
     c.boot()
     time.sleep(1)
+    counted = 0
     for attempt in range(40):
         old, new = commit(attempt, 0), commit(attempt, 1)
         os.rename(new[ORDER[0]], old[ORDER[0]])
         sender = {"host": 0, "path": old["data"], "index": old["index"]}
+        before = bytes_read()
         url = c.submit(
             0,
             {
@@ -46,10 +53,10 @@ with Cluster(3) as c:
         )[0]
         time.sleep(0.02)
         os.rename(new[ORDER[1]], old[ORDER[1]])
-        began = time.time()
+        left = 4 * UNIT - (bytes_read() - before)
+        counted += left > MIB
         end = c.outcome(0, url, 20)
-        took = time.time() - began
-        if end == "complete" and took > 0.02:
+        if end == "complete" and left > MIB:
             got = [c.call(1 + n, "GET", "%s/flows/0/%d" % (url, n))[1] for n in (0, 1)]
             if got not in RUNS:
                 shown = [
@@ -58,8 +65,12 @@ with Cluster(3) as c:
                 ]
                 finish(
                     False,
-                    "try %d is complete %.0f ms after the rename, with partitions %s"
-                    % (attempt, took * 1000, shown),
+                    "try %d is complete, with %d bytes left at the rename and partitions %s"
+                    % (attempt, left, shown),
                 )
         c.call(0, "DELETE", url)
-finish(True, "no coflow of 40 completed with one run's data and the other's index")
+finish(
+    counted > 0,
+    "%d tries of 40 counted, and none completed with one run's data and the other's index"
+    % counted,
+)
