@@ -7,7 +7,7 @@
 **Cause.** Nothing tells a that its journal was carried away. The host resumes the coflow from that stale journal, finds neither segment nor source, and fails it. After two starts that journal has the higher count, so its verdict stays.
 
 **Fix.** A clean stop also leaves a `stopped-` file, which does not go along with the segments. A start that finds it without the journal's second names knows that they were taken.
-Until a start finds a journal that was brought in, or a directory of another life, a lone host votes on none of the undecided coflows that it started with. Decided coflows and new ones do not wait.
+Until a start finds a journal that was brought in, or a directory that has seen a later start, a lone host votes on none of the undecided coflows that it started with. Decided coflows and new ones do not wait.
 
 **Cost.** Deleted `segment-*` files look the same. Those coflows then wait, after each restart, until the operator removes the file that the error names. A clean stop takes one more sync, and so does the next start.
 

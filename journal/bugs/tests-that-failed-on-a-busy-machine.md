@@ -11,3 +11,5 @@
 The third test's old assertion was no promise. `list` gives what one host holds, and the API says that a release has each host free a coflow when it hears. The test still fails if `check` leaves a probe to its lease.
 
 The second led to [a wrong count](dropped-data-counts-as-control.md).
+
+`a_compaction_neither_passes_the_cap_nor_takes_promised_room` failed once on a busy machine, and its message was not kept. 192 more runs passed, so its cause is not known.

@@ -117,15 +117,18 @@ pub fn others(
     Ok(others)
 }
 
-/// The file that shows that a journal was taken from one of these disks, unless any has been brought to them.
-pub fn taken_away<'a>(disks: impl Iterator<Item = &'a dyn Disk>) -> Option<String> {
+/// The file that shows that a journal was taken from one of these disks that is among the latest,
+/// unless any has been brought to them.
+pub fn taken_away<'a>(disks: impl Iterator<Item = (&'a dyn Disk, bool)>) -> Option<String> {
     let mut stop = None;
-    for disk in disks {
+    for (disk, is_latest) in disks {
         let files = disk.list().unwrap_or_default();
         if copies(&files).next().is_some() {
             return None;
         }
-        let own = files.iter().find(|file| file.starts_with(STOP_PREFIX));
+        let own = files
+            .iter()
+            .find(|file| is_latest && file.starts_with(STOP_PREFIX));
         stop = stop.or(own.map(|file| format!("{}/{file}", disk.name())));
     }
     stop

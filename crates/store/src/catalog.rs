@@ -23,6 +23,9 @@ const SKIPPED_SHARE: SegmentId = 1 << 18;
 /// More than the changes of any one boot, so a copy that missed a start is the older.
 pub const LEAP: u64 = 1 << 40;
 
+/// More segments than a store begins before its journal knows of any.
+const UNJOURNALED_SEGMENTS: SegmentId = 1 << 16;
+
 pub fn random() -> u64 {
     RandomState::new().hash_one(())
 }
@@ -346,6 +349,17 @@ impl Catalog {
         let most = (SegmentId::MAX - self.next_segment) / SKIPPED_SHARE;
         self.version.life = random();
         self.version.first_segment = self.next_segment + random() % most.max(1);
+    }
+
+    /// Whether a segment is unknown and not numbered as this life does, so that it may have been moved
+    /// here without its journal.
+    pub fn is_stranger(&self, id: SegmentId) -> bool {
+        let first = self.version.first_segment;
+        let end = self
+            .next_segment
+            .max(first)
+            .saturating_add(UNJOURNALED_SEGMENTS);
+        !self.space.knows(id) && !(first..end).contains(&id)
     }
 
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {

@@ -430,8 +430,11 @@ fn a_lone_host_decides_no_older_coflow_while_its_journal_is_away() {
         cluster.ok(0, id, open());
     }
     cluster.ok(0, cancelled, Call::Cancel);
+    let unknown = cluster.id();
+    cluster.sleep(SECOND);
     cluster.moved_journal = Some("/mnt/a/stopped-1".into());
     cluster.boot(0);
+    assert_eq!(cluster.refusal(0, unknown, open()).code, Code::Unavailable);
     let error = cluster.refusal(0, undecided, Call::Cancel);
     assert!(error.code == Code::Unavailable && error.message.contains("/mnt/a/stopped-1"));
     cluster.ok(0, cancelled, Call::Status);

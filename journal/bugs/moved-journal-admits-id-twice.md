@@ -1,0 +1,13 @@
+# A lone host whose journal was away admitted an ID twice
+
+**Found by** a tester of [the wait for a moved journal](start-on-used-disk-before-move-fails-complete.md).
+
+**How it showed.** A coflow completed on disk b. The host was started on a before the move back, said `not_found`, and admitted the repeat, whose bytes it then served for good.
+
+**Cause.** The wait covered only coflows that a's journal knew. We had overlooked those that were admitted elsewhere.
+
+**Fix.** Unknown IDs that are dated before the start wait too.
+
+**Left.** An ID that was dated further ahead than the time from its admission to this start still passes. To hold up every client's ID would close that, and would stop the work that such a host is expected to take.
+
+**Tests.** `moved_journal_admits_id_twice.py`, `a_lone_host_decides_no_older_coflow_while_its_journal_is_away`.

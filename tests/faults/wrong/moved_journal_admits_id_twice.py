@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""storage.md, Remove a disk: "the move may come after a start on it."
+
+No fault. A lone host moves from a to b, where a coflow completes. It is started on a before the files are moved back. A client
+repeats its submission, whose source has since been rewritten. The ID must keep its bytes. `--issued` uses an ID that the host
+issued, `--cancel` cancels a repeat with a late source, and `--control` moves the files before that start.
+"""
+
+import glob
+import json
+import os
+import re
+import shutil
+import sys
+
+from rig import Cluster, finish, new_id
+
+CONTROL = "--control" in sys.argv
+
+
+def stop(host=0):
+    c.daemons[host].terminate()
+    assert c.daemons.pop(host).wait() == 0
+
+
+def move(old, new):
+    os.makedirs(f"{c.home(0)}/{new}", exist_ok=True)
+    for path in glob.glob(f"{c.home(0)}/{old}/segment-*"):
+        shutil.copy(path, f"{c.home(0)}/{new}")
+        os.unlink(path)
+
+
+def listing(text, *names):
+    return re.sub(r"(?m)^dir = .*", "dir = " + json.dumps(names), text)
+
+
+def start(*names):
+    path = c.home(0) + "/tagflow.toml"
+    text = listing(open(path).read(), *names)
+    with open(path, "w") as out:
+        out.write(text)
+    c.start(0)
+
+
+FIRST, SECOND, CANCEL = os.urandom(100_000), os.urandom(100_000), "--cancel" in sys.argv
+with Cluster(1) as c:
+    c.boot(lambda host, text: listing(text, "a"))
+    stop(), move("a", "b"), start("b")
+    issued = c.call(0, "POST", "/v1/ids")[1]["id"]
+    url = "/v1/coflows/" + (issued if "--issued" in sys.argv else new_id())
+    manifest = {
+        "flows": [{"from": 0, "to": 0, "path": c.file("s", FIRST), "late": CANCEL}]
+    }
+    c.call(0, "PUT", url, manifest)
+    assert c.outcome(0, url, 20) == "complete"
+    os.unlink(c.root + "/s") if CANCEL else c.file("s", SECOND)
+    stop()
+    if CONTROL:
+        move("b", "a")
+    start("a")
+    early = c.outcome(0, url, 0)
+    repeat = c.call(0, "PUT", url, manifest)[0]
+    if CANCEL:
+        c.call(0, "POST", url + "/cancel")
+    c.outcome(0, url, 5)
+    stop(), move("b", "a"), start("a")
+    state, body = c.outcome(0, url, 20), c.call(0, "GET", url + "/flows/0/0")[1]
+read = (
+    {FIRST: "its bytes", SECOND: "OTHER bytes"}[body]
+    if isinstance(body, bytes)
+    else body
+)
+finish(
+    early != "not_found" and state == "complete" and body == FIRST,
+    f"before the move the complete coflow is {early}, and a repeat gets {repeat}; after it, it is {state}, and a read gives {read}",
+)

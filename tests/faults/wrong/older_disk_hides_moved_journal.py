@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""storage.md: "A lone host that starts on a directory whose `segment-*` files were taken away ... Calls on those answer `unavailable`".
+
+No fault. A lone host has disks a and c, and c is removed. With a coflow open it moves from a to b, where that completes. It is then
+started on a and c before the files are moved back. The coflow must not be reported failed. `--control` empties c first.
+"""
+
+import glob
+import json
+import os
+import re
+import shutil
+import sys
+import time
+
+from rig import Cluster, finish
+
+CONTROL = "--control" in sys.argv
+
+
+def stop(host=0):
+    c.daemons[host].terminate()
+    assert c.daemons.pop(host).wait() == 0
+
+
+def move(old, new):
+    os.makedirs(f"{c.home(0)}/{new}", exist_ok=True)
+    for path in glob.glob(f"{c.home(0)}/{old}/segment-*"):
+        shutil.copy(path, f"{c.home(0)}/{new}")
+        os.unlink(path)
+
+
+def listing(text, *names):
+    return re.sub(r"(?m)^dir = .*", "dir = " + json.dumps(names), text)
+
+
+def start(*names):
+    path = c.home(0) + "/tagflow.toml"
+    text = listing(open(path).read(), *names)
+    with open(path, "w") as out:
+        out.write(text)
+    c.start(0)
+
+
+with Cluster(1) as c:
+    c.boot(lambda host, text: listing(text, "a", "c"))
+    stop(), move("c", "a"), start("a")
+    url, source = c.submit(0, {"open": True})[0], c.file("s", os.urandom(100_000))
+    c.call(
+        0, "PUT", url + "/batches/0", {"flows": [{"from": 0, "to": 0, "path": source}]}
+    )
+    time.sleep(1)
+    stop(), move("a", "b"), start("b")
+    c.call(0, "POST", url + "/seal")
+    assert c.outcome(0, url, 20) == "complete"
+    os.unlink(source)
+    stop()
+    if CONTROL:
+        shutil.rmtree(c.home(0) + "/c")
+    start("a", "c"), time.sleep(3)
+    early = c.outcome(0, url, 1)
+    if "--twice" in sys.argv:
+        stop(), start("a", "c")
+    stop(), move("b", "a"), start("a", "c")
+    late = c.outcome(0, url, 20)
+finish(
+    early in ("unavailable", "complete") and late == "complete",
+    f"the coflow was complete, is {early} before the move, and {late} after it",
+)
