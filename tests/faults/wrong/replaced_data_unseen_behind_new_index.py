@@ -70,7 +70,7 @@ with Cluster(3) as c:
                 )
         c.call(0, "DELETE", url)
 finish(
-    counted > 0,
+    counted >= 20,
     "%d tries of 40 counted, and none completed with one run's data and the other's index"
     % counted,
 )

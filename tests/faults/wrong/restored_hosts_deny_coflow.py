@@ -7,6 +7,7 @@ are down, and the six are restored with their files of that time. Calls may wait
 six restart with what they have."""
 
 import collections
+import contextlib
 import shutil
 import socket
 import subprocess
@@ -15,6 +16,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import BINARY, Cluster, bind_below_ephemeral, finish
+
+
+def copy_unless_renamed(source, target):
+    with contextlib.suppress(FileNotFoundError):
+        shutil.copy2(source, target)
+
 
 with Cluster(6) as c, ThreadPoolExecutor(40) as pool:
     c.boot(
@@ -27,7 +34,7 @@ with Cluster(6) as c, ThreadPoolExecutor(40) as pool:
         shutil.copytree(
             c.home(host) + "/data",
             c.home(host) + "/backup",
-            ignore=shutil.ignore_patterns("reached-*"),
+            copy_function=copy_unless_renamed,
         )
     shutil.copy(c.dir + "/c/hosts.txt", c.dir + "/backup.txt")
     for added in (range(6, 9), range(9, 12)):
