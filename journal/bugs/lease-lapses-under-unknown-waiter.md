@@ -32,4 +32,4 @@ such a waiter. For the same reason, a call that a running daemon has yet to read
 **Tests.** In `leases::`, these fail without the fix: `a_waiter_that_is_cut_off_while_the_steward_restarts_keeps_the_lease`, `nor_do_backlogs_toward_every_keeper_and_not_the_steward`, the three `a_first_wait_keeps_the_lease_while_…`,
 and `a_call_that_a_host_takes_just_after_the_roll_call_keeps_the_lease`. `roll_calls_of_many_hosts_keep_to_the_budget` and `a_call_that_is_held_up_keeps_no_lease_unless_it_is_the_owners` guard the rule.
 
-`inbound_backlog_hides_first_wait.py` is no longer expected to fail. It had also counted a wait that its own client sent after the lease had ended, and now counts those apart.
+`inbound_backlog_hides_first_wait.py` is no longer expected to fail. It had also counted a wait that its own client sent after the lease had ended, and then excused those, so that it could pass with none judged. Now each submission holds its lease until the wait has been sent.

@@ -3,8 +3,8 @@
 
 No fault, and 12 hosts. Another client submits one large manifest at host 6, whose sender is host 1. The owner submits 128 coflows with a lease of 1 s at
 host 0, and at once waits for each at host 1, which has nothing queued to anyone. None may lapse. With `--control` the large manifest's sender is host 5.
-The keepers are a matter of chance, so there are up to 5 tries. On a busy machine this client can itself take a whole lease to send a wait. Such a
-wait is promised nothing, and is counted apart.
+The keepers are a matter of chance, so there are up to 5 tries. Each submission waits at host 0 until the wait at host 1 has been sent, so however busy
+this client is, none is late and every one is judged.
 """
 
 import base64
@@ -17,7 +17,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Cluster, finish
+from rig import Cluster, finish, new_id
 
 COFLOWS, SENDER = 128, 5 if "--control" in sys.argv else 1
 with Cluster(12) as c, ThreadPoolExecutor(COFLOWS + 1) as pool:
@@ -42,31 +42,38 @@ with Cluster(12) as c, ThreadPoolExecutor(COFLOWS + 1) as pool:
         ]
         return sum(float(l[1]) for l in lines if "control" in l[0] and "sent" in l[0])
 
-    def own(_):
-        began = time.monotonic()
-        url, status, body = c.submit(0, {"flows": flows, "lease_ms": 1000})
-        assert status == 200, body
+    def send(host, method, url, body=None):
         link = http.client.HTTPConnection("localhost")
         link.sock = socket.socket(socket.AF_UNIX)
         link.sock.settimeout(30)
-        link.sock.connect(c.home(1) + "/api.sock")
-        link.request("GET", url + "?wait_ms=5000")
-        in_time = time.monotonic() < began + 1
-        body = json.load(link.getresponse())
-        end = (body.get("failure") or body).get("code") or body["state"]
-        return end if in_time else "sent late"
+        link.sock.connect(c.home(host) + "/api.sock")
+        link.request(method, url, body)
+        return link
 
+    def own(_):
+        url, give_up = "/v1/coflows/" + new_id(), time.monotonic() + 30
+        submission = json.dumps({"flows": flows, "lease_ms": 1000})
+        first = send(0, "PUT", url + "?wait_ms=60000", submission)
+        while (answer := c.call(0, "GET", url))[0] != 200:
+            assert time.monotonic() < give_up, answer
+            time.sleep(0.02)
+        link = send(1, "GET", url + "?wait_ms=5000")
+        first.close()
+        body = json.load(link.getresponse())
+        return (body.get("failure") or body).get("code") or body["state"]
+
+    ends = Counter()
     for _ in range(5):
         before, other = sent(), pool.submit(c.submit, 6, large)
         while sent() < before + 1e6:
             time.sleep(0.05)
-        ends = Counter(pool.map(own, range(COFLOWS)))
+        ends.update(pool.map(own, range(COFLOWS)))
         url, status, _ = other.result()
         if "lease_expired" in ends:
             break
         c.call(6, "DELETE", url)
         time.sleep(2)
 finish(
-    "lease_expired" not in ends,
+    "lease_expired" not in ends and ends["running"] >= COFLOWS,
     f"the waits give {dict(ends)}; the other submission got {status}",
 )

@@ -220,13 +220,13 @@ impl Connection {
         (self.0.renewal.lock().unwrap().as_ref()).is_some_and(|it| it.wants_close)
     }
 
-    pub fn last_call_was_read(&self) -> bool {
-        self.0.renewal.lock().unwrap().is_some()
+    pub fn take_renewal(&self) -> Option<Renewal> {
+        self.0.renewal.lock().unwrap().take()
     }
 
     /// Marks a call as under way, until the result is dropped.
     pub fn begin_call(&self) -> Undo {
-        self.0.renewal.lock().unwrap().take();
+        self.take_renewal();
         self.set_in_call(true);
         Undo(self.clone(), |connection| connection.set_in_call(false))
     }

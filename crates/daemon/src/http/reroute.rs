@@ -9,6 +9,7 @@ use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use super::auth::Author;
 use super::coflows::{Answer, answer_parsed};
 use super::extract::{Path, Query};
+use super::lease::announce;
 use super::patience::Patience;
 use super::upload::Upload;
 use super::{App, Refusal, convert};
@@ -24,6 +25,7 @@ pub async fn reroute(
     Query(patience): Query<Patience>,
     body: Upload,
 ) -> Answer {
+    let _announced = announce(&app, id, &caller, &body);
     let (moves, parsed) = app.bodies.json(body, api::Code::BadManifest, moves).await?;
     let reroute = Reroute { user, ..moves };
     answer_parsed(

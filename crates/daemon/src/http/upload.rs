@@ -44,6 +44,16 @@ const PACE_CHECK: Duration = Duration::from_millis(100);
 /// A request's body, and who sends it. It comes after the extractor that knows the tenant.
 pub struct Upload(Body, Connection);
 
+impl Upload {
+    /// Whether it may have to wait for room, and for a thread to parse it.
+    pub fn may_wait(&self) -> bool {
+        self.0
+            .size_hint()
+            .upper()
+            .is_none_or(|most| most > FREE_BYTES as u64)
+    }
+}
+
 impl<S: Sync + Send> FromRequest<S> for Upload {
     type Rejection = Refusal;
 

@@ -713,3 +713,119 @@ fn a_wait_that_ends_in_trouble_leaves_the_whole_lease() {
     cluster.sleep(11_900 * MILLISECOND);
     assert!(!cluster.ok(0, id, Call::Status).released);
 }
+
+#[test]
+fn a_read_that_begins_while_the_roll_call_waits_for_a_dead_host_keeps_the_lease() {
+    for dead in 3..12 {
+        let mut cluster = Cluster::new(12);
+        let id = cluster.id();
+        cluster.ok(0, id, leased(30_000));
+        cluster.sleep(28 * SECOND);
+        cluster.kill(dead);
+        cluster.sleep(47 * SECOND);
+        cut_off(&mut cluster, 2);
+        let read = cluster.call(2, id, locate(0, 0));
+        assert!(matches!(read, Response::Located { .. }), "{read:?}");
+        let hold = cluster.start(2, id, Call::Hold);
+        cluster.sleep(25 * SECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep(100 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "host {dead}");
+        cluster.on(2, |host, _| host.abandon_request(hold));
+        cluster.sleep(200 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), 0);
+    }
+}
+
+#[test]
+fn a_bystander_that_keeps_restarting_holds_no_lease_for_long() {
+    for (up_ms, within) in [(1_000, 30), (30, 150)] {
+        let mut cluster = Cluster::new(12);
+        for id in [(); 20].map(|()| cluster.id()) {
+            cluster.ok(0, id, leased(3_000));
+        }
+        cluster.sleep(SECOND);
+        let end = cluster.now + within * SECOND;
+        while cluster.now < end {
+            cluster.kill(9);
+            cluster.sleep(5 * SECOND);
+            cluster.boot(9);
+            cluster.sleep(up_ms * MILLISECOND);
+        }
+        assert_eq!(cluster.stored_bytes(2), 0, "up for {up_ms} ms");
+    }
+}
+
+#[test]
+fn a_lease_lapses_though_some_bystander_has_always_just_died() {
+    let mut cluster = Cluster::new(60);
+    let id = cluster.id();
+    cluster.ok(0, id, leased(3_000));
+    cluster.sleep(SECOND);
+    for host in 10..20 {
+        cluster.kill(host);
+        cluster.sleep(8 * SECOND);
+    }
+    assert_eq!(cluster.stored_bytes(2), 0);
+}
+
+#[test]
+fn a_lease_lapses_though_its_receivers_die_one_after_another() {
+    let mut cluster = Cluster::new(60);
+    let (id, whole) = (cluster.id(), Some(shuffle(&[1], &[2, 3, 4, 5])));
+    let (estimate, lease_ms) = (None, Some(3_000));
+    cluster.ok(
+        0,
+        id,
+        Call::Submit {
+            whole,
+            estimate,
+            lease_ms,
+        },
+    );
+    cluster.sleep(SECOND);
+    for host in 3..6 {
+        cluster.kill(host);
+        cluster.sleep(50 * SECOND);
+    }
+    cluster.sleep(50 * SECOND);
+    assert_eq!(cluster.stored_bytes(2), 0);
+}
+
+#[test]
+fn a_call_that_is_still_being_parsed_keeps_the_lease_if_it_is_the_owners() {
+    for (host, after_ms, is_owner) in [
+        (0, 500, true),
+        (0, 1_030, true),
+        (5, 500, true),
+        (0, 500, false),
+        (5, 500, false),
+    ] {
+        let mut cluster = Cluster::new(12);
+        let id = admit_open(&mut cluster, 1_000);
+        cluster.sleep(after_ms * MILLISECOND);
+        cluster.caller.key[0] ^= u8::from(!is_owner);
+        let call = cluster.start(host, id, Call::Announce);
+        cluster.sleep(10 * SECOND);
+        assert_eq!(
+            cluster.total(|stats| stats.coflows_stewarded) == 1,
+            is_owner
+        );
+        cluster.on(host, |host, _| host.abandon_request(call));
+        cluster.sleep(2 * SECOND);
+        assert_eq!(cluster.total(|stats| stats.coflows_stewarded), 0);
+    }
+}
+
+#[test]
+fn there_is_nothing_to_hold_once_a_coflow_has_no_lease() {
+    let mut cluster = Cluster::new(6);
+    let (plain, chosen) = (cluster.submit(0, shuffle(&[1], &[2])), cluster.id());
+    cluster.ok(0, chosen, leased(60_000));
+    cluster.ok(0, chosen, Call::Release);
+    cluster.sleep(SECOND);
+    for id in [plain, chosen] {
+        let reply = cluster.call(2, id, Call::Hold);
+        assert!(matches!(reply, Response::NothingToHold), "{reply:?}");
+    }
+}

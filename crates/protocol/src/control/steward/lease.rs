@@ -60,39 +60,46 @@ impl Lease {
         (self.began, self.looked_at, self.excused) = (now, now, 0);
     }
 
-    /// Answers from a peer that has restarted, or lost messages, may never come, and nor may its calls.
-    pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
-        if (self.roll_call.as_mut()).is_some_and(|roll_call| roll_call.on_answer(cx, peer)) {
-            self.renew(cx.now());
+    pub fn on_reset(&mut self, cx: &mut Context, term: &Term, peer: HostId) {
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.on_reset(cx, term, peer);
         }
     }
 
     pub fn close(&mut self, cx: &mut Context) {
         if let Some(mut roll_call) = self.roll_call.take() {
-            roll_call.give_up(cx, |_, _| true);
+            roll_call.give_up(cx, |_| true);
         }
     }
 
-    /// It lapses only on a roll call that began after its end, and that was answered promptly.
+    /// It lapses only on a roll call that began after its end, and that was answered promptly and lately.
     fn has_lapsed(
         &mut self,
         cx: &mut Context,
         id: CoflowId,
-        term: &mut Term,
+        (term, crew): (&mut Term, &Crew),
         length: Nanos,
     ) -> bool {
         let (now, stretch) = (cx.now(), last_stretch(cx, length));
         if self.next_look(cx, length) <= now {
-            self.forget_the_dead(cx);
+            (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host)));
         }
-        let took = self.roll_call.as_mut().and_then(|it| it.took(cx, term));
-        if let Some(took) = took {
-            let counts = self.is_closing(length);
-            self.roll_call = None;
-            if counts && took <= slack(cx, stretch).max(self.excused) && term.hears_quorum(cx) {
+        let counts = self.is_closing(length);
+        if let Some(roll_call) = &mut self.roll_call
+            && let Some(took) = roll_call.took(cx, term)
+        {
+            let slack = slack(cx, stretch);
+            if !counts {
+                self.close(cx);
+            } else if took > slack.max(self.excused) || !term.hears_quorum(cx) {
+                self.close(cx);
+                (self.began, self.looked_at) = (now, now);
+                self.excused = self.excused.max(2 * took);
+            } else if roll_call.is_recent(now, slack) {
+                self.close(cx);
                 return true;
-            } else if counts {
-                (self.began, self.looked_at, self.excused) = (now, now, 2 * took);
+            } else {
+                roll_call.repeat(cx, term, crew, took);
             }
         }
         let due = self.next_look(cx, length);
@@ -114,13 +121,6 @@ impl Lease {
             self.roll_call = RollCall::start(cx, id, term);
         }
         false
-    }
-
-    fn forget_the_dead(&mut self, cx: &mut Context) {
-        (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host)));
-        if let Some(roll_call) = &mut self.roll_call {
-            roll_call.give_up(cx, is_gone);
-        }
     }
 
     /// Whether it has run out, and waits only for its roll call.
@@ -176,11 +176,11 @@ impl Steward {
         let is_renewed = (self.held.iter()).any(|it| it.renews || matches!(it.hold, Hold::Rejoin));
         // A term that takes over gathers its crew once its first write is chosen.
         let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(length);
-        let is_found = |crew: &Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
-        if is_renewed || !self.crew.as_ref().is_some_and(is_found) {
+        let is_found = |crew: &&Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
+        let Some(crew) = self.crew.as_ref().filter(is_found).filter(|_| !is_renewed) else {
             return self.lease.renew(cx.now());
-        }
-        if (self.lease).has_lapsed(cx, self.id, &mut self.term, length) {
+        };
+        if (self.lease).has_lapsed(cx, self.id, (&mut self.term, crew), length) {
             let message = format!("its owner made no call for {ms} ms");
             let error = Error::new(Code::LeaseExpired, message);
             match releases {

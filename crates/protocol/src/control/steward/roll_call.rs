@@ -1,8 +1,10 @@
 //! What a steward does before it lets a lease lapse: it shows that it still leads, and asks every host,
 //! since the owner may call at any. A host renews for the calls that it has, ahead of its answer.
+//! A member serves reads without the steward, so its answer must also be recent.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
+use super::crew::Crew;
 use super::term::Term;
 use crate::control::context::{Context, Stewardship};
 use crate::control::link::Watch;
@@ -16,53 +18,90 @@ pub fn is_gone(cx: &Context, host: HostId) -> bool {
 }
 
 pub struct RollCall {
+    id: CoflowId,
+    /// When its latest round did.
     pub began: Nanos,
     /// When the latest answer came.
     heard_at: Nanos,
     /// Until it is chosen.
     write: Option<u32>,
-    /// Their links are watched, so that none is forgotten with the question in it.
-    awaited: BTreeSet<HostId>,
+    /// Each with whether it was asked again after a reset. Their links are watched, so that none is
+    /// forgotten with the question in it, and one that is lost is not waited for twice.
+    awaited: BTreeMap<HostId, bool>,
+    /// In a round of the members alone, how long it may take, since they were slow in the last.
+    excused: Option<Nanos>,
 }
 
 impl RollCall {
     /// Starts none while this host's earlier ones have yet to be paid for.
     pub fn start(cx: &mut Context, id: CoflowId, term: &mut Term) -> Option<Box<Self>> {
-        let (now, hosts) = (cx.now(), cx.placement().current().clone());
-        let (turns, pace) = cx.turns();
-        if !turns.take_roll_call(now, pace, hosts.len()) {
-            return None;
-        }
-        let others = hosts.iter().copied().filter(|&host| host != cx.host());
-        let awaited = BTreeSet::from_iter(others.filter(|&host| !is_gone(cx, host)));
-        for &host in &awaited {
-            cx.rewatch(None, Some(host), Watch::Loose);
-            cx.send(host, Message::Check(id, term.ballot()));
-        }
-        Some(Box::new(Self {
-            began: now,
-            heard_at: now,
-            write: Some(term.touch()),
-            awaited,
-        }))
+        let mut roll_call = Self {
+            id,
+            began: 0,
+            heard_at: 0,
+            write: None,
+            awaited: BTreeMap::new(),
+            excused: None,
+        };
+        let hosts = cx.placement().current().clone();
+        (roll_call.begin_round(cx, term, &hosts)).then(|| Box::new(roll_call))
     }
 
-    /// Returns whether the host was awaited.
-    pub fn on_answer(&mut self, cx: &mut Context, host: HostId) -> bool {
-        let was_awaited = self.awaited.remove(&host);
-        if was_awaited {
+    /// Asks the members again, if it is this host's turn. At any other host a call succeeds only
+    /// through the steward, so no trouble there can draw the roll call out any further.
+    pub fn repeat(&mut self, cx: &mut Context, term: &mut Term, crew: &Crew, took: Nanos) {
+        let hosts = cx.placement().current().iter().copied();
+        let members = Vec::from_iter(hosts.filter(|&host| crew.has(host)));
+        if self.begin_round(cx, term, &members) {
+            self.give_up(cx, |host| !crew.has(host));
+            self.excused = Some(self.excused.map_or(0, |before| before.max(2 * took)));
+        }
+    }
+
+    fn begin_round(&mut self, cx: &mut Context, term: &mut Term, hosts: &[HostId]) -> bool {
+        let now = cx.now();
+        let (turns, pace) = cx.turns();
+        if !turns.take_roll_call(now, pace, hosts.len()) {
+            return false;
+        }
+        (self.began, self.heard_at, self.write) = (now, now, Some(term.touch()));
+        // This one gets no answer. It has this host renew for calls that are not yet parsed.
+        cx.send(cx.host(), Message::Check(self.id, term.ballot()));
+        for &host in hosts {
+            // Only one that is gone is left from the last round, and it still has that question.
+            if host != cx.host() && !is_gone(cx, host) {
+                self.awaited.insert(host, false);
+                cx.rewatch(None, Some(host), Watch::Loose);
+                cx.send(host, Message::Check(self.id, term.ballot()));
+            }
+        }
+        true
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, host: HostId) {
+        if self.awaited.remove(&host).is_some() {
             cx.rewatch(Some(host), None, Watch::Loose);
             self.heard_at = cx.now();
         }
-        was_awaited
     }
 
-    pub fn give_up(&mut self, cx: &mut Context, on: impl Fn(&Context, HostId) -> bool) {
-        self.awaited.retain(|&host| {
-            let gives_up = on(cx, host);
-            cx.rewatch(gives_up.then_some(host), None, Watch::Loose);
-            !gives_up
-        });
+    /// The question or its answer may be lost. A host that never stays up for long enough to answer
+    /// is never silent for long either, but gets no more time than one that is.
+    pub fn on_reset(&mut self, cx: &mut Context, term: &Term, host: HostId) {
+        let Some(was_reset) = self.awaited.get_mut(&host) else {
+            return;
+        };
+        if std::mem::replace(was_reset, true) && self.began + cx.config().host_timeout <= cx.now() {
+            self.give_up(cx, |it| it == host);
+        } else {
+            cx.send(host, Message::Check(self.id, term.ballot()));
+        }
+    }
+
+    pub fn give_up(&mut self, cx: &mut Context, on: impl Fn(HostId) -> bool) {
+        for (host, _) in self.awaited.extract_if(.., |&host, _| on(host)) {
+            cx.rewatch(Some(host), None, Watch::Loose);
+        }
     }
 
     /// The steward gives its own host's calls as long to come in as any other host does.
@@ -75,8 +114,13 @@ impl RollCall {
         if (self.write.take_if(|write| *write <= term.chosen.number)).is_some() {
             self.heard_at = cx.now();
         }
-        let is_over = self.write.is_none() && self.awaited.is_empty();
+        let is_over = self.write.is_none() && self.awaited.keys().all(|&host| is_gone(cx, host));
         (is_over && self.earliest_end() <= cx.now())
             .then(|| self.heard_at.saturating_sub(self.earliest_end()))
+    }
+
+    /// Whether even its first answers still say who is reading.
+    pub fn is_recent(&self, now: Nanos, slack: Nanos) -> bool {
+        now <= self.earliest_end() + slack.max(self.excused.unwrap_or(0))
     }
 }

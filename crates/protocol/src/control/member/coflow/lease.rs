@@ -44,7 +44,7 @@ impl Lease {
 }
 
 impl Member {
-    pub(super) fn lapse(&self) -> Lapse {
+    pub fn lapse(&self) -> Lapse {
         match self.lease.keeps_flows {
             false => Lapse::MayDelete,
             true if self.is_decided() => Lapse::Never,
