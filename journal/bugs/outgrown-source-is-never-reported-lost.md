@@ -1,6 +1,6 @@
 # Flows whose source has outgrown the quota are never reported lost
 
-**Open.**
+**Fixed in part.**
 
 **Found by** the soak: `tagflow soak --explain 73200445` breaks P4 at 6273d764, 6a50a41e and 8c1881f6. It has not been tried on real daemons.
 
@@ -22,9 +22,17 @@ from saved copies. `turn_away_doubted` refuses a flow that does not fit, so the 
 - To fetch past the quota. That brings back [a worse bug](refetch-of-grown-source-passes-quota.md).
 - To let the sender refuse when all its source's flows go to one receiver. That receiver may still have good copies of those that changed.
 
-**Next design.** The sender has every flow's digest from its check. Let it answer a declined flow with that flow's `content_term`, in a new message or an addition. When each
-flow has a saved copy or such a term, and no choice among them makes the verdict's sum, the readers get `data_lost`. Forget the terms when a source is opened again, since it
-may have been put right. It changes the wire, and there was no time to test that beside 0.3.0.
+**Fix.** A sender whose doubted flows were declined sends `ToMember::Terms`: the `content_term` of each of that source's flows to that receiver. When a flow can never fit, and
+every flow has such a term or a copy that is known to be right, the receiver compares their sum with the verdict's. If they differ, readers get `data_lost`. Nothing is
+deleted, and each new reader has the source checked again.
 
-**Test.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, expected to fail. The one before it is
-the same with a source that still fits, and passes.
+**Cost.** One new message, which 0.3.0 is never sent, as it declines nothing. The first read still gives `unavailable`. Terms are those of the last refusal, so if a source changes
+again, to bytes that are right for this receiver alone, and even those can never fit, one more read gives `data_lost`.
+
+**Still open.** The receiver concludes nothing beside a rival copy, a missing flow with no term, or an unproven copy from another changed source, which may have been put right
+since. Reads then stay `unavailable`. Next: have every doubted source tell its terms when it is asked, and not only when it is declined.
+
+**A lead.** With declared sizes, a complete flow that was fetched again onto a disk of half its length overfilled the test cluster's disk. The cause was not looked for.
+
+**Test.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, and the three after it.
+`so_they_are_beside_a_changed_source_that_fits` is expected to fail.

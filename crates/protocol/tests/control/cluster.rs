@@ -62,6 +62,8 @@ pub struct Cluster {
     pub queued: BTreeMap<String, Nanos>,
     /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
     pub partly_changed: BTreeSet<String>,
+    /// Paths whose checks find other bytes in the last part alone.
+    pub last_changed: BTreeSet<String>,
     /// By host and token, each opening's path, and the version that it gives unless it was checked.
     openings: BTreeMap<(HostId, u64), (String, u64, bool)>,
     /// How often sources were read for their digests.
@@ -127,6 +129,7 @@ impl Cluster {
             written: BTreeMap::new(),
             queued: BTreeMap::new(),
             partly_changed: BTreeSet::new(),
+            last_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
             checks: 0,
             hung_check: None,
@@ -494,6 +497,12 @@ impl Cluster {
                         .filter(|_| check)
                         .into_iter()
                         .cycle();
+                    let mut digests = Vec::from_iter(digests.take(parts as usize));
+                    if let Some(last) = digests.last_mut()
+                        && self.last_changed.contains(&path)
+                    {
+                        *last = last.plus(1.into());
+                    }
                     SourceInfo {
                         lengths,
                         opening: self.now,
@@ -505,7 +514,7 @@ impl Cluster {
                             state: version,
                             length: self.flow_bytes,
                         }],
-                        digests: digests.take(parts as usize).collect(),
+                        digests,
                     }
                 });
                 let wait = self.queued.get(&path).copied();

@@ -546,34 +546,77 @@ fn a_source_that_has_grown_past_the_quota_is_not_fetched_again() {
     assert_eq!(cluster.stored_bytes(2), 0);
 }
 
-/// What the last of several readers hears, once host 2 has lost both flows of one source and that
-/// has changed to flows of this length.
-fn read_of_a_changed_source(flow_bytes: u64) -> Code {
-    let (mut cluster, mut batch) = (with_quota(4 * FLOW_BYTES), shuffle(&[3], &[2, 2]));
-    batch.groups[0].senders[0].bytes = None;
-    let id = cluster.submit(0, batch);
+/// A complete coflow with two flows from each of these senders, all of which host 2 has lost.
+fn lost_under_quota(from: &[HostId]) -> (Cluster, CoflowId) {
+    let mut cluster = with_quota(4 * from.len() as u64 * FLOW_BYTES);
+    let id = cluster.submit(0, shuffle(from, &[2, 2]));
     assert_eq!(failure(&mut cluster, id), None);
     cluster.disks.get_mut(&2).unwrap().flows.clear();
-    cluster.files.insert("data-3".into(), Some(7));
+    (cluster, id)
+}
+
+/// What the last of several readers hears, once those sources have changed to flows of this length.
+fn read_of_changed_sources(from: &[HostId], flow_bytes: u64) -> Code {
+    let (mut cluster, id) = lost_under_quota(from);
+    let changed = from.iter().map(|host| (format!("data-{host}"), Some(7)));
+    cluster.files.extend(changed);
     cluster.flow_bytes = flow_bytes;
     cluster.boot(2);
     for _ in 0..5 {
         cluster.refusal(2, id, locate(0, 0));
-        assert!(cluster.stored_bytes(2) <= 4 * FLOW_BYTES);
+        assert!(cluster.stored_bytes(2) <= 4 * from.len() as u64 * FLOW_BYTES);
         cluster.sleep(5 * SECOND);
     }
     cluster.refusal(2, id, locate(0, 0)).code
 }
 
 #[test]
-fn flows_of_a_source_that_has_grown_within_the_quota_are_reported_lost() {
-    assert_eq!(read_of_a_changed_source(2 * FLOW_BYTES), Code::DataLost);
+fn flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost() {
+    // Both flows fit, one does, or none does.
+    for (from, times) in [(&[3][..], 2), (&[3], 3), (&[3], 5), (&[2], 3), (&[3, 4], 9)] {
+        let code = read_of_changed_sources(from, times * FLOW_BYTES);
+        assert_eq!(code, Code::DataLost, "{from:?}, {times}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "left: Unavailable")] // Expected to fail
-fn flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost() {
-    assert_eq!(read_of_a_changed_source(3 * FLOW_BYTES), Code::DataLost);
+fn so_they_are_beside_a_changed_source_that_fits() {
+    let code = read_of_changed_sources(&[3, 4], 3 * FLOW_BYTES);
+    assert_eq!(code, Code::DataLost);
+}
+
+#[test]
+fn flows_that_were_reported_lost_are_served_once_their_source_is_put_right() {
+    let (mut cluster, id) = lost_under_quota(&[3]);
+    cluster.files.insert("data-3".into(), Some(7));
+    cluster.flow_bytes = 5 * FLOW_BYTES;
+    cluster.boot(2);
+    cluster.sleep(20 * SECOND);
+    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::DataLost);
+    cluster.files.clear();
+    cluster.flow_bytes = FLOW_BYTES;
+    cluster.sleep(SECOND);
+    let found = cluster.call(2, id, locate(0, 0));
+    assert!(matches!(found, Response::Located { .. }), "{found:?}");
+}
+
+#[test]
+fn a_right_flow_of_a_changed_source_is_not_reported_lost_for_want_of_room() {
+    let mut cluster = with_disk(1);
+    let mut batch = shuffle(&[3], &[2, 4]);
+    batch.groups[0].senders[0].bytes = None;
+    (batch.groups[0].receivers.iter_mut()).for_each(|it| it.bytes = None);
+    let id = cluster.submit(0, batch);
+    assert_eq!(failure(&mut cluster, id), None);
+    cluster.disks.get_mut(&2).unwrap().flows.clear();
+    cluster.last_changed.insert("data-3".into());
+    cluster.capacities.insert(2, FLOW_BYTES / 2);
+    cluster.boot(2);
+    for _ in 0..5 {
+        assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Unavailable);
+        cluster.sleep(5 * SECOND);
+    }
 }
 
 #[test]

@@ -273,6 +273,9 @@ impl Members {
                     }
                 });
             }
+            ToMember::Terms(terms) => {
+                self.with(cx, net, ticket, |member, _, _, _| member.on_terms(terms));
+            }
             ToMember::Lost(flows, cause) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     (flows.into_iter()).for_each(|flow| member.on_lost(cx, all, net, flow, &cause))

@@ -9,7 +9,7 @@ use super::reserves::{Reserves, Sums};
 use crate::control::earlier;
 use crate::control::shares::Part;
 use crate::sparse::Sparse;
-use crate::{FlowId, Nanos, SECOND};
+use crate::{Digest, FlowId, Nanos, SECOND};
 
 /// Bytes that are being written have left the free space, and are not yet known to be durable.
 pub const MOST_IN_FLIGHT: u64 = 32 << 20;
@@ -37,6 +37,8 @@ pub struct Room {
     pub offered: u64,
     /// The lengths of the flows that wait for room and that their senders doubt.
     pub doubted: Sparse<BTreeMap<FlowId, u64>>,
+    /// What flows would add to the verdict's sum, as senders said when it last declined any.
+    pub terms: Sparse<BTreeMap<FlowId, Digest>>,
     /// It has had room for bytes that were not declared.
     pub overran: bool,
     pub waiting_since: Nanos,

@@ -618,7 +618,7 @@ impl Sources {
     pub fn decline(&mut self, cx: &mut Context, (net, tokens): Links, flow: FlowId) {
         if let Some((first, part)) = self.find(flow) {
             self.with(first, |source| {
-                source.decline(net, part);
+                source.decline(cx, net, part);
                 if !source.is_wanted() {
                     source.close(cx, tokens, net);
                 }
