@@ -6,6 +6,6 @@
 
 **Cause.** The test excuses flows whose bytes it erases, and looked for those only at the start of a frame. A compaction can move them into the middle of one.
 
-**Fix.** It looks for them anywhere on the disk that it erases. That seed then passed 128 runs of 128.
+**Fix.** It looks for them anywhere on the disk that it erases, and in the state that it puts there. That seed then passed 128 runs of 128.
 
 **Not explained.** Before that file existed, seed 858 failed once, at the check after a start. That was not looked into.

@@ -31,6 +31,7 @@ def move(old, new):
 
 
 def listing(text, *names):
+    text = text.replace("call_timeout_ms = 20000", "call_timeout_ms = 5000")
     return re.sub(r"(?m)^dir = .*", "dir = " + json.dumps(names), text)
 
 

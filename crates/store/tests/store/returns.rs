@@ -262,10 +262,10 @@ impl Owner {
     fn restore(&mut self, at: usize, earlier: Image) {
         let later = self.disks[at].state().image();
         // A compaction may have moved it into the middle of a frame.
-        let has = |piece: &[u8]| {
-            (later.values()).any(|it| it.durable.windows(32).any(|at| at == &piece[..32]))
+        let has = |image: &Image, piece: &[u8]| {
+            (image.values()).any(|it| it.durable.windows(32).any(|at| at == &piece[..32]))
         };
-        let is_gone = |piece: &[u8]| has(piece) && !has_frame_of(&earlier, piece);
+        let is_gone = |piece: &[u8]| has(&later, piece) && !has(&earlier, piece);
         for source in &mut self.sources {
             let is_single = source.sent_bytes == source.flow.meta.length;
             source.confirmed &= is_single && !source.bytes().chunks(PIECE as usize).any(is_gone);
