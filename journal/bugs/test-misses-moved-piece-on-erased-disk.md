@@ -8,4 +8,4 @@
 
 **Fix.** It looks for them anywhere on the disk that it erases, and in the state that it puts there. That seed then passed 128 runs of 128.
 
-**Not explained.** Before that file existed, seed 858 failed once, at the check after a start. That was not looked into.
+**Not explained.** Before that file existed, seed 858 failed once, at the check after a start. That was not looked into. With both searches changed, seeds 0 to 999 passed once, though they now draw differently.

@@ -3,7 +3,7 @@
 
 No fault. A lone host moves from a to b, where a coflow completes. It is started on a before the files are moved back. A client
 repeats its submission, whose source has since been rewritten. The ID must keep its bytes. `--issued` uses an ID that the host
-issued, `--cancel` cancels a repeat with a late source, and `--control` moves the files before that start.
+issued, `--cancel` cancels a repeat with a late source, and `--control` moves the files before that start. `--ahead` dates the ID 20 s ahead.
 """
 
 import glob
@@ -48,7 +48,9 @@ with Cluster(1) as c:
     c.boot(lambda host, text: listing(text, "a"))
     stop(), move("a", "b"), start("b")
     issued = c.call(0, "POST", "/v1/ids")[1]["id"]
-    url = "/v1/coflows/" + (issued if "--issued" in sys.argv else new_id())
+    url = "/v1/coflows/" + (
+        issued if "--issued" in sys.argv else new_id(20 * ("--ahead" in sys.argv))
+    )
     manifest = {
         "flows": [{"from": 0, "to": 0, "path": c.file("s", FIRST), "late": CANCEL}]
     }

@@ -1,0 +1,9 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""As moved_journal_admits_id_twice.py, where the client's clock is ahead."""
+
+import os
+import sys
+
+script = os.path.dirname(__file__) + "/moved_journal_admits_id_twice.py"
+os.execv(sys.executable, [sys.executable, script, "--ahead"])
