@@ -13,7 +13,7 @@ A host that most others have left behind goes on leaving as before. No rule of t
 Our first version broke `a_host_that_missed_a_change_does_not_bring_the_old_list_back`. The dead host came back while the others still held the list for it, so it then counted the list for a whole retention time. They now tell it when they leave.
 
 **Cost.** Until the dead host is back, replaced or removed, every term needs a quorum under both lists, where the dead host uses up one of the spare keepers. After growth from three to five hosts, a second dead old host then stops most or all calls, and after growth from one or two, any dead old host stops all.
-Before, that was so for the retention time, and after it only some IDs waited. A drain that the old list cannot bear waits as long.
+Before, that was so for the retention time, and after it only some IDs waited. A drain that the old list cannot bear waits as long. That cost was too high, and such lists are [no longer held](held-list-halts-grown-cluster.md).
 
 **Still open.** A host counts only two lists, so a further change drops the old one, and the refusals begin. They name the dead host, and its removal ends them. Issued IDs and older coflows are served.
 

@@ -102,6 +102,15 @@ impl Roster {
         self.hosts.len() >= 3 && self.keepers_in(self.hosts.iter().copied()) >= self.keeper_count()
     }
 
+    /// Whether a quorum under this list outlasts every outage that `next` is promised to.
+    pub fn bears_as_much_as(&self, next: &Self) -> bool {
+        let all = |is: &dyn Fn(HostId) -> bool| self.hosts.iter().copied().all(is);
+        let same_racks = || all(&|host| self.rack_of(host) == next.rack_of(host));
+        self.keeper_count() >= next.keeper_count()
+            && all(&|host| next.contains(host))
+            && (!next.survives_a_rack() || (self.survives_a_rack() && same_racks()))
+    }
+
     /// At most this share of all IDs have `host` as a keeper, and too few others that are not `down`.
     pub fn share_that_needs(&self, host: HostId, down: &[HostId]) -> f64 {
         let spare = self.spare_keepers();

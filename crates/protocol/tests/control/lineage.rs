@@ -639,3 +639,91 @@ fn nor_a_cluster_that_it_starts_with_after_a_power_cut() {
     assert_eq!(refused_own_ids(&mut cluster), 0);
     assert!((ask(&mut cluster, 0, &ids, Call::Status).iter()).all(Result::is_ok));
 }
+
+/// Four hosts, of which the first is dead, have grown to ten, and the previous list has had its time.
+fn outgrown_beside_a_dead_host() -> (Cluster, Vec<CoflowId>) {
+    let mut cluster = brisk(4);
+    let ids = admit(&mut cluster, 1);
+    cluster.kill(0);
+    grow_without_host_0(&mut cluster, 10);
+    cluster.sleep(200 * SECOND);
+    (cluster, ids)
+}
+
+#[test]
+fn a_list_that_bears_fewer_faults_is_not_held() {
+    let (mut cluster, ids) = outgrown_beside_a_dead_host();
+    cluster.kill(2);
+    let issued = issue(&mut cluster, 1);
+    cluster.ok(1, issued, open());
+    let answers = ask(&mut cluster, 1, &ids, Call::Status);
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+}
+
+/// An open bug. See `journal/bugs/held-list-halts-grown-cluster.md`.
+#[test]
+#[should_panic(expected = "refused after growth")]
+fn a_small_cluster_that_grows_beside_a_dead_host_refuses_no_id() {
+    let (mut cluster, _) = outgrown_beside_a_dead_host();
+    assert_eq!(refused_own_ids(&mut cluster), 0, "refused after growth");
+}
+
+/// One old host dies, the added ones restart in turn, and the one that was dead comes back.
+fn swap_dead_host(cluster: &mut Cluster, dies: HostId, returns: HostId) {
+    cluster.kill(dies);
+    for host in (8..12).chain([returns]) {
+        cluster.boot(host);
+        cluster.sleep(7 * SECOND);
+    }
+    cluster.sleep(200 * SECOND);
+}
+
+fn held_beside_another_dead_host() -> Cluster {
+    let mut cluster = brisk(8);
+    cluster.kill(0);
+    grow_without_host_0(&mut cluster, 12);
+    cluster.sleep(200 * SECOND);
+    swap_dead_host(&mut cluster, 2, 0);
+    cluster
+}
+
+#[test]
+fn a_held_list_does_not_end_on_the_answer_of_a_host_that_has_since_died() {
+    let mut cluster = held_beside_another_dead_host();
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+    cluster.boot(2);
+    cluster.sleep(200 * SECOND);
+    assert!((cluster.hosts.values()).all(|host| host.previous_list().is_none()));
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+}
+
+/// An open bug. See `journal/bugs/held-list-ends-too-soon.md`.
+#[test]
+#[should_panic(expected = "refused after the second return")]
+fn a_held_list_outlasts_a_third_death() {
+    let mut cluster = held_beside_another_dead_host();
+    swap_dead_host(&mut cluster, 3, 2);
+    let refused = refused_own_ids(&mut cluster);
+    assert_eq!(refused, 0, "refused after the second return");
+}
+
+#[test]
+fn the_wait_for_a_host_with_an_old_list_ends_when_it_reloads() {
+    let mut cluster = Cluster::new(6);
+    cluster.sleep(SECOND);
+    cluster.list = (0..8).collect();
+    let reload = |cluster: &mut Cluster, host| {
+        let list = cluster.list.clone();
+        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+    };
+    (1..6).for_each(|host| reload(&mut cluster, host));
+    (6..8).for_each(|host| cluster.boot(host));
+    cluster.sleep(cluster.limits.retention.max(600 * SECOND) + 300 * SECOND);
+    assert!((cluster.hosts.values()).all(|host| host.previous_list().is_none()));
+    (1..8).for_each(|host| cluster.kill(host));
+    (1..8).for_each(|host| cluster.boot(host));
+    cluster.sleep(8 * SECOND);
+    reload(&mut cluster, 0);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(refused_own_ids(&mut cluster), 0);
+}

@@ -364,6 +364,11 @@ impl Keeper {
                 self.on_recalled(cx, from, &welcome);
             }
         }
+        if self.boot.recall.is_stranger(from)
+            && welcome.lists.current == cx.placement().digests().current
+        {
+            self.ask_to_recall(cx, from);
+        }
         if !had_heard_most && self.has_heard_most(cx) {
             self.give_up_on_silent(cx);
         }

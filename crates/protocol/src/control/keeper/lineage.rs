@@ -24,6 +24,8 @@ pub struct Lineage {
     /// The peers that have this list, no gap and no previous one, until those are most of the hosts.
     done: BTreeSet<HostId>,
     most_are_done: bool,
+    /// The peers that recalled under another list than this host's. Its answer may be of no use to them.
+    pub apart: BTreeSet<HostId>,
 }
 
 /// The hosts that have passed on what they keep, since this one began to leave the previous list.
@@ -174,12 +176,15 @@ impl Keeper {
     }
 
     /// A peer that has yet to take up this list has passed on nothing that it gives to this host.
-    pub(super) fn on_passed_on(&mut self, cx: &Context, peer: HostId, welcome: &Welcome) {
+    pub(super) fn on_passed_on(&mut self, cx: &mut Context, peer: HostId, welcome: &Welcome) {
         let has_list = [welcome.lists.current, welcome.lists.previous]
             .contains(&cx.placement().digests().current);
         if let Some(leaving) = self.catch_up.lineage.leaving.as_mut().filter(|_| has_list) {
             if leaving.is_held && leaving.answered.lacks_answer(peer) {
                 leaving.returned.push(peer);
+                // The other answers are old: some of those hosts may have died or restarted since.
+                leaving.whole = Recall::default();
+                cx.hasten_timer(Timer::Recall, cx.now());
             }
             leaving.answered.on_answer(peer, true);
             leaving.whole.on_answer(peer, welcome.whole);
@@ -200,7 +205,10 @@ impl Keeper {
         }
         // Hosts that were added together cannot vouch for each other, so beside a dead one they stay
         // unsure of every new ID. Only the former keepers can then tell that one is unused.
-        leaving.is_held = !lists().zip([&leaving.whole]).all(covers);
+        // But every call needs their quorum, so a list that fewer faults would halt is not worth that.
+        let is_sturdy = (cx.placement().previous())
+            .is_some_and(|list| list.bears_as_much_as(cx.placement().roster()));
+        leaving.is_held = is_sturdy && !lists().zip([&leaving.whole]).all(covers);
         if self.catch_up.lineage.most_are_done {
             // What it has yet to hand over is stale.
             self.set_previous_list(cx, None);

@@ -21,6 +21,11 @@ impl Keeper {
         self.on_new_lists(cx);
         self.start_recall(cx);
         self.hand_over(cx);
+        for peer in std::mem::take(&mut self.catch_up.lineage.apart) {
+            if cx.placement().contains(peer) {
+                self.show_lists(cx, peer);
+            }
+        }
     }
 
     /// Passes on released coflows. The others move when a new term writes to both the old keepers
