@@ -12,4 +12,5 @@ The third test's old assertion was no promise. `list` gives what one host holds,
 
 The second led to [a wrong count](dropped-data-counts-as-control.md).
 
-`a_compaction_neither_passes_the_cap_nor_takes_promised_room` failed once on a busy machine, and its message was not kept. 192 more runs passed, so its cause is not known.
+`a_compaction_neither_passes_the_cap_nor_takes_promised_room` failed once on a busy machine, and its message was not kept. 192 more runs passed, and then 1 of 1,200 failed on four crowded cores.
+The test took its measure of free room after the release, so a late thread measured what the compaction had already freed. A sleep there fails it every time. It now measures before the release.

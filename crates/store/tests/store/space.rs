@@ -108,6 +108,12 @@ fn a_shared_disk_is_not_offered_whole() {
 
 /// Keeps a small flow of `kept_bytes` after each released one of `released_bytes`.
 fn leave_crumbs(host: &mut Host, count: u32, kept_bytes: u64, released_bytes: u64) -> Vec<Flow> {
+    let kept = save_in_turns(host, count, kept_bytes, released_bytes);
+    release_the_others(host);
+    kept
+}
+
+fn save_in_turns(host: &mut Host, count: u32, kept_bytes: u64, released_bytes: u64) -> Vec<Flow> {
     let crumb = |index| {
         let (kept, released) = (
             Flow::new(1, index, kept_bytes),
@@ -117,10 +123,12 @@ fn leave_crumbs(host: &mut Host, count: u32, kept_bytes: u64, released_bytes: u6
         host.save(kept);
         kept
     };
-    let kept = (0..count).map(crumb).collect();
+    (0..count).map(crumb).collect()
+}
+
+fn release_the_others(host: &mut Host) {
     host.store.discard(Flow::new(2, 0, 0).key.ticket);
     host.store.commit();
-    kept
 }
 
 /// A cap that makes the store punch at once.
@@ -245,8 +253,9 @@ fn a_compaction_neither_passes_the_cap_nor_takes_promised_room() {
         ..Options::default()
     };
     let mut host = Host::on(&disk, options);
-    let kept = leave_crumbs(&mut host, 170, 8_000, 12_000);
+    let kept = save_in_turns(&mut host, 170, 8_000, 12_000);
     let free = host.store.free_bytes();
+    release_the_others(&mut host);
     eventually("they are compacted", || {
         assert!(disk.state().used() - IDLE_BYTES <= cap as usize + IDLE_BYTES);
         host.store.stats().disk_bytes < 2_000_000
