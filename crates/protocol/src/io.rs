@@ -102,7 +102,6 @@ pub struct FileState {
     /// A hash of its path, and one that changes when the file may have.
     pub path: u64,
     pub state: u64,
-    /// How much of it counts as that version: all, or if it has a writer, up to the extent's end.
     pub length: u64,
 }
 

@@ -109,14 +109,14 @@ fn a_writer_of_a_file_that_gives_no_bytes_has_digests_taken_too() {
 }
 
 #[test]
-fn what_follows_an_extent_is_of_its_version_only_if_the_file_is_closed() {
+fn what_follows_an_extent_is_of_its_version_even_if_the_file_has_a_writer() {
     let mut disk = Disk::new();
     let path = disk.write("in/a", "0123456789");
     let source = disk.extents(&[("in/a", 2, Some(3))], None);
     let mut length = || disk.open(source.clone(), 1).unwrap().files[0].length;
     assert_eq!(length(), 10);
     let _writer = fs::File::options().write(true).open(path).unwrap();
-    assert_eq!(length(), 5);
+    assert_eq!(length(), 10);
 }
 
 #[test]
