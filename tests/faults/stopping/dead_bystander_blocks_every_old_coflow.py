@@ -7,12 +7,11 @@ start with a list that has one more host instead. With --control the host runs u
 
 import collections
 import socket
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import BINARY, Cluster, bind_below_ephemeral, finish
+from rig import Cluster, bind_below_ephemeral, finish
 
 HOSTS, DEAD, HELD = 18, 17, 40
 with Cluster(HOSTS) as c, ThreadPoolExecutor(HELD) as pool:
@@ -41,22 +40,7 @@ with Cluster(HOSTS) as c, ThreadPoolExecutor(HELD) as pool:
         ):
             bind_below_ephemeral(probe)
             out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
-        subprocess.run(
-            [
-                BINARY,
-                "init",
-                c.dir + "/addresses",
-                "--dir",
-                c.dir + "/c",
-                "--root",
-                c.root,
-                "--gbps",
-                "1",
-                "--in-place",
-            ],
-            check=True,
-            capture_output=True,
-        )
+        c.init()
         up.append(HOSTS)
     for host in up:
         start(host)

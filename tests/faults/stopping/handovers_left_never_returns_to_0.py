@@ -47,22 +47,7 @@ with Cluster(OLD) as c, ThreadPoolExecutor(ALL) as pool:
             with socket.socket(type=socket.SOCK_DGRAM) as probe:
                 bind_below_ephemeral(probe)
                 out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
-    subprocess.run(
-        [
-            BINARY,
-            "init",
-            c.dir + "/addresses",
-            "--dir",
-            c.dir + "/c",
-            "--root",
-            c.root,
-            "--gbps",
-            "1",
-            "--in-place",
-        ],
-        check=True,
-        capture_output=True,
-    )
+    c.init()
     for host in range(OLD):
         command(host, "reload")
     for host in range(OLD, ALL):

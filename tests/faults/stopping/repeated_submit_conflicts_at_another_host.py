@@ -22,22 +22,7 @@ with Cluster(6) as c:
                 check=True,
             )
             out.write("10.9.0.%d\n" % (host + 1))
-    subprocess.run(
-        [
-            BINARY,
-            "init",
-            c.dir + "/addresses",
-            "--dir",
-            c.dir + "/c",
-            "--root",
-            c.root,
-            "--gbps",
-            "1",
-            "--in-place",
-        ],
-        check=True,
-        capture_output=True,
-    )
+    c.init()
     for host in range(6):
         path = c.home(host) + "/tagflow.toml"
         text = open(path).read().replace("realtime = true", "realtime = false")

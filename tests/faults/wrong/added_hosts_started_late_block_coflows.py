@@ -8,12 +8,11 @@ fails, and no disk is touched. With --control they come up after 2 s. --hosts N 
 
 import collections
 import socket
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import BINARY, Cluster, bind_below_ephemeral, finish, new_id
+from rig import Cluster, bind_below_ephemeral, finish, new_id
 
 OLD, ALL, HELD = (
     6,
@@ -44,22 +43,7 @@ with Cluster(OLD) as c, ThreadPoolExecutor(HELD) as pool:
             with socket.socket(type=socket.SOCK_DGRAM) as probe:
                 bind_below_ephemeral(probe)
                 out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
-    subprocess.run(
-        [
-            BINARY,
-            "init",
-            c.dir + "/addresses",
-            "--dir",
-            c.dir + "/c",
-            "--root",
-            c.root,
-            "--gbps",
-            "1",
-            "--in-place",
-        ],
-        check=True,
-        capture_output=True,
-    )
+    c.init()
     assert all(c.call(host, "POST", "/v1/host/reload")[0] == 204 for host in range(OLD))
     time.sleep(2 if "--control" in sys.argv else 26)
 

@@ -8,12 +8,11 @@ must not be `not_found`, nor their IDs be admitted again. With --control the oth
 import collections
 import shutil
 import socket
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import BINARY, Cluster, bind_below_ephemeral, finish
+from rig import Cluster, bind_below_ephemeral, finish
 
 OLD, ALL, HELD = 8, 24, 400
 with Cluster(OLD) as c, ThreadPoolExecutor(40) as pool:
@@ -49,22 +48,7 @@ with Cluster(OLD) as c, ThreadPoolExecutor(40) as pool:
             out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
     for probe in probes:
         probe.close()
-    subprocess.run(
-        [
-            BINARY,
-            "init",
-            c.dir + "/addresses",
-            "--dir",
-            c.dir + "/c",
-            "--root",
-            c.root,
-            "--gbps",
-            "1",
-            "--in-place",
-        ],
-        check=True,
-        capture_output=True,
-    )
+    c.init()
     roll_out(range(OLD) if "--control" in sys.argv else [0])
     for host in range(OLD, ALL):
         c.start(host)

@@ -6,12 +6,11 @@ Coflows are cancelled, released and expire on six hosts, which then see 5,000 mo
 
 import collections
 import socket
-import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import BINARY, Cluster, bind_below_ephemeral, finish, new_id
+from rig import Cluster, bind_below_ephemeral, finish, new_id
 
 OLD, ALL = 6, 18
 with Cluster(OLD) as c, ThreadPoolExecutor(40) as pool:
@@ -39,22 +38,7 @@ with Cluster(OLD) as c, ThreadPoolExecutor(40) as pool:
             out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
     for probe in probes:
         probe.close()
-    subprocess.run(
-        [
-            BINARY,
-            "init",
-            c.dir + "/addresses",
-            "--dir",
-            c.dir + "/c",
-            "--root",
-            c.root,
-            "--gbps",
-            "1",
-            "--in-place",
-        ],
-        check=True,
-        capture_output=True,
-    )
+    c.init()
     assert all(c.call(host, "POST", "/v1/host/reload")[0] == 204 for host in range(OLD))
     for host in range(OLD, ALL):
         c.start(host)

@@ -43,22 +43,7 @@ with Cluster(6) as c, ThreadPoolExecutor(40) as pool:
                 with socket.socket(type=socket.SOCK_DGRAM) as probe:
                     bind_below_ephemeral(probe)
                     out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
-        subprocess.run(
-            [
-                BINARY,
-                "init",
-                c.dir + "/addresses",
-                "--dir",
-                c.dir + "/c",
-                "--root",
-                c.root,
-                "--gbps",
-                "1",
-                "--in-place",
-            ],
-            check=True,
-            capture_output=True,
-        )
+        c.init()
         assert all(
             c.call(host, "POST", "/v1/host/reload")[0] == 204 for host in c.daemons
         )
