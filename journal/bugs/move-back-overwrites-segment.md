@@ -8,7 +8,7 @@
 
 **Fix.** A start that finds its [journal taken away](start-on-used-disk-before-move-fails-complete.md) begins a new life, which numbers its segments from a random start. To stop compactions before the last commit would have closed only this one way to such a file.
 
-**Left.** A crash, or a stop of 0.3.0, leaves no sign that the files were moved afterwards.
+A crash, or a stop of 0.3.0, leaves no sign that the files were moved afterwards. So [every start now skips numbers](second-moved-disk-is-deleted.md).
 
 **Test.** `a_directory_whose_segments_were_moved_away_does_not_take_their_names`. The tester's script has to catch a compaction, and is too slow to keep.
-`move_after_crash_reuses_segment_name.py` shows what is left, and is expected to fail. It needs no compaction: a crash just after any segment's first write leaves its number out of the journal.
+`move_after_crash_reuses_segment_name.py` has the crash. It needs no compaction: a crash just after any segment's first write leaves its number out of the journal.

@@ -2,6 +2,7 @@
 //! and a recovering one change it through the same [`Catalog::apply`].
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 
@@ -25,6 +26,9 @@ pub const LEAP: u64 = 1 << 40;
 
 /// More segments than a store begins before its journal knows of any.
 const UNJOURNALED_SEGMENTS: SegmentId = 1 << 16;
+
+/// Each start skips at least this many numbers. So the latest so many were given since the last start.
+const BOOT_SEGMENTS: SegmentId = 1 << 24;
 
 pub fn random() -> u64 {
     RandomState::new().hash_one(())
@@ -206,6 +210,9 @@ pub struct Catalog {
     /// Every piece with a lower number is indexed, or never will be.
     pub next_piece: u64,
     pub next_segment: SegmentId,
+    /// Emptied segments that would be [strangers](Self::is_stranger) if a crash undid their removal.
+    /// Snapshots name them until that is synced.
+    pub removing: BTreeSet<SegmentId>,
     /// Past the numbers of all the pieces and discards that it has seen.
     pub unused_piece: u64,
     pub version: Version,
@@ -277,7 +284,7 @@ impl Catalog {
         for (&target, &before) in &self.tombstones {
             Change::Discard { target, before }.encode(&mut out);
         }
-        for (id, end) in self.space.ends() {
+        for (id, end) in (self.space.ends()).chain(self.removing.iter().map(|&id| (id, 0))) {
             Change::Segment { id, end }.encode(&mut out);
         }
         Step::Records(None)
@@ -335,6 +342,7 @@ impl Catalog {
     /// The most that a snapshot could take, with every integer at its longest.
     pub fn snapshot_bytes(&self) -> u64 {
         let small = 1 + self.records.iter().len() as u64 + self.space.segment_count();
+        let small = small + self.removing.len() as u64;
         let large = self.index.flow_count() + self.tombstones.len() as u64;
         self.records.bytes
             + 16 * small
@@ -344,17 +352,30 @@ impl Catalog {
             + 96 * self.index.anchor_count
     }
 
-    /// Its segments are numbered far from those that any other life may have, unknown to this catalog.
-    pub fn begin_life(&mut self) {
-        let most = (SegmentId::MAX - self.next_segment) / SKIPPED_SHARE;
-        self.version.life = random();
-        self.version.first_segment = self.next_segment + random() % most.max(1);
+    /// A number far from those of any segment that this catalog does not know.
+    fn distant_segment(&self) -> SegmentId {
+        let least = self.next_segment.max(self.version.first_segment);
+        let most = (SegmentId::MAX - least) / SKIPPED_SHARE;
+        (least + random() % most.max(1)).saturating_add(BOOT_SEGMENTS)
     }
 
-    /// Whether a segment is unknown and not numbered as this life does, so that it may have been moved
-    /// here without its journal.
+    /// Its segments are numbered far from those that any other life may have.
+    pub fn begin_life(&mut self) {
+        self.version.life = random();
+        self.version.first_segment = self.distant_segment();
+    }
+
+    /// Any number that would come next may name a file elsewhere: one that was moved away after a
+    /// crash, or that goes with those that were moved here.
+    pub fn skip_segments(&mut self) {
+        self.next_segment = self.distant_segment();
+    }
+
+    /// Whether a segment is unknown and was not begun since the last start, so that it may have been
+    /// moved here without its journal.
     pub fn is_stranger(&self, id: SegmentId) -> bool {
-        let first = self.version.first_segment;
+        let first =
+            (self.next_segment.saturating_sub(BOOT_SEGMENTS)).max(self.version.first_segment);
         let end = self
             .next_segment
             .max(first)

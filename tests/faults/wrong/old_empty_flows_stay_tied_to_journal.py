@@ -47,14 +47,14 @@ with Cluster(4) as c:
     for url, _ in saved[::2]:
         assert c.call(0, "DELETE", url)[0] == 200
     time.sleep(8)
-    old, rig.BINARY = files("segment-0*"), NEW
+    old, rig.BINARY = files("segment-[0-9]*"), NEW
     for host in range(4):
         c.kill(host)
         c.start(host)
     end = time.time() + 15
-    while old & files("segment-0*") and time.time() < end:
+    while old & files("segment-[0-9]*") and time.time() < end:
         time.sleep(0.2)
-    left = old & files("segment-0*")
+    left = old & files("segment-[0-9]*")
     time.sleep(2)
     assert reads() == ["ok"] * 9
     c.kill(1)

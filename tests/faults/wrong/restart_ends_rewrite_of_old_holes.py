@@ -47,16 +47,16 @@ with Cluster(4) as c:
     for url, _ in flows[::2]:
         assert c.call(0, "DELETE", url)[0] == 200
     time.sleep(8)
-    old = files("segment-0*")
+    old = files("segment-[0-9]*")
     for host in 0, 2, 3, 1:
         restart(host, NEW)
     if not sys.argv[1:]:
         time.sleep(0.2)
         restart(1, NEW)
     end = time.time() + 25
-    while old & files("segment-0*") and time.time() < end:
+    while old & files("segment-[0-9]*") and time.time() < end:
         time.sleep(0.2)
-    left = old & files("segment-0*")
+    left = old & files("segment-[0-9]*")
     c.kill(1)
     list(map(os.unlink, files("journal-*")))
     c.start(1)

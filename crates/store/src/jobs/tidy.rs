@@ -39,6 +39,7 @@ pub fn release(storage: &Storage, now: Instant, ledger: &mut Ledger, queue: &mut
 
 pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
     let disk = &*storage.volumes[volume].disk;
+    let mut removed = Vec::new();
     for reclaim in reclaims
         .iter()
         .take_while(|_| !storage.stopped.load(Relaxed))
@@ -47,7 +48,7 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
             // If this fails, the file is found again by the next mend or start.
             Reclaim::Remove(id) => {
                 let _ = disk.remove(&segment::opaque_name(*id));
-                let _ = disk.remove(&segment::name(*id));
+                removed.extend(disk.remove(&segment::name(*id)).is_ok().then_some(*id));
             }
             Reclaim::Punch(id, holes) => {
                 let punched = punch(disk, &storage.pool, *id, holes);
@@ -58,6 +59,11 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
         }
         storage.volumes[volume].measure_free();
         storage.announce();
+    }
+    removed.retain(|id| storage.ledger.lock().catalog.removing.contains(id));
+    if !removed.is_empty() && disk.sync().is_ok() {
+        let removing = &mut storage.ledger.lock().catalog.removing;
+        removed.iter().for_each(|id| _ = removing.remove(id));
     }
     storage.queue.lock().seats[volume].reclaiming = false;
 }
