@@ -48,6 +48,8 @@ pub enum Output {
         /// Give its digests, of a state that it really had, because some of it may have been sent.
         check: bool,
         writers: Writers,
+        /// It can have a writer only if it is opened before its call is answered, so it goes first.
+        urgent: bool,
     },
     CloseSource {
         token: u64,

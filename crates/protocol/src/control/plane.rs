@@ -53,7 +53,7 @@ impl Plane {
     }
 
     pub fn handle_persisted(&mut self, now: Nanos, token: u64) {
-        self.control(now, |control, _| control.handle_persisted(token));
+        self.control(now, |control, net| control.handle_persisted(net, token));
     }
 
     /// Answers `OpenSource`. Also reports a source that later fails to read, or with

@@ -86,6 +86,8 @@ pub struct Cluster {
     pub capacities: BTreeMap<HostId, u64>,
     /// The disks of limited rate: their bytes a second, and when they will have written all.
     pub paces: BTreeMap<HostId, (u64, Nanos)>,
+    /// The hosts whose records take so much longer to sync.
+    pub record_times: BTreeMap<HostId, Nanos>,
     /// Every control datagram sent.
     pub datagrams: Vec<Vec<u8>>,
     /// Each host that reported an unknown message, its peer, and whether it was the sender.
@@ -128,6 +130,7 @@ impl Cluster {
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
             queued: BTreeMap::new(),
+            record_times: BTreeMap::new(),
             partly_changed: BTreeSet::new(),
             last_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
@@ -387,6 +390,9 @@ impl Cluster {
 
     fn after_sync(&mut self, host: HostId, input: Input) {
         let mut written = self.now;
+        if let (Input::Persisted(_), Some(time)) = (&input, self.record_times.get(&host)) {
+            written += time;
+        }
         if let (Input::Saved(piece), Some((rate, idle_at))) = (&input, self.paces.get_mut(&host)) {
             written = self.now.max(*idle_at) + u64::from(piece.length) * SECOND / *rate;
             *idle_at = written;

@@ -198,6 +198,31 @@ fn the_wait_for_a_sender_starts_when_the_keepers_have_chosen_its_work() {
     }
 }
 
+#[test]
+fn a_call_is_not_answered_until_its_sender_has_synced_the_sum() {
+    for is_batch in [false, true] {
+        let (mut cluster, _, request) = begin(is_batch, MILLISECOND);
+        cluster.record_times.insert(1, 4 * SECOND);
+        let waited = await_answer(&mut cluster, request);
+        assert!(
+            (4 * SECOND..4_100 * MILLISECOND).contains(&waited),
+            "{waited} ns"
+        );
+    }
+}
+
+#[test]
+fn a_digest_that_is_in_time_counts_beside_one_that_is_not() {
+    let mut cluster = Cluster::new(6);
+    let mut batch = shuffle(&[3, 1], &[2]);
+    batch.groups[0].senders[0].host = 1;
+    cluster.written.insert("data-3".into(), 15 * SECOND);
+    cluster.written.insert("data-1".into(), MILLISECOND);
+    let id = cluster.submit(0, batch);
+    cluster.sleep(SECOND);
+    assert_eq!(cluster.ok(0, id, Call::Status).flows_saved, 1);
+}
+
 /// A known issue.
 #[test]
 #[should_panic = "it waits for its writer"]

@@ -458,6 +458,7 @@ impl World {
                 late,
                 check,
                 writers,
+                ..
             } => {
                 process
                     .sources

@@ -101,6 +101,7 @@ impl Disk {
     fn wanted(&self, token: u64, source: Source, parts: u32, late: bool) -> Wanted {
         let roots = self.roots.clone();
         Wanted {
+            urgent: false,
             token,
             source,
             parts,

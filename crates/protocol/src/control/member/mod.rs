@@ -133,14 +133,14 @@ impl Members {
     }
 
     /// Returns whether the token was a member's.
-    pub fn on_persisted(&mut self, cx: &mut Context, token: u64) -> bool {
+    pub fn on_persisted(&mut self, cx: &mut Context, net: &mut Port, token: u64) -> bool {
         let Some(ticket) = self.all.unsynced.remove(&token) else {
             return false;
         };
-        if let Some(member) = self.members.get_mut(&ticket) {
+        self.with(cx, net, ticket, |member, cx, _, _| {
             member.on_proofs_synced(cx, token);
-            cx.set_timer(Timer::Member(ticket), member.deadline(cx));
-        }
+            member.sources.on_synced(token);
+        });
         true
     }
 
@@ -267,10 +267,7 @@ impl Members {
             }
             ToMember::Witnessed { question, in_time } => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
-                    let links = (&mut *net, &mut all.tokens);
-                    for (first, info) in member.sources.on_witnessed(cx, links, question, in_time) {
-                        member.on_opened(cx, all, net, first, Ok(info));
-                    }
+                    member.on_witnessed(cx, all, net, question, in_time)
                 });
             }
             ToMember::Terms(terms) => {

@@ -11,7 +11,7 @@ use super::source::{Fingerprint, Phase, Source, Tokens};
 use super::summands::Untold;
 use super::witness::{Found, Witness};
 use crate::control::context::{Context, Records};
-use crate::control::disk::Key;
+use crate::control::disk::{self, Key};
 use crate::control::earlier;
 use crate::control::message::Digesting;
 use crate::control::shares::{Part, Retarget};
@@ -208,7 +208,9 @@ impl Sources {
 
     /// How much of a log of length `upto` has had its sources checked.
     pub fn checked(&self, upto: u32) -> u32 {
-        self.own.checking.first().map_or(upto, |first| first.0)
+        let checked = self.own.checking.first().map_or(upto, |first| first.0);
+        let unsynced = self.own.witness.as_ref().and_then(|it| it.first_unsynced());
+        checked.min(unsynced.unwrap_or(checked))
     }
 
     pub fn awaited(&self) -> BTreeSet<HostId> {
@@ -304,26 +306,16 @@ impl Sources {
         }
         // A call would give up on a sender that is still getting through many, and the last may have a writer.
         let pause = cx.link().patience() / 4;
-        let is_slow = raced.is_none() && source.named_at + pause <= cx.now();
-        let has_more = || {
-            let mut others = self
-                .own
-                .checking
-                .range((before, FlowId { batch: 0, index: 0 })..);
-            others
-                .find(|it| it.1 != first)
-                .is_some_and(|it| it.0 == before)
-        };
-        if let Some(call) = source.call.filter(|_| is_slow && has_more()) {
-            let witness = self.own.witness.get_or_insert_default();
-            witness.search_on(call, cx.now(), pause);
+        let is_slow = raced.is_some() || source.named_at + pause <= cx.now();
+        if let Some(call) = source.call.filter(|_| is_slow) {
+            self.search_on(call, (before, first), (cx.now(), pause));
         }
         self.with(first, |source| {
             source.call = raced.filter(|_| result.is_ok())
         });
         if let Some(call) = raced {
             let witness = self.own.witness.get_or_insert_default();
-            witness.end(call, first, result.as_ref().ok().cloned(), cx.rng().u64(..));
+            witness.end(call, first, result.as_ref().ok().cloned());
             if result.is_ok() {
                 return Ok(());
             }
@@ -367,6 +359,20 @@ impl Sources {
         Ok(())
     }
 
+    /// Holds the call of a source that is `done`, if another of its sources has yet to be looked at.
+    fn search_on(&mut self, call: u32, done: (u32, FlowId), times: (Nanos, Nanos)) {
+        let own = &mut *self.own;
+        let is_unseen = |it: &Source| it.call == Some(call) && it.refuses_writers();
+        let has_more = || {
+            let others = own
+                .checking
+                .range((done.0, FlowId { batch: 0, index: 0 })..);
+            (others.take_while(|it| it.0 == done.0))
+                .any(|it| *it != done && is_unseen(&own.sources[&it.1]))
+        };
+        (own.witness.get_or_insert_default()).search_on(call, times, has_more);
+    }
+
     /// Has the digests of a source with a writer taken, if its call may still be unanswered.
     fn race(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
         let phase = self.phase;
@@ -383,25 +389,27 @@ impl Sources {
         }
     }
 
-    pub fn take_digesting(&mut self) -> Vec<Digesting> {
+    pub fn take_digesting(&mut self, cx: &mut Context) -> Vec<Digesting> {
         let Some(own) = self.own.made() else {
             return Vec::new();
         };
-        let untold = own.witness.as_mut().map(|witness| witness.take_untold());
-        own.witness.take_if(|_| own.checking.is_empty());
+        let untold = own
+            .witness
+            .as_mut()
+            .map(|witness| witness.take_untold(|| cx.rng().u64(..)));
+        (own.witness).take_if(|it| own.checking.is_empty() && it.first_unsynced().is_none());
         untold.unwrap_or_default()
     }
 
-    /// Returns the openings that now count. The others start again, and wait for their writers.
+    /// Returns the openings that now count, and their call. The others start again, and wait for their writers.
     pub fn on_witnessed(
         &mut self,
         cx: &mut Context,
         (net, tokens): Links,
         question: u64,
         in_time: bool,
-    ) -> Found {
-        let witness = self.own.made().and_then(|own| own.witness.as_mut());
-        let mut found = witness.map_or(Vec::new(), |witness| witness.take_answered(question));
+    ) -> Option<(u32, Found)> {
+        let (call, mut found) = self.own.made()?.witness.as_mut()?.take_answered(question)?;
         found.retain(|&(first, _)| {
             let raced = self.with(first, |source| source.races().and(source.call.take()));
             let stands = raced.flatten().is_some();
@@ -410,14 +418,37 @@ impl Sources {
             }
             stands && in_time
         });
-        found
+        Some((call, found))
+    }
+
+    /// Holds a call until this source's sum is synced, and so those that were stored before it.
+    /// Returns false if it has none.
+    pub fn sync_sum(
+        &mut self,
+        cx: &mut Context,
+        call: u32,
+        first: FlowId,
+        token: impl FnOnce() -> u64,
+    ) -> bool {
+        let Some(fingerprint) = self.own.sources.get(&first).and_then(|it| it.fingerprint) else {
+            return false;
+        };
+        let (key, token) = (Key::Stamp(self.ticket, first), token());
+        cx.persist(key, Some(disk::encode(&fingerprint)), Some(token));
+        (self.own.witness.get_or_insert_default()).await_sync(call, token);
+        true
+    }
+
+    pub fn on_synced(&mut self, token: u64) {
+        let witness = self.own.made().and_then(|own| own.witness.as_mut());
+        witness.into_iter().for_each(|it| it.on_synced(token));
     }
 
     /// For a whole share, before it is taken on. Questions or their answers may have been lost, and only
     /// the calls that it names are still unanswered.
     pub fn review_calls(&mut self, cx: &mut Context, (net, tokens): Links, parts: &[Part]) {
         let Some(own) = self.own.made() else { return };
-        own.witness = None;
+        own.witness.iter_mut().for_each(|it| it.start_over());
         let calls = BTreeSet::from_iter(parts.iter().filter_map(|part| part.call));
         let leaving = BTreeSet::from_iter(parts.iter().flat_map(|part| {
             let (batch, changes) = (part.batch, part.change.iter());

@@ -96,9 +96,8 @@ impl Unanswered {
             all.get_mut(&word.call).is_some_and(|call| {
                 let holder = call.holders.entry(sender).or_default();
                 let (is_digesting, patiences) = match word.stage {
-                    DigestStage::Begun => (true, 0),
-                    // It has yet to hear the answer, and to store their sum.
-                    DigestStage::Taken(_) => (false, 1),
+                    DigestStage::Begun | DigestStage::Taken(_) => (true, 0),
+                    DigestStage::Stored => (false, 0),
                     DigestStage::Searching => (holder.is_digesting, SEARCH_GAP),
                 };
                 holder.is_digesting = is_digesting;

@@ -533,6 +533,29 @@ impl Member {
         }
     }
 
+    pub fn on_witnessed(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        question: u64,
+        in_time: bool,
+    ) {
+        let links = (&mut *net, &mut all.tokens);
+        let Some((call, found)) = self.sources.on_witnessed(cx, links, question, in_time) else {
+            return;
+        };
+        let firsts = Vec::from_iter(found.iter().map(|it| it.0));
+        for (first, info) in found {
+            self.on_opened(cx, all, net, first, Ok(info));
+        }
+        for first in firsts {
+            if (self.sources).sync_sum(cx, call, first, || all.await_sync(self.ticket)) {
+                break;
+            }
+        }
+    }
+
     pub fn on_delivered(
         &mut self,
         cx: &mut Context,
