@@ -8,6 +8,6 @@
 
 **Fix.** Unknown IDs that are dated before the start wait too.
 
-**Left.** An ID that was dated further ahead than the time from its admission to this start still passes. To hold up every client's ID would close that, and would stop the work that such a host is expected to take.
+An ID that was dated further ahead than the time from its admission to this start still passed, and one may be a day ahead. So now [every ID waits that the host has not issued since](moved-journal-undoes-release.md).
 
-**Tests.** `moved_journal_admits_id_twice.py`, `a_lone_host_decides_no_older_coflow_while_its_journal_is_away`. `moved_journal_admits_future_id_twice.py` is expected to fail.
+**Tests.** `moved_journal_admits_id_twice.py`, `a_lone_host_decides_no_older_coflow_while_its_journal_is_away`. `moved_journal_admits_future_id_twice.py` has the ID that is ahead.

@@ -8,6 +8,6 @@
 
 **Fix.** Only one that has seen a later start is.
 
-**Cost.** If the stale directory has had as many starts, to list the live one beside it does not end the wait. The operator then removes the `stopped-` file.
+**Cost.** If the stale directory has had as many starts, to list the live one beside it did not end the wait, until [a marker told](listed-journal-is-awaited.md).
 
 **Test.** `older_disk_hides_moved_journal.py`.

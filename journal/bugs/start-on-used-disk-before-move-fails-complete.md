@@ -11,7 +11,7 @@ Until a start finds a journal that was brought in, or a directory that has seen 
 
 **Cost.** Deleted `segment-*` files look the same. Those coflows then wait, after each restart, until the operator removes the file that the error names. A clean stop takes one more sync, and so does the next start.
 
-**Left.** A coflow that was released on the other disk is listed until the move back. A stop of 0.3.0, or a crash, leaves no such file, and no journal to carry either.
+**Left.** Decided coflows and clients' own IDs have [since come to wait too](moved-journal-undoes-release.md). A coflow that was released on the other disk is listed until the move back. A stop of 0.3.0, or a crash, leaves no such file, and no journal to carry either.
 
 These rules were weighed and dropped:
 

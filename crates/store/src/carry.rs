@@ -5,7 +5,9 @@
 //! still be another directory's.
 //!
 //! The stop also leaves an empty file that does not go along. Found without those second names, it shows
-//! that the journal has been taken away, and may have gone on elsewhere.
+//! that the journal has been taken away, and may have gone on elsewhere. The directory that takes it up
+//! says so in another, which stays there too. A journal that is left while one is away is *stale*, and
+//! its names pass the wait on.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -20,31 +22,51 @@ use crate::journal::{Found, Journal, NAMES};
 
 const PREFIX: &str = "segment-with-";
 const STOP_PREFIX: &str = "stopped-";
+const TOOK_PREFIX: &str = "took-";
+const AWAITS_INFIX: &str = "-awaits-";
+/// As many as fit in a file's name.
+const MOST_AWAITED: usize = 8;
 
 /// The names differ for each disk, whose files may all be moved to one directory.
-pub fn leave(directory: BorrowedFd) -> io::Result<()> {
-    let tag = random();
+pub fn leave(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
+    let (tag, stops) = (random(), stops(files).take(MOST_AWAITED));
+    let awaited = String::from_iter(stops.flat_map(|stop| [AWAITS_INFIX, stop]));
     for name in NAMES {
-        let link = format!("{PREFIX}{tag:016x}-{name}");
+        let link = format!("{PREFIX}{tag:016x}{awaited}-{name}");
         rustix::fs::linkat(directory, name, directory, link, AtFlags::empty())?;
     }
     rustix::fs::fsync(directory)?;
+    mark_stop(directory, &format!("{tag:016x}"))
+}
+
+fn mark_stop(directory: BorrowedFd, tag: &str) -> io::Result<()> {
     let (stop, flags) = (
-        format!("{STOP_PREFIX}{tag:016x}"),
+        format!("{STOP_PREFIX}{tag}"),
         OFlags::CREATE | OFlags::CLOEXEC,
     );
     rustix::fs::openat(directory, stop, flags, Mode::RUSR | Mode::WUSR)?;
     Ok(rustix::fs::fsync(directory)?)
 }
 
-/// Drops the second names among these `files` that have stayed beside the first.
+fn stops(files: &[String]) -> impl Iterator<Item = &str> {
+    files.iter().filter_map(|it| it.strip_prefix(STOP_PREFIX))
+}
+
+/// A copy's own tag, and then those of the stops that it awaits.
+fn tags(copy: &Names) -> impl Iterator<Item = &str> {
+    let parts = copy[0][PREFIX.len()..].split(AWAITS_INFIX);
+    parts.filter_map(|part| part.split('-').next())
+}
+
+/// Drops the second names among these `files` that have stayed beside the first, and takes over the
+/// waits of the others.
 pub fn drop_own(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
     let inode =
         |name: &str| rustix::fs::statat(directory, name, AtFlags::empty()).map(|it| it.st_ino);
     let own = NAMES.map(|name| inode(name).ok());
     for copy in copies(files) {
         if [Some(inode(&copy[0])?), Some(inode(&copy[1])?)] == own {
-            let is_its = |tag: &str| copy[0].starts_with(&format!("{PREFIX}{tag}-"));
+            let is_its = |tag: &str| tags(&copy).next() == Some(tag);
             for stop in files
                 .iter()
                 .filter(|it| it.strip_prefix(STOP_PREFIX).is_some_and(is_its))
@@ -55,6 +77,11 @@ pub fn drop_own(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
             for name in copy {
                 rustix::fs::unlinkat(directory, name, AtFlags::empty())?;
             }
+        } else {
+            // A disk that takes no new file can still be started on.
+            tags(&copy)
+                .skip(1)
+                .for_each(|tag| _ = mark_stop(directory, tag));
         }
     }
     Ok(())
@@ -117,27 +144,42 @@ pub fn others(
     Ok(others)
 }
 
-/// The file that shows that a journal was taken from one of these disks that is among the latest,
-/// unless any has been brought to them.
+/// The file that shows that a journal was taken from one of these disks that is among the latest, or
+/// from one where that went on, and is on none of them.
 pub fn taken_away<'a>(disks: impl Iterator<Item = (&'a dyn Disk, bool)>) -> Option<String> {
-    let mut stop = None;
-    for (disk, is_latest) in disks {
-        let files = disk.list().unwrap_or_default();
-        if copies(&files).next().is_some() {
-            return None;
-        }
-        let own = files
-            .iter()
-            .find(|file| is_latest && file.starts_with(STOP_PREFIX));
-        stop = stop.or(own.map(|file| format!("{}/{file}", disk.name())));
+    let listed = disks.map(|(disk, is_latest)| (disk, disk.list().unwrap_or_default(), is_latest));
+    let (mut due, mut rest): (Vec<_>, Vec<_>) = listed.partition(|it| it.2);
+    let is_fresh = |copy: Names| tags(&copy).count() == 1;
+    if (due.iter().chain(&rest)).any(|(_, files, _)| copies(files).any(is_fresh)) {
+        return None;
     }
-    stop
+    let mut next = 0;
+    while let Some((disk, files, _)) = due.get(next).cloned() {
+        for tag in stops(&files) {
+            let took = format!("{TOOK_PREFIX}{tag}");
+            due.extend(rest.extract_if(.., |(_, files, _)| files.contains(&took)));
+            if !due.iter().any(|(_, files, _)| files.contains(&took)) {
+                return Some(format!("{}/{STOP_PREFIX}{tag}", disk.name()));
+            }
+        }
+        next += 1;
+    }
+    None
 }
 
-/// Call it once a journal has all that they had, and none is away. Any that stays is only read again.
-pub fn drop_all(disk: &dyn Disk) {
+/// Call it once a journal has all that they had. Any that stays is only read again. The stops stay
+/// while one `is_away`.
+pub fn drop_all(disk: &dyn Disk, is_away: bool) {
     let files = disk.list().unwrap_or_default();
-    for prefix in [STOP_PREFIX, PREFIX] {
+    for copy in copies(&files) {
+        let tag = tags(&copy).next().unwrap_or_default();
+        let _ = disk.open(&format!("{TOOK_PREFIX}{tag}"), Access::Create);
+    }
+    for prefix in (!is_away)
+        .then_some(STOP_PREFIX)
+        .into_iter()
+        .chain([PREFIX])
+    {
         let dropped = files.iter().filter(|file| file.starts_with(prefix));
         dropped.for_each(|file| _ = disk.remove(file));
     }

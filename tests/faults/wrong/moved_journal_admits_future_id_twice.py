@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As moved_journal_admits_id_twice.py, where the client's clock is ahead."""
 
 import os

@@ -4,13 +4,12 @@
 No fault. A lone host moves from a to b, where a coflow completes. It is started on a before the files are moved back. A client
 repeats its submission, whose source has since been rewritten. The ID must keep its bytes. `--issued` uses an ID that the host
 issued, `--cancel` cancels a repeat with a late source, and `--control` moves the files before that start. `--ahead` dates the ID 20 s ahead.
+`--onward` has a start on a and a move from there to c first, and goes on with c.
 """
 
-import glob
 import json
 import os
 import re
-import shutil
 import sys
 
 from rig import Cluster, finish, new_id
@@ -18,35 +17,15 @@ from rig import Cluster, finish, new_id
 CONTROL = "--control" in sys.argv
 
 
-def stop(host=0):
-    c.daemons[host].terminate()
-    assert c.daemons.pop(host).wait() == 0
-
-
-def move(old, new):
-    os.makedirs(f"{c.home(0)}/{new}", exist_ok=True)
-    for path in glob.glob(f"{c.home(0)}/{old}/segment-*"):
-        shutil.copy(path, f"{c.home(0)}/{new}")
-        os.unlink(path)
-
-
 def listing(text, *names):
     text = text.replace("call_timeout_ms = 20000", "call_timeout_ms = 5000")
     return re.sub(r"(?m)^dir = .*", "dir = " + json.dumps(names), text)
 
 
-def start(*names):
-    path = c.home(0) + "/tagflow.toml"
-    text = listing(open(path).read(), *names)
-    with open(path, "w") as out:
-        out.write(text)
-    c.start(0)
-
-
 FIRST, SECOND, CANCEL = os.urandom(100_000), os.urandom(100_000), "--cancel" in sys.argv
 with Cluster(1) as c:
     c.boot(lambda host, text: listing(text, "a"))
-    stop(), move("a", "b"), start("b")
+    c.stop(0), c.move("a", "b"), c.start_on("b")
     issued = c.call(0, "POST", "/v1/ids")[1]["id"]
     url = "/v1/coflows/" + (
         issued if "--issued" in sys.argv else new_id(20 * ("--ahead" in sys.argv))
@@ -57,16 +36,19 @@ with Cluster(1) as c:
     c.call(0, "PUT", url, manifest)
     assert c.outcome(0, url, 20) == "complete"
     os.unlink(c.root + "/s") if CANCEL else c.file("s", SECOND)
-    stop()
+    c.stop(0)
     if CONTROL:
-        move("b", "a")
-    start("a")
+        c.move("b", "a")
+    disk = "c" if "--onward" in sys.argv else "a"
+    if disk == "c":
+        c.start_on("a"), c.stop(0), c.move("a", "c")
+    c.start_on(disk)
     early = c.outcome(0, url, 0)
     repeat = c.call(0, "PUT", url, manifest)[0]
     if CANCEL:
         c.call(0, "POST", url + "/cancel")
     c.outcome(0, url, 5)
-    stop(), move("b", "a"), start("a")
+    c.stop(0), c.move("b", disk), c.start_on(disk)
     state, body = c.outcome(0, url, 20), c.call(0, "GET", url + "/flows/0/0")[1]
 read = (
     {FIRST: "its bytes", SECOND: "OTHER bytes"}[body]

@@ -5,7 +5,6 @@ No fault. A lone host has disks a and c, and c is removed. With a coflow open it
 started on a and c before the files are moved back. The coflow must not be reported failed. `--control` empties c first.
 """
 
-import glob
 import json
 import os
 import re
@@ -18,51 +17,31 @@ from rig import Cluster, finish
 CONTROL = "--control" in sys.argv
 
 
-def stop(host=0):
-    c.daemons[host].terminate()
-    assert c.daemons.pop(host).wait() == 0
-
-
-def move(old, new):
-    os.makedirs(f"{c.home(0)}/{new}", exist_ok=True)
-    for path in glob.glob(f"{c.home(0)}/{old}/segment-*"):
-        shutil.copy(path, f"{c.home(0)}/{new}")
-        os.unlink(path)
-
-
 def listing(text, *names):
     text = text.replace("call_timeout_ms = 20000", "call_timeout_ms = 5000")
     return re.sub(r"(?m)^dir = .*", "dir = " + json.dumps(names), text)
 
 
-def start(*names):
-    path = c.home(0) + "/tagflow.toml"
-    text = listing(open(path).read(), *names)
-    with open(path, "w") as out:
-        out.write(text)
-    c.start(0)
-
-
 with Cluster(1) as c:
     c.boot(lambda host, text: listing(text, "a", "c"))
-    stop(), move("c", "a"), start("a")
+    c.stop(0), c.move("c", "a"), c.start_on("a")
     url, source = c.submit(0, {"open": True})[0], c.file("s", os.urandom(100_000))
     c.call(
         0, "PUT", url + "/batches/0", {"flows": [{"from": 0, "to": 0, "path": source}]}
     )
     time.sleep(1)
-    stop(), move("a", "b"), start("b")
+    c.stop(0), c.move("a", "b"), c.start_on("b")
     c.call(0, "POST", url + "/seal")
     assert c.outcome(0, url, 20) == "complete"
     os.unlink(source)
-    stop()
+    c.stop(0)
     if CONTROL:
         shutil.rmtree(c.home(0) + "/c")
-    start("a", "c"), time.sleep(3)
+    c.start_on("a", "c"), time.sleep(3)
     early = c.outcome(0, url, 1)
     if "--twice" in sys.argv:
-        stop(), start("a", "c")
-    stop(), move("b", "a"), start("a", "c")
+        c.stop(0), c.start_on("a", "c")
+    c.stop(0), c.move("b", "a"), c.start_on("a", "c")
     late = c.outcome(0, url, 20)
 finish(
     early in ("unavailable", "complete") and late == "complete",

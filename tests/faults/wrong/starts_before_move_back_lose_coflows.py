@@ -37,7 +37,9 @@ def relist(old, new):
 def complete():
     data = os.urandom(100_000)
     path = c.file("source", data)
-    url = c.submit(0, {"flows": [{"from": 0, "to": 0, "path": path}]})[0]
+    # A client's own ID would wait for the files.
+    url = "/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"]
+    c.call(0, "PUT", url, {"flows": [{"from": 0, "to": 0, "path": path}]})
     assert c.outcome(0, url, 20) == "complete"
     os.unlink(path)
     return url + "/flows/0/0", url, data

@@ -22,28 +22,8 @@ from rig import Cluster, finish
 CONTROL = "--control" in sys.argv
 
 
-def stop(host=0):
-    c.daemons[host].terminate()
-    assert c.daemons.pop(host).wait() == 0
-
-
-def move(old, new):
-    os.makedirs(f"{c.home(0)}/{new}", exist_ok=True)
-    for path in glob.glob(f"{c.home(0)}/{old}/segment-*"):
-        shutil.copy(path, f"{c.home(0)}/{new}")
-        os.unlink(path)
-
-
 def listing(text, *names):
     return re.sub(r"(?m)^dir = .*", "dir = " + json.dumps(names), text)
-
-
-def start(*names):
-    path = c.home(0) + "/tagflow.toml"
-    text = listing(open(path).read(), *names)
-    with open(path, "w") as out:
-        out.write(text)
-    c.start(0)
 
 
 def save(count):
@@ -68,13 +48,13 @@ with Cluster(3) as c:
         time.sleep(8)
     rig.BINARY = NEW
     for host in (1, 2, 0)[: 3 if CONTROL else 2]:
-        stop(host), c.start(host), time.sleep(2)
+        c.stop(host), c.start(host), time.sleep(2)
     if CONTROL and PUNCHED:
         time.sleep(8)
     if "--no-early" not in sys.argv:
-        stop(), start("b")
+        c.stop(0), c.start_on("b")
         save(0 if PUNCHED else 10)
-    stop(), move("a", "b")
+    c.stop(0), c.move("a", "b")
     if "--with-journal" in sys.argv:
         for name in "journal-0", "journal-1":
             shutil.copy(
@@ -84,7 +64,7 @@ with Cluster(3) as c:
         os.stat(p).st_blocks * 512 for p in glob.glob(c.home(0) + "/b/segment-[0-9]*")
     )
     before = size()
-    start("b"), time.sleep(8)
+    c.start_on("b"), time.sleep(8)
     after = size()
     bodies = [(c.call(0, "GET", url + "/flows/0/0")[1], data) for url, data in saved]
     lost = [

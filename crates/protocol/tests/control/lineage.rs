@@ -437,8 +437,10 @@ fn a_lone_host_decides_no_older_coflow_while_its_journal_is_away() {
     assert_eq!(cluster.refusal(0, unknown, open()).code, Code::Unavailable);
     let error = cluster.refusal(0, undecided, Call::Cancel);
     assert!(error.code == Code::Unavailable && error.message.contains("/mnt/a/stopped-1"));
-    cluster.ok(0, cancelled, Call::Status);
-    let new = cluster.id();
+    for id in [cancelled, cluster.id()] {
+        assert_eq!(cluster.refusal(0, id, Call::Status).code, Code::Unavailable);
+    }
+    let new = issue(&mut cluster, 0);
     cluster.ok(0, new, open());
     cluster.ok(0, new, Call::Cancel);
     cluster.moved_journal = None;

@@ -400,7 +400,7 @@ fn it_outranks_the_one_that_an_earlier_move_has_left_and_is_never_shared() {
 
 #[test]
 fn a_directory_knows_that_its_journal_is_away_until_one_returns_or_is_given_up() {
-    let [a, b] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [a, b, c] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let run = |directory: &tempfile::TempDir| {
         let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
         host.set("key", Some(b"value"));
@@ -425,6 +425,15 @@ fn a_directory_knows_that_its_journal_is_away_until_one_returns_or_is_given_up()
     assert_eq!([run(&a), run(&a)], [None, None]);
     fs::remove_file(run(&b).unwrap()).unwrap();
     assert_eq!(run(&b), None);
+
+    // A stale journal takes its wait along, which ends where the awaited one has gone on.
+    carry(&a, &b);
+    assert_eq!(run(&b), None);
+    assert!(run(&a).is_some());
+    carry(&a, &c);
+    assert!(run(&c).is_some() && run(&c).is_some());
+    carry(&c, &b);
+    assert_eq!([run(&b), run(&b)], [None, None]);
 }
 
 /// A link to another file system stands for a mounted disk.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::Keeper;
 use super::archive::{age_of, old_until_ms};
 use super::copy::{Past, RegisterCopy};
-use super::returned::missing_witness;
+use super::returned::lacks_witness;
 use crate::control::context::Context;
 use crate::control::message::{Age, Message};
 use crate::control::register::{self, Keepers, Memory, Recall};
@@ -80,7 +80,7 @@ impl Boot {
     fn has_recalled(&self, cx: &Context, id: CoflowId) -> bool {
         let hidden = id.created_ms() < self.surely_held_back_ms
             || (id.created_ms() < self.held_back_ms && age_of(cx, id) == Age::Old);
-        !hidden && missing_witness(cx).is_none() && self.has_all_traces(cx, id)
+        !hidden && !lacks_witness(cx) && self.has_all_traces(cx, id)
     }
 
     /// The same, unless the ID has been released.
