@@ -64,6 +64,11 @@ impl Stamp {
         }
     }
 
+    /// Whether it is from the source's first opening, which has only one version.
+    pub fn is_first(self) -> bool {
+        matches!(self, Self::Quiet(_) | Self::First(_))
+    }
+
     /// Whether the sender knows the bytes to be the verdict's.
     pub fn is_vouched_for(self) -> bool {
         matches!(self, Self::Proven(_))

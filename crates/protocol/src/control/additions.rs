@@ -33,6 +33,17 @@ pub fn added<T: DeserializeOwned>(bytes: &[u8], length: usize) -> Option<T> {
     (added != MADE_UP).then_some(first)
 }
 
+/// The same, and a flag after it that is left out unless it is set.
+pub fn added_and_flag<T: DeserializeOwned + Default>(bytes: &[u8], length: usize) -> (T, bool) {
+    let all = postcard::from_bytes::<&[u8]>(&bytes[length..]).ok();
+    let first = all
+        .filter(|&all| all != MADE_UP)
+        .and_then(|all| postcard::take_from_bytes(all).ok());
+    first.map_or_else(Default::default, |(first, rest)| {
+        (first, rest.first() == Some(&1))
+    })
+}
+
 /// Ends an encoded value with its additions, if there are any.
 pub fn append(bytes: &mut Vec<u8>, added: &impl Serialize, as_next_version: bool) {
     let mut added = disk::encode(added);

@@ -16,7 +16,15 @@ pub struct Finish {
     pub opened: Tally,
     pub content: Digest,
     pub reopened: bool,
+    pub revised: bool,
     pub bytes: u64,
+}
+
+impl Finish {
+    /// Its sum, if the host had had each flow in one version.
+    pub fn unrevised(&self) -> Option<Digest> {
+        (!self.revised).then_some(self.content)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -42,7 +50,10 @@ impl Receipt {
             ),
             row(finish.routed, finish.saved.into()),
             row(*before, finish.opened.into()),
-            row(finish.reopened.into(), (0, finish.bytes.into())),
+            row(
+                finish.reopened.into(),
+                ((!finish.revised).into(), finish.bytes.into()),
+            ),
         ];
         rows.extend(head.iter().chain(parts));
     }
@@ -61,6 +72,7 @@ impl Receipt {
                 opened: tally(opened),
                 content: first.1,
                 reopened: last.0.batch != 0,
+                revised: last.0.batch != 0 && last.0.index == 0,
                 bytes: u128::from(last.1) as u64,
             },
             summands: Summands {

@@ -227,15 +227,64 @@ fn after_a_wide_shuffle(meanwhile: fn(&mut Cluster, CoflowId)) -> (Cluster, Cofl
 }
 
 #[test]
-#[should_panic(expected = "DataLost")] // Expected to fail
 fn it_proves_the_copies_of_a_wide_shuffle_too() {
-    let (mut cluster, id) = after_a_wide_shuffle(|_, _| {});
-    assert!(seal(&mut cluster, id).is_ok());
-    cluster.files.insert("data-1".into(), None);
+    for steward_restarts in [false, true] {
+        let (mut cluster, id) = after_a_wide_shuffle(|_, _| {});
+        assert!(seal(&mut cluster, id).is_ok());
+        steward_restarts.then(|| cluster.boot(0));
+        cluster.files.insert("data-1".into(), None);
+        cluster.boot(1);
+        cluster.disks.get_mut(&3).unwrap().flows.pop_last();
+        cluster.boot(3);
+        assert_eq!(read(&mut cluster, 3, id), Ok(0));
+    }
+}
+
+#[test]
+fn so_it_does_if_a_source_was_checked_and_the_disk_is_from_before() {
+    let mut cluster = Cluster::new(8);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, &[1], &[3; 40]);
+    cluster.sleep(5 * SECOND);
+    let mut older = cluster.disks[&3].clone();
+    older.flows.pop_last();
     cluster.boot(1);
-    cluster.disks.get_mut(&3).unwrap().flows.pop_last();
+    cluster.sleep(20 * SECOND);
+    cluster.kill(3);
+    cluster.boot(0);
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+    cluster.files.insert("data-1".into(), None);
+    cluster.disks.insert(3, older);
     cluster.boot(3);
     assert_eq!(read(&mut cluster, 3, id), Ok(0));
+}
+
+/// The receipt has one version, and the disk that returns has most flows of the other.
+#[test]
+fn a_wide_shuffles_other_version_is_not_served() {
+    for receipt_has_second in [false, true] {
+        let mut cluster = Cluster::new(10);
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        add(&mut cluster, id, 0, &[3], &[3; 40]);
+        cluster.sleep(5 * SECOND);
+        let first = cluster.disks[&3].clone();
+        cluster.files.insert("data-3".into(), Some(9));
+        cluster.replace(3);
+        while copies(&cluster).len() < 40 {
+            cluster.sleep(MILLISECOND);
+        }
+        cluster.sleep(if receipt_has_second { 20_000 } else { 100 } * MILLISECOND);
+        cluster.kill(3);
+        cluster.boot(0);
+        assert_eq!(seal(&mut cluster, id), Ok(()));
+        cluster.files.insert("data-3".into(), None);
+        receipt_has_second.then(|| cluster.disks.insert(3, first));
+        cluster.disks.get_mut(&3).unwrap().flows.pop_last();
+        cluster.boot(3);
+        assert_eq!(read(&mut cluster, 3, id), Err(Code::DataLost));
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::control::message::Decision;
 use crate::control::tally::{ContentSum, content_term};
 use crate::io::FlowCopy;
 use crate::request::Error;
@@ -25,6 +26,8 @@ pub struct Content {
     pub reopened: bool,
     /// Whether any receiver may have had a flow in two versions, if the verdict says.
     pub revised: Option<bool>,
+    /// If so, that is true of no copy from its source's first opening.
+    firsts_stand: bool,
     /// Few coflows ever have any.
     pub doubts: Option<Box<Doubts>>,
 }
@@ -93,6 +96,12 @@ impl Aside {
 }
 
 impl Content {
+    /// Takes what a complete coflow's verdict says of this host's flows.
+    pub fn hear(&mut self, decision: &Decision) {
+        (self.recorded, self.revised) = (decision.content, decision.revised);
+        self.firsts_stand = decision.firsts_stand;
+    }
+
     pub fn add(&mut self, flow: FlowId, copy: FlowCopy) {
         self.reopened |= matches!(copy.meta.stamp, Stamp::Again(_));
         if let Some(term) = term(flow, copy) {
@@ -113,6 +122,11 @@ impl Content {
 
     pub fn doubts(&mut self) -> &mut Doubts {
         self.doubts.get_or_insert_default()
+    }
+
+    /// Whether a copy that is found on a disk may be of another version than the verdict's.
+    pub fn may_differ(&self, copy: FlowCopy) -> bool {
+        self.revised == Some(true) && !(self.firsts_stand && copy.meta.stamp.is_first())
     }
 
     pub fn withholds(&self, flow: FlowId) -> bool {

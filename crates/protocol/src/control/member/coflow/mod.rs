@@ -422,7 +422,7 @@ impl Member {
     }
 
     fn learn(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, decision: Decision) {
-        let verdict = decision.verdict;
+        let verdict = decision.verdict.clone();
         if !self.is_decided() {
             self.sources.untold.clear();
         }
@@ -432,7 +432,7 @@ impl Member {
             self.sources.close_all(cx, (net, &mut all.tokens));
         } else {
             self.sources.complete();
-            (self.content.recorded, self.content.revised) = (decision.content, decision.revised);
+            self.content.hear(&decision);
             if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }

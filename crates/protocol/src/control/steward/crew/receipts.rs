@@ -79,6 +79,7 @@ impl MemberView {
                 .content
                 .filter(|_| self.receives > 0 && self.is_done())?,
             reopened: self.reopened,
+            revised: self.revised,
             bytes: self.progress.bytes,
         })
     }
@@ -187,7 +188,7 @@ impl Crew {
         let mut receipts = receipts_in(log, log.len());
         let read = self.readings(log, log.len(), record);
         let retold = self.gathering.as_ref().is_some_and(|it| it.restarted);
-        for (host, (parts, _)) in self.deal(log, record, |host| hosts.binary_search(&host).is_ok())
+        for (host, (parts, ..)) in self.deal(log, record, |host| hosts.binary_search(&host).is_ok())
         {
             let (Some(at), Some(receipt)) = (self.find(host), receipts.remove(&host)) else {
                 continue;
@@ -200,8 +201,8 @@ impl Crew {
             {
                 (member.saved, member.opened) = (finish.saved, finish.opened);
                 (member.content, member.reopened) = (Some(finish.content), finish.reopened);
-                // It may have had other bytes since.
-                (member.witness, member.revised) = (Witness::Recalled, true);
+                (member.revised, member.unrevised) = (finish.revised, finish.unrevised());
+                (member.witness, member.may_have_changed) = (Witness::Recalled, true);
                 (member.sending, member.checked) = (false, member.shared);
                 let (flows, bytes) = (finish.saved.flows.into(), finish.bytes);
                 member.progress = Saved { flows, bytes };
@@ -240,6 +241,10 @@ impl Proofs {
             _ => 0,
         };
         Self(receipts_in(log, len))
+    }
+
+    pub fn unrevised(&self, host: HostId) -> Option<Digest> {
+        self.0.get(&host)?.finish.unrevised()
     }
 
     /// The terms of a host's flows, if they make the verdict's sum.
