@@ -1,7 +1,5 @@
 # Flows whose source has outgrown the quota are never reported lost
 
-**Fixed in part.**
-
 **Found by** the soak: `tagflow soak --explain 73200445` breaks P4 at 6273d764, 6a50a41e and 8c1881f6. It has not been tried on real daemons.
 
 **How it showed.** A complete coflow had three flows of one source, 164,852 bytes in all, under a quota of 432,610. The source was rewritten with 456,668 bytes, and
@@ -29,10 +27,21 @@ deleted, and each new reader has the source checked again.
 **Cost.** One new message, which 0.3.0 is never sent, as it declines nothing. The first read still gives `unavailable`. Terms are those of the last refusal, so if a source changes
 again, to bytes that are right for this receiver alone, and even those can never fit, one more read gives `data_lost`.
 
-**Still open.** The receiver concludes nothing beside a rival copy, a missing flow with no term, or an unproven copy from another changed source, which may have been put right
-since. Reads then stay `unavailable`. Next: have every doubted source tell its terms when it is asked, and not only when it is declined.
+**The rest of it.** That fix concluded nothing beside a rival copy, a missing flow with no term, or an unproven copy from another changed source. A tester met the first twice on real daemons: with a damaged
+copy whose source had outgrown the quota, and with a source that was rewritten twice, first to fit. Now `outgrown.rs` gives the answer that the bytes would have had:
+
+| Beside | Rule |
+|---|---|
+| Its own damaged copy, which was right | The two terms are compared, and no other flow matters |
+| Rival copies | It is lost if no choice among them and the offers makes the sum |
+| A flow whose source is gone | The sum cannot be made. Each reader has that source looked for again |
+| An unproven copy from another source | The reader waits until that sender has said that it still cannot vouch, since the source may have been put right |
+
+A sender also told its terms only if it had no other flow under way to that receiver, so a slower flow that did fit could keep them back. It now tells them at the first refusal of each opening.
+
+Having every doubted source tell its terms unasked was not built: a receiver of 0.3.0 does not know the message. So a sender that cannot vouch is taken to have the bytes that it last sent. If it has
+changed again, to bytes that are right for this receiver alone, a right flow that can never fit gives `data_lost` where `unavailable` would do. More room ends that.
 
 **A lead.** With declared sizes, a complete flow that was fetched again onto a disk of half its length overfilled the test cluster's disk. The cause was not looked for.
 
-**Test.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, and the three after it.
-`so_they_are_beside_a_changed_source_that_fits` is expected to fail.
+**Tests.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, and the six after it.

@@ -562,12 +562,22 @@ fn read_of_changed_sources(from: &[HostId], flow_bytes: u64) -> Code {
     cluster.files.extend(changed);
     cluster.flow_bytes = flow_bytes;
     cluster.boot(2);
+    last_refusal(&mut cluster, id, 4 * from.len() as u32, 0)
+}
+
+/// What the last of several readers of a flow hears, under a quota of so many flows.
+fn last_refusal(cluster: &mut Cluster, id: CoflowId, quota: u32, index: u32) -> Code {
     for _ in 0..5 {
-        cluster.refusal(2, id, locate(0, 0));
-        assert!(cluster.stored_bytes(2) <= 4 * from.len() as u64 * FLOW_BYTES);
+        cluster.refusal(2, id, locate(0, index));
+        assert!(cluster.stored_bytes(2) <= u64::from(quota) * FLOW_BYTES);
         cluster.sleep(5 * SECOND);
     }
-    cluster.refusal(2, id, locate(0, 0)).code
+    cluster.refusal(2, id, locate(0, index)).code
+}
+
+fn rewrite(cluster: &mut Cluster, version: u64, times: u64) {
+    cluster.files.insert("data-3".into(), Some(version));
+    cluster.flow_bytes = times * FLOW_BYTES;
 }
 
 #[test]
@@ -580,10 +590,48 @@ fn flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost() {
 }
 
 #[test]
-#[should_panic(expected = "left: Unavailable")] // Expected to fail
 fn so_they_are_beside_a_changed_source_that_fits() {
     let code = read_of_changed_sources(&[3, 4], 3 * FLOW_BYTES);
     assert_eq!(code, Code::DataLost);
+}
+
+#[test]
+fn so_they_are_beside_a_source_that_is_gone() {
+    let (mut cluster, id) = lost_under_quota(&[3, 4]);
+    cluster.files.insert("data-4".into(), None);
+    rewrite(&mut cluster, 7, 9);
+    cluster.boot(2);
+    assert_eq!(last_refusal(&mut cluster, id, 8, 0), Code::DataLost);
+}
+
+#[test]
+fn so_is_a_damaged_flow_of_an_outgrown_source_until_it_can_be_read() {
+    let mut cluster = with_quota(4 * FLOW_BYTES);
+    let id = cluster.submit(0, shuffle(&[3], &[2, 2]));
+    assert_eq!(failure(&mut cluster, id), None);
+    rewrite(&mut cluster, 7, 9);
+    crate::content::damage(&mut cluster, id);
+    assert_eq!(last_refusal(&mut cluster, id, 4, 0), Code::DataLost);
+    cluster.unreadable.clear();
+    assert_eq!(crate::readings::read(&mut cluster, 2, id), Ok(0));
+}
+
+#[test]
+fn so_are_flows_of_a_source_that_is_rewritten_twice() {
+    for times in [2, 3, 9] {
+        let (mut cluster, id) = lost_under_quota(&[3]);
+        rewrite(&mut cluster, 7, 1);
+        cluster.boot(2);
+        assert_eq!(last_refusal(&mut cluster, id, 4, 0), Code::DataLost);
+        rewrite(&mut cluster, 8, times);
+        for index in 0..2 {
+            let code = last_refusal(&mut cluster, id, 8, index);
+            assert_eq!(code, Code::DataLost, "{times}, {index}");
+        }
+        rewrite(&mut cluster, 0, 1);
+        cluster.sleep(2 * SECOND);
+        assert_eq!(crate::readings::read(&mut cluster, 2, id), Ok(0));
+    }
 }
 
 #[test]

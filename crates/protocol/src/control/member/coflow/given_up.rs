@@ -68,9 +68,10 @@ impl Member {
     /// Whether a flow that is missing should not be asked for now.
     pub(super) fn rests(&self, cx: &Context, all: &Resources, flow: FlowId) -> bool {
         let given_up = |it: &GivenUp| cx.now() < it.until && it.flows.contains(&flow);
-        // An unproven flow needs all the others.
+        // An unproven flow needs all the others, and so does a doubted one that has no room.
         let needed = || {
-            let in_doubt = (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty());
+            let in_doubt = (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty())
+                || (self.room.has_declined && self.room.terms.get(&flow) == Some(&None));
             all.readers.wait_for(self.key_of(flow)) || (in_doubt && all.readers.any_of(self.ticket))
         };
         self.content.aside(flow).is_some_and(|aside| aside.resting)

@@ -4,6 +4,7 @@ mod claims;
 mod given_up;
 mod judge;
 mod lease;
+mod outgrown;
 mod proofs;
 mod readings;
 mod repair;

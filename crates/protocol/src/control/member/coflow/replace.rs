@@ -385,6 +385,9 @@ impl Member {
             Code::HostLost => Code::HostLost,
             _ => Code::DataLost,
         };
+        if code == Code::DataLost {
+            self.room.terms.edit(|all| all.insert(flow, None));
+        }
         let mut error = Error::new(code, message);
         error.host = cause.host;
         self.cannot_fetch(cx, all, net, flow, error);

@@ -8,10 +8,10 @@ use std::mem::take;
 use super::Member;
 use super::shelf::each;
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::Aside;
+use crate::control::member::content::{Aside, term};
 use crate::control::member::resources::Resources;
-use crate::control::tally::{ContentSum, content_term};
-use crate::io::{FlowCopy, Output};
+use crate::control::tally::ContentSum;
+use crate::io::Output;
 use crate::transport::Port;
 use crate::{Digest, FlowId};
 
@@ -74,18 +74,22 @@ impl Member {
         let Some(ContentSum::Digests(recorded)) = self.content.recorded else {
             return None;
         };
-        let mut changes = vec![Digest::default(); rivals.len().min(MAX_CHOICES)];
-        for (at, &(flow, earlier)) in rivals.iter().enumerate() {
-            let term = |copy: FlowCopy| Some(content_term(flow, copy.meta.length, copy.digest()?));
-            let (old, new) = (term(earlier.copy)?, term(self.copy_of(flow)?)?);
-            let change = &mut changes[at.min(MAX_CHOICES - 1)];
-            *change = change.plus(old).minus(new);
-        }
-        // The sum for each choice is at the index that has its bits.
-        let mut sums = vec![self.content_sum()?];
-        for change in changes {
-            sums.extend(Vec::from_iter(sums.iter().map(|sum| sum.plus(change))));
-        }
-        sums.iter().position(|&sum| sum == recorded)
+        let change = |&(flow, earlier): &(FlowId, Aside)| {
+            Some(term(flow, earlier.copy)?.minus(term(flow, self.copy_of(flow)?)?))
+        };
+        let changes = rivals.iter().map(change).collect::<Option<_>>()?;
+        choice_that_makes(recorded, self.content_sum()?, changes)
     }
+}
+
+/// Which of these changes turn `sum` into `wanted`, as a bit for each.
+pub fn choice_that_makes(wanted: Digest, sum: Digest, mut changes: Vec<Digest>) -> Option<usize> {
+    let last = changes.split_off(changes.len().min(MAX_CHOICES - 1));
+    changes.extend(last.into_iter().reduce(Digest::plus));
+    // The sum for each choice is at the index that has its bits.
+    let mut sums = vec![sum];
+    for change in changes {
+        sums.extend(Vec::from_iter(sums.iter().map(|sum| sum.plus(change))));
+    }
+    sums.iter().position(|&sum| sum == wanted)
 }

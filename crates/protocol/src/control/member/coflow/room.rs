@@ -6,10 +6,10 @@
 //! `journal/room.md` has the measurements behind its numbers.
 
 use super::Member;
+use super::outgrown::Prospect;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::footprint::Weights;
-use crate::control::member::content::term;
 use crate::control::member::ledger::{Charge, Demand};
 use crate::control::member::resources::Resources;
 use crate::control::member::room::{MOST_IN_FLIGHT, Reservation, SHORTFALL_GRACE};
@@ -18,7 +18,7 @@ use crate::control::shares::Part;
 use crate::control::tally::ContentSum;
 use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{Digest, FlowId, MILLISECOND, Nanos, SECOND};
+use crate::{FlowId, MILLISECOND, Nanos, SECOND};
 
 /// How long offered flows wait for room before their coflow fails, and how often they ask.
 const LONGEST_WAIT: Nanos = 10 * SECOND;
@@ -81,7 +81,8 @@ impl Member {
         for offered in net.take_offered(self.ticket) {
             let known = self.incoming.contains_key(&offered.flow);
             self.room.reserves.note(offered, known);
-            if !offered.doubted && offered.bytes > 0 {
+            let was_gone = self.room.terms.get(&offered.flow) == Some(&None);
+            if (!offered.doubted || was_gone) && offered.bytes > 0 {
                 self.room.terms.edit(|all| all.remove(&offered.flow));
             }
             self.room
@@ -196,51 +197,31 @@ impl Member {
         let mut by_length = Vec::from_iter(doubted.iter().map(|(&flow, &length)| (length, flow)));
         by_length.sort_unstable();
         self.room.doubted.edit(|all| *all = doubted);
-        let (mut fewer, mut refused, mut is_lost) = (0u64, Vec::new(), None);
+        let (mut fewer, mut refused, mut joint) = (0u64, Vec::new(), None);
         while let Err(cause) = self.fit_doubted(cx, all, fewer)
             && let Some((length, flow)) = by_length.pop()
         {
             fewer = fewer.saturating_add(length);
             // While room may yet come, the bytes themselves are the better judge.
-            let error = match cause.retry_after_ms.is_none()
-                && *is_lost.get_or_insert_with(|| self.terms_fail_verdict())
-            {
-                true => self.disproved(cx),
-                false => no_room_to_repair(cx, &cause),
+            let prospect = match cause.retry_after_ms {
+                Some(_) => Prospect::Open,
+                None => (self.own_prospect(flow))
+                    .unwrap_or_else(|| *joint.get_or_insert_with(|| self.joint_prospect())),
             };
-            refused.push((flow, error));
+            refused.push((flow, prospect, cause));
         }
-        for (flow, error) in refused {
+        for (flow, prospect, cause) in refused {
+            let error = match prospect {
+                Prospect::Lost => self.disproved(cx),
+                // Its readers wait, and it is asked for again when that sender has answered.
+                Prospect::Pending if !self.content.aside(flow).is_some_and(|it| it.readable) => {
+                    self.give_up_on(cx, net, flow);
+                    continue;
+                }
+                _ => no_room_to_repair(cx, &cause),
+            };
             self.cannot_fetch(cx, all, net, flow, error);
         }
-    }
-
-    pub fn on_terms(&mut self, mut terms: Vec<(FlowId, Digest)>) {
-        terms.retain(|(flow, _)| self.incoming.contains_key(flow));
-        self.room.terms.edit(|all| all.extend(terms));
-    }
-
-    /// Whether it is known that, with any room, this host's flows would not make the verdict's sum.
-    fn terms_fail_verdict(&self) -> bool {
-        let Some(ContentSum::Digests(recorded)) = self.content.recorded else {
-            return false;
-        };
-        let doubts = self.content.doubts.as_deref();
-        if doubts.is_some_and(|it| !it.aside.is_empty() || !it.shelf.is_empty()) {
-            return false;
-        }
-        let sum = (self.incoming.iter()).try_fold(Digest::default(), |sum, (&flow, &copy)| {
-            let told = self.room.terms.get(&flow).copied();
-            let Some(copy) = copy else {
-                return Some(sum.plus(told?));
-            };
-            // An unproven copy may be from a source that has since been put right.
-            let is_right = !self.content.withholds(flow)
-                && (copy.meta.stamp.is_vouched_for() || self.content.revised == Some(false));
-            let saved = term(flow, copy).filter(|&saved| is_right || told == Some(saved));
-            Some(sum.plus(saved?))
-        });
-        sum.is_some_and(|sum| sum != recorded)
     }
 
     fn find_room(

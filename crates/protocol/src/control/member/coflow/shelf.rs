@@ -26,7 +26,7 @@ impl Member {
         shelf.entry(flow).or_default().push(copy);
     }
 
-    fn shelf_of(&self, flow: FlowId) -> &[Aside] {
+    pub(super) fn shelf_of(&self, flow: FlowId) -> &[Aside] {
         let copies = (self.content.doubts.as_ref()).and_then(|doubts| doubts.shelf.get(&flow));
         copies.map_or(&[], Vec::as_slice)
     }
