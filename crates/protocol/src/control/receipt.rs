@@ -1,4 +1,4 @@
-//! What a finished receiver has told its steward, as the log keeps it for the next one.
+//! What a finished member has told its steward, as the log keeps it for the next one.
 //!
 //! The release before reads every note as rows of a flow and a digest, so a receipt has that shape.
 
@@ -30,7 +30,7 @@ impl Finish {
 #[derive(Clone, Debug)]
 pub struct Receipt {
     pub host: HostId,
-    /// With no saved flows, it only takes back the host's last.
+    /// With no flows, it only takes back the host's last.
     pub finish: Finish,
     /// Those since its last receipt, or else from the first.
     pub summands: Summands,

@@ -288,10 +288,12 @@ fn a_wide_shuffles_other_version_is_not_served() {
 }
 
 #[test]
-#[should_panic(expected = "HostLost")] // Expected to fail
 fn a_wide_shuffles_sender_may_die_beside_it() {
     let (mut cluster, id) = after_a_wide_shuffle(|cluster, _| cluster.kill(1));
     assert_eq!(seal(&mut cluster, id), Ok(()));
+    cluster.replace(1);
+    cluster.replace(3);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
 }
 
 #[test]
@@ -312,4 +314,47 @@ fn a_sender_may_restart_beside_it() {
     cluster.boot(1);
     cluster.sleep(10 * SECOND);
     assert_eq!(seal(&mut cluster, id), Ok(()));
+}
+
+#[test]
+fn a_senders_receipt_does_not_stand_for_another_version() {
+    let mut cluster = Cluster::new(8);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    let mut receivers = [3; 40];
+    receivers[0] = 4;
+    add(&mut cluster, id, 0, &[1], &receivers);
+    cluster.sleep(5 * SECOND);
+    cluster.kill(3);
+    cluster.files.insert("data-1".into(), Some(9));
+    [1, 4].into_iter().for_each(|host| cluster.replace(host));
+    while !copies(&cluster).contains(&(0, 4, 9)) {
+        cluster.sleep(MILLISECOND);
+    }
+    cluster.kill(1);
+    cluster.boot(0);
+    assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
+}
+
+/// Host 3 has saved its flows and died. Host 4 restarts, with or without one of its own.
+fn restart_beside_it(loses_a_flow: bool) -> Result<(), Code> {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.sleep(5 * SECOND);
+    cluster.kill(3);
+    loses_a_flow.then(|| cluster.disks.get_mut(&4).unwrap().flows.pop_last());
+    cluster.boot(4);
+    cluster.sleep(10 * SECOND);
+    seal(&mut cluster, id)
+}
+
+#[test]
+fn another_receiver_may_restart_beside_it() {
+    assert_eq!(restart_beside_it(false), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "HostLost")] // Expected to fail
+fn another_receiver_may_lose_a_flow_beside_it() {
+    assert_eq!(restart_beside_it(true), Ok(()));
 }

@@ -1,4 +1,4 @@
-//! Has the log keep the last word of each finished receiver, for when it cannot be asked again.
+//! Has the log keep the last word of each finished receiver and wide sender, for when it cannot be asked again.
 //!
 //! A term takes a receipt for a report only where it would otherwise blame the host. The tallies
 //! and sums must then agree as ever, and the verdict has that host prove its copies.
@@ -71,13 +71,16 @@ pub enum Witness {
 
 impl MemberView {
     fn finish(&self) -> Option<Finish> {
+        // One that only sends needs a receipt for the sums of its wide sources.
+        let content = match self.receives {
+            0 => (self.sends > 0 && self.told != 0).then(Digest::default),
+            _ => self.content,
+        };
         Some(Finish {
             routed: self.routed,
             saved: self.saved,
             opened: self.opened,
-            content: self
-                .content
-                .filter(|_| self.receives > 0 && self.is_done())?,
+            content: content.filter(|_| self.is_done())?,
             reopened: self.reopened,
             revised: self.revised,
             bytes: self.progress.bytes,
@@ -195,14 +198,20 @@ impl Crew {
             };
             let (member, finish) = (&mut self.members[at], receipt.finish);
             member.witness = Witness::Own;
+            // Its receivers may have spoken for a later opening.
+            let is_outdated =
+                member.receives == 0 && member.has_opened() && member.opened != finish.opened;
             if member.fits(&finish)
+                && !is_outdated
                 && has_readings(&receipt, &of_flows(&parts, &read))
                 && (!retold || has_all_flows(&receipt))
             {
                 (member.saved, member.opened) = (finish.saved, finish.opened);
-                (member.content, member.reopened) = (Some(finish.content), finish.reopened);
+                let receives = member.receives > 0;
+                (member.content, member.reopened) =
+                    (receives.then_some(finish.content), finish.reopened);
                 (member.revised, member.unrevised) = (finish.revised, finish.unrevised());
-                (member.witness, member.may_have_changed) = (Witness::Recalled, true);
+                (member.witness, member.may_have_changed) = (Witness::Recalled, receives);
                 (member.sending, member.checked) = (false, member.shared);
                 let (flows, bytes) = (finish.saved.flows.into(), finish.bytes);
                 member.progress = Saved { flows, bytes };
@@ -226,7 +235,7 @@ fn receipts_in(log: &Log, len: u32) -> BTreeMap<HostId, Receipt> {
             all.insert(next.host, (after, next));
         }
     }
-    let stands = |it: &Receipt| it.finish.saved.flows > 0 && it.summands.before == 0;
+    let stands = |it: &Receipt| it.finish != Finish::default() && it.summands.before == 0;
     let receipts = all.into_values().map(|it| it.1).filter(stands);
     receipts.map(|it| (it.host, it)).collect()
 }
