@@ -24,8 +24,8 @@ from saved copies. `turn_away_doubted` refuses a flow that does not fit, so the 
 every flow has such a term or a copy that is known to be right, the receiver compares their sum with the verdict's. If they differ, readers get `data_lost`. Nothing is
 deleted, and each new reader has the source checked again.
 
-**Cost.** One new message, which 0.3.0 is never sent, as it declines nothing. The first read still gives `unavailable`. Terms are those of the last refusal, so if a source changes
-again, to bytes that are right for this receiver alone, and even those can never fit, one more read gives `data_lost`.
+**Cost.** One new message, which 0.3.0 is never sent, as it declines nothing. The first read still gives `unavailable`. Terms can come after the offer, so if a source changes
+again, to bytes that are right for this receiver alone, and even those can never fit, one more read may give `data_lost`.
 
 **The rest of it.** That fix concluded nothing beside a rival copy, a missing flow with no term, or an unproven copy from another changed source. A tester met the first twice on real daemons: with a damaged
 copy whose source had outgrown the quota, and with a source that was rewritten twice, first to fit. Now `outgrown.rs` gives the answer that the bytes would have had:
@@ -37,11 +37,13 @@ copy whose source had outgrown the quota, and with a source that was rewritten t
 | A flow whose source is gone | The sum cannot be made. Each reader has that source looked for again |
 | An unproven copy from another source | The reader waits until that sender has said that it still cannot vouch, since the source may have been put right |
 
-A sender also told its terms only if it had no other flow under way to that receiver, so a slower flow that did fit could keep them back. It now tells them at the first refusal of each opening.
+A sender also told its terms only if it had no other flow under way to that receiver, so a slower flow that did fit could keep them back. And a receiver that falls back on an earlier copy acknowledges that, which on real daemons
+closed the source before the refusal came. The in-memory test passed without that part of the fix, and only real daemons showed it. A sender now tells its terms at a receiver's first refusal, and at each later opening for it.
 
 Having every doubted source tell its terms unasked was not built: a receiver of 0.3.0 does not know the message. So a sender that cannot vouch is taken to have the bytes that it last sent. If it has
 changed again, to bytes that are right for this receiver alone, a right flow that can never fit gives `data_lost` where `unavailable` would do. More room ends that.
 
 **A lead.** With declared sizes, a complete flow that was fetched again onto a disk of half its length overfilled the test cluster's disk. The cause was not looked for.
 
-**Tests.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, and the six after it.
+**Tests.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, and the six after it. `damaged_flow_of_outgrown_source_is_never_lost.py` runs on real daemons. There a source that was rewritten twice gave
+the two errors by turns, as the timing fell, so no script shows it reliably.
