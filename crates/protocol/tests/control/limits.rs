@@ -389,6 +389,13 @@ fn a_host_that_keeps_large_manifests_takes_only_small_ones_until_a_release() {
         [Err(Code::Overloaded); 2]
     );
     cluster.submit(1, shuffle(&[0], &[1]));
+    let mut large = crate::reroutes::rerun(0, 0, 0, 1);
+    if let Call::Reroute { reroute, .. } = &mut large {
+        let source = batch.groups[0].senders[0].source.clone();
+        reroute.senders[0].source = Some((source, None));
+    }
+    assert_eq!(cluster.refusal(0, ids[1], large).code, Code::Overloaded);
+    cluster.ok(0, ids[1], crate::reroutes::reroute(0, &[], &[(0, 1)]));
     cluster.ok(0, ids[0], Call::Release);
     cluster.sleep(SECOND);
     add(&mut cluster, 1).unwrap();

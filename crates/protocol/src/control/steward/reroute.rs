@@ -1,10 +1,11 @@
 //! Adds a reroute to the log. Like a batch, it is chosen first and shared afterwards.
 
 use super::Steward;
-use super::quota::check_quota;
+use super::quota::{check_memory, check_quota};
 use super::rights::has_root_rights;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTES};
 use crate::control::context::Context;
+use crate::control::footprint::SMALL_LOG_BYTES;
 use crate::control::record::{Entry, Record};
 use crate::control::shares::routes;
 use crate::request::{Caller, Code, Error};
@@ -45,6 +46,10 @@ impl Steward {
             return Err(Error::new(Code::TooLarge, message));
         }
         check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
+        // A small one passes, as it may be all that can save the coflow.
+        if record.added().is_limited && manifest_bytes - log.bytes() > SMALL_LOG_BYTES {
+            check_memory(cx, &record.tenant, self.holding, manifest_bytes)?;
+        }
         let by_root = has_root_rights(caller, reroute.user);
         routes::check(log, reroute, by_root)?;
         log.push(entry);
