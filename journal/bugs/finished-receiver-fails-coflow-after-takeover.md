@@ -27,6 +27,13 @@ The steward holds up to 65,536 summands for it, at 28 bytes each. With 49,000 op
   The next design is to compare the tallies by digests, which the receipt has, where they now go by the stamps of an opening.
 - The steward changes before the receipt's turn, or a receiver's summands were past the 65,536.
 - The host has sources or flows of a shuffle with over 32 receivers, and either one of those flows was read early, or the steward must ask for all summands again.
-  A new steward must if a host that only sends is dead too, since that has no receipt. The next design is to give it one. `a_wide_shuffle_may_have_been_read_there` and `a_wide_shuffles_sender_may_die_beside_it` are expected to fail.
+  For early reads, the steward could take the receipt back in the write of any reading that comes while the host's report differs from it. That was not built: a host's report of a changed copy
+  can come up to 50 ms after its reading, and a slip there would complete a coflow with other bytes than were read. `a_wide_shuffle_may_have_been_read_there` is expected to fail.
+
+**A dead sender beside it.** A new steward had to ask for all summands again if a host that only sent a wide shuffle was dead too. Such a host now gets a receipt, of four rows and one for each wide source. It is
+not used if its receivers have spoken for another opening, and the tallies and sums must agree as ever. The tests are `a_wide_shuffles_sender_may_die_beside_it` and `a_senders_receipt_does_not_stand_for_another_version`.
+
+**A receiver that restarts beside it.** A tester saw that fail the coflow, and the script is lost. In memory it does so only if that receiver lacks a flow, which has the source opened again: the first case above.
+`another_receiver_may_restart_beside_it` passes, and `another_receiver_may_lose_a_flow_beside_it` is expected to fail.
 
 **Tests.** `finished_receiver_fails_coflow_after_takeover.py`, and `receipts.rs` in the protocol's tests, where `a_sender_may_restart_beside_it` is expected to fail.
