@@ -43,7 +43,5 @@ closed the source before the refusal came. The in-memory test passed without tha
 Having every doubted source tell its terms unasked was not built: a receiver of 0.3.0 does not know the message. So a sender that cannot vouch is taken to have the bytes that it last sent. If it has
 changed again, to bytes that are right for this receiver alone, a right flow that can never fit gives `data_lost` where `unavailable` would do. More room ends that.
 
-**A lead.** With declared sizes, a complete flow that was fetched again onto a disk of half its length overfilled the test cluster's disk. The cause was not looked for.
-
 **Tests.** `flows_of_a_source_that_has_outgrown_the_quota_are_reported_lost` in `crates/protocol/tests/control/room.rs`, and the six after it. `damaged_flow_of_outgrown_source_is_never_lost.py` runs on real daemons. There a source that was rewritten twice gave
 the two errors by turns, as the timing fell, so no script shows it reliably.

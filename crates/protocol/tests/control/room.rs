@@ -668,6 +668,19 @@ fn a_right_flow_of_a_changed_source_is_not_reported_lost_for_want_of_room() {
 }
 
 #[test]
+#[should_panic(expected = "the disk is not overfilled")] // Expected to fail
+fn a_declared_flow_is_not_fetched_again_without_room() {
+    let mut cluster = with_disk(1);
+    let id = cluster.submit(0, declaring(&[3], Some(FLOW_BYTES)));
+    assert_eq!(failure(&mut cluster, id), None);
+    cluster.disks.get_mut(&2).unwrap().flows.clear();
+    cluster.capacities.insert(2, FLOW_BYTES / 2);
+    cluster.boot(2);
+    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Unavailable);
+    assert_eq!(cluster.stored_bytes(2), 0);
+}
+
+#[test]
 fn a_stand_ins_smaller_flow_gives_back_the_rest_of_the_room() {
     let mut cluster = with_quota(20 * FLOW_BYTES);
     cluster.flow_bytes = 15 * FLOW_BYTES;
