@@ -75,7 +75,7 @@ pub enum Output {
 /// What an opening does about a file that has a writer, who may be half-way through another version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Writers {
-    /// It fails at once, with `source_changed`.
+    /// It fails at once, with `source_changed`. So it does where a writer could hide.
     Refuse,
     /// It waits for the writer to go.
     Await,
@@ -96,6 +96,16 @@ pub struct SourceInfo {
     pub format_2_stamp: Option<u64>,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
+    /// Set if a file of it could hide a writer, and showed none.
+    pub times: Option<Times>,
+}
+
+/// What became of such files' times and lengths while they were read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Times {
+    Still,
+    /// So there is a writer, and nothing will show when it has gone.
+    Moved,
 }
 
 /// A file as an opening found it.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of overlay_source_is_sent_half_written.py with a writer that has only a map. It needs root."""
 
 import runpy

@@ -4,7 +4,8 @@
 The root is on overlayfs, as a container's files are. A finished, closed file of 256 MiB is submitted as `late`. Once that is answered and the sender has begun to read,
 a second run of the job rewrites half of the last 2 MiB in place, and the other half when the coflow has a verdict, or after 4 s. The coflow must fail, or have the old or the new bytes.
 With --paused the source is not `late`, and the sender is paused for a moment during its first pass. With --control the root is on ext4, and with --fuse on a file system that
-the daemon does not know, and with --ramfs on one that grants no leases. With --mapped the second run maps the file and closes it. It needs root."""
+the daemon does not know, and with --ramfs on one that grants no leases. With --mapped the second run maps the file and closes it.
+With --missed the sender is paused from before the call. It needs root."""
 
 import ctypes
 import mmap
@@ -20,6 +21,7 @@ from rig import MIB, Cluster, finish
 
 SIZE, OLD, NEW = 256 * MIB, b"o" * 2 * MIB, b"n" * 2 * MIB
 TAIL, PAUSED = SIZE - len(OLD), "--paused" in sys.argv
+MISSED = "--missed" in sys.argv
 
 
 def bytes_read():
@@ -58,8 +60,10 @@ with Cluster(4) as c, ThreadPoolExecutor() as pool:
         first_run.write(OLD)
     time.sleep(1.5)
     flow = {"from": 0, "to": 1, "path": path, "late": not PAUSED}
+    if MISSED:
+        sender.send_signal(signal.SIGSTOP)
     before, call = bytes_read(), pool.submit(c.submit, 2, {"flows": [flow]})
-    while bytes_read() < before + MIB:
+    while not MISSED and bytes_read() < before + MIB:
         time.sleep(0.001)
     if PAUSED:
         sender.send_signal(signal.SIGSTOP)

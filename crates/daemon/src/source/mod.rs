@@ -17,6 +17,7 @@ mod private;
 mod quiet;
 mod rights;
 mod roots;
+mod sights;
 #[cfg(test)]
 mod tests;
 mod users;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tagflow_protocol::Digest;
-use tagflow_protocol::io::{FileState, SourceInfo};
+use tagflow_protocol::io::{FileState, SourceInfo, Times};
 
 use super::Roots;
 use super::cuts::Index;
@@ -46,6 +46,7 @@ pub struct Opened {
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
     pub(super) format_2_stamp: Option<u64>,
+    pub(super) times: Option<Times>,
     /// [`SourceInfo::files`], until they are taken.
     pub files: Vec<FileState>,
 }
@@ -145,6 +146,7 @@ impl Opened {
             digests: digests.copied().collect(),
             format_2_stamp: self.format_2_stamp,
             files: Vec::new(),
+            times: self.times,
         }
     }
 }

@@ -20,6 +20,7 @@ use tagflow_protocol::request::Code;
 use super::format_2::{Stamper, Times};
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
+use super::sights::Sight;
 use super::visits::cached;
 use super::{Fault, Wait, error};
 
@@ -62,6 +63,9 @@ pub(super) struct Pinned {
     guard: Result<Guard, Unrest>,
     /// A lease is refused only for a writer.
     shows_writers: bool,
+    /// It has no guard, and can have a writer that no lease shows.
+    pub hides_writers: bool,
+    pub sight: Sight,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
@@ -106,6 +110,8 @@ impl Pinned {
             changed_ns: changed_ns(&meta),
             was_old: is_old(&meta),
             medium,
+            hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
+            sight: Sight::of(&meta),
             guard,
             shows_writers,
             cold: AtomicBool::new(false),
@@ -144,6 +150,14 @@ impl Pinned {
             true => Ok(()),
             false => self.has_its_length(&file).map(drop),
         }
+    }
+
+    /// What has its name now, unless that is seen to have a writer.
+    pub fn look_again(&self, roots: &Roots) -> Result<Option<Sight>, Fault> {
+        let file = self.reopen(roots, Wait::AsNeeded)?;
+        let has_writer = self.shows_writers && lacks_writer(&file) == Err(Unrest::Writer);
+        let meta = (file.metadata()).map_err(|cause| io_fault(&self.path, cause))?;
+        Ok((!has_writer).then(|| Sight::of(&meta)))
     }
 
     /// Succeeds if `file` is this one, at its old length. Says whether its times are the same too.

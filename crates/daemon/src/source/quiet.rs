@@ -40,6 +40,8 @@ pub(super) fn start() {
 pub(super) enum Unrest {
     /// It has a writer, or had one a moment ago.
     Writer,
+    /// Nothing would show one.
+    NoLease,
     Unknown,
 }
 
@@ -130,7 +132,7 @@ pub(super) fn lacks_writer(file: &File) -> Result<(), Unrest> {
             tracing::warn!(%error, "a file system grants no leases, so its sources are read twice, and their writers are not seen")
         }),
     }
-    Err(Unrest::Unknown)
+    Err(Unrest::NoLease)
 }
 
 #[derive(Debug)]

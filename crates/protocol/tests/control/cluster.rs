@@ -58,6 +58,8 @@ pub struct Cluster {
     pub touched: BTreeSet<String>,
     /// Paths that have a writer for good, and how long their digests take.
     pub written: BTreeMap<String, Nanos>,
+    /// Those of them whose writers cannot be seen, and what their times show.
+    pub times: BTreeMap<String, io::Times>,
     /// Paths whose openings take so long to begin.
     pub queued: BTreeMap<String, Nanos>,
     /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
@@ -130,6 +132,7 @@ impl Cluster {
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
             queued: BTreeMap::new(),
+            times: BTreeMap::new(),
             record_times: BTreeMap::new(),
             partly_changed: BTreeSet::new(),
             last_changed: BTreeSet::new(),
@@ -521,6 +524,7 @@ impl Cluster {
                             length: self.flow_bytes,
                         }],
                         digests,
+                        times: self.times.get(&path).copied(),
                     }
                 });
                 let wait = self.queued.get(&path).copied();

@@ -1,5 +1,6 @@
 //! A file that has a writer is sent only if its digest was taken before its call was answered.
 
+use tagflow_protocol::io::Times;
 use tagflow_protocol::request::{Call, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
@@ -13,7 +14,10 @@ fn add() -> Call {
 
 /// Host 0 takes a submission or a batch, whose file on host 1 keeps its writer.
 fn begin(is_batch: bool, digest_time: Nanos) -> (Cluster, CoflowId, u64) {
-    let mut cluster = Cluster::new(6);
+    begin_in(Cluster::new(6), is_batch, digest_time)
+}
+
+fn begin_in(mut cluster: Cluster, is_batch: bool, digest_time: Nanos) -> (Cluster, CoflowId, u64) {
     cluster.written.insert("data-1".into(), digest_time);
     let id = cluster.id();
     let call = if is_batch {
@@ -221,6 +225,20 @@ fn a_digest_that_is_in_time_counts_beside_one_that_is_not() {
     let id = cluster.submit(0, batch);
     cluster.sleep(SECOND);
     assert_eq!(cluster.ok(0, id, Call::Status).flows_saved, 1);
+}
+
+#[test]
+fn where_no_writer_can_be_seen_a_late_digest_counts_only_if_the_times_stood_still() {
+    for is_batch in [false, true] {
+        for (seconds, times) in [(5, Times::Moved), (15, Times::Moved), (15, Times::Still)] {
+            let mut cluster = Cluster::new(6);
+            cluster.times.insert("data-1".into(), times);
+            let (mut cluster, id, request) = begin_in(cluster, is_batch, seconds * SECOND);
+            await_answer(&mut cluster, request);
+            let is_due = seconds < 10 || times == Times::Still;
+            assert_eq!(is_sent(&mut cluster, id), is_due, "{seconds} s, {times:?}");
+        }
+    }
 }
 
 /// A known issue.

@@ -555,6 +555,7 @@ impl Process {
                     opening: u64::from(version) | 1 << 32,
                     format_2_stamp: None,
                     files: Vec::new(),
+                    times: None,
                 }
             },
         );

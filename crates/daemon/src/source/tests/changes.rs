@@ -134,12 +134,9 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
         open().set_len(LENGTH).unwrap();
         let early = (!opens_late).then(open);
         let source = disk.whole("in/a");
-        let mut measure = Measure::new(
-            Pins::new(disk.roots.clone()),
-            true,
-            Writers::Allow,
-            PATIENCE,
-        );
+        let mut wanted = disk.wanted(1, source.clone(), 1, false);
+        wanted.check = true;
+        let mut measure = Measure::new(Pins::new(disk.roots.clone()), &wanted, Default::default());
         let mut opening = std::pin::pin!(measure.open(&source, 1));
         let mut poll = || {
             opening

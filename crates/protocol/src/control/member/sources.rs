@@ -401,7 +401,7 @@ impl Sources {
         untold.unwrap_or_default()
     }
 
-    /// Returns the openings that now count, and their call. The others start again, and wait for their writers.
+    /// Returns the openings that now count, and their call. The others start again, and wait for the writers that they saw.
     pub fn on_witnessed(
         &mut self,
         cx: &mut Context,
@@ -410,13 +410,18 @@ impl Sources {
         in_time: bool,
     ) -> Option<(u32, Found)> {
         let (call, mut found) = self.own.made()?.witness.as_mut()?.take_answered(question)?;
-        found.retain(|&(first, _)| {
+        found.retain(|&(first, ref info)| {
             let raced = self.with(first, |source| source.races().and(source.call.take()));
             let stands = raced.flatten().is_some();
-            if stands && !in_time {
-                self.race(cx, (net, tokens), first);
+            if !stands || in_time {
+                return stands;
             }
-            stands && in_time
+            let is_final = info.times.is_some() && self.phase == Phase::Undecided;
+            match is_final {
+                true => _ = self.with(first, Source::forgo_call),
+                false => self.race(cx, (net, tokens), first),
+            }
+            is_final
         });
         Some((call, found))
     }
