@@ -10,14 +10,16 @@ import re
 import resource
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
 
@@ -73,57 +75,99 @@ def no_task_failed(outcome: Outcome) -> None:
 
 def out_of_order(
     ordeal: Ordeal,
-    act: Callable[[Application, int], object],
-    mend: Callable[[int], object] = lambda host: None,
+    act: Callable[[Application, int, Path], bool],
+    mend: Callable[[Application, int], object],
 ) -> None:
-    """In each round, acts on the host of a task that is inside a flow which has overtaken another."""
+    """In each round, acts on the host of a task that is inside a flow which has overtaken another.
+
+    `act` is also given the gate, and says whether it could bring its fault about.
+    """
     bed, rows = ordeal.bed, 2_500_000
     # As on 12 cores. Adaptive execution leaves about that many tasks.
     app = ordeal.application(2, {"spark.default.parallelism": "12"})
 
-    def is_held(gate: Path) -> bool:
+    def has_fault(gate: Path) -> bool:
         gate.mkdir()
         app.start(("lopsided", rows, str(gate)))
-        await_true("the job", lambda: any(gate.iterdir()) or not app.running(), 600)
-        if marks := list(gate.iterdir()):
+        await_true("the job", lambda: any(gate.glob("at-*")) or not app.running(), 600)
+        has_acted = False
+        if marks := list(gate.glob("at-*")):
             host = [each.address for each in bed.hosts].index(marks[0].name[3:])
-            act(app, host)
+            has_acted = act(app, host, gate)
             (gate / "open").touch()
         counted(app.finish(), rows)
-        if marks:
-            mend(host)
-        return bool(marks)
+        if has_acted:
+            mend(app, host)
+        return has_acted
 
-    held = [is_held(bed.folder / f"gate-{number}") for number in range(GATED_ROUNDS)]
-    if not any(held):
-        raise Skipped("no flow overtook another, so there was no fault")
+    faults = [has_fault(bed.folder / f"gate-{n}") for n in range(GATED_ROUNDS)]
+    if not any(faults):
+        raise Skipped("no flow overtook another where a fault could follow")
 
 
 def daemon_dies_out_of_order(ordeal: Ordeal) -> None:
-    def restart(host: int) -> None:
+    def kill(app: Application, host: int, gate: Path) -> bool:
+        ordeal.bed.daemon("kill", host)
+        return True
+
+    def restart(app: Application, host: int) -> None:
         ordeal.bed.daemon("restart", host)
         time.sleep(5)
 
-    out_of_order(ordeal, lambda _, host: ordeal.bed.daemon("kill", host), restart)
+    out_of_order(ordeal, kill, restart)
 
 
 def executor_dies_out_of_order(ordeal: Ordeal) -> None:
     """The stage is retried, and the held task outlives its coflow."""
     bed = ordeal.bed
 
-    def newest_large(host: int) -> float:
-        files = bed.scratch(host).glob("*/*/*/*/shuffle_*.data")
-        large = (each for each in map(os.stat, files) if each.st_size > 1e8)
-        return max((each.st_mtime for each in large), default=0)
+    def large_map() -> tuple[int, str]:
+        """The newest one's host and shuffle."""
+        large = []
+        for host in bed.workers:
+            for file in bed.scratch(host).glob("*/*/*/*/shuffle_*.data"):
+                # Spark may be deleting an earlier round's.
+                with suppress(FileNotFoundError):
+                    if (status := file.stat()).st_size > 1e8:
+                        large.append((status.st_mtime, host, file.name))
+        _, host, name = max(large)
+        return host, name.split("_")[1]
 
-    def kill_bystander(app: Application, held: int) -> None:
-        spared = held, max(bed.workers, key=newest_large)
+    def partitions_mapped(host: int, shuffle: str) -> set[int]:
+        found: set[int] = set()
+        for index in bed.scratch(host).glob(f"*/*/*/*/shuffle_{shuffle}_*.index"):
+            offsets = struct.iter_unpack(">q", index.read_bytes())
+            found |= {n for n, (a, b) in enumerate(pairwise(offsets)) if a != b}
+        return found
+
+    def kill_bystander(app: Application, held: int, gate: Path) -> bool:
+        large, shuffle = large_map()
+        bystander = next(host for host in bed.workers if host not in (held, large))
+        # Its tasks will be run again. The stage is sure to fail only if one needs its maps.
+        address, mapped = (
+            bed.hosts[bystander].address,
+            partitions_mapped(bystander, shuffle),
+        )
+        marks = [gate / f"read-{address}-{partition}" for partition in mapped]
+        try:
+            await_true("its tasks", lambda: any(map(Path.exists, marks)), STALL_SECONDS)
+        except Failure:
+            return False
         released = app.log().count("Released coflow")
-        bed.kill_executors(next(host for host in bed.workers if host not in spared))
+        bed.kill_executors(bystander)
         await_true("the release", lambda: app.log().count("Released coflow") > released)
         time.sleep(1)
+        return True
 
-    out_of_order(ordeal, kill_bystander)
+    def await_successor(app: Application, held: int) -> None:
+        """So that it has its share of the next round's maps."""
+        added = app.log().count("Executor added")
+        await_true(
+            "a new executor",
+            lambda: app.executor_logs().count("Successfully connected") >= added,
+        )
+
+    out_of_order(ordeal, kill_bystander, await_successor)
 
 
 def host_freezes(ordeal: Ordeal) -> None:

@@ -263,13 +263,21 @@ class Testbed:
         return re.findall(rf"(\d+) +{self.worker_pids[host]} +java\n", processes())
 
     def kill_executors(self, host: int) -> None:
-        """Kills a worker's executors and deletes their map outputs. The worker starts new ones."""
-        pids = self.executors(host)
+        """Kills a worker's executors and deletes their map outputs. The worker starts new ones.
+
+        The outputs go before Spark can notice, or the host's daemon would send them to the tasks
+        that are run again.
+        """
+        pids = [int(pid) for pid in self.executors(host)]
         require(pids, f"host {host} has no executor")
         for pid in pids:
-            os.kill(int(pid), signal.SIGKILL)
-        for outputs in self.scratch(host).glob("*/*/blockmgr-*"):
-            shutil.rmtree(outputs)
+            os.kill(pid, signal.SIGSTOP)
+        lost = Path(tempfile.mkdtemp(dir=self.folder))
+        for outputs in list(self.scratch(host).glob("*/*/blockmgr-*")):
+            outputs.rename(lost / outputs.name)
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        shutil.rmtree(lost, ignore_errors=True)
 
 
 def processes() -> str:
