@@ -11,4 +11,6 @@
 A file that is being filled looks just like a finished one that was [rewritten in place](rewritten-source-completes-with-old-bytes.md), open or closed. Holes would tell them apart only for
 aligned extents of a file that was not filled with zeros.
 
+One check at the seal was weighed and not built. Senders do not hear of the seal, and a sender that has finished may die without failing the coflow, so a check that it still owed would be skipped.
+
 **Tests.** `preallocated_spill_is_read_quadratically.py` and `closed_preallocated_spill_is_read_quadratically.py` are expected to fail.

@@ -114,6 +114,8 @@ pub struct FileState {
     /// A hash of its path, and one that changes when the file may have.
     pub path: u64,
     pub state: u64,
+    /// Then it can change and keep its `state`, as through a map.
+    pub has_writer: bool,
     pub length: u64,
 }
 

@@ -2,8 +2,10 @@
 """By docs/sources.md, a new source that finds its file changed has the sources checked that may have seen the same bytes. No fault.
 
 A producer preallocates a file, fills it and keeps it open. It adds the first half as a batch. Once that is saved, it writes the whole file
-anew and adds the second half. The coflow must fail, or have one version. With --control the file is closed before each call."""
+anew and adds the second half. The coflow must fail, or have one version. With --control the file is closed before each call,
+and with --mapped it is written through a map."""
 
+import mmap
 import os
 import sys
 import time
@@ -13,12 +15,16 @@ from rig import MIB, Cluster, finish
 with Cluster(3) as c:
     c.boot()
     time.sleep(1.5)
-    url, spill = c.submit(2, {"open": True})[0], open(c.root + "/spill", "wb", 0)
+    url, spill = c.submit(2, {"open": True})[0], open(c.root + "/spill", "w+b", 0)
     os.posix_fallocate(spill.fileno(), 0, 2 * MIB)
+    view = mmap.mmap(spill.fileno(), 0) if "--mapped" in sys.argv else None
     for n, version in enumerate([b"o", b"n"]):
         if spill.closed:
             spill = open(spill.name, "r+b", 0)
-        os.pwrite(spill.fileno(), version * 2 * MIB, 0)
+        if view:
+            view[:] = version * 2 * MIB
+        else:
+            os.pwrite(spill.fileno(), version * 2 * MIB, 0)
         if "--control" in sys.argv:
             spill.close()
         extent = {"path": spill.name, "offset": n * MIB, "length": MIB}
@@ -27,6 +33,8 @@ with Cluster(3) as c:
         assert n or status == 200, body
         c.outcome(2, url, 2)
     spill.close()
+    if view:
+        view.close()
     c.call(2, "POST", url + "/seal")
     end = c.outcome(2, url, 90)
     reads = [c.call(1, "GET", url + "/flows/%d/0" % n) for n in range(2)]

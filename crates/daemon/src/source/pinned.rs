@@ -179,6 +179,7 @@ impl Pinned {
         FileState {
             path: hasher.hash_one(&self.path),
             state: hasher.hash_one((self.identity, self.length, self.changed_ns)),
+            has_writer: self.had_writer(),
             length: self.length,
         }
     }

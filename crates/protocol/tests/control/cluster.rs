@@ -521,6 +521,7 @@ impl Cluster {
                                 .bytes()
                                 .fold(0, |hash, byte| hash << 8 | u64::from(byte)),
                             state: version,
+                            has_writer: digest_time.is_some(),
                             length: self.flow_bytes,
                         }],
                         digests,

@@ -476,15 +476,10 @@ impl Sources {
         };
         source.note_lengths(files);
         let mut is_due = false;
-        for (
-            nth,
-            &FileState {
-                path,
-                state,
-                length,
-            },
-        ) in files.iter().enumerate()
-        {
+        for (nth, file) in files.iter().enumerate() {
+            // Its writer leaves it alone only during one call.
+            let call = u64::from(file.has_writer) * (u64::from(first.batch) + 1);
+            let (path, state, length) = (file.path, file.state ^ call, file.length);
             let seen = own.files.entry(path).or_insert(Seen {
                 state,
                 length,
