@@ -17,7 +17,8 @@ It is noted only once synced, so no crash leaves it ahead. A journal that is beh
 
 **Cost.** A busy disk has one empty file created and one removed each second, by the journal's thread.
 
-**Left.** A backup from the last second before a crash passes for that crash. The newer coflows' records are gone in any case, so their bytes are kept and listed, and not served.
+A backup from the last second before a crash [passed for that crash](backup-just-before-crash-deletes-flows.md).
+
+**Left.** The newer coflows' records are gone in any case, so their bytes are kept and listed, and not served.
 
 **Tests.** `backup_over_lone_host_deletes_segments.py`, and `a_backup_that_is_copied_over_the_directory_does_not_pass_for_a_crash`, which also has a running host. The store's tests that count or damage a disk's files now leave this one out.
-`backup_just_before_crash_deletes_flows.py` shows what is left, and is expected to fail.

@@ -12,6 +12,6 @@
 But 0.3.0 moves the journal's count on by a boot and leaves [its note](backup-over-lone-host-deletes-segments.md) behind, and that now tells. The note follows the marks, so a crash within the first start loses none.
 A crash between a boot's first write and its note costs one needless rewrite of the segments with holes.
 
-**Left.** A compaction takes at most half of a disk's free space, so on a nearly full disk the rewrite waits. Neither the log nor `GET /v1/host` says so.
+**Left.** A compaction takes at most half of a disk's free space, so on a nearly full disk the rewrite waits. Nothing said so at first. Now the first compaction of a boot that cannot fit any of those segments warns in the log, with the bytes that it needs.
 
-**Tests.** `restart_ends_rewrite_of_old_holes.py`, and `second_upgrade_leaves_old_holes.py`. `full_disk_stalls_rewrite_in_silence.py` is expected to fail.
+**Tests.** `restart_ends_rewrite_of_old_holes.py`, and `second_upgrade_leaves_old_holes.py`. `full_disk_stalls_rewrite_in_silence.py` has the warning.

@@ -40,6 +40,8 @@ pub struct Options {
     /// The number of a new store's first segment. A random one keeps it from taking the names of those
     /// that an operator has yet to move to its directory.
     pub first_segment: u64,
+    /// No peer can tell this host that its journal has gone back. So it syncs the file that does.
+    pub is_alone: bool,
     /// Called first by each of the store's threads, which would else inherit the priority of
     /// whichever thread happened to start it.
     pub on_thread_start: fn(),
@@ -75,6 +77,7 @@ impl Default for Options {
             direct_io: true,
             segment_bytes: 128 << 20,
             first_segment: 0,
+            is_alone: false,
             on_thread_start: || {},
         }
     }

@@ -4,10 +4,13 @@
 //! no name away. And 0.3.0 moves the journal on and leaves the name as it was
 //! (`journal/bugs/backup-over-lone-host-deletes-segments.md`).
 
+use std::mem::replace;
 use std::time::{Duration, Instant};
 
+use crate::Options;
 use crate::catalog::LEAP;
 use crate::disk::{Access, Disk};
+use crate::index::SegmentId;
 
 const PREFIX: &str = "reached-";
 
@@ -38,6 +41,8 @@ pub struct Reached {
     noted: Option<u64>,
     /// A later count that is synced, and when it is to be noted.
     pending: Option<(u64, Instant)>,
+    /// The journal's `next_segment` at that count.
+    next_segment: SegmentId,
 }
 
 impl Reached {
@@ -46,16 +51,28 @@ impl Reached {
         self.pending = Some((count, self.due().unwrap_or_else(first)));
     }
 
+    /// A segment that is newer than a backup outlasts its restore, so the name must not lag behind one.
+    pub fn cover(&mut self, next_segment: SegmentId) {
+        if let Some((_, due)) = &mut self.pending
+            && replace(&mut self.next_segment, next_segment) != next_segment
+        {
+            *due = Instant::now();
+        }
+    }
+
     pub fn due(&self) -> Option<Instant> {
         self.pending.map(|(_, due)| due)
     }
 
     /// A disk that takes no new file can still keep its journal.
-    pub fn note(&mut self, disk: &dyn Disk) {
+    pub fn note(&mut self, disk: &dyn Disk, options: &Options) {
         let Some((count, _)) = self.pending.take() else {
             return;
         };
         if disk.open(&name(count), Access::Create).is_ok() {
+            if options.is_alone {
+                let _ = disk.sync();
+            }
             let old = match self.noted.replace(count) {
                 Some(old) => vec![old],
                 None => Vec::from_iter(counts(&disk.list().unwrap_or_default())),

@@ -130,6 +130,8 @@ pub struct Space {
     pub moved_bytes: u64,
     /// Some empty flows have no anchor on any disk, and the next compaction is to write theirs.
     pub lacks_anchors: bool,
+    /// The log has said that the rewrite of opaque segments waits for room.
+    pub has_told_of_rewrite: bool,
     held_bytes: Vec<u64>,
     /// The segments with more padding than the room allows for, each with its bytes, and their sum.
     padded: BTreeMap<SegmentId, u64>,
@@ -428,6 +430,15 @@ impl Space {
                 waste += self.segments[id].waste();
                 waste >= LEAST_COMPACTED_WASTE || self.segments[id].is_opaque
             })
+    }
+
+    /// The room that the smallest of the [opaque](Listed::is_opaque) segments that wait would take.
+    pub fn least_rewrite_bytes(&self) -> Option<u64> {
+        let waiting = self.sparse.iter().map(|id| &self.segments[id]);
+        (waiting
+            .filter(|it| it.is_opaque)
+            .map(Segment::compacted_bytes))
+        .min()
     }
 
     pub fn add_padding(&mut self, id: SegmentId, bytes: u64) {

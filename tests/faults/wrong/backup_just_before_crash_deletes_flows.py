@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
-# Expected to fail
 """guarantees.md: "With its record lost, its receivers keep the bytes".
 
 A running lone host is backed up, completes a coflow and crashes, all within a second. The backup is copied over its directory, which leaves
-the newer segment there. Its bytes must stay. With `--control` the crash comes 3 s later.
+the newer segment there. Its bytes must stay. With `--control` the crash comes 3 s later. With `--power-cut` it does too, but its XFS is shut down with no flush.
 """
 
+import fcntl
 import glob
 import os
 import shutil
+import struct
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -16,6 +18,11 @@ from pathlib import Path
 from rig import Cluster, finish
 
 CONTROL, DATA = "--control" in sys.argv, os.urandom(100_000)
+CUT, SHUTDOWN, NO_FLUSH = "--power-cut" in sys.argv, 0x8004587D, struct.pack("I", 2)
+
+
+def run(*command):
+    subprocess.run(command, check=True, capture_output=True)
 
 
 def is_kept():
@@ -26,23 +33,35 @@ def is_kept():
         return is_kept()
 
 
-for _ in range(5):
+for tries_left in reversed(range(5)):
     with Cluster(1) as c:
+        disk = c.dir + "/disk"
+        if CUT:
+            run("truncate", "-s", "2G", disk + ".image")
+            run("mkfs.xfs", "-q", disk + ".image")
+            run("mount", "--mkdir", "-o", "loop", disk + ".image", disk)
+        home, backup = disk + "/d", c.dir + "/backup"
         c.boot(
             lambda _, text: text.replace(
                 "host_timeout_ms = 60000", "host_timeout_ms = 3000"
-            )
+            ).replace('dir = "data"', f'dir = "{home}"')
         )
-        home, backup = c.home(0) + "/data", c.dir + "/backup"
         path = c.file("source", DATA)
         time.sleep(3)
         shutil.copytree(home, backup)
         began = time.time()
         url = c.submit(0, {"flows": [{"from": 0, "to": 0, "path": path}]})[0]
         assert c.outcome(0, url, 20) == "complete"
-        time.sleep(3 * CONTROL)
+        time.sleep(3 * (CONTROL or CUT))
+        if CUT:
+            top = os.open(disk, os.O_RDONLY)
+            fcntl.ioctl(top, SHUTDOWN, NO_FLUSH)
+            os.close(top)
         c.kill(0)
-        if time.time() - began > 0.9 and not CONTROL:
+        if CUT:
+            run("umount", disk)
+            run("mount", "-o", "loop", disk + ".image", disk)
+        elif time.time() - began > 0.9 and not CONTROL and tries_left:
             continue
         os.unlink(path)
         shutil.copytree(backup, home, dirs_exist_ok=True)
@@ -51,5 +70,6 @@ for _ in range(5):
         end = time.time() + 15
         while (kept := is_kept()) and time.time() < end:
             time.sleep(0.5)
+        if CUT:
+            run("umount", "--lazy", disk)
     finish(kept, "the newer coflow's bytes are " + ("kept" if kept else "deleted"))
-sys.exit("the machine is too busy to crash within a second of the backup")

@@ -17,7 +17,7 @@ use crate::index::{Extent, STEP_ITEMS, SegmentId};
 use crate::segment::Writer;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, fetch, moved};
+use crate::{Error, Event, fetch, moved};
 
 /// The most that one compaction moves. Segments that it leaves unfinished are offered again.
 const MOST_EXTENTS: usize = 1 << 16;
@@ -52,6 +52,16 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
         // Only a segment from before the cap can outgrow the room that is kept for this. To pass the cap
         // for a moment is the one way to get its space back.
         (segments, bytes) = space.take_sparse(available, 1, answers);
+    }
+    if let Some(needed) = space.least_rewrite_bytes().filter(|&it| it > available)
+        && !std::mem::replace(&mut space.has_told_of_rewrite, true)
+    {
+        storage.post(vec![Event::Notice(format!(
+            "the upgrade's rewrite of old segments waits for {} free bytes in {}: until its .to-rewrite \
+             files are gone, their flows cannot be found without the journal",
+            2 * needed,
+            onto.disk.name()
+        ))]);
     }
     let anchors = onto.can_grow() && std::mem::take(&mut space.lacks_anchors);
     onto.moving_bytes.fetch_add(bytes, Relaxed);

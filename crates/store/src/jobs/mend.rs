@@ -193,7 +193,9 @@ fn renew_journal(
         Ok(()) => {
             storage.ledger.lock().heard[volume] = None;
             journal.reached.advance(count);
-            journal.reached.note(&*storage.volumes[volume].disk);
+            journal
+                .reached
+                .note(&*storage.volumes[volume].disk, &storage.options);
         }
         Err(_) => storage.ledger.lock().unjournaled[volume] = None,
     }
