@@ -1,0 +1,11 @@
+# A host's own moved files were refused as another store's
+
+**Found by** the developer of the store, in 4 of 60 random runs of moves, starts and crashes. The other 56 read every flow.
+
+**How it shows.** A host was started on an empty disk, and so has two stores. One's files are moved to a new directory, which is listed beside the other. The start fails, and its message offers to empty that directory. Nothing is lost unless that is done.
+
+**Cause.** Two lineages are [joined by the host's keys](early-start-disowns-own-disk.md), and the `key-` files do not go along with the segments.
+
+**Still open.** A start on the new directory alone gives it the keys. To admit any carried journal would let a foreign one [oust the host's own](foreign-directory-ousts-own-disk.md). The keys could go along under names that match `segment-*`, which was not tried.
+
+**Test.** `new_directory_with_early_store_is_refused.py`, which is expected to fail.
