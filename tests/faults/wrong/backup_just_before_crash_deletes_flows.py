@@ -42,7 +42,7 @@ for tries_left in reversed(range(5)):
             run("mount", "--mkdir", "-o", "loop", disk + ".image", disk)
         home, backup = disk + "/d", c.dir + "/backup"
         c.boot(
-            lambda _, text: text.replace(
+            lambda _, text, home=home: text.replace(
                 "host_timeout_ms = 60000", "host_timeout_ms = 3000"
             ).replace('dir = "data"', f'dir = "{home}"')
         )
