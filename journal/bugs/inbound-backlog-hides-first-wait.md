@@ -15,4 +15,5 @@ In those, up to 585 ms passed between a submission and the wait's first message.
 
 Both, and a first call that tries a dead keeper, were ended by [a roll call of every host](lease-lapses-under-unknown-waiter.md), which took the place of this fix.
 
-**Tests.** `leases::a_backlog_from_a_keeper_hides_no_first_wait` fails without the fix. So did `inbound_backlog_hides_first_wait.py`.
+**Tests.** `leases::a_backlog_from_a_keeper_hides_no_first_wait` fails without the fix. So does `inbound_backlog_hides_first_wait.py`, which requires all 640 of its waits to end `running`.
+On 0.3.0 it failed in two runs of two, with 6 and 2 waits of the first 128 expired. On `7186010a` it passed in two of two: that build has the fix above, and lacks only the roll call of every host, which the Rust tests guard.

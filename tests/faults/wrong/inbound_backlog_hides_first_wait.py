@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rig import Cluster, finish, new_id
 
-COFLOWS, SENDER = 128, 5 if "--control" in sys.argv else 1
+COFLOWS, TRIES, SENDER = 128, 5, 5 if "--control" in sys.argv else 1
 with Cluster(12) as c, ThreadPoolExecutor(COFLOWS + 1) as pool:
     c.boot(lambda h, text: text.replace("gbps = 1.0", "gbps = 0.1"))
     name = lambda: base64.urlsafe_b64encode(os.urandom(120)).decode()
@@ -63,7 +63,7 @@ with Cluster(12) as c, ThreadPoolExecutor(COFLOWS + 1) as pool:
         return (body.get("failure") or body).get("code") or body["state"]
 
     ends = Counter()
-    for _ in range(5):
+    for _ in range(TRIES):
         before, other = sent(), pool.submit(c.submit, 6, large)
         while sent() < before + 1e6:
             time.sleep(0.05)
@@ -74,6 +74,6 @@ with Cluster(12) as c, ThreadPoolExecutor(COFLOWS + 1) as pool:
         c.call(6, "DELETE", url)
         time.sleep(2)
 finish(
-    "lease_expired" not in ends and ends["running"] >= COFLOWS,
+    ends == {"running": TRIES * COFLOWS},
     f"the waits give {dict(ends)}; the other submission got {status}",
 )
