@@ -22,4 +22,7 @@ is allowed on top of the limit. Its receiver's window bounds that, as it does a 
 
 **What is left.** A queue for one receiver that lets small packets pass, such as `fq_codel` under a class, shows nothing, and left the other stage 52% in simulated time. `nor_does_a_queue_that_lets_messages_pass` is expected to fail. The test machine's kernel had no such queue to try. If a ping and its copies are lost, the next follows after 8 s.
 
+So is `nor_does_a_short_queue_that_several_receivers_share`, which came up while measuring [a change to this rule](slow-link-is-named-late.md), and fails without that change too. Three receivers of an earlier coflow share one queue at a tenth of the link,
+and a later stage gets under 1% in 6 s of simulated time. It was not traced, or tried on real daemons. Probably the queue is too short for a ping to be passed, so the uplink counts as slow, and goes to the first coflow.
+
 **Test.** The script `one_queued_path_holds_whole_uplink.py`, and `a_queue_in_the_machine_to_some_receivers_holds_up_no_other` and `a_queue_in_the_machine_to_all_receivers_stays_short` in `transport/tests/starving.rs`.

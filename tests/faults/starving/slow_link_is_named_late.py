@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """lost-hosts.md: a host whose link carries under a quarter of its rate is reported `slow` after about 1 s.
 

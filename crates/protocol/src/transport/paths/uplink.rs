@@ -4,7 +4,9 @@
 //! The machine may also have a queue for one receiver alone, and the kernel's count does not tell. So while
 //! it is backed up, the receivers of bursts are pinged. One queue keeps their answers in order. A receiver whose
 //! answer is passed has a queue *apart*, and what may be in that is allowed on top.
-//! See `journal/bugs/one-queued-path-holds-whole-uplink.md`.
+//! A slow link whose ports take turns also lets answers pass now and then. So it takes a wide gap or a second
+//! pass, and a prompt answer ends it.
+//! See `one-queued-path-holds-whole-uplink.md` and `slow-link-is-named-late.md` in `journal/bugs`.
 
 use rustc_hash::FxHashMap;
 
@@ -28,6 +30,8 @@ struct Sounding {
     /// Bytes sent since that ping, and since the last that was answered. Earlier ones have left.
     since_ping: u64,
     in_doubt: u64,
+    /// Since its last prompt answer.
+    was_passed: bool,
     apart_until: Option<Nanos>,
 }
 
@@ -110,9 +114,14 @@ impl Uplink {
         };
         (it.is_answered, it.in_doubt) = (true, it.since_ping);
         let pinged_at = it.pinged_at;
-        if pinged_at + sizes.least_timeout < self.latest.0 && self.latest.1 != from {
-            it.apart_until = Some(now + APART_FOR);
-            self.any_apart_until = now + LOST_AFTER;
+        let is_passed_by = |margin| pinged_at + margin < self.latest.0 && self.latest.1 != from;
+        if is_passed_by(sizes.least_timeout) {
+            if std::mem::replace(&mut it.was_passed, true) || is_passed_by(PING_INTERVAL) {
+                it.apart_until = Some(now + APART_FOR);
+                self.any_apart_until = now + LOST_AFTER;
+            }
+        } else if now < pinged_at + 2 * sizes.least_timeout {
+            (it.was_passed, it.apart_until) = (false, None);
         }
         self.answered(pinged_at, from);
     }
@@ -126,5 +135,37 @@ impl Uplink {
             it.apart_until.take_if(|until| *until <= now);
             it.apart_until.is_some() || now < it.pinged_at + PING_INTERVAL
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MILLISECOND;
+    use crate::transport::{Config, Policy};
+
+    /// Whether a receiver is apart in the end, if each of its pings is passed by so many milliseconds.
+    fn is_apart_after(gaps: &[Nanos]) -> bool {
+        let config = Config::new(Policy::FifoTiers, 125_000_000, 8972);
+        let (sizes, mut uplink) = (Sizes::new(&config), Uplink::new());
+        let plain = uplink.most_unsent(&sizes);
+        for (round, gap) in (1..).zip(gaps) {
+            let pinged_at = round * 2 * PING_INTERVAL;
+            let passed_at = pinged_at + gap * MILLISECOND;
+            uplink.hold(pinged_at, &sizes);
+            assert!(uplink.sound(pinged_at, 1, 60_000));
+            uplink.answered(passed_at, 2);
+            uplink.pong(passed_at + MILLISECOND, &sizes, 1);
+        }
+        uplink.most_unsent(&sizes) > plain
+    }
+
+    #[test]
+    fn a_slow_links_disorder_puts_no_receiver_apart() {
+        assert!(!is_apart_after(&[30]), "one pass");
+        assert!(!is_apart_after(&[30, 0, 30]), "now and then");
+        assert!(!is_apart_after(&[30, 30, 0]), "a prompt answer");
+        assert!(is_apart_after(&[30, 30]), "a short queue of its own");
+        assert!(is_apart_after(&[200]), "a long one");
     }
 }

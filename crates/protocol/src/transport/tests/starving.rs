@@ -149,23 +149,40 @@ fn a_queue_in_the_machine_to_some_receivers_holds_up_no_other() {
     }
 }
 
-/// An open bug: pings do not show such a queue. See `journal/bugs/one-queued-path-holds-whole-uplink.md`.
-#[test]
-#[should_panic(expected = "percent of the uplink")]
-fn nor_does_a_queue_that_lets_messages_pass() {
-    let mut net = net(Policy::FifoTiers, 3);
-    let mut queue = MachineQueue {
-        slow: vec![2],
-        times: 100,
-        lets_messages_pass: true,
-        ..MachineQueue::default()
-    };
-    net.start(&[0], &[2], HALF_GIGABIT);
+/// The slow receivers have so many bytes each to come.
+fn assert_uplink_is_left(mut queue: MachineQueue, bytes: u64) {
+    let mut net = net(Policy::FifoTiers, 2 + queue.slow.len() as HostId);
+    net.start(&[0], &queue.slow, bytes);
     net.run_behind_queue(&mut queue, SECOND);
     let healthy = net.start(&[0], &[1], 100 * HALF_GIGABIT);
     net.run_behind_queue(&mut queue, 7 * SECOND);
     let share = 100 * net.hosts[1].saved(healthy.ticket).1 / (6 * HALF_GIGABIT);
     assert!(share > 70, "{share} percent of the uplink");
+}
+
+/// An open bug: pings do not show such a queue. See `journal/bugs/one-queued-path-holds-whole-uplink.md`.
+#[test]
+#[should_panic(expected = "percent of the uplink")]
+fn nor_does_a_queue_that_lets_messages_pass() {
+    let queue = MachineQueue {
+        slow: vec![2],
+        times: 100,
+        lets_messages_pass: true,
+        ..MachineQueue::default()
+    };
+    assert_uplink_is_left(queue, HALF_GIGABIT);
+}
+
+/// An open bug, in the same journal entry.
+#[test]
+#[should_panic(expected = "percent of the uplink")]
+fn nor_does_a_short_queue_that_several_receivers_share() {
+    let queue = MachineQueue {
+        slow: vec![2, 3, 4],
+        times: 10,
+        ..MachineQueue::default()
+    };
+    assert_uplink_is_left(queue, 10 * HALF_GIGABIT);
 }
 
 #[test]
