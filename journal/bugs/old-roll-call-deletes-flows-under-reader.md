@@ -12,7 +12,6 @@ To ask every host again would never end in a large cluster, where another has al
 
 **Cost.** One more round and one more write after a slow roll call. Each member that falls silent in turn adds a host timeout.
 
-**Left.** A read can still begin between its host's last answer and the lapse, with the lease already run out. If that host is cut off at that moment, the read does not count. That time is the slack, or, if the members were
-slow in a round of their own, twice that delay, without which steady delay would keep a lease for ever. To close it, a member that has answered would have to refuse reads until it hears from the steward. That needs a new message to lift the ban, and was not tried.
+**Left.** A read could still begin between its host's last answer and the lapse. That is [fixed too](read-just-before-lapse-does-not-count.md).
 
 **Tests.** `leases::a_read_that_begins_while_the_roll_call_waits_for_a_dead_host_keeps_the_lease` fails without the fix. `a_lease_lapses_though_some_bystander_has_always_just_died` and `…_its_receivers_die_one_after_another` guard the bound.

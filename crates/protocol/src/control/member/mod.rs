@@ -504,12 +504,12 @@ impl Members {
         let receives = |member: &&Member| member.incoming.contains_key(&flow);
         let ready = self
             .of(id)
-            .filter(receives)
+            .filter(|member| receives(member) && !member.lease.bars_reads())
             .find_map(|m| Some((m.ticket, m.admission.key()?)));
         let Some((ticket, owner_key)) = ready else {
             let standing = |member: &Member| match member.tie {
                 Tie::Unbriefed { .. } => Standing::Outside,
-                _ if receives(&member) => Standing::Receives,
+                _ if receives(&member) && !member.lease.bars_reads() => Standing::Receives,
                 _ => Standing::Joined,
             };
             return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));

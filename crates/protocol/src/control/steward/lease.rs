@@ -77,7 +77,7 @@ impl Lease {
         &mut self,
         cx: &mut Context,
         id: CoflowId,
-        (term, crew): (&mut Term, &Crew),
+        (term, crew): (&mut Term, &mut Crew),
         length: Nanos,
     ) -> bool {
         let (now, stretch) = (cx.now(), last_stretch(cx, length));
@@ -95,7 +95,7 @@ impl Lease {
                 self.close(cx);
                 (self.began, self.looked_at) = (now, now);
                 self.excused = self.excused.max(2 * took);
-            } else if roll_call.is_recent(now, slack) {
+            } else if roll_call.is_recent(now, slack) && crew.is_closing() {
                 self.close(cx);
                 return true;
             } else {
@@ -118,7 +118,7 @@ impl Lease {
         if now > due + slack || !has_quorum || held_up || was_held_up {
             self.began = now;
         } else if self.began + length <= now && self.roll_call.is_none() {
-            self.roll_call = RollCall::start(cx, id, term);
+            self.roll_call = RollCall::start(cx, id, term, crew);
         }
         false
     }
@@ -126,6 +126,13 @@ impl Lease {
     /// Whether it has run out, and waits only for its roll call.
     fn is_closing(&self, length: Nanos) -> bool {
         (self.roll_call.as_ref()).is_some_and(|it| self.began + length <= it.began)
+    }
+
+    /// Whether it may yet lapse on the answers that have been asked for.
+    fn rests_on_answers(&self, cx: &Context, length: Nanos) -> bool {
+        let slack = slack(cx, last_stretch(cx, length));
+        self.is_closing(length)
+            && (self.roll_call.as_ref()).is_some_and(|it| it.is_recent(cx.now(), slack))
     }
 
     fn next_look(&self, cx: &Context, length: Nanos) -> Nanos {
@@ -158,8 +165,27 @@ fn is_prompt(cx: &mut Context, term: &Term, slack: Nanos) -> bool {
 }
 
 impl Steward {
+    /// Receivers that wait for the outcome of a roll call go on waiting if it is a release.
+    pub(super) fn review_lease(&mut self, cx: &mut Context) {
+        self.end_if_abandoned(cx);
+        let is_released = self.term.value.as_ref().is_some_and(|it| it.released);
+        let is_closing =
+            (self.lease_length()).is_some_and(|it| self.lease.rests_on_answers(cx, it));
+        if !is_released
+            && !is_closing
+            && let (Some(crew), Some(record)) = (&mut self.crew, &self.term.chosen.value)
+        {
+            crew.set_closing(cx, record, false);
+        }
+    }
+
+    fn lease_length(&self) -> Option<Nanos> {
+        let record = self.term.value.as_ref()?;
+        Some(length_of(record, record.lease_ms()?))
+    }
+
     /// A lease that runs out fails the coflow. Only one that someone chose also deletes its flows.
-    pub(super) fn end_if_abandoned(&mut self, cx: &mut Context) {
+    fn end_if_abandoned(&mut self, cx: &mut Context) {
         let record = self.term.value.as_deref();
         let Some((ms, record)) = record.and_then(Record::lease_ms).zip(record) else {
             return self.lease.close(cx);
@@ -176,8 +202,9 @@ impl Steward {
         let is_renewed = (self.held.iter()).any(|it| it.renews || matches!(it.hold, Hold::Rejoin));
         // A term that takes over gathers its crew once its first write is chosen.
         let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(length);
-        let is_found = |crew: &&Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
-        let Some(crew) = self.crew.as_ref().filter(is_found).filter(|_| !is_renewed) else {
+        let is_found =
+            |crew: &&mut Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
+        let Some(crew) = self.crew.as_mut().filter(is_found).filter(|_| !is_renewed) else {
             return self.lease.renew(cx.now());
         };
         if (self.lease).has_lapsed(cx, self.id, (&mut self.term, crew), length) {
@@ -191,9 +218,7 @@ impl Steward {
     }
 
     pub(super) fn next_look_at_lease(&self, cx: &Context) -> Option<Nanos> {
-        let record = self.term.value.as_ref()?;
-        let length = length_of(record, record.lease_ms()?);
-        Some(self.lease.next_look(cx, length))
+        Some(self.lease.next_look(cx, self.lease_length()?))
     }
 
     /// A host has answered the roll call of this term.

@@ -1,6 +1,7 @@
 //! What a steward does before it lets a lease lapse: it shows that it still leads, and asks every host,
 //! since the owner may call at any. A host renews for the calls that it has, ahead of its answer.
-//! A member serves reads without the steward, so its answer must also be recent.
+//! A member serves reads without the steward, so its answer must also be recent, and it serves none
+//! by itself while that is so.
 
 use std::collections::BTreeMap;
 
@@ -34,7 +35,12 @@ pub struct RollCall {
 
 impl RollCall {
     /// Starts none while this host's earlier ones have yet to be paid for.
-    pub fn start(cx: &mut Context, id: CoflowId, term: &mut Term) -> Option<Box<Self>> {
+    pub fn start(
+        cx: &mut Context,
+        id: CoflowId,
+        term: &mut Term,
+        crew: &mut Crew,
+    ) -> Option<Box<Self>> {
         let mut roll_call = Self {
             id,
             began: 0,
@@ -44,26 +50,34 @@ impl RollCall {
             excused: None,
         };
         let hosts = cx.placement().current().clone();
-        (roll_call.begin_round(cx, term, &hosts)).then(|| Box::new(roll_call))
+        (roll_call.begin_round(cx, term, crew, &hosts)).then(|| Box::new(roll_call))
     }
 
     /// Asks the members again, if it is this host's turn. At any other host a call succeeds only
     /// through the steward, so no trouble there can draw the roll call out any further.
-    pub fn repeat(&mut self, cx: &mut Context, term: &mut Term, crew: &Crew, took: Nanos) {
+    pub fn repeat(&mut self, cx: &mut Context, term: &mut Term, crew: &mut Crew, took: Nanos) {
         let hosts = cx.placement().current().iter().copied();
         let members = Vec::from_iter(hosts.filter(|&host| crew.has(host)));
-        if self.begin_round(cx, term, &members) {
+        if self.begin_round(cx, term, crew, &members) {
             self.give_up(cx, |host| !crew.has(host));
             self.excused = Some(self.excused.map_or(0, |before| before.max(2 * took)));
         }
     }
 
-    fn begin_round(&mut self, cx: &mut Context, term: &mut Term, hosts: &[HostId]) -> bool {
+    fn begin_round(
+        &mut self,
+        cx: &mut Context,
+        term: &mut Term,
+        crew: &mut Crew,
+        hosts: &[HostId],
+    ) -> bool {
         let now = cx.now();
         let (turns, pace) = cx.turns();
-        if !turns.take_roll_call(now, pace, hosts.len()) {
+        let record = term.chosen.value.as_deref();
+        let Some(record) = record.filter(|_| turns.take_roll_call(now, pace, hosts.len())) else {
             return false;
-        }
+        };
+        crew.set_closing(cx, record, true);
         (self.began, self.heard_at, self.write) = (now, now, Some(term.touch()));
         // This one gets no answer. It has this host renew for calls that are not yet parsed.
         cx.send(cx.host(), Message::Check(self.id, term.ballot()));

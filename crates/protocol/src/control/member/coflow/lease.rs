@@ -15,6 +15,8 @@ pub struct Lease {
     pub owed: bool,
     /// The steward has said that it deletes no flow.
     pub keeps_flows: bool,
+    /// It has run out, and the steward may let it lapse without asking again.
+    pub is_closing: bool,
 }
 
 impl Lease {
@@ -27,7 +29,13 @@ impl Lease {
             due,
             owed: false,
             keeps_flows: false,
+            is_closing: false,
         }
+    }
+
+    /// Whether the flows could be deleted before the steward hears of a read that begins now.
+    pub fn bars_reads(&self) -> bool {
+        self.is_closing && !self.keeps_flows
     }
 
     /// Returns false if a renewal is under way already.

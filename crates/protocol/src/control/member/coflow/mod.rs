@@ -213,7 +213,7 @@ impl Member {
             self.label = brief.label.into();
             self.lease = Lease::new(cx, brief.lease_ms, brief.again);
         }
-        self.lease.keeps_flows = brief.kept;
+        (self.lease.keeps_flows, self.lease.is_closing) = (brief.kept, false);
         let old = std::mem::replace(&mut self.tie, Tie::Led(brief.ballot)).term();
         cx.rewatch(
             old.map(|term| term.host),
@@ -319,8 +319,8 @@ impl Member {
                 self.retell();
                 self.report_at = Some(cx.now());
             }
-            Order::Confirm(key, tells_verdict, kept) => {
-                self.lease.keeps_flows = kept;
+            Order::Confirm(key, tells_verdict, kept, is_closing) => {
+                (self.lease.keeps_flows, self.lease.is_closing) = (kept, is_closing);
                 self.is_told_verdict |= tells_verdict;
                 self.admission.hear(key);
                 self.expect_verdict(cx);

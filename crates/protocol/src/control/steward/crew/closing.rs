@@ -1,0 +1,31 @@
+//! Receivers serve reads without the steward, and may be cut off before they can tell it of one. So
+//! while a lease may lapse on their answers to a roll call, their readers must go through the steward.
+
+use super::{Crew, MemberView};
+use crate::control::context::Context;
+use crate::control::record::Record;
+
+impl MemberView {
+    pub(super) fn set_closing(&mut self, cx: &mut Context, record: &Record, closing: bool) {
+        let closing = closing && self.receives > 0;
+        if std::mem::replace(&mut self.closing, closing) != closing {
+            self.confirmed = false;
+            self.confirm(cx, record);
+        }
+    }
+}
+
+impl Crew {
+    pub fn is_closing(&self) -> bool {
+        self.closing
+    }
+
+    /// `record` must have been chosen.
+    pub fn set_closing(&mut self, cx: &mut Context, record: &Record, closing: bool) {
+        if std::mem::replace(&mut self.closing, closing) != closing {
+            for member in &mut self.members {
+                member.set_closing(cx, record, closing);
+            }
+        }
+    }
+}

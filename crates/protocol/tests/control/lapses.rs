@@ -1,0 +1,103 @@
+//! The moments between the end of a lease and its lapse.
+
+use tagflow_protocol::request::{Call, Response};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
+
+use crate::cluster::*;
+use crate::reroutes::cut_off;
+
+const LEASE: Nanos = 8 * SECOND;
+/// When the roll call begins, since the steward adds an eighth.
+const END: Nanos = 9 * SECOND;
+
+fn complete(hosts: HostId, steward: HostId, receivers: &[HostId]) -> (Cluster, CoflowId) {
+    let mut cluster = Cluster::new(hosts);
+    let id = cluster.id();
+    let call = Call::Submit {
+        whole: Some(shuffle(&[1], receivers)),
+        estimate: None,
+        lease_ms: Some(LEASE / MILLISECOND),
+    };
+    cluster.ok(steward, id, call);
+    cluster.ok(steward, id, Call::Wait);
+    (cluster, id)
+}
+
+fn is_served(cluster: &mut Cluster, id: CoflowId) -> bool {
+    matches!(cluster.call(2, id, locate(0, 0)), Response::Located { .. })
+}
+
+#[test]
+fn a_read_that_is_served_stops_the_lapse_though_its_host_is_cut_off() {
+    for (steward, is_cut) in [(0, true), (0, false), (2, true), (2, false)] {
+        let mut served = Vec::new();
+        for ms in (0..500).step_by(5) {
+            let (mut cluster, id) = complete(12, steward, &[2]);
+            cluster.network.delay = 20 * MILLISECOND;
+            cluster.sleep(END - 100 * MILLISECOND + ms * MILLISECOND);
+            if is_cut {
+                cut_off(&mut cluster, 2);
+            }
+            served.push(is_served(&mut cluster, id));
+            cluster.sleep(2 * SECOND);
+            cluster.network.cuts.clear();
+            cluster.sleep(4 * SECOND);
+            assert!(
+                served.last() == Some(&false) || !cluster.ok(5, id, Call::Status).released,
+                "{ms} ms, steward {steward}, cut: {is_cut}"
+            );
+        }
+        assert_eq!((served.first(), served.last()), (Some(&true), Some(&false)));
+    }
+}
+
+#[test]
+fn a_read_during_the_roll_call_is_served_if_its_host_reaches_the_steward() {
+    let (mut cluster, id) = complete(12, 0, &[2]);
+    cluster.sleep(END + 25 * MILLISECOND);
+    assert!(is_served(&mut cluster, id));
+    cluster.sleep(LEASE);
+    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+}
+
+#[test]
+fn reads_need_no_keeper_again_once_a_roll_call_has_come_to_nothing() {
+    let upsets: [fn(&mut Cluster, CoflowId); 4] = [
+        |cluster, id| _ = cluster.ok(5, id, Call::Status),
+        |cluster, _| cluster.kill(0),
+        |cluster, _| cluster.boot(0),
+        |cluster, _| cluster.kill(7),
+    ];
+    for (number, upset) in upsets.into_iter().enumerate() {
+        let (mut cluster, id) = complete(12, 0, &[2]);
+        cluster.sleep(END + 25 * MILLISECOND);
+        upset(&mut cluster, id);
+        cluster.sleep(LEASE);
+        cut_off(&mut cluster, 2);
+        assert!(is_served(&mut cluster, id), "upset {number}");
+    }
+}
+
+/// Has a receiver fail at every `gap`, for five minutes.
+fn assert_lapses_among(gap: Nanos, fault: fn(&mut Cluster, HostId)) {
+    let receivers = Vec::from_iter(2..2 + 1 + (300 * SECOND / gap) as HostId);
+    let (mut cluster, _) = complete(100, 0, &receivers);
+    cluster.sleep(LEASE - SECOND);
+    for &host in &receivers[1..] {
+        fault(&mut cluster, host);
+        cluster.sleep(gap);
+    }
+    assert_eq!(cluster.stored_bytes(2), 0, "it has not lapsed");
+}
+
+#[test]
+#[should_panic(expected = "it has not lapsed")] // Expected to fail
+fn a_lease_lapses_while_its_receivers_restart_in_turn() {
+    assert_lapses_among(6 * SECOND, Cluster::boot);
+}
+
+#[test]
+#[should_panic(expected = "it has not lapsed")] // Expected to fail
+fn so_it_does_while_they_die_in_turn() {
+    assert_lapses_among(30 * SECOND, Cluster::kill);
+}
