@@ -4,56 +4,7 @@
 No fault. A cluster of two grows to six, and host 0 takes up the list 8 s before the others, so it is the first to leave the old one. It is
 drained, and stopped once that says that it can be removed. Every coflow must still answer. The previous list counts for 20 s here."""
 
-import collections
-import re
-import socket
-import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
+from growth import drain_the_first_to_reload
+from rig import BINARY
 
-from rig import BINARY, Cluster, bind_below_ephemeral, finish
-
-
-def command(host, *words):
-    line = [BINARY, *words, "--socket", c.home(host) + "/api.sock"]
-    subprocess.run(line, capture_output=True, timeout=120, check=True)
-
-
-def edit(host, text):
-    limits = {"call_timeout_ms": 5000, "host_timeout_ms": 2000, "retention_ms": 20000}
-    for key, value in limits.items():
-        text = re.sub(r"(?m)^%s = .*$" % key, "%s = %d" % (key, value), text)
-    return text
-
-
-with Cluster(2) as c, ThreadPoolExecutor(20) as pool:
-    c.boot(edit)
-    with open(c.dir + "/addresses", "a") as out:
-        for _ in range(4):
-            with socket.socket(type=socket.SOCK_DGRAM) as probe:
-                bind_below_ephemeral(probe)
-                out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
-    init = ["init", c.dir + "/addresses", "--dir", c.dir + "/c", "--in-place"]
-    subprocess.run(
-        [BINARY, *init, "--root", c.root, "--gbps", "1"],
-        check=True,
-        capture_output=True,
-    )
-    command(0, "reload")
-    time.sleep(8)
-    command(1, "reload")
-    for host in range(2, 6):
-        c.start(host)
-    list(pool.map(lambda host: command(host, "reload", "--wait"), range(6)))
-    manifest = {"flows": [{"from": 4, "to": 5, "path": c.file("a", b"data")}]}
-    held = [c.submit(4, manifest)[0] for _ in range(20)]
-    assert all(c.outcome(4, url, 10) == "complete" for url in held)
-    command(0, "drain", "--wait")
-    c.kill(0)
-    old = collections.Counter(pool.map(lambda url: c.outcome(4, url, 0), held))
-    new = collections.Counter(pool.map(lambda _: c.submit(4, manifest)[1], held))
-finish(
-    set(old) == {"complete"} and max(new) < 300,
-    "with the drained host stopped, complete coflows answer %s, and new ones get %s"
-    % (dict(old), dict(new)),
-)
+drain_the_first_to_reload(BINARY)

@@ -43,13 +43,17 @@ pub async fn serve(app: App) {
 }
 
 /// These are the daemon's own calls, so no metric counts them.
-pub async fn interview(app: &App, step: Interview) -> Result<Note, Error> {
+pub async fn request(app: &App, step: Interview) -> Response {
     let request = Request {
         coflow: CoflowId([0; 16]),
         caller: Caller::default(),
         call: Call::Interview(step),
     };
-    match app.engine.request(request).await {
+    app.engine.request(request).await
+}
+
+pub async fn interview(app: &App, step: Interview) -> Result<Note, Error> {
+    match request(app, step).await {
         Response::Note(note) => Ok(note),
         Response::Error(error) => Err(error),
         _ => Err(Error::new(Code::Unavailable, "the daemon is stopping")),
@@ -78,11 +82,8 @@ async fn vitals(app: &App, with_lists: bool) -> Result<Vitals, Refusal> {
         (count(&now).saturating_sub(count(&before)) as f64 / seconds) as u64
     };
     let list = app.engine.hosts();
-    let previous = now.previous_list.as_ref().map(entries);
-    let line = |it: &ListedHost| format!("{} {}\n", it.host, it.rack);
-    let previous_list = previous.as_ref().map(|all| digest_of(all.iter().map(line)));
-    let present = || entries(&Roster::new(list.ids(), list.racks()));
-    let lists = with_lists.then(|| [present()].into_iter().chain(previous).collect());
+    let previous_list = now.previous_list.as_ref().map(previous_digest);
+    let lists = with_lists.then(|| spell_out(&list, now.previous_list.as_ref()));
     Ok(Vitals {
         version: env!("CARGO_PKG_VERSION").into(),
         uptime_ms: now.uptime.as_millis() as u64,
@@ -104,6 +105,16 @@ async fn vitals(app: &App, with_lists: bool) -> Result<Vitals, Refusal> {
         disk_fault: now.disk_fault,
         warnings: now.limits_met,
     })
+}
+
+pub fn previous_digest(list: &Roster) -> String {
+    let line = |it: &ListedHost| format!("{} {}\n", it.host, it.rack);
+    digest_of(entries(list).iter().map(line))
+}
+
+pub fn spell_out(list: &HostList, previous: Option<&Roster>) -> Vec<Vec<ListedHost>> {
+    let present = Roster::new(list.ids(), list.racks());
+    Vec::from_iter([&present].into_iter().chain(previous).map(entries))
 }
 
 fn entries(list: &Roster) -> Vec<ListedHost> {

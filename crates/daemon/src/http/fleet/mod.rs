@@ -4,6 +4,7 @@
 mod answers;
 mod condition;
 mod gathered;
+mod old_release;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -106,6 +107,7 @@ async fn add_lists(app: &App, fleet: &mut [FleetHost]) -> Result<(), Refusal> {
             peer.vitals = Some(vitals);
         }
     }
+    old_release::add_previous_lists(app, fleet).await;
     Ok(())
 }
 
@@ -137,20 +139,24 @@ fn ask_all<'a, T: DeserializeOwned>(
     question: &Question,
 ) -> impl Stream<Item = (HostId, Answer<T>)> + use<'a, T> {
     let text = serde_json::to_string(question).expect("the API's types are plain JSON");
-    let rate = app.engine.config().link.bytes_per_s() as f64;
-    let gap = (Duration::from_secs(1) * LINK_BYTES_PER_QUESTION).div_f64(rate);
-    let (gap, mut due) = (gap.max(TIME_PER_QUESTION), Instant::now());
-    let paced = stream::iter(hosts.iter().copied()).then(move |host| {
-        // A thread that was held up does not catch up in one burst.
-        due = due.max(Instant::now() - 16 * TIME_PER_QUESTION) + gap;
-        let turn = sleep_until(due);
-        async move { (turn.await, host).1 }
-    });
-    let asked = paced.map(move |host| {
+    let asked = paced(app, hosts).map(move |host| {
         let text = text.clone();
         async move { (host, ask(app, host, text).await) }
     });
     asked.buffer_unordered(usize::MAX)
+}
+
+/// Yields each host when it is its turn to be asked.
+fn paced<'a>(app: &App, hosts: &'a [HostId]) -> impl Stream<Item = HostId> + use<'a> {
+    let rate = app.engine.config().link.bytes_per_s() as f64;
+    let gap = (Duration::from_secs(1) * LINK_BYTES_PER_QUESTION).div_f64(rate);
+    let (gap, mut due) = (gap.max(TIME_PER_QUESTION), Instant::now());
+    stream::iter(hosts.iter().copied()).then(move |host| {
+        // A thread that was held up does not catch up in one burst.
+        due = due.max(Instant::now() - 16 * TIME_PER_QUESTION) + gap;
+        let turn = sleep_until(due);
+        async move { (turn.await, host).1 }
+    })
 }
 
 async fn ask<T: DeserializeOwned>(app: &App, host: HostId, text: String) -> Answer<T> {
