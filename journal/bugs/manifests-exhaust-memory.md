@@ -32,7 +32,7 @@ Nothing at all bounded the manifests that a host keeps, but the count of coflows
 **What the fix does not bound.** The weights are estimates, and the budgets add up to about 1 GiB before any buffers, so a host that is at all of its limits at once could still pass that. The store's index grows with what is saved, which the manual now says.
 
 We tried for that with one host at its limit of open sources, then of manifests too, and then parsing 500,000 single flows. It peaked at 447 to 459, 696 to 706, and 788 to 804 MiB in three runs. Its buffers for reads and
-received bytes were empty, and may take about 200 MiB more, so this neither shows the bug nor rules it out.
+received bytes were empty, and may take about 200 MiB more, so this neither showed the bug nor ruled it out. [Another mix](all-limits-at-once-pass-memory.md) does show it.
 
 50,000 coflows that fail at once were a lead too. With 49,000 whose sender died, the steward went from 147 MiB to a peak of 317, and the others to at most 195 (one run). That is past the 256 MiB for live coflows, and well within the 1 GiB.
 
