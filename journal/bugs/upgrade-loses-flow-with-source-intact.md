@@ -15,4 +15,7 @@ We considered taking a file whose status-change time is before the coflow's tick
 A second look found no way either. The times of the sender's own journal are on its own clock, but show only that the file has not changed since the stop, and it may have been rewritten between the verdict and then.
 The declared `crc32c` is the same 32 bits as the stored one.
 
+A third look tried the times of every directory on the path, which a swap by renaming does change. A mount does not, and a clock that was set back gives a rewritten file the very time of an untouched one.
+So there are two histories with the same disks, in one of which the file has other bytes. A rule that serves the source in one serves wrong bytes in the other, and no clock may bear on P1.
+
 **Test.** `tests/faults/wrong/upgrade_loses_flow_with_source_intact.py`, which is expected to fail.
