@@ -10,7 +10,9 @@
 
 **Cost.** One more round of questions for each such peer.
 
-**Still open.** Only a peer's first answer does that. If a third host dies, the added ones restart again and host 2 returns, the list ends too soon as before.
-Ending it only on answers from the last host timeout would cover that, but a round among thousands of hosts can take as long, and the list might then never end. It was not tried.
+**The same after a third death.** At first only a peer's first answer did that. If a third host died, the added ones restarted again and host 2 returned, the list ended too soon as before.
+Now so does the answer of any peer that has been silent to the question. That too can only make the list end later, and makes no keeper sure of more.
+Our first try looked for a restart with the question open, and missed it, since a question to a lost host is dropped.
+We did not go by the age of the answers: a round among thousands of hosts can take a host timeout, and the list might then never end.
 
-**Tests.** `lineage::a_held_list_does_not_end_on_the_answer_of_a_host_that_has_since_died` had 24 of 100 refused without the fix. `a_held_list_outlasts_a_third_death` is expected to fail.
+**Tests.** `lineage::a_held_list_does_not_end_on_the_answer_of_a_host_that_has_since_died` had 24 of 100 refused without the first fix. `a_held_list_outlasts_a_third_death` fails without the second.

@@ -699,14 +699,16 @@ fn a_held_list_does_not_end_on_the_answer_of_a_host_that_has_since_died() {
     assert_eq!(refused_own_ids(&mut cluster), 0);
 }
 
-/// An open bug. See `journal/bugs/held-list-ends-too-soon.md`.
 #[test]
-#[should_panic(expected = "refused after the second return")]
 fn a_held_list_outlasts_a_third_death() {
     let mut cluster = held_beside_another_dead_host();
     swap_dead_host(&mut cluster, 3, 2);
     let refused = refused_own_ids(&mut cluster);
     assert_eq!(refused, 0, "refused after the second return");
+    cluster.boot(3);
+    cluster.sleep(200 * SECOND);
+    assert!((cluster.hosts.values()).all(|host| host.previous_list().is_none()));
+    assert_eq!(refused_own_ids(&mut cluster), 0);
 }
 
 #[test]

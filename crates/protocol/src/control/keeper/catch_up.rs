@@ -228,6 +228,9 @@ impl Keeper {
     /// Stops waiting for silent peers, where that is safe. A late answer is still used.
     pub(super) fn give_up_on_silent(&mut self, cx: &mut Context) {
         let has_heard_most = self.has_heard_most(cx);
+        let asked = self.catch_up.asked(Want::Recall);
+        let silent = Vec::from_iter(asked.filter(|&host| cx.link().is_suspect(host)));
+        self.catch_up.lineage.on_silent(silent);
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link().is_suspect(host),
             // It may be this host that is cut off.

@@ -37,13 +37,21 @@ struct Leaving {
     whole: Recall,
     /// The list stays only because too few hosts of the new one are whole.
     is_held: bool,
-    /// The peers that first answered while it was. They were down, and would count it for its whole time again.
-    returned: Vec<HostId>,
+    /// The peers that have been silent to a question while it was.
+    silent: BTreeSet<HostId>,
+    /// The peers that were down, and answered while it was. They would count it for its whole time again.
+    returned: BTreeSet<HostId>,
 }
 
 impl Lineage {
     pub fn lacks_answer(&self, peer: HostId) -> bool {
         (self.leaving.as_ref()).is_some_and(|it| it.whole.lacks_answer(peer))
+    }
+
+    pub fn on_silent(&mut self, peers: Vec<HostId>) {
+        if let Some(leaving) = self.leaving.as_mut().filter(|it| it.is_held) {
+            leaving.silent.extend(peers);
+        }
     }
 
     pub fn on_new_list(&mut self) {
@@ -180,8 +188,9 @@ impl Keeper {
         let has_list = [welcome.lists.current, welcome.lists.previous]
             .contains(&cx.placement().digests().current);
         if let Some(leaving) = self.catch_up.lineage.leaving.as_mut().filter(|_| has_list) {
-            if leaving.is_held && leaving.answered.lacks_answer(peer) {
-                leaving.returned.push(peer);
+            let was_down = leaving.silent.remove(&peer) || leaving.answered.lacks_answer(peer);
+            if leaving.is_held && was_down {
+                leaving.returned.insert(peer);
                 // The other answers are old: some of those hosts may have died or restarted since.
                 leaving.whole = Recall::default();
                 cx.hasten_timer(Timer::Recall, cx.now());
