@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""Declared bytes are reserved at admission, and nothing else takes that space.
+
+A receiver has `max_bytes` of 64 MiB. A coflow of 50 kB, and 40 of 100 bytes, are admitted with declared sizes and
+late sources. Others then take the room that the host still offers. The 40 sources arrive one by one, and then the
+first. There is no fault and no other program, so all must complete. `--control` has one of 4,000 bytes for the 40.
+"""
+
+import os
+import sys
+
+from rig import MIB, Cluster, finish
+
+SMALL = [4000] if "--control" in sys.argv else [100] * 40
+with Cluster(3) as c:
+    c.boot(
+        lambda host, text: text.replace(
+            'dir = "data"', 'dir = "data"\nmax_bytes = %d' % (64 * MIB)
+        )
+    )
+
+    def admit(name, size):
+        flow = {"from": 0, "to": 1, "path": c.root + "/" + name, "bytes": size}
+        return c.submit(0, {"flows": [flow | {"late": True}]})
+
+    def deliver(url, name, size):
+        os.rename(c.file("next", os.urandom(size)), c.root + "/" + name)
+        c.call(0, "POST", url + "/ready")
+        return c.outcome(0, url, 20)
+
+    waiting = []
+    for n, size in enumerate([*SMALL, 50_000]):
+        url, status, body = admit("late-%d" % n, size)
+        assert status == 200, body
+        waiting.append((url, "late-%d" % n, size))
+    size, count = 32 * MIB, 0
+    while size >= 16384:
+        count += 1
+        url, status, body = admit("fill-%d" % count, size)
+        if status == 200:
+            assert deliver(url, "fill-%d" % count, size) == "complete"
+        else:
+            assert body["code"] == "no_space", body
+            size //= 2
+    ends = [deliver(*coflow) for coflow in waiting]
+    failure = c.call(0, "GET", waiting[-1][0])[1].get("failure", "")
+finish(
+    set(ends) == {"complete"},
+    "%d of %d small coflows completed, and the one with 50 kB reserved ended as %s %s"
+    % (ends[:-1].count("complete"), len(SMALL), ends[-1], failure),
+)
