@@ -1,0 +1,121 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""operating.md: in a roll-out, "a host that is started too early or stopped too late does no harm". guarantees.md: a coflow is never both complete and failed.
+
+Host 2 of three is replaced, and its old machine still runs. Host 1 has the new list and host 0 not yet, when the link between those two is cut. So the old machine makes
+a quorum with host 0, and the new one with host 1. A coflow that was open before is then sealed and complete at host 1, and cancelled at host 0.
+With --new-id, an issued ID completes at host 1, and is unknown, admitted again and cancelled at host 0.
+With --rack it is `--replace-rack` among six hosts in three racks. With --control the old machines are stopped first. Needs root and nft."""
+
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+from rig import BINARY, Cluster, finish
+
+if "FAULT_ISOLATED" not in os.environ:
+    os.execvpe(
+        "unshare",
+        ["unshare", "--net", sys.executable, *sys.argv],
+        dict(os.environ, FAULT_ISOLATED="1"),
+    )
+
+SIZE = 2 if "--rack" in sys.argv else 1
+LATE, EARLY, REPLACED = (range(rack * SIZE, (rack + 1) * SIZE) for rack in range(3))
+# The number by which the rig knows a replacement's machine is so much higher.
+NEW = 100
+
+
+def run(*command):
+    subprocess.run(command, check=True, capture_output=True)
+
+
+def init(machines, *flags):
+    with open(c.dir + "/addresses", "w") as out:
+        for host, machine in enumerate(machines):
+            rack = " rack=r%d" % (host // SIZE) if SIZE > 1 else ""
+            out.write("127.0.1.%d%s\n" % (machine + 1, rack))
+    run(
+        *(BINARY, "init", c.dir + "/addresses", "--dir", c.dir + "/master"),
+        *("--root", c.root, "--gbps", "1", "--in-place", *flags),
+    )
+
+
+def give_list(machine):
+    shutil.copy(c.dir + "/master/hosts.txt", c.home(machine))
+
+
+def install(machine):
+    shutil.copytree("%s/master/host-%d" % (c.dir, machine % NEW), c.home(machine))
+    path = c.home(machine) + "/tagflow.toml"
+    text = open(path).read().replace("../hosts.txt", "hosts.txt")
+    text = text.replace("call_timeout_ms = 20000", "call_timeout_ms = 8000")
+    with open(path, "w") as out:
+        out.write(text.replace("realtime = true", "realtime = false"))
+    give_list(machine)
+    c.start(machine)
+
+
+def roll_out(machines):
+    for machine in machines:
+        give_list(machine)
+        assert c.call(machine, "POST", "/v1/host/reload")[0] == 204
+
+
+def open_coflow(host):
+    url = "/v1/coflows/" + c.call(host, "POST", "/v1/ids")[1]["id"]
+    flow = {"from": host, "to": host, "path": c.file(url[-12:], b"saved")}
+    c.call(host, "PUT", url, {"open": True})
+    c.call(host, "PUT", url + "/batches/0", {"flows": [flow]})
+    return url
+
+
+def addresses(hosts):
+    return "{ %s }" % ", ".join("127.0.1.%d" % (host + 1) for host in hosts)
+
+
+run("ip", "link", "set", "lo", "up")
+with Cluster(3 * SIZE) as c:
+    init(range(c.count))
+    for host in range(c.count):
+        install(host)
+    near, far = EARLY[0], LATE[0]
+    url = open_coflow(near)
+    time.sleep(2)
+
+    if "--control" in sys.argv:
+        for host in REPLACED:
+            c.kill(host)
+    flags = ("--replace-rack", "r2") if SIZE > 1 else ("--replace", "2")
+    init([*LATE, *EARLY, *(host + NEW for host in REPLACED)], *flags)
+    roll_out(EARLY)
+    for host in REPLACED:
+        install(host + NEW)
+    time.sleep(8)
+    run("nft", "add table ip cut")
+    run("nft", "add chain ip cut in {type filter hook input priority 0;}")
+    for one, other in ((LATE, EARLY), (EARLY, LATE)):
+        rule = "ip saddr %s ip daddr %s drop" % (addresses(one), addresses(other))
+        run("nft", "add rule ip cut in " + rule)
+
+    if "--new-id" in sys.argv:
+        url = open_coflow(near)
+    c.call(near, "POST", url + "/seal")
+    seen = [c.outcome(near, url, 10), c.outcome(far, url, 0)]
+    if "--new-id" in sys.argv:
+        c.call(far, "PUT", url, {"open": True})
+    c.call(far, "POST", url + "/cancel")
+    seen.append(c.outcome(far, url, 0))
+
+    run("nft", "delete table ip cut")
+    roll_out(LATE)
+    time.sleep(8)
+    seen += [c.outcome(host, url, 5) for host in (near, far)]
+    read = c.call(near, "GET", url + "/flows/0/0", timeout=15)[1]
+finish(
+    "complete" not in seen or not {"cancelled", "not_found"} & set(seen),
+    "one side says %s. The other says %s, and then %s. " % tuple(seen[:3])
+    + "After the roll-out they say %s and %s, and a read gives %s" % (*seen[3:], read),
+)
