@@ -67,6 +67,22 @@ The small stage's median is 3% worse, and its p99 beside a giant 9%. Both lie wh
 
 The small stage's median is 7% worse, and was worse in each pair. The median rate of small flows is 11% lower, within 0.3.0's range.
 
+`tagflow versus fast --systems tagflow --seeds 511` and `tagflow bench --only durable,small-flows,small-stage --mtu 9000 --runs 1 --scale 0.5`, at 67e4cd11, where each new segment also writes a note.
+The first run of each was far slower on `fast`. 0.3.0's had 5% of its cores taken away; we found no such cause for the other.
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| `fast`, mean in ms | 389.7, 35.3, 36.6 | 60.8, 36.0, 37.9 |
+| Its p99 | 5,784, 440, 456 | 752, 445, 464 |
+| Its small stages | 15.3, 5.63, 5.99 | 7.13, 6.01, 6.97 |
+| To the disk, Gbps | 24.0, 22.2, 23.4 | 24.5, 21.4, 22.1 |
+| Small flows a second | 35,429, 35,695, 33,628 | 37,801, 35,186, 32,198 |
+| Their admission, ms | 22.6, 18.5, 19.3 | 20.8, 24.6, 33.0 |
+| A small stage, p50 in ms | 4.44, 3.95, 4.28 | 4.13, 4.51, 4.36 |
+| Its p99 | 8.23, 6.55, 7.60 | 8.67, 8.29, 7.09 |
+
+In the two calm pairs, `fast` is 2% and 4% slower, and its small stages 7% and 16%. The other ranges overlap.
+
 ## The real rack
 
 At 00a25ca, on the file that 0.3.0 generated. All 300 stages completed in each run, and every byte was right.
@@ -113,6 +129,20 @@ The mean is still within 0.5%, and the daemons take 12% more CPU.
 By the medians, the queries' small stages take 11% longer and their larger ones 8%, both wholly outside 0.3.0's range. Whole queries take 3% longer, and were slower in each pair.
 We did not look for the fix that causes it. Spark's other loads were not timed.
 
+The same command with no wrapper, so beside stock shuffle and with the results compared, at 5f0aa3d9 and with socket buffers of 16 MiB:
+
+| | 0.3.0 | Fixed |
+|---|---|---|
+| Whole queries | 2.78, 2.54, 2.63 | 2.75, 2.79, 2.71 |
+| On stock shuffle | 4.21, 4.04, 3.80 | 3.92, 3.88, 3.82 |
+| The gain | 1.51, 1.59, 1.44 | 1.43, 1.39, 1.41 |
+| Their stages under 10 MB | 0.187, 0.166, 0.163 | 0.193, 0.206, 0.179 |
+| Their larger stages | 1.39, 1.18, 1.33 | 1.29, 1.34, 1.25 |
+| All sorts | 14.0, 12.4, 13.2 | 13.8, 13.5, 13.7 |
+| The largest sort | 38.5, 36.6, 38.0 | 37.5, 37.2, 38.1 |
+
+By the medians, whole queries take 4% longer, and their small stages 16%. The gain stays within the published 1.3 to 1.6.
+
 ## Small reads over TCP
 
 One host on loopback with `api.listen`, at 00a25ca. Python reads the 1,000 flows of 10 kB of a complete coflow one at a time, in three passes. Milliseconds a read:
@@ -150,7 +180,7 @@ The two losses of 7% are each from one seed, and we did not find which rule caus
 | The longest wait of 8 by 8 across a core, ms | 501 | 271 | 690 |
 
 The later fixes of [a chatty stage](bugs/chatty-stage-starves-its-large-flow.md) and of [the budget's excuse](bugs/one-coflows-wait-excuses-others.md) ran beside 7186010. The reports of rack in racks on seeds 201 to 203,
-of hall on 701 and 702, and of `scripts/holds.py` were the same in every figure, with its miss for stale views in racks. Crowd in racks and hall on 703 were stopped before they ended.
+of hall on 701 and 702, and of `scripts/holds.py` were the same in every figure, with its miss for stale views in racks. At 2f404a33, crowd in racks took 3,380 ms, and hall on 703 took 278 where 0.3.0 took 286 on the same file.
 
 Real runs at d54ade5, on a machine whose cores were often taken away, from the scripts in `tests/faults/starving`:
 

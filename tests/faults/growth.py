@@ -16,6 +16,8 @@ ALL = 6
 class Growing(Cluster):
     """Hosts start with `rig.BINARY`, and commands are always this release's."""
 
+    patience = 60
+
     def boot_with(self, **limits):
         def edit(_, text):
             for key, value in dict(limits, call_timeout_ms=5000).items():
@@ -24,12 +26,16 @@ class Growing(Cluster):
 
         self.boot(edit)
 
-    def command(self, host, *words, seconds=120):
+    def command(self, host, *words, seconds=None):
         """Whether it succeeded in time."""
         line = [BINARY, *words, "--socket", self.home(host) + "/api.sock"]
         try:
             done = subprocess.run(
-                line, capture_output=True, text=True, timeout=seconds, check=False
+                line,
+                capture_output=True,
+                text=True,
+                timeout=seconds or self.patience,
+                check=False,
             )
         except subprocess.TimeoutExpired:
             return False
@@ -77,6 +83,7 @@ def drain_the_first_to_reload(others):
     """Two hosts grow to six, of which all but host 0 run the program `others`."""
     rig.BINARY = others
     with Growing(2) as c:
+        c.patience = 120
         c.boot_with(host_timeout_ms=2000, retention_ms=20000)
         if others != BINARY:
             c.kill(0)

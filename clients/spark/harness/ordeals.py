@@ -101,8 +101,12 @@ def out_of_order(
         return has_acted
 
     faults = [has_fault(bed.folder / f"gate-{n}") for n in range(GATED_ROUNDS)]
+    while not any(faults) and len(faults) < 3 * GATED_ROUNDS:
+        faults.append(has_fault(bed.folder / f"gate-{len(faults)}"))
     if not any(faults):
-        raise Skipped("no flow overtook another where a fault could follow")
+        was_held = any(bed.folder.glob("gate-*/at-*"))
+        require(not was_held, "a task was held, but no fault followed")
+        raise Skipped("no flow overtook another, so there was no fault")
 
 
 def daemon_dies_out_of_order(ordeal: Ordeal) -> None:

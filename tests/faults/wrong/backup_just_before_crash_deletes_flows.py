@@ -33,7 +33,7 @@ def is_kept():
         return is_kept()
 
 
-for tries_left in reversed(range(5)):
+for _ in range(20):
     with Cluster(1) as c:
         disk = c.dir + "/disk"
         if CUT:
@@ -61,7 +61,7 @@ for tries_left in reversed(range(5)):
         if CUT:
             run("umount", disk)
             run("mount", "-o", "loop", disk + ".image", disk)
-        elif time.time() - began > 0.9 and not CONTROL and tries_left:
+        elif time.time() - began > 0.9 and not CONTROL:
             continue
         os.unlink(path)
         shutil.copytree(backup, home, dirs_exist_ok=True)
@@ -73,3 +73,4 @@ for tries_left in reversed(range(5)):
         if CUT:
             run("umount", "--lazy", disk)
     finish(kept, "the newer coflow's bytes are " + ("kept" if kept else "deleted"))
+sys.exit("the machine is too busy to crash within a second of the backup")

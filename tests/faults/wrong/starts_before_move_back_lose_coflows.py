@@ -13,7 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from rig import Cluster, finish
+from rig import Cluster, finish, new_id
 
 
 def stop():
@@ -34,11 +34,12 @@ def relist(old, new):
     path.write_text(path.read_text().replace(f'dir = "{old}"', f'dir = "{new}"'))
 
 
-def complete():
+def complete(issued=False):
     data = os.urandom(100_000)
     path = c.file("source", data)
-    # A client's own ID would wait for the files.
-    url = "/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"]
+    url = "/v1/coflows/" + (
+        c.call(0, "POST", "/v1/ids")[1]["id"] if issued else new_id()
+    )
     c.call(0, "PUT", url, {"flows": [{"from": 0, "to": 0, "path": path}]})
     assert c.outcome(0, url, 20) == "complete"
     os.unlink(path)
@@ -69,7 +70,8 @@ for starts in 1, 2:
             move("b", "a")
         for start in range(starts):
             c.start(0)
-            saved["on a, %d" % start] = complete()
+            # A client's own ID would wait for the files.
+            saved["on a, %d" % start] = complete(issued=True)
             time.sleep(1.5)
             stop()
         move("b", "a"), c.start(0)
