@@ -180,7 +180,7 @@ The two losses of 7% are each from one seed, and we did not find which rule caus
 | The longest wait of 8 by 8 across a core, ms | 501 | 271 | 690 |
 
 The later fixes of [a chatty stage](bugs/chatty-stage-starves-its-large-flow.md) and of [the budget's excuse](bugs/one-coflows-wait-excuses-others.md) ran beside 7186010. The reports of rack in racks on seeds 201 to 203,
-of hall on 701 and 702, and of `scripts/holds.py` were the same in every figure, with its miss for stale views in racks. At 2f404a33, crowd in racks took 3,380 ms, and hall on 703 took 278 where 0.3.0 took 286 on the same file.
+of hall on 701 and 702, and of `scripts/holds.py` were the same in every figure, with its miss for stale views in racks. At 2f404a33, crowd in racks took 3,380 ms and hall on 703 took 278, where 0.3.0 took 3,180 and 286 on the same files.
 
 Real runs at d54ade5, on a machine whose cores were often taken away, from the scripts in `tests/faults/starving`:
 
