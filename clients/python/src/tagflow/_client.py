@@ -7,13 +7,14 @@ import secrets
 import struct
 import time
 import uuid
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import AbstractContextManager, closing
 from http.client import HTTPResponse
 from typing import Any
 
 from . import _http
 from ._errors import CoflowFailedError, RefusedError, TagflowError, UnreachableError
+from ._lease import Hold
 from ._types import (
     Estimate,
     Flow,
@@ -43,6 +44,10 @@ _LONGEST_WAIT_SECONDS = 600.0
 _GRACE_SECONDS = 1.0
 # An attempt that lasted this long, at a daemon that had just answered, was waiting there.
 _WORKING_SECONDS = 1.0
+_RENEWAL_SECONDS = 10.0
+
+# Each piece of a read, and whether more are to come.
+_Pieces = Generator[tuple[bytes, bool], None, None]
 
 
 def new_id() -> str:
@@ -223,13 +228,42 @@ class Client:
 
     def read(self, coflow: str, index: int, *, batch: int = 0) -> bytes:
         """A flow that this host receives, once it is saved."""
-        return b"".join(self.stream(coflow, index, batch=batch))
+        return b"".join(chunk for chunk, _ in self._chunks(coflow, index, batch))
 
     def stream(self, coflow: str, index: int, *, batch: int = 0) -> Iterator[bytes]:
         """The same in chunks. If the connection breaks, it resumes where it was.
 
         Should the flow have other bytes by then, it is refused with `source_changed`.
         """
+        yield from self._leased(
+            coflow, index, batch, self._chunks(coflow, index, batch)
+        )
+
+    def read_many(self, coflow: str, *ranges: FlowRange) -> Iterator[bytes]:
+        """Many flows that this host receives, each whole, in order and in one call."""
+        if first := next(_after(ranges, 0), None):
+            flows = self._flows(coflow, ranges)
+            yield from self._leased(coflow, first.index, first.batch, flows)
+
+    def _leased(
+        self, coflow: str, index: int, batch: int, pieces: _Pieces
+    ) -> Iterator[bytes]:
+        """Holds the lease from the first piece, which is of this flow, to the last."""
+
+        def renew() -> None:
+            # A read past the end is refused once it has renewed the lease.
+            # Unlike a status, it seldom leaves the host, and counts for an operator too.
+            path = _path(coflow, f"/flows/{batch}/{index}?offset={2**64 - 1}")
+            with self._exchange("GET", path, None, _RENEWAL_SECONDS):
+                pass
+
+        key = (self._endpoint, *self._headers.values(), coflow)
+        with closing(pieces), closing(Hold(key, renew)) as hold:
+            for piece, more in pieces:
+                hold.keep(more)
+                yield piece
+
+    def _chunks(self, coflow: str, index: int, batch: int) -> _Pieces:
         offset, version, retry = 0, "", _Retry(self._patience, self._probe)
         while True:
             path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}{version}")
@@ -239,15 +273,14 @@ class Client:
                     digest = response.headers["Tagflow-Digest"]
                     while offset < end:
                         size = min(end - offset, _CHUNK_BYTES)
-                        yield _http.read_exactly(response, size)
+                        yield _http.read_exactly(response, size), offset + size < end
                         offset, version = offset + size, f"&digest={digest}"
                         retry.reset()
                 return
             except TagflowError as error:
                 retry.pause_or_raise(error)
 
-    def read_many(self, coflow: str, *ranges: FlowRange) -> Iterator[bytes]:
-        """Many flows that this host receives, each whole, in order and in one call."""
+    def _flows(self, coflow: str, ranges: Sequence[FlowRange]) -> _Pieces:
         done, retry = 0, _Retry(self._patience, self._probe)
         total = sum(flows.count for flows in ranges)
         while done < total:
@@ -255,7 +288,7 @@ class Client:
             try:
                 with self._exchange("POST", _path(coflow, "/read"), body) as response:
                     while done < total:
-                        yield _frame(response)
+                        yield _frame(response), done + 1 < total
                         done += 1
                         retry.reset()
             except TagflowError as error:
@@ -263,7 +296,8 @@ class Client:
                 if isinstance(error, UnreachableError) and done < total:
                     # Only a read of one flow resumes inside it, and each try may break.
                     flow = next(_after(ranges, done))
-                    yield self.read(coflow, flow.index, batch=flow.batch)
+                    data = self.read(coflow, flow.index, batch=flow.batch)
+                    yield data, done + 1 < total
                     done += 1
                     retry.reset()
 

@@ -89,7 +89,8 @@ def refusal(body: bytes) -> TagflowError:
 
 def read_exactly(response: http.client.HTTPResponse, length: int) -> bytes:
     """The library's own sized read returns fewer bytes if the connection breaks."""
-    data = response.read(length)
+    # At the end of a chunk, even a read of nothing waits for the next.
+    data = response.read(length) if length else b""
     if len(data) != length:
         raise http.client.IncompleteRead(data, length - len(data))
     return data
