@@ -16,6 +16,7 @@ use hyper::body::Body as _;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tagflow_api::{Code, limits};
+use tagflow_protocol::Nanos;
 use tokio::sync::{Mutex as FairMutex, MutexGuard, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -23,6 +24,7 @@ use super::Refusal;
 use super::connections::Connection;
 use super::shares::{Allotment, Budget, Client, Group};
 use super::threads::Threads;
+use crate::clock::Awake;
 use crate::engine::Parsed;
 
 /// What any call may hold without a share of the budget.
@@ -40,6 +42,7 @@ const UPLOAD_TIME: Duration = Duration::from_secs(30);
 const SLACK: Duration = Duration::from_secs(1);
 const LEAST_BYTES_PER_S: f64 = (16 << 20) as f64;
 const PACE_CHECK: Duration = Duration::from_millis(100);
+const CLOCK_CHECK: Duration = Duration::from_millis(500);
 
 /// A request's body, and who sends it. It comes after the extractor that knows the tenant.
 pub struct Upload(Body, Connection);
@@ -158,13 +161,17 @@ impl Uploads {
     ) -> Result<(Vec<u8>, BodyMemory<'_>), Refusal> {
         let (share, mut bytes) = (self.budget.share(client), Vec::new());
         let mut room = BodyMemory { share, spare: None };
-        let (mut deadline, mut due) = (Instant::now() + UPLOAD_TIME, Instant::now() + SLACK);
+        // The daemon's own pause is not the client's fault.
+        let mut clock = Awake::default();
+        let mut deadline = clock.now() + UPLOAD_TIME.as_nanos() as Nanos;
+        let mut due = Instant::now() + SLACK;
         loop {
             if body.size_hint().lower() > (limits::BODY_BYTES - bytes.len()) as u64 {
                 return Err(too_large());
             }
             let holds_room = bytes.len() > FREE_BYTES;
-            let Some(data) = self.next(body, deadline, holds_room.then_some(due)).await? else {
+            let next = self.next(body, &mut clock, deadline, holds_room.then_some(due));
+            let Some(data) = next.await? else {
                 return Ok((bytes, room));
             };
             let size = bytes.len() + data.len();
@@ -172,9 +179,9 @@ impl Uploads {
                 return Err(too_large());
             }
             if size > FREE_BYTES && room.spare.is_none() && !room.share.try_grow(data.len()) {
-                let start = Instant::now();
+                let (start, awake) = (Instant::now(), clock.now());
                 room.spare = Some(self.take_spare(client).await);
-                (deadline, due) = (deadline + start.elapsed(), due + start.elapsed());
+                (deadline, due) = (deadline + (clock.now() - awake), due + start.elapsed());
             }
             bytes.extend_from_slice(&data);
             let earned = Duration::from_secs_f64(data.len() as f64 / LEAST_BYTES_PER_S);
@@ -190,18 +197,21 @@ impl Uploads {
     async fn next(
         &self,
         body: &mut Body,
-        deadline: Instant,
+        clock: &mut Awake,
+        deadline: Nanos,
         due: Option<Instant>,
     ) -> Result<Option<Bytes>, Refusal> {
         loop {
+            let left = Duration::from_nanos(deadline.saturating_sub(clock.now()));
+            let wake = Instant::now() + left.min(CLOCK_CHECK);
             let check = due.map(|due| due.max(Instant::now() + PACE_CHECK));
-            match timeout_at(deadline.min(check.unwrap_or(deadline)), body.frame()).await {
+            match timeout_at(wake.min(check.unwrap_or(wake)), body.frame()).await {
                 Ok(None) => return Ok(None),
                 Ok(Some(Ok(frame))) => return Ok(Some(frame.into_data().unwrap_or_default())),
                 Ok(Some(Err(error))) => {
                     return Err(Refusal::new(Code::BadRequest, error.to_string()));
                 }
-                Err(_) if Instant::now() >= deadline => {
+                Err(_) if clock.now() >= deadline => {
                     let message = format!("the body took over {UPLOAD_TIME:?} to arrive");
                     return Err(Refusal::new(Code::BadRequest, message));
                 }
