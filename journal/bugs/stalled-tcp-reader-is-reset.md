@@ -14,6 +14,6 @@ probing a closed socket's full window only until the pause reaches two minutes, 
 
 **Cost.** Such a reader keeps its place among the connections, as an idle one, so it is the first to go when there is no room.
 
-**Left.** A client that has shut down its own direction counts as gone, so it can still be reset. So can one whose daemon has stopped.
+**Left.** A reader whose daemon has stopped can still be reset. One that had shut down its own direction [was too](half-closed-reader-is-reset.md).
 
 **Test.** `stalled_tcp_reader_is_reset.py` fails on 0.3.0 and on `2f404a33`. It shortens the kernel's pauses, to take 40 s.

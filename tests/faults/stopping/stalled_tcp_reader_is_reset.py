@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """limits.md: "A reader may stall for as long as it likes."
 
-Two TCP clients ask for a flow of 100 kB, which fits in the daemon's socket but not in theirs, and then read nothing. One has sent `Connection: close`,
-and the other's connection counts as idle after 30 s. Both must get the whole flow in the end. The kernel gives up a closed socket after about four minutes,
+Three TCP clients ask for a flow of 100 kB, which fits in the daemon's socket but not in theirs, and then read nothing. One has sent `Connection: close`,
+one shuts down its own direction once the answer is written, and the last one's connection counts as idle after 30 s. All must get the whole flow in the end. The kernel gives up a closed socket after about four minutes,
 or in seconds if it has `tcp_rto_max_ms` to set. With `--control` they do not stall. Needs root.
 """
 
@@ -41,6 +41,18 @@ def ask(connection):
     return link
 
 
+def wait_until_written(sock):
+    """Until then, the daemon takes the end of a request for the end of its client."""
+    port = ":%04X" % sock.getsockname()[1]
+    for _ in range(600):
+        rows = [row.split() for row in open("/proc/net/tcp")]
+        unsent = sum(int(row[4][:8], 16) for row in rows if row[2].endswith(port))
+        if unsent + len(sock.recv(2 * len(DATA), socket.MSG_PEEK)) > len(DATA):
+            return time.sleep(1)
+        time.sleep(0.1)
+    raise TimeoutError("the answer does not fit in the sockets")
+
+
 def take(link):
     try:
         return "the flow" if link.getresponse().read() == DATA else "other bytes"
@@ -60,6 +72,9 @@ with Cluster(3) as c:
     url = c.submit(2, {"flows": flows}, token=TOKEN)[0]
     assert c.outcome(1, url, 60, token=TOKEN) == "complete"
     links = {connection: ask(connection) for connection in ("close", "keep-alive")}
+    links["half-closed"] = ask("keep-alive")
+    wait_until_written(links["half-closed"].sock)
+    links["half-closed"].sock.shutdown(socket.SHUT_WR)
     time.sleep(0 if "--control" in sys.argv else stall)
     got = {connection: take(link) for connection, link in links.items()}
 finish(set(got.values()) == {"the flow"}, f"the readers got {got}")
