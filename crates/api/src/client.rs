@@ -106,7 +106,7 @@ impl Client {
         submission: &Submission,
         limit: Duration,
     ) -> Result<Status, Error> {
-        let path = format!("/v1/coflows/{id}?wait_ms={}", limit.as_millis());
+        let path = format!("/v1/coflows/{id}?wait_ms={}", wait_ms(limit));
         self.call(Method::PUT, &path, json(submission)).await
     }
 
@@ -156,7 +156,7 @@ impl Client {
     /// The verdict as soon as there is one, or else the progress after `limit`. Call it in a loop
     /// to watch a coflow.
     pub async fn poll(&self, id: CoflowId, limit: Duration) -> Result<Status, Error> {
-        let path = format!("/v1/coflows/{id}?wait_ms={}", limit.as_millis());
+        let path = format!("/v1/coflows/{id}?wait_ms={}", wait_ms(limit));
         self.call(Method::GET, &path, None).await
     }
 
@@ -168,7 +168,7 @@ impl Client {
         known: &[Trouble],
     ) -> Result<Status, Error> {
         let known = Vec::from_iter(known.iter().map(Trouble::to_string)).join(",");
-        let wait_ms = limit.as_millis();
+        let wait_ms = wait_ms(limit);
         let path = format!("/v1/coflows/{id}?wait_ms={wait_ms}&until=trouble&known={known}");
         self.call(Method::GET, &path, None).await
     }
@@ -475,6 +475,11 @@ impl Client {
             Err(_) => Error::Garbled(format!("HTTP status {status} from {}", self.endpoint)),
         })
     }
+}
+
+/// The daemon cuts a longer wait, but refuses a number that it cannot parse.
+fn wait_ms(limit: Duration) -> u64 {
+    limit.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 fn json(body: &impl Serialize) -> Option<Bytes> {

@@ -12,6 +12,8 @@ use super::holder::Holder;
 
 /// How often in a row a read may break with no new bytes before it fails.
 const STALLED_ATTEMPTS: u32 = 3;
+/// A flow can be rerouted while its read waits. Hosts that disagree must not pass it around for ever.
+const MOST_REDIRECTS: u32 = 64;
 const MOST_FLOWS_A_CALL: u32 = 1 << 16;
 
 pub struct Source {
@@ -60,7 +62,7 @@ impl Source {
             written.map_err(crate::output::failed)
         };
         let mut broke_at = None;
-        if let Some(mut reader) = self.ahead_at(flow, last).await {
+        if let Some(mut reader) = self.ahead_at(flow, last).await? {
             while let Ok(chunk) = reader.chunk().await {
                 let Some(chunk) = chunk else {
                     (self.ahead, self.streak) = (Some(reader), self.streak.saturating_add(1));
@@ -87,22 +89,31 @@ impl Source {
     }
 
     /// A call for many flows that stands at the start of this one, if there can be one.
-    async fn ahead_at(&mut self, flow: FlowId, last: u32) -> Option<FlowsReader> {
-        if let Some(mut reader) = self.ahead.take()
-            && let Some((next, _)) = reader.next_flow().await.ok()?
-        {
-            return (next == flow).then_some(reader);
+    async fn ahead_at(&mut self, flow: FlowId, last: u32) -> Result<Option<FlowsReader>, Error> {
+        if let Some(mut reader) = self.ahead.take() {
+            match reader.next_flow().await {
+                Ok(Some((next, _))) => return Ok((next == flow).then_some(reader)),
+                Ok(None) => {}
+                Err(_) => return Ok(None),
+            }
         }
         let count = self
             .streak
             .min(MOST_FLOWS_A_CALL)
             .min((last - flow.index).saturating_add(1));
-        let range = (count > 0).then_some(FlowRange {
+        if count == 0 {
+            return Ok(None);
+        }
+        let range = FlowRange {
             count,
             ..FlowRange::single(flow)
-        })?;
-        let mut reader = self.client.read_many(self.id, &[range]).await.ok()?;
-        reader.next_flow().await.ok()?.map(|_| reader)
+        };
+        match self.client.read_many(self.id, &[range]).await {
+            Ok(mut reader) => Ok(reader.next_flow().await.ok().flatten().map(|_| reader)),
+            // It has had all the patience that the daemon is due.
+            Err(error @ Error::Unreachable { .. }) => Err(error),
+            Err(_) => Ok(None),
+        }
     }
 
     async fn open(&mut self, flow: FlowId, from: Option<Position>) -> Result<FlowReader, Error> {
@@ -111,17 +122,18 @@ impl Source {
             Some(position) => client.resume(id, flow, position).await,
             None => client.read(id, flow).await,
         };
-        let answer = read(&self.client).await;
-        if let Err(Error::Refused(Problem {
+        let (mut answer, mut redirects) = (read(&self.client).await, 0);
+        while let Err(Error::Refused(Problem {
             code: Code::WrongHost,
             host: Some(host),
             ..
         })) = answer
+            && redirects < MOST_REDIRECTS
             && let Some(receiver) = self.session.neighbour(host)
         {
             self.holder.move_to(self.session.twin(&receiver));
             (self.client, self.streak) = (receiver, 0);
-            return read(&self.client).await;
+            (answer, redirects) = (read(&self.client).await, redirects + 1);
         }
         answer
     }

@@ -217,3 +217,12 @@ fn any_order_gives_each_flow_once_as_it_is_saved() {
         assert!(seen.into_iter().eq(0..ALL));
     });
 }
+
+#[test]
+fn a_poll_may_have_the_longest_duration() {
+    let site = Site::running(2, 1.0);
+    site.source("a", 10);
+    let id = site.run(0, "submit --flow 0:1:in/a").unwrap();
+    let status = block_on(site.client(0).poll(id.parse().unwrap(), Duration::MAX));
+    assert!(status.unwrap().state.is_verdict());
+}
