@@ -17,13 +17,13 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
 
-from harness import install, lost, network, stalling
+from harness import disks, install, lost, network, stalling
 from harness.application import PLUGIN, Application, Job, Outcome, Settings
 from harness.testbed import Failure, Testbed, await_true, require, testbed
 
@@ -435,6 +435,118 @@ def shared_disk_fills_at_once(ordeal: Ordeal) -> None:
         raise ExpectedFailure(f"the job passed, but its tasks ended as {dict(ends)}")
 
 
+def busiest_worker(bed: Testbed) -> int:
+    """The one with the most map outputs."""
+    outputs = "*/*/*/*/shuffle_*.data"
+    return max(bed.workers, key=lambda n: len(list(bed.scratch(n).glob(outputs))))
+
+
+def pack_meets(
+    ordeal: Ordeal, fault: Callable[[Path], AbstractContextManager[None]]
+) -> None:
+    """The reducers write nothing, so stock shuffle would not notice the fault."""
+    bed, rows = ordeal.bed, 30_000
+    for host in bed.workers:
+        if not disks.mount(bed.scratch(host), ordeal.cleanup):
+            raise Skipped("it needs the right to mount an image")
+    settings = {"spark.diskStore.subDirectories": str(disks.SUBDIRECTORIES)}
+    app = ordeal.application(2, settings)
+    error = app.run(("reread_widely", rows)).error
+    require(not error, f"the job failed: {error[:1000]}")
+    disk = bed.scratch(busiest_worker(bed))
+    disks.make_subdirectories(disk, "tagflow_3_0_0.data", "tagflow_3_0_0.index")
+    with fault(disk):
+        app.start(("reread_widely", rows))
+        await_true("the job to end", lambda: not app.running(), HANG_SECONDS)
+    outcome = counted(app.finish(), rows)
+    no_task_failed(outcome)
+    require("Lost executor" not in outcome.log, "an executor was lost")
+    require(len(outcome.events.stages) == 1, "maps ran again")
+    if not outcome.events.tagflow_bytes:
+        raise Skipped("the stage did not use Tagflow")
+
+
+def pack_hangs(ordeal: Ordeal) -> None:
+    pack_meets(ordeal, disks.frozen)
+
+
+def pack_finds_disk_full(ordeal: Ordeal) -> None:
+    pack_meets(ordeal, disks.full)
+
+
+@contextmanager
+def long_stage(
+    ordeal: Ordeal, host_timeout_ms: int = 600_000, dead: int | None = None
+) -> Iterator[tuple[Application, int, Callable[[], bool]]]:
+    """Kills a worker's daemon in mid-stage, and gives its host once reads have gone round it.
+
+    Or that of `dead` is killed before the application starts.
+    The function runs one more task on each worker, and says whether all kept to Tagflow.
+    """
+    bed, rows, gate = ordeal.bed, 15_000, ordeal.bed.folder / "gate"
+    bed.start_tagflow(1, "--set", f"limits.host_timeout_ms={host_timeout_ms}")
+    if dead:
+        bed.daemon("kill", dead)
+    app = ordeal.application(1, {"spark.locality.wait": "0"}, None)
+    gate.mkdir()
+
+    def all_wait() -> bool:
+        return len(list(gate.glob("*.waiting"))) == len(bed.workers)
+
+    def step() -> bool:
+        before = app.executor_logs().count("using stock shuffle")
+        for mark in list(gate.glob("*.waiting")):
+            mark.rename(mark.with_suffix(".passed"))
+        await_true("the next reducers", all_wait)
+        return app.executor_logs().count("using stock shuffle") == before
+
+    app.start(("stepped", rows, str(gate)))
+    await_true("the first reducers", all_wait, 600)
+    host = dead or busiest_worker(bed)
+    if not dead:
+        bed.daemon("kill", host)
+    require(not step(), "no read missed the daemon")
+    yield app, host, step
+    (gate / "open").touch()
+    no_task_failed(counted(app.finish(), rows))
+
+
+def within_stage(what: str, probe: Callable[[], bool]) -> None:
+    """Tries for a minute or more, in fewer steps than the stage has."""
+    for _ in range(40):
+        if probe():
+            return
+        time.sleep(1.5)
+    raise Failure(f"the stage went on without {what}")
+
+
+def daemon_returns_in_long_stage(ordeal: Ordeal, dead: int | None = None) -> None:
+    with long_stage(ordeal, dead=dead) as (_, host, step):
+        ordeal.bed.daemon("restart", host)
+        within_stage("the daemon that had returned", step)
+
+
+def daemon_starts_in_long_stage(ordeal: Ordeal) -> None:
+    daemon_returns_in_long_stage(ordeal, 3)
+
+
+def coflow_fails_while_tasks_compute(ordeal: Ordeal) -> None:
+    with long_stage(ordeal, 15_000) as (app, _, step):
+        url = f"/v1/coflows/{app.coflows()[0]}"
+
+        def has_failed() -> bool:
+            return bool(ordeal.bed.call(0, "GET", url)[1].get("state") == "failed")
+
+        def has_successor() -> bool:
+            step()
+            return len(app.coflows()) > 1
+
+        await_true("the coflow to fail", has_failed)
+        # Past the patience, so that the driver takes it for stalled.
+        time.sleep(8)
+        within_stage("a new coflow", has_successor)
+
+
 # These have a network namespace for each host, with links of this rate.
 CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {
     workers_are_cut_apart: 0.05,
@@ -461,6 +573,11 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     disk_is_shared: 4,
     shared_disk_fills_later: 4,
     shared_disk_fills_at_once: 4,
+    coflow_fails_while_tasks_compute: 4,
+    daemon_returns_in_long_stage: 4,
+    daemon_starts_in_long_stage: 4,
+    pack_hangs: 3,
+    pack_finds_disk_full: 3,
     shuffle_is_cleaned: 4,
 }
 

@@ -282,6 +282,7 @@ final class DriverAgent implements DriverPlugin {
       if (stage.hasEnded()) {
         end(stage, stage.hasSucceeded());
       } else {
+        health.noteWanted();
         releaseRetired(stage);
       }
     }

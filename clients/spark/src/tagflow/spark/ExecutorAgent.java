@@ -164,6 +164,8 @@ final class ExecutorAgent implements ExecutorPlugin {
   private synchronized void hear(Object message) {
     if (message instanceof Shunned news && news.version() > shunned.version()) {
       shunned = news;
+    } else if (message instanceof Site site) {
+      sites.put(site.executor(), site);
     } else if (message instanceof Knock knock) {
       witness.start(knock);
     } else if (message instanceof PackOrder order) {
@@ -247,6 +249,12 @@ final class ExecutorAgent implements ExecutorPlugin {
     StageAttempt attempt = StageAttempt.of(read.task());
     Membership stage = stages.computeIfAbsent(attempt, a -> new Membership());
     synchronized (stage) {
+      if (stage.failure == null
+          && stage.answer instanceof Joined joined
+          && Lookout.FAILED.equals(whyStalled(joined.coflow()))) {
+        // No read was there to be refused. This one is not sent, so it must ask for the successor.
+        stage.failure = new Failure(joined.coflow(), "", null, Lookout.FAILED);
+      }
       if (stage.answer == null || stage.failure != null || stage.reads == Batch.READS_PER_JOINER) {
         join(stage, read.task(), read.dependency().shuffleId());
       }

@@ -22,8 +22,12 @@ final class Executors {
   private long version;
 
   synchronized void update(Site site, RpcEndpointRef mailbox) {
-    sites.put(site.executor(), new Known(++version, site));
+    Known before = sites.put(site.executor(), new Known(++version, site));
     mailboxes.put(site.executor(), mailbox);
+    if (before != null && site.host() != null) {
+      // Its daemon is back. The others would hear of that only when they next join a stage.
+      tellAll(site);
+    }
   }
 
   synchronized void onExit(String executor) {

@@ -48,8 +48,12 @@ final class Health {
     return outage;
   }
 
-  void requireService() throws Unserved {
+  void noteWanted() {
     wanted = true;
+  }
+
+  void requireService() throws Unserved {
+    noteWanted();
     String reason = outage;
     if (reason != null) {
       throw new Unserved(reason);

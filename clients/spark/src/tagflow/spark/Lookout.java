@@ -19,6 +19,9 @@ import tagflow.spark.Messages.Coflow;
  * coflow that is stalled: one that gives no status, or that saves nothing though it is its turn.
  */
 final class Lookout {
+  /** The reason for a stall that will never end. */
+  static final String FAILED = "its coflow has failed";
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(750);
 
   interface Listener {
@@ -144,6 +147,9 @@ final class Lookout {
       lookedAtNanos = now;
       boolean still = stillNanos > patience.toNanos();
       String stall = still && !allSaved ? "its coflow has stopped moving: " + lastObstacle : null;
+      if (stall != null && status.path("state").asText().equals("failed")) {
+        stall = FAILED;
+      }
       return new Standing(silent, stall, still && allSaved);
     }
   }

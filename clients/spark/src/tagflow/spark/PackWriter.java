@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /** Writes a {@link Pack}, some partitions at a time, in memory that does not grow with it. */
 final class PackWriter {
@@ -20,6 +19,7 @@ final class PackWriter {
   private final File[] indexes;
   private final File[] datas;
   private final BooleanSupplier unwanted;
+  private final Runnable onProgress;
   private final Pack.Header header = new Pack.Header();
   private final byte[] buffer = new byte[BYTES_AT_ONCE];
 
@@ -29,16 +29,17 @@ final class PackWriter {
   private Frames.Writer data;
   private DataOutputStream index;
 
-  /** {@code maps} is in ascending order, and {@code files} finds a file by its name. */
-  PackWriter(int shuffle, long[] maps, Function<String, File> files, BooleanSupplier unwanted) {
+  /** {@code maps} is in ascending order, and {@code onProgress} runs at each use of a map's file. */
+  PackWriter(int shuffle, long[] maps, BooleanSupplier unwanted, Runnable onProgress) {
     this.maps = maps;
     this.unwanted = unwanted;
+    this.onProgress = onProgress;
     indexes = new File[maps.length];
     datas = new File[maps.length];
     offsets = new long[maps.length][];
     for (int map = 0; map < maps.length; map++) {
-      indexes[map] = files.apply(Batch.outputName(shuffle, maps[map]) + ".index");
-      datas[map] = files.apply(Batch.outputName(shuffle, maps[map]) + ".data");
+      indexes[map] = Packer.file(Batch.outputName(shuffle, maps[map]) + ".index");
+      datas[map] = Packer.file(Batch.outputName(shuffle, maps[map]) + ".data");
     }
   }
 
@@ -46,6 +47,7 @@ final class PackWriter {
     long bytes = 0;
     for (File each : datas) {
       bytes += each.length();
+      onProgress.run();
     }
     // The job's own files come first.
     if (dataFile.getParentFile().getUsableSpace() < 4 * bytes) {
@@ -155,8 +157,9 @@ final class PackWriter {
     header.writeTo(data);
   }
 
-  private static void read(File file, long position, byte[] into, int offset, int length)
+  private void read(File file, long position, byte[] into, int offset, int length)
       throws IOException {
+    onProgress.run();
     if (length > 0) {
       try (var in = new RandomAccessFile(file, "r")) {
         in.seek(position);
