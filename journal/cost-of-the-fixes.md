@@ -155,6 +155,11 @@ One host on loopback with `api.listen`, at 00a25ca. Python reads the 1,000 flows
 
 A caller that kept its connection takes 1.4 times as long, as each read now ends it. [An earlier test](bugs/lease-lapses-under-tcp-reader.md) found 2.4 times. A real network adds a round trip to that, which was not measured.
 
+## Python's reads of many flows
+
+Two hosts on loopback. `read_many` takes 20,000 flows of 1 kB, 15 times in each run. The medians were 67, 80 and 73 ms at 67e4cd11, and 73, 80 and 83 ms at 4e86eb8e,
+where [a thread renews the lease](bugs/python-stream-loses-lease-at-restart.md). That is about 10%.
+
 ## The transport
 
 Simulated means in ms, at d54ade5. Crowd in racks and `scripts/holds.py` ran just before 5021275. Runs in racks move by 5% with any change.
