@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-# Expected to fail
 """operating.md: in a roll-out, "a host that is started too early or stopped too late does no harm". guarantees.md: a coflow is never both complete and failed.
 
 Host 2 of three is replaced, and its old machine still runs. Host 1 has the new list and host 0 not yet, when the link between those two is cut. So the old machine makes
 a quorum with host 0, and the new one with host 1. A coflow that was open before is then sealed and complete at host 1, and cancelled at host 0.
 With --new-id, an issued ID completes at host 1, and is unknown, admitted again and cancelled at host 0.
+With --apart, host 0 is cut off from the new machine too, before that starts. With --restart the new machine is restarted.
 With --rack it is `--replace-rack` among six hosts in three racks. With --control the old machines are stopped first. Needs root and nft."""
 
 import os
@@ -26,6 +26,7 @@ SIZE = 2 if "--rack" in sys.argv else 1
 LATE, EARLY, REPLACED = (range(rack * SIZE, (rack + 1) * SIZE) for rack in range(3))
 # The number by which the rig knows a replacement's machine is so much higher.
 NEW = 100
+APART = "--apart" in sys.argv
 
 
 def run(*command):
@@ -64,9 +65,10 @@ def roll_out(machines):
         assert c.call(machine, "POST", "/v1/host/reload")[0] == 204
 
 
-def open_coflow(host):
+def open_coflow(host, number=None):
     url = "/v1/coflows/" + c.call(host, "POST", "/v1/ids")[1]["id"]
-    flow = {"from": host, "to": host, "path": c.file(url[-12:], b"saved")}
+    number = host if number is None else number
+    flow = {"from": number, "to": number, "path": c.file(url[-12:], b"saved")}
     c.call(host, "PUT", url, {"open": True})
     c.call(host, "PUT", url + "/batches/0", {"flows": [flow]})
     return url
@@ -74,6 +76,14 @@ def open_coflow(host):
 
 def addresses(hosts):
     return "{ %s }" % ", ".join("127.0.1.%d" % (host + 1) for host in hosts)
+
+
+def cut(hosts):
+    run("nft", "add table ip cut")
+    run("nft", "add chain ip cut in {type filter hook input priority 0;}")
+    for one, other in ((LATE, hosts), (hosts, LATE)):
+        rule = "ip saddr %s ip daddr %s drop" % (addresses(one), addresses(other))
+        run("nft", "add rule ip cut in " + rule)
 
 
 run("ip", "link", "set", "lo", "up")
@@ -91,14 +101,18 @@ with Cluster(3 * SIZE) as c:
     flags = ("--replace-rack", "r2") if SIZE > 1 else ("--replace", "2")
     init([*LATE, *EARLY, *(host + NEW for host in REPLACED)], *flags)
     roll_out(EARLY)
+    if APART:
+        cut([*EARLY, *(host + NEW for host in REPLACED)])
     for host in REPLACED:
         install(host + NEW)
+    if "--restart" in sys.argv:
+        time.sleep(2)
+        for host in REPLACED:
+            c.kill(host + NEW)
+            c.start(host + NEW)
     time.sleep(8)
-    run("nft", "add table ip cut")
-    run("nft", "add chain ip cut in {type filter hook input priority 0;}")
-    for one, other in ((LATE, EARLY), (EARLY, LATE)):
-        rule = "ip saddr %s ip daddr %s drop" % (addresses(one), addresses(other))
-        run("nft", "add rule ip cut in " + rule)
+    if not APART:
+        cut(EARLY)
 
     if "--new-id" in sys.argv:
         url = open_coflow(near)
@@ -114,6 +128,10 @@ with Cluster(3 * SIZE) as c:
     time.sleep(8)
     seen += [c.outcome(host, url, 5) for host in (near, far)]
     read = c.call(near, "GET", url + "/flows/0/0", timeout=15)[1]
+    for host in REPLACED:
+        url = open_coflow(host + NEW, host)
+        c.call(near, "POST", url + "/cancel")
+        assert c.outcome(host + NEW, url, 20) == "cancelled"
 finish(
     "complete" not in seen or not {"cancelled", "not_found"} & set(seen),
     "one side says %s. The other says %s, and then %s. " % tuple(seen[:3])

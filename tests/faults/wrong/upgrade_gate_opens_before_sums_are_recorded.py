@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from 770b50c
 """upgrades.md: after the upgrade from 0.2.0, "replace no disk until `tagflow_handovers_left` is 0 on every host". Then an unchanged source repairs a flow.
 

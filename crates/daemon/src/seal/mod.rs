@@ -15,6 +15,7 @@ mod settings;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod vigil;
 pub mod way;
 
 pub use envelope::{DATA_OVERHEAD, KIND_AT, Kind, STRIPES, WIRE_VERSION};

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
-use super::envelope::Kind;
+use super::envelope::{Header, Kind};
 use super::handshake::{Agreed, Identity, Initiation, Message, Refusal};
 use super::inbound::Signal;
 use super::keyring::Keyring;
@@ -103,7 +103,7 @@ impl Peers {
         let host = settings.host;
         Self {
             settings,
-            succession: Succession::new(&keys),
+            succession: Succession::new(host, &keys),
             awaiting_list: Vec::new(),
             is_unheard: false,
             identity: settings.identity(keys, &hosts),
@@ -148,6 +148,15 @@ impl Peers {
 
     /// Says why, if handshakes with some peers keep failing.
     pub fn complaint(&self, now: Nanos) -> Option<String> {
+        if let Some(vigil) = &self.succession.vigil
+            && let [first, others @ ..] = &vigil.awaited(&self.hosts)[..]
+        {
+            return Some(format!(
+                "this machine replaces another, which host {first} and {} more may still list. \
+                 Roll out the host list, and start, replace or remove hosts that are down",
+                others.len()
+            ));
+        }
         let mut refused = self.refusals.current(now);
         let (peer, cause) = refused.next()?;
         let first = describe(peer, cause, self.settings.versions);
@@ -256,9 +265,10 @@ impl Peers {
         match signal {
             Signal::Handshake(header, message) => {
                 let accepted = match header.kind {
+                    Kind::Hello if self.succession.vigil.is_some() => Some(()),
                     Kind::Hello => self.handle_hello(now, header.from, message),
-                    Kind::Notice => self.handle_notice(now, header.from, &message),
-                    Kind::Noted => (self.succession.take_answer(header.from, &message))
+                    Kind::Notice => self.handle_notice(now, header, &message),
+                    Kind::Noted => (self.succession.take_answer(now, header.from, &message))
                         .then(|| self.awaiting_list.push(header.from)),
                     _ => self.handle_welcome(now, header.from, header.session, &message),
                 };
@@ -306,7 +316,7 @@ impl Peers {
         };
         let id = self.fresh_id();
         let peer = self.peers.entry(to).or_default();
-        if now < peer.next_hello || to == self.settings.host {
+        if now < peer.next_hello || to == self.settings.host || self.succession.vigil.is_some() {
             return;
         }
         peer.next_hello = now + HELLO_INTERVAL;
@@ -360,13 +370,16 @@ impl Peers {
         Some(())
     }
 
-    fn handle_notice(&mut self, now: Nanos, from: HostId, notice: &[u8]) -> Option<()> {
+    fn handle_notice(&mut self, now: Nanos, header: Header, notice: &[u8]) -> Option<()> {
+        let (from, is_new) = (header.from, self.succession.vigil.is_some());
         let entry = *self.hosts.get(from)?;
         self.spend_budget(now).then_some(())?;
-        let answer = succession::answer(&self.identity, &entry, notice)?;
+        let answer = succession::answer(&self.identity, &entry, notice, is_new)?;
         self.ready.push_back(answer);
         self.awaiting_list.push(from);
-        (self.refusals).note(now, from, Refusal::Replaced, self.settings.versions);
+        if header.session != succession::BY_OWN_KEY {
+            (self.refusals).note(now, from, Refusal::Replaced, self.settings.versions);
+        }
         Some(())
     }
 

@@ -165,6 +165,8 @@ fn only_the_listed_key_announces_a_replacement_and_it_makes_no_session() {
         let minute = |pair: &mut Pair, joining| {
             for _ in 0..240 {
                 pair.now += SECOND / 4;
+                // One that is joining at its start keeps a vigil, which has its own test.
+                let joining = joining && pair.now > SECOND / 4;
                 pair.hosts[1].announce(pair.now, 60 * SECOND, || joining);
                 pair.settle();
             }

@@ -141,6 +141,21 @@ impl Roster {
     }
 }
 
+/// Whether the hosts that are `among` some part of this list could be a quorum of a coflow's keepers.
+pub fn could_be_quorum(
+    hosts: Arc<[HostId]>,
+    racks: &Racks,
+    among: impl Fn(&HostId) -> bool,
+) -> bool {
+    let list = Roster::new(hosts, racks);
+    let part = list.hosts.iter().copied().filter(among);
+    let most = match list.survives_a_rack() {
+        true => list.keepers_in(part),
+        false => part.count(),
+    };
+    most >= Keepers::quorum_of(list.keeper_count())
+}
+
 fn score(key: u64, host: HostId) -> u64 {
     xxh3_64(&(key ^ u64::from(host)).to_le_bytes())
 }

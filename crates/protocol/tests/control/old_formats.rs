@@ -131,3 +131,19 @@ fn a_receiver_is_not_done_until_it_has_read_its_flows() {
     cluster.sleep(10 * SECOND);
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
 }
+
+#[test]
+fn a_receivers_disk_may_go_as_soon_as_no_handovers_are_left() {
+    for format in [1, 2] {
+        let (mut cluster, id) = left_by(format);
+        cluster.reread_time = 15 * SECOND;
+        upgrade(&mut cluster);
+        let is_open = (0..100_000).any(|_| {
+            cluster.sleep(SECOND / 5_000);
+            cluster.total(|stats| stats.handovers_left) == 0
+        });
+        assert!(is_open);
+        cluster.replace(2);
+        assert_eq!(read(&mut cluster, id, 0), Ok(0));
+    }
+}

@@ -171,6 +171,14 @@ impl Members {
         self.members.len()
     }
 
+    /// Coflows that an earlier format completed, whose sums this host has and the register lacks.
+    pub fn unrecorded_sums(&self) -> usize {
+        self.members
+            .values()
+            .filter(|it| it.has_unrecorded_sum())
+            .count()
+    }
+
     pub fn account(&self, accounts: &mut crate::request::Accounts) {
         self.all.ledger.account(accounts);
     }

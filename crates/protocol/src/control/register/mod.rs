@@ -136,9 +136,11 @@ impl Keepers {
 
     /// Two quorums share two keepers, except among three, where that would take them all.
     pub fn quorum(&self) -> usize {
-        let size = usize::from(self.size);
-        let quorum = if size == 3 { 2 } else { size.div_ceil(2) + 1 };
-        quorum.min(self.hosts.len())
+        Self::quorum_of(self.size.into()).min(self.hosts.len())
+    }
+
+    pub fn quorum_of(size: usize) -> usize {
+        if size == 3 { 2 } else { size.div_ceil(2) + 1 }
     }
 
     /// So many keepers include one of every quorum.
