@@ -11,6 +11,6 @@ A lone host also syncs each note, before it removes the last. To keep every uncl
 
 **Cost.** An empty file is created and one removed for each new segment. On a lone host that commit, and one each second, also waits for a sync of the directory. This was not timed.
 
-**Not covered,** by reasoning and not shown: flows that join, in the last second, a segment that the backup's journal knows and that the restore does not overwrite. And a power cut of a whole larger cluster whose hosts are then all restored from that moment, as only a lone host syncs the note.
+Two cases were left: [a power cut of a larger cluster](backup-of-cluster-before-power-cut-deletes-flows.md), and [a backup without the newest segment](backup-without-newest-segment-deletes-flows.md).
 
 **Tests.** `backup_just_before_crash_deletes_flows.py` and `backup_before_power_cut_deletes_flows.py`. The first used to give up on a machine too busy to crash within the second, and now judges its fifth try as it is.

@@ -12,6 +12,6 @@ The script's control, with no CRCs, failed too. A source pauses after a slow ope
 
 **Wrong guess.** That the sender only had to report its progress through the others too. They are read in turns, so none may end for a long time.
 
-**Cost.** A coflow's checks, late sources and sources with a CRC wait while its calls' other sources are opened. Many sources that each have more than three slow files can still hide an open one, which then waits for its writer.
+**Cost.** A coflow's checks, late sources and sources with a CRC wait while its calls' other sources are opened. Many sources that each have more than three slow files can still [hide an open one](sources-of-many-slow-files-hide-open-file.md), which then waits for its writer.
 
 **Tests.** The scripts `declared_crcs_hide_open_file.py` and `slow_openings_hide_open_file.py`.

@@ -2,7 +2,7 @@
 
 **Found by** the developer of the store, in 4 of 60 random runs of moves, starts and crashes. The other 56 read every flow.
 
-**How it shows.** A host was started on an empty disk, and so has two stores. One's files are moved to a new directory, which is listed beside the other. The start fails, and its message offers to empty that directory. Nothing is lost unless that is done.
+**How it shows.** A host was started on an empty disk, and so has two stores. One's files are moved to a new directory, which is listed beside the other. The start fails, and nothing is lost. Its message used to offer to empty that directory. It now says that this would destroy flows, and what to do instead.
 
 **Cause.** Two lineages are [joined by the host's keys](early-start-disowns-own-disk.md), and the `key-` files do not go along with the segments.
 

@@ -6,6 +6,6 @@
 
 **Cause.** 0.3.0 brings that directory's journal up to date and leaves the marker, so it passes for a fresh move.
 
-**Fix.** None of its own. The directory that takes a journal up [now says so](stale-journal-moves-on-without-its-wait.md) in a `took-` file, which ends the wait while it is listed.
+**Fix.** None of its own. The directory that takes a journal up [now says so](listed-journal-is-awaited.md) in a `took-` file, which ends the wait while it is listed.
 
 **Test.** `stale_stop_marker_blocks_lone_host.py`, which fails on 2f404a33.

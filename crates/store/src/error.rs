@@ -28,7 +28,9 @@ pub enum Error {
         host: HostId,
     },
     #[error(
-        "{0} and the other directories were not written as parts of one store: take it off the list, or empty it"
+        "{0} and the other directories were not written as parts of one store: take it off \
+         the list. It may hold flows that are still wanted, and to empty it destroys them. If this \
+         host's files were moved there, start once on it alone"
     )]
     Unrelated(String),
     #[error(

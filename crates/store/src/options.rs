@@ -40,7 +40,7 @@ pub struct Options {
     /// The number of a new store's first segment. A random one keeps it from taking the names of those
     /// that an operator has yet to move to its directory.
     pub first_segment: u64,
-    /// No peer can tell this host that its journal has gone back. So it syncs the file that does.
+    /// No peer can tell this host that its journal has gone back. So it always syncs the file that does.
     pub is_alone: bool,
     /// Called first by each of the store's threads, which would else inherit the priority of
     /// whichever thread happened to start it.

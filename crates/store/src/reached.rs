@@ -4,7 +4,7 @@
 //! no name away. And 0.3.0 moves the journal on and leaves the name as it was
 //! (`journal/bugs/backup-over-lone-host-deletes-segments.md`).
 
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::time::{Duration, Instant};
 
 use crate::Options;
@@ -43,6 +43,8 @@ pub struct Reached {
     pending: Option<(u64, Instant)>,
     /// The journal's `next_segment` at that count.
     next_segment: SegmentId,
+    /// That has moved since the last note.
+    has_new_segment: bool,
 }
 
 impl Reached {
@@ -56,7 +58,7 @@ impl Reached {
         if let Some((_, due)) = &mut self.pending
             && replace(&mut self.next_segment, next_segment) != next_segment
         {
-            *due = Instant::now();
+            (*due, self.has_new_segment) = (Instant::now(), true);
         }
     }
 
@@ -70,7 +72,7 @@ impl Reached {
             return;
         };
         if disk.open(&name(count), Access::Create).is_ok() {
-            if options.is_alone {
+            if take(&mut self.has_new_segment) || options.is_alone {
                 let _ = disk.sync();
             }
             let old = match self.noted.replace(count) {

@@ -195,6 +195,11 @@ impl Space {
         Vec::from_iter(own.filter_map(|(id, segment)| Some((*id, last(segment)?))))
     }
 
+    /// Whether a segment that is in use passes this test of its number and volume.
+    pub fn uses_any(&self, test: impl Fn(SegmentId, Option<VolumeId>) -> bool) -> bool {
+        (self.segments.iter()).any(|(id, it)| !it.is_unused() && test(*id, it.volume))
+    }
+
     pub fn held_bytes(&self, volume: VolumeId) -> u64 {
         self.held_bytes.get(volume).copied().unwrap_or(0)
     }

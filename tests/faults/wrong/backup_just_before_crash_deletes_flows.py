@@ -3,6 +3,7 @@
 
 A running lone host is backed up, completes a coflow and crashes, all within a second. The backup is copied over its directory, which leaves
 the newer segment there. Its bytes must stay. With `--control` the crash comes 3 s later. With `--power-cut` it does too, but its XFS is shut down with no flush.
+With `--partial` the newer bytes join a segment that the backup's journal knows, and that the backup lacks.
 """
 
 import fcntl
@@ -19,6 +20,7 @@ from rig import Cluster, finish
 
 CONTROL, DATA = "--control" in sys.argv, os.urandom(100_000)
 CUT, SHUTDOWN, NO_FLUSH = "--power-cut" in sys.argv, 0x8004587D, struct.pack("I", 2)
+PARTIAL = "--partial" in sys.argv
 
 
 def run(*command):
@@ -28,7 +30,7 @@ def run(*command):
 def is_kept():
     try:
         paths = glob.glob(home + "/segment-*")
-        return any(DATA[:64] in Path(path).read_bytes() for path in paths)
+        return any(DATA[50_000:50_064] in Path(path).read_bytes() for path in paths)
     except FileNotFoundError:
         return is_kept()
 
@@ -47,8 +49,11 @@ for _ in range(20):
             ).replace('dir = "data"', f'dir = "{home}"')
         )
         path = c.file("source", DATA)
+        if PARTIAL:
+            c.save(0, 0, 1_000)
         time.sleep(3)
-        shutil.copytree(home, backup)
+        left_out = shutil.ignore_patterns("segment-*") if PARTIAL else None
+        shutil.copytree(home, backup, ignore=left_out)
         began = time.time()
         url = c.submit(0, {"flows": [{"from": 0, "to": 0, "path": path}]})[0]
         assert c.outcome(0, url, 20) == "complete"

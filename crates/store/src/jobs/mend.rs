@@ -105,9 +105,14 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, (Returned
     };
     if opened.life() == Some(ours.life) || (found.is_some() && heard == Some(found)) {
         // One that the catalog does not know is left from a removal. Another has been put back, and
-        // may have frames that came after the journal's last.
-        let is_known = |id| storage.ledger.lock().catalog.space.knows(id);
-        let start = |id| end_if_new(id).map(|end| if is_known(id) { end } else { u32::MAX });
+        // may have frames that came after the journal's last. But while one in use is gone, the first
+        // may be from a backup, and have what a compaction moved there.
+        let names = disk.list().to("list", &disk.name())?;
+        let listed = BTreeSet::from_iter(names.iter().filter_map(|it| segment::parse_name(it)));
+        let is_gone = |id, of: Option<_>| of.is_none_or(|of| of == volume && !listed.contains(&id));
+        let lacks = storage.ledger.lock().catalog.space.uses_any(is_gone);
+        let is_read = |id| lacks || storage.ledger.lock().catalog.space.knows(id);
+        let start = |id| end_if_new(id).map(|end| if is_read(id) { end } else { u32::MAX });
         let mut files = opened.list(disk, pool, start)?;
         let returned = Returned::of(Catalog::default(), disk, &opened, &mut files)?;
         return Ok((opened, files, (returned, false)));

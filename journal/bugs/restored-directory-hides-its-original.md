@@ -1,0 +1,17 @@
+# A restored directory hid the coflows of its original
+
+**Found by** a reading of the store. The developer of the store showed it.
+
+**How it showed.** A host ran on a copy of its directory, and then had the original listed beside it. The coflows that only the original knew answered `not_found`, and still did once the copy was taken off the list.
+
+**Cause.** Both journals had the same life, so the original's passed for a lagging copy, and was overwritten.
+
+**Wrong guess.** That the segments' names would collide. The longer file is used, and each start skips to new numbers. A copy that the host never ran on did no harm.
+
+**Fix.** If more directories have the latest journal's life than its last start had disks, all the others are read as returned disks.
+
+**Cost.** That start begins a new life, and reads each journal.
+
+**Not covered,** by reading: a host of several disks that runs on copies of them all, and then has some of the originals listed in place of their copies. The count is the same then.
+
+**Test.** `restored_directory_hides_its_original.py`.
