@@ -12,6 +12,6 @@
 
 **Cost.** That start begins a new life, and reads each journal.
 
-**Not covered,** by reading: a host of several disks that runs on copies of them all, and then has some of the originals listed in place of their copies. The count is the same then.
+**Still open.** A host of several disks that runs on copies of them all, and then on some copies and some originals, has as many directories as before. The originals' journals are overwritten. One whose count is from an earlier start could be read as returned too, which was not tried: a crash during a start leaves the same.
 
-**Test.** `restored_directory_hides_its_original.py`.
+**Tests.** `restored_directory_hides_its_original.py`, and `copy_of_one_disk_hides_originals.py`, which is expected to fail.
