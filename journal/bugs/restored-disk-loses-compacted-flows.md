@@ -6,7 +6,11 @@
 
 **Cause.** The other disk's journal led, and placed them in the compaction's segment, which was gone. The restored segments passed for ones whose removal a crash had undone, and were removed.
 
-**Fix.** While a segment in use is gone, one that the journal has forgotten is read, and its flows are kept as spares. A start doubts the journal for that.
+**Fix.** While a segment in use is gone, those that are out of use are read, and its flows are kept as spares. A start doubts the journal for that.
+
+**What failed.** A start first read only segments that the journal had forgotten. But it can still know a removed one, so the test still failed.
+
+**Not covered,** by reading: a restore at a start that also lacks another disk, or has a new one.
 
 **Cost.** Such a start or mend reads those segments whole. Flows in them that were released too long ago for any host to remember stay until an operator releases them.
 

@@ -195,6 +195,10 @@ impl Space {
         Vec::from_iter(own.filter_map(|(id, segment)| Some((*id, last(segment)?))))
     }
 
+    pub fn uses(&self, id: SegmentId) -> bool {
+        self.segments.get(&id).is_some_and(|it| !it.is_unused())
+    }
+
     /// Whether a segment that is in use passes this test of its number and volume.
     pub fn uses_any(&self, test: impl Fn(SegmentId, Option<VolumeId>) -> bool) -> bool {
         (self.segments.iter()).any(|(id, it)| !it.is_unused() && test(*id, it.volume))

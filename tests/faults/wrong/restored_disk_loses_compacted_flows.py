@@ -18,6 +18,14 @@ def segments():
     return set(home.glob("[ab]/segment-[0-9]*"))
 
 
+def compacted():
+    """A disk that has lost a segment and gained one, once no other is about to go."""
+    now = segments()
+    time.sleep(2)
+    both = {it.parent for it in old - now} & {it.parent for it in now - old}
+    return now == segments() and min(both, default=None)
+
+
 def edit(_, text):
     text = text.replace("call_timeout_ms = 20000", "call_timeout_ms = 3000")
     return text.replace('dir = "data"', 'dir = ["a", "b"]')
@@ -26,21 +34,19 @@ def edit(_, text):
 with Cluster(1) as c:
     c.boot(edit)
     home, backup, kept, fillers = Path(c.home(0)), Path(c.dir, "backup"), [], []
-    for _ in range(100):
+    for _ in range(160):
         kept.append(c.save(0, 0, 2_000))
         fillers.append(c.save(0, 0, 8_000)[0])
     c.stop(0), c.start(0)
-    old = segments()
+    old, disk = segments(), home / "a"
     for name in "ab":
         shutil.copytree(home / name, backup / name)
     if "--control" not in sys.argv:
         for url in fillers:
             assert c.call(0, "DELETE", url)[0] < 300
         end = time.time() + 90
-        while old & segments():
+        while not (disk := compacted()):
             assert time.time() < end, "nothing was compacted"
-            time.sleep(0.2)
-    disk = max(segments(), key=lambda it: it.stat().st_size).parent
     held = b"".join(it.read_bytes() for it in (backup / disk.name).glob("segment-*"))
     kept = [flow for flow in kept if flow[1] in held]
     assert kept
