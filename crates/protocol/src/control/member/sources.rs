@@ -26,6 +26,8 @@ use crate::{Digest, FlowId, FlowKey, HostId, MILLISECOND, Nanos, Ticket};
 
 /// Doubts that come within this time share one search for other sources of the same files.
 const DOUBT_PAUSE: Nanos = 5 * MILLISECOND;
+/// Or within this much for each source, if that is longer, since the search looks at them all.
+const PAUSE_PER_SOURCE: Nanos = MILLISECOND / 500;
 
 type Links<'a> = (&'a mut Port, &'a mut Tokens);
 
@@ -142,10 +144,11 @@ impl Sources {
         first.is_some_and(|first| self.own.sources.contains_key(&first))
     }
 
-    /// What the steward may count on. That is nothing while a source is being checked.
+    /// What the steward may count on. That is nothing while a source is being checked, or is about to be.
     pub fn opened(&self) -> Tally {
+        let owes_check = self.own.shaken.is_some() && self.phase == Phase::Undecided;
         match self.own.reopening {
-            0 => self.own.opened,
+            0 if !owes_check => self.own.opened,
             _ => Tally::default(),
         }
     }
@@ -294,9 +297,7 @@ impl Sources {
         let (before, parts) = (source.before, source.parts());
         let doubt = |error: &Error| error.code == Code::SourceChanged;
         if !source.is_opening() && result.as_ref().is_err_and(doubt) {
-            self.with(first, |source| source.withdraw(cx, tokens, net));
-            let later = || Box::new((Vec::new(), cx.now() + DOUBT_PAUSE));
-            self.own.shaken.get_or_insert_with(later).0.push(first);
+            self.shake(cx, (net, tokens), first);
             return Ok(());
         }
         let (is_new, raced) = (source.fingerprint.is_none(), source.races());
@@ -351,12 +352,20 @@ impl Sources {
         accepted?;
         // An earlier source may be delivered and closed, so that no read can see its file change.
         if files.is_some_and(|files| self.note_files(first, &files, is_new)) {
-            self.check_files_of(cx, (net, tokens), &[first]);
+            self.shake(cx, (net, tokens), first);
             return Ok(());
         }
         self.own.intake.push(first, parts);
         self.offer_opened(cx, net);
         Ok(())
+    }
+
+    /// Takes a source off offer until the next search, which has it checked.
+    fn shake(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+        self.with(first, |source| source.withdraw(cx, tokens, net));
+        let pause = DOUBT_PAUSE.max(self.own.sources.len() as Nanos * PAUSE_PER_SOURCE);
+        let later = || Box::new((Vec::new(), cx.now() + pause));
+        self.own.shaken.get_or_insert_with(later).0.push(first);
     }
 
     /// Holds the call of a source that is `done`, if another of its sources has yet to be looked at.

@@ -601,7 +601,12 @@ impl Member {
         if self.room.deadline().is_some_and(|at| at <= cx.now()) {
             self.check_room(cx, all, net);
         }
+        let was_vouched_for = self.sources.is_vouched_for();
         self.sources.on_timer(cx, (net, &mut all.tokens));
+        if !was_vouched_for && self.sources.is_vouched_for() {
+            // The sources that were to be checked have gone to another sender.
+            self.report_at = Some(cx.now());
+        }
         self.retry_if_due(cx, all);
         self.ask_for_verdict_if_due(cx, all);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
