@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""By docs/sources.md, bytes outside the extents may change at any time, as in a spill file that is appended to. A pause may cost only time.
+
+The daemons are another user than the producer, with no CAP_LEASE. The producer adds a finished extent, and goes on appending. The sender is
+paused for the second that the call lasts. With --old there is no fault, and the steward runs $TAGFLOW_OLD. With --control there is neither.
+It needs root."""
+
+import os
+import signal
+import sys
+import threading
+import time
+
+import rig
+from rig import MIB, Unprivileged, finish
+
+NEW, DATA, PAUSES = rig.BINARY, os.urandom(32 * MIB), not sys.argv[1:]
+
+
+class Mixed(Unprivileged):
+    def start(self, host):
+        rig.BINARY = (
+            os.environ["TAGFLOW_OLD"] if "--old" in sys.argv and host == 2 else NEW
+        )
+        super().start(host)
+
+
+def append():
+    with open(path, "ab", 0) as spill:
+        while not done.wait(0.001):
+            spill.write(b"x" * 100)
+
+
+with Mixed(3) as c:
+    c.boot()
+    time.sleep(1.5)
+    path, done = c.file("spill", DATA), threading.Event()
+    threading.Thread(target=append, daemon=True).start()
+    url = c.submit(2, {"open": True})[0]
+    extent = {"path": path, "offset": 0, "length": len(DATA)}
+    if PAUSES:
+        c.daemons[0].send_signal(signal.SIGSTOP)
+    c.call(
+        2,
+        "PUT",
+        url + "/batches/0",
+        {"flows": [{"from": 0, "to": 1, "extents": [extent]}]},
+    )
+    c.daemons[0].send_signal(signal.SIGCONT)
+    c.call(2, "POST", url + "/seal")
+    end = c.outcome(2, url, 90)
+    done.set()
+    read = c.check(1, url, DATA)
+finish(
+    (end, read) == ("complete", "ok"),
+    "the coflow is %s, and a read gives %s" % (end, read),
+)
