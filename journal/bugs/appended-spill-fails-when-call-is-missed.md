@@ -14,4 +14,4 @@ keeps both. 0.3.0 has this too, and the README's row says so. A rewrite with no 
 
 By reading of the code, an append moves the time just before the length. If the only append of a pass is caught between the two, the coflow still fails.
 
-**Tests.** `appended_spill_fails_when_call_is_missed.py` and `appended_spill_fails_in_upgrade.py`. Both failed before the fix.
+**Tests.** `appended_spill_fails_when_call_is_missed.py` and `appended_spill_fails_in_upgrade.py`. Both failed before the fix. `append_hides_unseen_writer.py` shows the cost, and is expected to fail.

@@ -5,7 +5,7 @@ The root is on overlayfs, as a container's files are. A finished, closed file of
 a second run of the job rewrites half of the last 2 MiB in place, and the other half when the coflow has a verdict, or after 4 s. The coflow must fail, or have the old or the new bytes.
 With --paused the source is not `late`, and the sender is paused for a moment during its first pass. With --control the root is on ext4, and with --fuse on a file system that
 the daemon does not know, and with --ramfs on one that grants no leases. With --mapped the second run maps the file and closes it.
-With --missed the sender is paused from before the call. It needs root."""
+With --missed the sender is paused from before the call. With --appends the source is an extent, and the second run also appends. It needs root."""
 
 import ctypes
 import mmap
@@ -60,6 +60,8 @@ with Cluster(4) as c, ThreadPoolExecutor() as pool:
         first_run.write(OLD)
     time.sleep(1.5)
     flow = {"from": 0, "to": 1, "path": path, "late": not PAUSED}
+    if "--appends" in sys.argv:
+        flow["extents"] = [{"path": flow.pop("path"), "length": SIZE}]
     if MISSED:
         sender.send_signal(signal.SIGSTOP)
     before, call = bytes_read(), pool.submit(c.submit, 2, {"flows": [flow]})
@@ -76,6 +78,8 @@ with Cluster(4) as c, ThreadPoolExecutor() as pool:
             else partial(os.pwrite, writer.fileno())
         )
         write(NEW[:MIB], TAIL)
+        if "--appends" in sys.argv:
+            write(b"more", SIZE)
         sender.send_signal(signal.SIGCONT)
         c.outcome(2, url, 4)
         write(NEW[MIB:], TAIL + MIB)
