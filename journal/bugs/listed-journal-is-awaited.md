@@ -8,6 +8,6 @@
 
 **Fix.** A directory that takes up a carried journal leaves a `took-` file with that stop's tag. Listed beside the other, it ends that wait, and its own stops count instead.
 
-**Cost.** One empty file stays for each move. After two moves, the last directory does not know the first one's tag: beside a first one that has had as many starts, the operator still removes the `stopped-` file.
+**Cost.** One empty file stays for each move. They did not [go along with a further move](twice-moved-journal-is-awaited.md) at first.
 
 **Test.** `listed_journal_is_awaited.py`.

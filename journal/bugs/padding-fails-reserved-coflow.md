@@ -6,6 +6,6 @@
 
 **Cause,** by reading. Each write is padded to 4 KiB, and nobody reserves that. Padding counts as free only from 256 KiB, and only up to the room that is left, which a compaction needs. With nothing free, every unfinished coflow fails.
 
-**Still open.** No fix has been tried yet.
+**Still open.** No fix was tried.
 
 **Test.** `padding_fails_reserved_coflow.py`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A stop puts the tags that it awaits in the journal's second names. Such a copy ends no wait, and the directory that it comes to gets those `stopped-` files. Where they [were taken](listed-journal-is-awaited.md), that is no wait.
 
-**Cost.** If the awaited journal has been moved twice, and the stale one then follows it, the operator has to remove the `stopped-` files.
+**Cost.** A journal that had been moved twice [was still awaited](twice-moved-journal-is-awaited.md), until its own fix.
 
 **Tests.** `stale_journal_moves_on_without_its_wait.py`, `a_directory_knows_that_its_journal_is_away_until_one_returns_or_is_given_up`.

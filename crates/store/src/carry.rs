@@ -6,7 +6,7 @@
 //!
 //! The stop also leaves an empty file that does not go along. Found without those second names, it shows
 //! that the journal has been taken away, and may have gone on elsewhere. The directory that takes it up
-//! says so in another, which stays there too. A journal that is left while one is away is *stale*, and
+//! says so in another, which stays there too, and has a twin that goes along. A journal that is left while one is away is *stale*, and
 //! its names pass the wait on.
 
 use std::io;
@@ -36,15 +36,17 @@ pub fn leave(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
         rustix::fs::linkat(directory, name, directory, link, AtFlags::empty())?;
     }
     rustix::fs::fsync(directory)?;
-    mark_stop(directory, &format!("{tag:016x}"))
+    mark(directory, &format!("{STOP_PREFIX}{tag:016x}"))?;
+    for took in files.iter().filter(|it| it.starts_with(TOOK_PREFIX)) {
+        // Without it, a start may only wait for longer than it needs to.
+        let _ = mark(directory, &format!("{PREFIX}{took}"));
+    }
+    Ok(())
 }
 
-fn mark_stop(directory: BorrowedFd, tag: &str) -> io::Result<()> {
-    let (stop, flags) = (
-        format!("{STOP_PREFIX}{tag}"),
-        OFlags::CREATE | OFlags::CLOEXEC,
-    );
-    rustix::fs::openat(directory, stop, flags, Mode::RUSR | Mode::WUSR)?;
+fn mark(directory: BorrowedFd, name: &str) -> io::Result<()> {
+    let flags = OFlags::CREATE | OFlags::CLOEXEC;
+    rustix::fs::openat(directory, name, flags, Mode::RUSR | Mode::WUSR)?;
     Ok(rustix::fs::fsync(directory)?)
 }
 
@@ -59,7 +61,7 @@ fn tags(copy: &Names) -> impl Iterator<Item = &str> {
 }
 
 /// Drops the second names among these `files` that have stayed beside the first, and takes over the
-/// waits of the others.
+/// waits of the others, and those that they have ended.
 pub fn drop_own(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
     let inode =
         |name: &str| rustix::fs::statat(directory, name, AtFlags::empty()).map(|it| it.st_ino);
@@ -81,7 +83,10 @@ pub fn drop_own(directory: BorrowedFd, files: &[String]) -> io::Result<()> {
             // A disk that takes no new file can still be started on.
             tags(&copy)
                 .skip(1)
-                .for_each(|tag| _ = mark_stop(directory, tag));
+                .for_each(|tag| _ = mark(directory, &format!("{STOP_PREFIX}{tag}")));
+            let carried = files.iter().filter_map(|it| it.strip_prefix(PREFIX));
+            (carried.filter(|it| it.starts_with(TOOK_PREFIX)))
+                .for_each(|it| _ = mark(directory, it));
         }
     }
     Ok(())
