@@ -2,9 +2,9 @@
 
 **Found by** the tester of the fixes to the store. 0.3.0 does it too.
 
-**How it shows.** On a Btrfs that was made with `--mixed` and that another program has filled, three of four flows are released. Their space stays used, since each segment also has bytes of the fourth.
+**How it shows.** On a Btrfs that was made with `--mixed` and that another program has filled, three of four flows are released. Each segment also has bytes of the fourth. The lone host answers 503, and the space stays used, also 10 s after the disk has room again.
 
-**Cause.** Not traced. Presumably a punch needs room for metadata there.
+**Cause.** Not traced.
 
 **Still open.** No fix was tried.
 
