@@ -15,4 +15,12 @@ To mend: beside such a sender, end the opening in a way that it knows, such as a
 
 **Runs.** 67e4cd11 fails 3 of 3, 2f404a33 2 of 2, all hosts on c847ee3 pass 2 of 2, and `--control` (a new sender) passes 2 of 2.
 
+**Fix.** A receiver that declines a flow again, and has had no terms since the last time, also acknowledges it, with a digest of zero. Only a doubted offer is ever acknowledged so. Those come after
+the verdict, when a sender uses an acknowledgement only to end the offer and to open the source afresh at the next request. A new sender that gets one, because its terms were slow, has been told the same by the refusal.
+
+**Left.** Until the source is put right or the sender is upgraded, reads give `unavailable` where `data_lost` is due, since 0.3.0 tells no terms. `old_sender_never_reports_outgrown_flow_lost.py` shows it. No fix was tried:
+the receiver would have to fetch past the quota, or digest the bytes without saving them.
+
+**Cost.** Such a sender reads its source again for later requests.
+
 **Test.** `tests/faults/stopping/old_sender_never_sends_mended_source.py`.

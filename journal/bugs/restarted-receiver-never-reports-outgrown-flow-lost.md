@@ -16,4 +16,8 @@ To mend: reread the copies that lack a digest when `turn_away_doubted` needs the
 **Runs.** 67e4cd11 fails 3 of 3, 2f404a33 2 of 2, c847ee3 passes (1 run; it lets the refetch pass the quota). So it came with the refusal of doubted flows
 between c847ee3 and 2f404a33, and 043abb17 and de25cd8c leave it. `--control` (no kill) passes 2 of 2.
 
+**Fix.** When a flow can never fit and the sum is still open, the receiver reads again the saved copies that have no digest (`take_missing_digests`).
+
+**Cost.** One reading of each such copy. The read that sets it off still gives `unavailable`.
+
 **Test.** `tests/faults/stopping/restarted_receiver_never_reports_outgrown_flow_lost.py`.

@@ -11,4 +11,8 @@ does not know", and the sender logs "upgrade it". Reads are right: `data_lost`, 
 
 **Runs.** 67e4cd11 fails 2 of 2, 2f404a33 passes 2 of 2, `--control` (a restart with no rollback) passes. c847ee3 has no such message.
 
+**Fix.** A reset of the link takes that host out of `declined` for every source. A receiver that still has no room declines again. Terms that were sent just before the rollback can still be repeated to the next boot, and be warned of once.
+
+**Cost.** After a reset, one more read may give `unavailable` before `data_lost`.
+
 **Test.** `tests/faults/stopping/rolled_back_receiver_is_sent_terms.py`.

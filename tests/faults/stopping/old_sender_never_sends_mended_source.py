@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from c847ee3
 """A lost flow is read again once its source is put right. Sender 0 still runs 0.3.0 ($TAGFLOW_OLD; not with `--control`). Its source is
-replaced by one that passes the quota, and the receiver loses its disk and is read. The first bytes are then put back."""
+replaced by one that passes the quota, and the receiver loses its disk and is read. The first bytes are then put back.
+With `--lost`, reads must give `data_lost` until then."""
 
 import os
 import shutil
@@ -41,6 +41,7 @@ with rig.Cluster(6) as c:
     shutil.rmtree(c.home(1) + "/data")
     c.start(1)
     changed = read_for(3)
+    assert "--lost" not in sys.argv or "data_lost" in changed, changed
     put(GOOD)
     mended = read_for(20)
 rig.finish(

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/storage.md: if a lost flow "can never fit, its sender's digests stand in for the bytes", and a read gives `data_lost`.
 A source of two flows is rewritten so that each fits the quota, and both do not. The receiver loses its disk, and is killed while
 it fetches one of them again (not with `--control`). Reads must come to give `data_lost`, and not `unavailable`."""

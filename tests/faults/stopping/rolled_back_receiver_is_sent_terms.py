@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from c847ee3
 """docs/upgrades.md: an unknown message means that "something new is in use too early". A receiver declines an outgrown source, and is
 then rolled back to 0.3.0 ($TAGFLOW_OLD; with `--control` it only restarts). No host may warn of an unknown message."""

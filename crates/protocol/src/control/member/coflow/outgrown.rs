@@ -5,6 +5,7 @@
 
 use super::Member;
 use super::rivals::choice_that_makes;
+use crate::control::context::Context;
 use crate::control::member::content::term;
 use crate::control::tally::ContentSum;
 use crate::{Digest, FlowId};
@@ -21,6 +22,11 @@ pub enum Prospect {
 impl Member {
     pub fn on_terms(&mut self, terms: Vec<(FlowId, Digest)>) {
         self.room.has_declined = true;
+        if let Some(given_up) = &mut self.given_up {
+            for (flow, _) in &terms {
+                given_up.unanswered.remove(flow);
+            }
+        }
         let known = terms
             .into_iter()
             .filter(|it| self.incoming.contains_key(&it.0));
@@ -47,6 +53,19 @@ impl Member {
             Some(false) if self.incoming.iter().any(is_awaited) => Prospect::Pending,
             Some(false) => Prospect::Lost,
             _ => Prospect::Open,
+        }
+    }
+
+    /// The sum needs every copy's digest, and one that did not arrive within one boot has none.
+    pub(super) fn take_missing_digests(&mut self, cx: &mut Context) {
+        if !matches!(self.content.recorded, Some(ContentSum::Digests(_))) {
+            return;
+        }
+        let saved = (self.incoming.iter()).filter_map(|(&flow, &copy)| Some((flow, copy?)));
+        let mut copies = Vec::from_iter(saved.filter(|(_, copy)| copy.digest().is_none()));
+        copies.sort_unstable_by_key(|it| it.0);
+        for (flow, copy) in copies {
+            self.reread(cx, flow, copy);
         }
     }
 

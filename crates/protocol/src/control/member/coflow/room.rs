@@ -210,6 +210,9 @@ impl Member {
             };
             refused.push((flow, prospect, cause));
         }
+        if joint == Some(Prospect::Open) {
+            self.take_missing_digests(cx);
+        }
         for (flow, prospect, cause) in refused {
             let error = match prospect {
                 Prospect::Lost => self.disproved(cx),
