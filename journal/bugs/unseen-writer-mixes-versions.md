@@ -24,7 +24,7 @@ across retries too, and fails the coflow if they moved. If they did not, the lat
 
 - The call waits for the first pass and a sync, for up to 10 s where it was 1 s. So does a call whose file hangs after it is opened. Past Spark's patience of 5 s, a stage may go by stock shuffle.
 - Each file is opened twice more.
-- If the source is late or misses its call, an append or a touch during the first pass fails the coflow. For extents that have lengths, [an append no longer does](appended-spill-fails-when-call-is-missed.md).
+- If the source is late or misses its call, an append or a touch during the first pass fails the coflow. To excuse appends [gave wrong bytes](appended-spill-fails-when-call-is-missed.md).
 
 On overlayfs, three daemons on one busy machine, two medians each, until the coflow is complete:
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """By docs/sources.md, bytes outside the extents may change at any time, as in a spill file that is appended to. A pause may cost only time.
 
 The daemons are another user than the producer, with no CAP_LEASE. The producer adds a finished extent, and goes on appending. The sender is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of file_system_without_leases_hides_writer.py in which the writer also appends, past an extent that has a length. It needs root."""
 
 import runpy

@@ -23,11 +23,6 @@ impl Sight {
             contents: (meta.len(), meta.mtime(), meta.mtime_nsec()),
         }
     }
-
-    /// Whether the file is `now` as it was, or longer if it `may_grow`.
-    pub fn stands(self, now: Self, may_grow: bool) -> bool {
-        self == now || (may_grow && self.file == now.file && self.contents.0 < now.contents.0)
-    }
 }
 
 /// By a hash of the path, how a source's files that can hide a writer were first found. They last
@@ -49,8 +44,8 @@ impl Sights {
     }
 
     /// Whether a file that is `now` found so has been written to in place.
-    pub fn has_moved(&self, file: &Pinned, now: Sight, may_grow: bool) -> bool {
+    pub fn has_moved(&self, file: &Pinned, now: Sight) -> bool {
         let first = self.0.get(&file.state().path);
-        first.is_some_and(|first| first.file == now.file && !first.stands(now, may_grow))
+        first.is_some_and(|first| first.file == now.file && first.contents != now.contents)
     }
 }
