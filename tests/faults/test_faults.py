@@ -27,9 +27,10 @@ def case(script):
 @pytest.mark.parametrize("script", [case(p) for p in sorted(HERE.glob("*/*.py"))])
 def test_fault(script):
     env = {**os.environ, "PYTHONPATH": str(HERE)}
-    if old := re.search(r"^# Upgrades from (\w+)$", script.read_text(), re.MULTILINE):
-        built = subprocess.check_output([HERE / "release", old[1]], text=True)
-        env["TAGFLOW_OLD"] = built.strip()
+    for mark, name in (("Upgrades from", "OLD"), ("By way of", "MIDDLE")):
+        if old := re.search(rf"^# {mark} (\w+)$", script.read_text(), re.MULTILINE):
+            built = subprocess.check_output([HERE / "release", old[1]], text=True)
+            env[f"TAGFLOW_{name}"] = built.strip()
     with tempfile.TemporaryDirectory() as env["TMPDIR"]:
         command = [HERE / "isolate", script]
         subprocess.run(command, cwd=ROOT, env=env, timeout=SECONDS, check=True)
