@@ -254,8 +254,7 @@ class Client:
             # A read past the end is refused once it has renewed the lease.
             # Unlike a status, it seldom leaves the host, and counts for an operator too.
             path = _path(coflow, f"/flows/{batch}/{index}?offset={2**64 - 1}")
-            with self._exchange("GET", path, None, _RENEWAL_SECONDS):
-                pass
+            _http.touch(self._endpoint, self._headers, path, _RENEWAL_SECONDS)
 
         key = (self._endpoint, *self._headers.values(), coflow)
         with closing(pieces), closing(Hold(key, renew)) as hold:

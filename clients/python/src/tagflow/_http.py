@@ -2,7 +2,9 @@
 
 import http.client
 import json
+import os
 import socket
+import struct
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 
@@ -12,6 +14,7 @@ from ._types import Problem, from_json
 # A socket refuses a timeout of centuries.
 _LONGEST_TIMEOUT_SECONDS = 1e6
 _CONNECT_SECONDS = 10.0
+_NO_LINGER = struct.pack("ii", 1, 0)
 # A call that waits sends nothing, so only probes find that the daemon's machine has died.
 _TCP_OPTIONS = {
     "TCP_KEEPIDLE": 10,
@@ -44,6 +47,50 @@ class _Connection(http.client.HTTPConnection):
             self.sock = socket.socket(socket.AF_UNIX)
             self.sock.settimeout(self.timeout)
             self.sock.connect(self.endpoint)
+
+
+class _BriefConnection(_Connection):
+    """Leaves nothing behind once it has ended, so that many can be made each second."""
+
+    last_fork = object()
+    _copy: socket.socket | None = None
+
+    @classmethod
+    def note_fork(cls) -> None:
+        cls.last_fork = object()
+
+    def connect(self) -> None:
+        self._fork_before = self.last_fork
+        super().connect()
+        # It closes with a reset. An orderly close would keep its port for a minute.
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+        self._copy = self.sock.dup()
+
+    def end(self) -> None:
+        if self._copy:
+            with self._copy, suppress(OSError):
+                # A child's descriptor would keep it open, and with it the lease.
+                if self.last_fork is not self._fork_before:
+                    self._copy.shutdown(socket.SHUT_RDWR)
+
+
+# Not every system can fork.
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(
+        before=_BriefConnection.note_fork, after_in_parent=_BriefConnection.note_fork
+    )
+
+
+def touch(
+    endpoint: str, headers: dict[str, str | bytes], path: str, timeout: float
+) -> None:
+    """A `GET` whose answer is of no interest, for a thread that repeats it often."""
+    brief = _BriefConnection(endpoint, timeout)
+    try:
+        with exchange(brief, headers, "GET", path, None):
+            pass
+    finally:
+        brief.end()
 
 
 def connection(endpoint: str, timeout: float) -> _Connection:

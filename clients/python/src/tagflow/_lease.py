@@ -29,21 +29,31 @@ class _Renewal:
 _RENEWALS: weakref.WeakValueDictionary[Hashable, _Renewal] = (
     weakref.WeakValueDictionary()
 )
+# Those whose readers have outlasted a pause, and so make calls.
+_CALLING: weakref.WeakSet[_Renewal] = weakref.WeakSet()
 
 
 def _repeat(wanted: weakref.ref[_Renewal]) -> None:
     # It outlives its readers for one pause, so that a run of short reads starts few threads.
     while renewal := wanted():
-        time.sleep(max(_PAUSE_SECONDS, len(_RENEWALS) / _MOST_CALLS_A_SECOND))
-        renew = renewal.renew
+        time.sleep(_PAUSE_SECONDS)
         del renewal
-        if wanted() is None:
+        if (renewal := wanted()) is None:
             return
+        _CALLING.add(renewal)
+        renew = renewal.renew
+        # From here a finished read is forgotten at once, and slows no other's renewals.
+        del renewal
         try:
             renew()
         except TagflowError as error:
             if isinstance(error, RefusedError) and error.problem.code == "released":
                 return
+        time.sleep(max(len(_CALLING) / _MOST_CALLS_A_SECOND - _PAUSE_SECONDS, 0))
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_CALLING.clear)
 
 
 class Hold:
