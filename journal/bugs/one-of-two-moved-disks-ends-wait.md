@@ -6,6 +6,9 @@
 
 **Cause.** Any carried journal that was not itself waiting ends every wait.
 
-**Still open.** A copy could end only the waits for its own tag and those of [its `took-` files](twice-moved-journal-is-awaited.md). That was not tried. Journals that were copied by hand have no tag, and earlier builds left no such files, so both would wait for ever.
+**Fix.** A copy ends only the waits for its own tag and for those of [its `took-` files](twice-moved-journal-is-awaited.md).
 
-**Test.** `one_of_two_moved_disks_ends_wait.py`, which is expected to fail.
+**Cost.** A journal that went on in another directory with no `took-` file does not end the wait when it is moved back. That is one that was copied by hand, or taken up by a development build from before those files.
+The host then answers `unavailable` until the operator removes the `stopped-` file. 0.3.0 leaves no such file, so an upgrade does not wait.
+
+**Test.** `one_of_two_moved_disks_ends_wait.py`, which gives `not_found` without the fix.

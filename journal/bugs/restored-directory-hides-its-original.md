@@ -12,6 +12,12 @@
 
 **Cost.** That start begins a new life, and reads each journal.
 
-**Still open.** A host of several disks that runs on copies of them all, and then on some copies and some originals, has as many directories as before. The originals' journals are overwritten. One whose count is from an earlier start could be read as returned too, which was not tried: a crash during a start leaves the same.
+**A mix of copies and originals.** A host of several disks that runs on copies of them all, and then on some copies and some originals, has as many directories as before. The originals' journals were overwritten.
+A start adds `LEAP` to the count and keeps its remainder, so a journal that merely lags never has a greater remainder than the latest. One that has is now read as returned.
 
-**Tests.** `restored_directory_hides_its_original.py`, and `copy_of_one_disk_hides_originals.py`, which is expected to fail.
+**What failed.** To read every journal from an earlier start as returned. A crash during a start leaves the same, so plain crashes made spares, and both seeded tests in `crashes.rs` failed.
+
+**Still open.** If the side with more starts has also recorded as many changes, or both have had as many starts, the counts are those of a lagging copy, and the other side's journal is overwritten.
+To tell them apart, each journal would have to name the starts that it descends from, and how far each had come. That adds to the format, and was not tried.
+
+**Tests.** `restored_directory_hides_its_original.py`, `copy_of_one_disk_hides_originals.py`, and `busy_copy_of_one_disk_hides_originals.py`, which is expected to fail.

@@ -149,21 +149,23 @@ pub fn others(
     Ok(others)
 }
 
+/// Whether the journal of the stop with this `tag` is among these `files`, or has gone on in one that is.
+fn has_journal(files: &[String], tag: &str) -> bool {
+    let took = format!("{TOOK_PREFIX}{tag}");
+    (files.iter()).any(|it| it.strip_prefix(PREFIX).unwrap_or(it) == took)
+        || copies(files).any(|copy| tags(&copy).next() == Some(tag))
+}
+
 /// The file that shows that a journal was taken from one of these disks that is among the latest, or
 /// from one where that went on, and is on none of them.
 pub fn taken_away<'a>(disks: impl Iterator<Item = (&'a dyn Disk, bool)>) -> Option<String> {
     let listed = disks.map(|(disk, is_latest)| (disk, disk.list().unwrap_or_default(), is_latest));
     let (mut due, mut rest): (Vec<_>, Vec<_>) = listed.partition(|it| it.2);
-    let is_fresh = |copy: Names| tags(&copy).count() == 1;
-    if (due.iter().chain(&rest)).any(|(_, files, _)| copies(files).any(is_fresh)) {
-        return None;
-    }
     let mut next = 0;
     while let Some((disk, files, _)) = due.get(next).cloned() {
         for tag in stops(&files) {
-            let took = format!("{TOOK_PREFIX}{tag}");
-            due.extend(rest.extract_if(.., |(_, files, _)| files.contains(&took)));
-            if !due.iter().any(|(_, files, _)| files.contains(&took)) {
+            due.extend(rest.extract_if(.., |(_, files, _)| has_journal(files, tag)));
+            if !due.iter().any(|(_, files, _)| has_journal(files, tag)) {
                 return Some(format!("{}/{STOP_PREFIX}{tag}", disk.name()));
             }
         }

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """storage.md: "Disks may leave and return in any order".
 
 A host's two directories are copied, and it saves more flows. It then runs on the copies, on one copy and one original, and on the originals.
-Those flows must be read. With --control the copy and the original are never mixed."""
+Those flows must be read. With --control the copy and the original are never mixed. With --busy it saves more on the copies than the originals have."""
 
 import shutil
 import sys
@@ -17,6 +16,8 @@ with Cluster(1) as c:
         shutil.copytree(f"{c.home(0)}/{name}", f"{c.home(0)}/{name}-copy")
     saved = [c.save(0, 0, 100_000) for _ in range(4)]
     c.stop(0), c.start_on("a-copy", "b-copy")
+    for _ in range(12 * ("--busy" in sys.argv)):
+        c.save(0, 0, 100_000)
     if "--control" not in sys.argv:
         c.stop(0), c.start_on("a-copy", "b")
     c.stop(0), c.start_on("a", "b")
