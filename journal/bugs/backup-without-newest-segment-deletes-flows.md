@@ -8,6 +8,9 @@
 
 **Still open.** Only a note for every commit could tell the two apart, which puts a file's creation on the path of every verdict. That was [weighed and dropped](backup-over-lone-host-deletes-segments.md), and not tried.
 
+**What failed.** To doubt the journal at every start that finds frames which it lacks. The script then passes, and the bytes are kept. But plain crashes under load leave such frames too, and both seeded tests in `crashes.rs` failed.
+Each such crash would leave spares, and have the host doubt its records of those coflows. That was undone.
+
 **Wrong guess.** The script first looked for the flow's first bytes, and passed. They share a block with the frame's header, which is not punched.
 
 **Test.** `backup_without_newest_segment_deletes_flows.py`, which is expected to fail.
