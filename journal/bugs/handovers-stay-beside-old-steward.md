@@ -6,4 +6,8 @@
 
 **Cause.** A receiver counts its sum until it hears that the register has it. Only this release's steward tells it, and it never asks.
 
-**Test.** `tests/faults/stopping/handovers_stay_beside_old_steward.py`, which is expected to fail.
+**Fix.** While its sum is unrecorded, a receiver sends the steward a `Fetch` of no flows now and then. Both releases answer that with the verdict, which has the recorded sum.
+
+**Cost.** One question and one order for each such coflow and receiver, at the interval of repeated fetches, until the sum is recorded.
+
+**Test.** `tests/faults/stopping/handovers_stay_beside_old_steward.py`, which fails without the fix.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from 770b50c
 # By way of c847ee3
 """upgrades.md: after each host, "wait ... for `tagflow_handovers_left` to be 0".

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """security.md: the `former` line "is useless once the list is out". A host that was replaced long ago is a host like any other.
 
 Host 2 of three is replaced, and that ends. Later host 1 is down, and host 2 gets an empty disk. It must rejoin, as any other host would.
-With --control its `former` line is deleted first."""
+With --control its `former` line is deleted first. With --restart host 0 restarts meanwhile."""
 
 import shutil
 import subprocess
@@ -35,8 +34,12 @@ with Cluster(3) as c:
     shutil.rmtree(c.home(2) + "/data")
     if "--control" in sys.argv:
         subprocess.run("sed -i /^former/d %s/*.key" % c.home(2), shell=True, check=True)
+    if "--restart" in sys.argv:
+        c.kill(0)
+        c.start(0)
     c.start(2)
     time.sleep(8)
+    assert c.call(2, "GET", "/v1/host")[1]["peers_connected"], "host 2 makes no session"
     url = "/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"]
     c.call(0, "PUT", url, {"flows": [{"from": 0, "to": 2, "path": c.file("a", b"a")}]})
     end = c.outcome(0, url, 5)

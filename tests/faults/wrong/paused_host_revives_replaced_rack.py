@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""CHANGELOG.md: "A host that is replaced while its old machine runs gives no coflow two verdicts."
+"""CHANGELOG.md: a rack that is replaced while its old machines run gives no coflow two verdicts.
 
-Rack r2 of three is replaced, and its old machines run. Host 0 is paused meanwhile and misses the list. The vigil ends, as three hosts are no quorum.
-But host 1, which has the new list, votes for host 0 too. When hosts 0 and 1 and the old machines are cut off, each side has four keepers.
+Rack r2 of three is replaced, and its old machines run. Host 0 is paused meanwhile and misses the list. Those three are no quorum.
+But host 1, which has the new list, votes for host 0 too. When hosts 0 and 1 and the old machines are cut off, each side would have four keepers.
+The new machines must join once host 0 has the list. With --in-turn they are replaced one by one.
 With --control the old machines are stopped first. Needs root and nft."""
 
 import os
@@ -99,10 +99,19 @@ with Cluster(6) as c, ThreadPoolExecutor(12) as pool:
         for host in REPLACED:
             c.kill(host)
     c.daemons[0].send_signal(signal.SIGSTOP)
-    init([0, 1, 2, 3, 104, 105], "--replace-rack", "r2")
-    roll_out([1, 2, 3])
-    for host in REPLACED:
-        install(host + NEW)
+    if "--in-turn" in sys.argv:
+        init([0, 1, 2, 3, 104, 5], "--replace", "4")
+        roll_out([1, 2, 3])
+        install(104)
+        time.sleep(10)
+        init([0, 1, 2, 3, 104, 105], "--replace", "5")
+        roll_out([1, 2, 3, 104])
+        install(105)
+    else:
+        init([0, 1, 2, 3, 104, 105], "--replace-rack", "r2")
+        roll_out([1, 2, 3])
+        for host in REPLACED:
+            install(host + NEW)
     time.sleep(10)
     cut([2, 3, 104, 105], [0, 1, 4, 5])
     c.daemons[0].send_signal(signal.SIGCONT)
@@ -115,4 +124,12 @@ with Cluster(6) as c, ThreadPoolExecutor(12) as pool:
         return near, c.outcome(0, url, 0)
 
     seen = Counter(pool.map(decide, urls))
+
+    run("nft", "delete table ip cut")
+    roll_out([0])
+    time.sleep(8)
+    for host in REPLACED:
+        url = open_coflow(host + NEW, host)
+        c.call(2, "POST", url + "/cancel")
+        assert c.outcome(host + NEW, url, 20) == "cancelled"
 finish(("complete", "cancelled") not in seen, "hosts 2 and 0 say %s" % dict(seen))

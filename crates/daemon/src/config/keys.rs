@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::agreement::{self, X25519};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid, getgroups};
+use tagflow_protocol::HostId;
 
 use super::files;
 
@@ -84,10 +85,14 @@ pub struct PrivateKeys {
     own: Vec<PrivateKey>,
     /// Those of the machines that this one replaces, latest first. They make no session.
     former: Vec<PrivateKey>,
+    /// The hosts that were replaced together with this one.
+    pub(crate) mates: Vec<HostId>,
 }
 
 /// Begins the line of a former key.
 const FORMER: &str = "former ";
+/// Of the file beside the keys that lists their mates. 0.3.0 would refuse such a line in the key file.
+const MATES: &str = "mates";
 /// A replacement may itself be replaced before its line has reached every host.
 const MOST_FORMER: usize = 2;
 /// The bits of mode that a key file of root's must not have.
@@ -108,8 +113,8 @@ impl From<[PrivateKey; 2]> for PrivateKeys {
 
 impl PrivateKeys {
     pub(crate) fn new(own: Vec<PrivateKey>) -> Self {
-        let former = Vec::new();
-        Self { own, former }
+        let (former, mates) = Default::default();
+        Self { own, former, mates }
     }
 
     /// The keys of a machine that replaces this one, which is `listed` under one of them.
@@ -155,7 +160,23 @@ impl PrivateKeys {
             matches!(keys.own.len(), 1 | 2),
             "{name} must hold one key, or two on a line each"
         );
+        let mates = path.with_extension(MATES);
+        if !keys.former.is_empty() && mates.exists() {
+            let text = super::read_text(&mates)?;
+            let hosts: Result<_, _> = text.split_whitespace().map(str::parse).collect();
+            keys.mates = hosts.with_context(|| mates.display().to_string())?;
+        }
         Ok(keys)
+    }
+
+    /// Records beside a key file which other hosts are replaced with its own.
+    pub(crate) fn replace_mates(&self, path: &Path) -> Result<()> {
+        let path = path.with_extension(MATES);
+        if self.mates.is_empty() && !path.exists() {
+            return Ok(());
+        }
+        let lines = self.mates.iter().map(|host| format!("{host}\n"));
+        files::replace(&path, &String::from_iter(lines), |_| 0o644)
     }
 
     pub(crate) fn replace_file(&self, path: &Path) -> Result<()> {

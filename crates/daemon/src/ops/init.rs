@@ -253,11 +253,13 @@ fn replace(
             moves.push((path, entry.address, address));
             (entry.address, entry.key) = (address, private.public());
         }
+        own.mates = Vec::from_iter(hosts.iter().map(|it| it.0).filter(|&mate| mate != host));
         keys.push((key_path, own));
     }
     let list = list_text(&entries, racks);
     list.parse::<HostList>().context("the new host list")?;
     for (path, own) in keys {
+        own.replace_mates(&path)?;
         own.replace_file(&path)?;
     }
     for (path, from, to) in moves {

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::{Header, Kind};
@@ -41,6 +41,8 @@ const MAX_HELD_IN_ALL: usize = 32_768;
 const HOLD: Nanos = 2 * SECOND;
 /// The most handshakes a second that unauthenticated datagrams can make this host compute.
 const HANDSHAKES_PER_S: u32 = 4_000;
+/// Hosts in one complaint.
+const MOST_NAMED: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SealingCounters {
@@ -92,6 +94,8 @@ pub struct Peers {
     counters: SealingCounters,
     refusals: Refusals,
     succession: Succession,
+    /// Peers that have had a session since this start, under their present lines.
+    met: FxHashSet<HostId>,
     /// Peers that have just shown that they run, though one of the two has the other's old line.
     awaiting_list: Vec<HostId>,
     is_unheard: bool,
@@ -104,6 +108,7 @@ impl Peers {
         Self {
             settings,
             succession: Succession::new(host, &keys),
+            met: FxHashSet::default(),
             awaiting_list: Vec::new(),
             is_unheard: false,
             identity: settings.identity(keys, &hosts),
@@ -134,6 +139,7 @@ impl Peers {
         (self.peers.values_mut()).for_each(|peer| peer.initiation = None);
         let old = std::mem::replace(&mut self.hosts, hosts.clone());
         self.retain(|host, _| old.get(host) == hosts.get(host));
+        self.met.retain(|&host| old.get(host) == hosts.get(host));
     }
 
     pub fn counters(&self) -> SealingCounters {
@@ -149,12 +155,15 @@ impl Peers {
     /// Says why, if handshakes with some peers keep failing.
     pub fn complaint(&self, now: Nanos) -> Option<String> {
         if let Some(vigil) = &self.succession.vigil
-            && let [first, others @ ..] = &vigil.awaited(&self.hosts)[..]
+            && let awaited = vigil.awaited(&self.hosts)
+            && !awaited.is_empty()
         {
+            let (count, first) = (awaited.len(), &awaited[..awaited.len().min(MOST_NAMED)]);
             return Some(format!(
-                "this machine replaces another, which host {first} and {} more may still list. \
-                 Roll out the host list, and start, replace or remove hosts that are down",
-                others.len()
+                "this machine replaces another, which {count} hosts may still list, among them \
+                 {first:?}. Roll out the host list, and start, replace or remove hosts that are \
+                 down. If every host has had that list, delete the key file's `former` lines and \
+                 restart"
             ));
         }
         let mut refused = self.refusals.current(now);
@@ -371,10 +380,15 @@ impl Peers {
     }
 
     fn handle_notice(&mut self, now: Nanos, header: Header, notice: &[u8]) -> Option<()> {
-        let (from, is_new) = (header.from, self.succession.vigil.is_some());
+        let from = header.from;
+        let payload = match self.succession.vigil {
+            Some(_) => succession::IS_NEW,
+            None if self.met.contains(&from) => succession::HAS_MET,
+            None => &[],
+        };
         let entry = *self.hosts.get(from)?;
         self.spend_budget(now).then_some(())?;
-        let answer = succession::answer(&self.identity, &entry, notice, is_new)?;
+        let answer = succession::answer(&self.identity, &entry, notice, payload)?;
         self.ready.push_back(answer);
         self.awaiting_list.push(from);
         if header.session != succession::BY_OWN_KEY {
@@ -435,6 +449,7 @@ impl Peers {
         self.counters.handshakes += 1;
         let to = session.peer;
         self.refusals.clear(to);
+        self.met.insert(to);
         let peer = self.peers.entry(to).or_default();
         if peer.sessions.len() == MAX_SESSIONS {
             let oldest = peer.sessions.remove(0);

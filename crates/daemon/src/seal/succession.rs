@@ -25,6 +25,9 @@ const QUICK_TURN: Nanos = 2 * MILLISECOND;
 /// In a notice's header, in place of a session: which key it is made with.
 const BY_FORMER_KEY: u32 = 0;
 pub const BY_OWN_KEY: u32 = 1;
+/// In an answer: its sender keeps a vigil too, or has had a session with the key that it lists.
+pub const IS_NEW: &[u8] = &[1];
+pub const HAS_MET: &[u8] = &[2];
 
 pub struct Succession {
     /// When the next notice is to be sent.
@@ -42,7 +45,10 @@ impl Succession {
     pub fn new(host: HostId, keys: &PrivateKeys) -> Self {
         Self {
             due: keys.former().first().map(|_| 0),
-            vigil: keys.former().first().map(|_| Vigil::new(host)),
+            vigil: keys
+                .former()
+                .first()
+                .map(|_| Vigil::new(host, keys.mates.clone())),
             next: 0,
             unanswered_rounds: 0,
             sent: FxHashMap::default(),
@@ -121,6 +127,10 @@ impl Succession {
             return false;
         };
         self.unanswered_rounds = 0;
+        if by == BY_OWN_KEY && payload == HAS_MET {
+            // Its vigil ended before this start, on a disk that it has lost.
+            self.vigil = None;
+        }
         if let Some(vigil) = &mut self.vigil {
             let stance = match by {
                 BY_OWN_KEY if payload.is_empty() => Stance::ListsNew,
@@ -134,17 +144,15 @@ impl Succession {
 }
 
 /// The answer to a notice that is made with the key that this host lists, and where to send it.
-/// It has a byte if this host `is_new` itself.
 pub fn answer(
     own: &Identity,
     peer: &HostEntry,
     notice: &[u8],
-    is_new: bool,
+    payload: &[u8],
 ) -> Option<(SocketAddr, Message)> {
     own.keys.iter().find_map(|key| {
         let mut state = begin(key, peer, &notice[..HEADER_BYTES], false)?;
         let address = String::from_utf8(read_message(&mut state, notice)?).ok()?;
-        let payload: &[u8] = if is_new { &[1] } else { &[] };
         let answer = write_message(&mut state, &own.header(peer, Kind::Noted, 0), payload)?;
         Some((address.parse().ok()?, answer))
     })

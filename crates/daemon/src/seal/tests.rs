@@ -185,6 +185,59 @@ fn only_the_listed_key_announces_a_replacement_and_it_makes_no_session() {
     }
 }
 
+/// Starts host 1 on an empty disk, with key 2 in place of `former`, and lets its vigil run.
+/// Returns whether anything was sent to it.
+fn keep_vigil(pair: &mut Pair, former: u16) -> bool {
+    let keys = PrivateKeys::from(key(former)).succeeded_by(key(2), key(former).public());
+    let settings = Settings::new(1, DATAGRAM_BYTES, 1_000_000);
+    pair.hosts[1] = Peers::new(settings, keys, hosts([0, 2]), pair.recorded.len() as u32);
+    pair.recorded.clear();
+    for _ in 0..240 {
+        pair.now += SECOND / 4;
+        pair.hosts[1].announce(pair.now, 60 * SECOND, || true);
+        pair.settle();
+    }
+    assert!(!pair.recorded.is_empty());
+    pair.recorded.iter().any(|(to, _)| *to == 1)
+}
+
+#[test]
+fn in_a_vigil_a_wrong_former_key_gets_no_answer_and_no_session_is_made() {
+    for former in [1, 7] {
+        let mut pair = Pair::new(1_000);
+        // A session with the old machine says nothing for the new one.
+        assert!(pair.say(0, b"hello"));
+        assert_eq!(keep_vigil(&mut pair, former), former == 1);
+        assert_eq!(pair.hosts[0].poll_awaiting_list().is_some(), former == 1);
+        assert!(!pair.say(0, b"hello") && !pair.say(1, b"hello"));
+
+        // Even a peer that lists it gets none, until it has answered a notice.
+        pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
+        assert!(!pair.say(0, b"hello") && !pair.say(1, b"hello"));
+        assert!(pair.hosts.iter().all(|host| host.counters().peers == 0));
+    }
+}
+
+#[test]
+fn only_a_session_under_its_own_key_spares_a_replacement_the_vigil() {
+    for has_met in [false, true] {
+        let mut pair = Pair::new(1_000);
+        assert!(pair.say(0, b"to the old machine"));
+        pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
+        if has_met {
+            keep_vigil(&mut pair, 1);
+            assert!(pair.say(1, b"hello"));
+        }
+        let keys = PrivateKeys::from(key(1)).succeeded_by(key(2), key(1).public());
+        let settings = Settings::new(1, DATAGRAM_BYTES, 1_000_000);
+        pair.hosts[1] = Peers::new(settings, keys, hosts([0, 2]), 99);
+        // The vigil's own rule is only applied at the end of a round.
+        pair.hosts[1].announce(0, 60 * SECOND, || true);
+        pair.settle();
+        assert_eq!(pair.say(1, b"again"), has_met);
+    }
+}
+
 #[test]
 fn hosts_that_greet_each_other_at_once_both_get_through() {
     let mut pair = Pair::new(1_000);

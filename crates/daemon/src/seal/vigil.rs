@@ -22,6 +22,8 @@ pub enum Stance {
 
 pub struct Vigil {
     own: HostId,
+    /// The hosts that are replaced together with this one.
+    mates: Vec<HostId>,
     stances: BTreeMap<HostId, Stance>,
     /// Of notices.
     pub rounds: u64,
@@ -31,9 +33,10 @@ impl Vigil {
     /// Silence means nothing before so many rounds.
     const FEWEST_ROUNDS: u64 = 3;
 
-    pub fn new(own: HostId) -> Self {
+    pub fn new(own: HostId, mates: Vec<HostId>) -> Self {
         Self {
             own,
+            mates,
             stances: [(own, Stance::IsNew)].into(),
             rounds: 0,
         }
@@ -43,16 +46,21 @@ impl Vigil {
         self.stances.insert(peer, stance);
     }
 
-    /// The hosts that are not known to have shut the old machine out.
+    /// The hosts that are not known to have shut the old machine out, with its mates last.
     pub fn awaited(&self, hosts: &HostList) -> Vec<HostId> {
         let is_awaited = |host: &HostId| {
             *host != self.own && matches!(self.stances.get(host), None | Some(Stance::ListsOld(_)))
         };
-        hosts.ids().iter().copied().filter(is_awaited).collect()
+        let mut awaited = Vec::from_iter(hosts.ids().iter().copied().filter(is_awaited));
+        awaited.sort_by_key(|host| self.mates.contains(host));
+        awaited
     }
 
     /// A host with the old list would relay for the old machine, so it is awaited while it is live.
     /// Silent ones may be cut off together with the old machines, and must be too few for a quorum.
+    ///
+    /// A silent one may also return as a steward, with votes from old machines and from hosts with the
+    /// new list. Two quorums share two keepers, so that is safe only if one host is replaced.
     pub fn is_over(&self, now: Nanos, hosts: &HostList, host_timeout: Nanos) -> bool {
         let stance = |host: &HostId| self.stances.get(host).copied();
         let is_live =
@@ -61,6 +69,7 @@ impl Vigil {
         awaited.is_empty()
             || (self.rounds >= Self::FEWEST_ROUNDS
                 && !awaited.iter().any(is_live)
+                && (self.mates.is_empty() || awaited.iter().all(|it| self.mates.contains(it)))
                 && !could_be_quorum(hosts.ids(), hosts.racks(), |host| {
                     stance(host) != Some(Stance::ListsNew)
                 }))
@@ -77,18 +86,33 @@ mod tests {
 
     /// Host 0 has heard so much of the others, with a host timeout of 10.
     fn is_over(now: Nanos, others: &[Option<Stance>]) -> bool {
+        is_over_with(&[], now, others)
+    }
+
+    fn is_over_with(mates: &[HostId], now: Nanos, others: &[Option<Stance>]) -> bool {
         let line = |host| HostEntry {
             host,
             address: SocketAddr::from(([127, 0, 0, 1], 1 + host)),
             key: PrivateKey::generate().public(),
         };
         let lines = (0..=others.len() as HostId).map(|host| format!("{}\n", line(host)));
-        let mut vigil = Vigil::new(0);
+        let mut vigil = Vigil::new(0, mates.into());
         vigil.rounds = Vigil::FEWEST_ROUNDS;
         for (host, stance) in (1..).zip(others) {
             stance.inspect(|&stance| vigil.note(host, stance));
         }
         vigil.is_over(now, &String::from_iter(lines).parse().unwrap(), 10)
+    }
+
+    #[test]
+    fn one_of_several_waits_for_every_host_but_its_mates() {
+        let yes = Some(ListsNew);
+        for mate in [None, Some(IsNew), yes] {
+            assert!(is_over_with(&[1], 99, &[mate, yes, yes, yes, yes]));
+            for other in [None, Some(ListsOld(0))] {
+                assert!(!is_over_with(&[1], 99, &[mate, yes, yes, yes, other]));
+            }
+        }
     }
 
     #[test]
