@@ -16,3 +16,4 @@ and a small coflow beside them took up to 0.3 and 1.9 s.
 
 **Test.** `second_batch_of_open_file_stalls_sender.py`. The tester's script had limits in seconds, which load could pass, so this one has 4,000 files and compares the sender's CPU for the two batches.
 Before the fix it gave `source_changed`, with 32 and 584 ticks. Now it completes, with 48 and 72.
+Its first limit, ten times the first batch plus 50 ticks, let the unfixed `67e4cd11` pass once in 9 runs, as the tester of declined flows found. It is now five times plus 50.

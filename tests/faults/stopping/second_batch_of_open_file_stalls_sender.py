@@ -2,7 +2,7 @@
 """By docs/sources.md, a finished file that stays open is sent, and a large manifest holds up no other coflow. No fault, and no byte changes.
 
 Each of two batches has one extent from each of 4,000 files that stay open. With --one they are extents of one file, listed from last to first, and with
---preallocated each is written just before its batch. The second batch has both checked, which must not cost the sender ten times the CPU of the first."""
+--preallocated each is written just before its batch. The second batch has both checked, which must not cost the sender five times the CPU of the first."""
 
 import os
 import resource
@@ -51,7 +51,7 @@ with Cluster(3) as c:
     end, read = c.outcome(2, url, 90), c.check(1, url, DATA)
     first, second = ticks[1] - ticks[0], user_ticks() - ticks[1]
 finish(
-    (end, read) == ("complete", "ok") and second < 10 * first + 50,
+    (end, read) == ("complete", "ok") and second < 5 * first + 50,
     "the coflow is %s, a read gives %s, and its batches took %d and %d ticks"
     % (end, read, first, second),
 )

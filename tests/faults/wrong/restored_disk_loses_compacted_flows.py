@@ -3,7 +3,8 @@
 
 A host with two disks saves small flows between larger ones, and is backed up. The larger are released, so the small ones are compacted.
 The disk that they went to dies, and its backup is restored to a new one. The flows that this has must be read, also after a restart.
-With --running it is restored while the daemon runs, and with --control nothing is released."""
+With --running it is restored while the daemon runs, and with --control nothing is released.
+With --empty the host is first started on an empty replacement, and with --added the start that has the backup has a new third disk."""
 
 import os
 import shutil
@@ -50,8 +51,13 @@ with Cluster(1) as c:
     held = b"".join(it.read_bytes() for it in (backup / disk.name).glob("segment-*"))
     kept = [flow for flow in kept if flow[1] in held]
     assert kept
+    if {"--empty", "--added"} & set(sys.argv):
+        kept = kept[:5]  # Each read that fails may first wait for the call's timeout.
     if "--running" not in sys.argv:
         c.kill(0)
+    if "--empty" in sys.argv:
+        shutil.rmtree(disk)
+        c.start(0), time.sleep(1), c.stop(0)
     os.rename(disk, home / "dead")
     os.rename(backup / disk.name, disk)
     shutil.rmtree(home / "dead")
@@ -60,7 +66,7 @@ with Cluster(1) as c:
             c.save(0, 0, 1_000)
         time.sleep(4)
     else:
-        c.start(0)
+        c.start_on(*("abn" if "--added" in sys.argv else "ab"))
     got = [c.check(0, *flow) for flow in kept]
     c.stop(0), c.start(0)
     got += [c.check(0, *flow) for flow in kept]
