@@ -8,12 +8,11 @@ With --apart, host 0 is cut off from the new machine too, before that starts. Wi
 With --rack it is `--replace-rack` among six hosts in three racks. With --control the old machines are stopped first. Needs root and nft."""
 
 import os
-import shutil
-import subprocess
 import sys
 import time
 
-from rig import BINARY, Cluster, finish
+from machines import NEW, Machines, addresses, run
+from rig import finish
 
 if "FAULT_ISOLATED" not in os.environ:
     os.execvpe(
@@ -24,58 +23,7 @@ if "FAULT_ISOLATED" not in os.environ:
 
 SIZE = 2 if "--rack" in sys.argv else 1
 LATE, EARLY, REPLACED = (range(rack * SIZE, (rack + 1) * SIZE) for rack in range(3))
-# The number by which the rig knows a replacement's machine is so much higher.
-NEW = 100
 APART = "--apart" in sys.argv
-
-
-def run(*command):
-    subprocess.run(command, check=True, capture_output=True)
-
-
-def init(machines, *flags):
-    with open(c.dir + "/addresses", "w") as out:
-        for host, machine in enumerate(machines):
-            rack = " rack=r%d" % (host // SIZE) if SIZE > 1 else ""
-            out.write("127.0.1.%d%s\n" % (machine + 1, rack))
-    run(
-        *(BINARY, "init", c.dir + "/addresses", "--dir", c.dir + "/master"),
-        *("--root", c.root, "--gbps", "1", "--in-place", *flags),
-    )
-
-
-def give_list(machine):
-    shutil.copy(c.dir + "/master/hosts.txt", c.home(machine))
-
-
-def install(machine):
-    shutil.copytree("%s/master/host-%d" % (c.dir, machine % NEW), c.home(machine))
-    path = c.home(machine) + "/tagflow.toml"
-    text = open(path).read().replace("../hosts.txt", "hosts.txt")
-    text = text.replace("call_timeout_ms = 20000", "call_timeout_ms = 8000")
-    with open(path, "w") as out:
-        out.write(text.replace("realtime = true", "realtime = false"))
-    give_list(machine)
-    c.start(machine)
-
-
-def roll_out(machines):
-    for machine in machines:
-        give_list(machine)
-        assert c.call(machine, "POST", "/v1/host/reload")[0] == 204
-
-
-def open_coflow(host, number=None):
-    url = "/v1/coflows/" + c.call(host, "POST", "/v1/ids")[1]["id"]
-    number = host if number is None else number
-    flow = {"from": number, "to": number, "path": c.file(url[-12:], b"saved")}
-    c.call(host, "PUT", url, {"open": True})
-    c.call(host, "PUT", url + "/batches/0", {"flows": [flow]})
-    return url
-
-
-def addresses(hosts):
-    return "{ %s }" % ", ".join("127.0.1.%d" % (host + 1) for host in hosts)
 
 
 def cut(hosts):
@@ -87,24 +35,24 @@ def cut(hosts):
 
 
 run("ip", "link", "set", "lo", "up")
-with Cluster(3 * SIZE) as c:
-    init(range(c.count))
+with Machines(SIZE) as c:
+    c.write_files(range(c.count))
     for host in range(c.count):
-        install(host)
+        c.install(host)
     near, far = EARLY[0], LATE[0]
-    url = open_coflow(near)
+    url = c.open_coflow(near)
     time.sleep(2)
 
     if "--control" in sys.argv:
         for host in REPLACED:
             c.kill(host)
     flags = ("--replace-rack", "r2") if SIZE > 1 else ("--replace", "2")
-    init([*LATE, *EARLY, *(host + NEW for host in REPLACED)], *flags)
-    roll_out(EARLY)
+    c.write_files([*LATE, *EARLY, *(host + NEW for host in REPLACED)], *flags)
+    c.roll_out(EARLY)
     if APART:
         cut([*EARLY, *(host + NEW for host in REPLACED)])
     for host in REPLACED:
-        install(host + NEW)
+        c.install(host + NEW)
     if "--restart" in sys.argv:
         time.sleep(2)
         for host in REPLACED:
@@ -115,7 +63,7 @@ with Cluster(3 * SIZE) as c:
         cut(EARLY)
 
     if "--new-id" in sys.argv:
-        url = open_coflow(near)
+        url = c.open_coflow(near)
     c.call(near, "POST", url + "/seal")
     seen = [c.outcome(near, url, 10), c.outcome(far, url, 0)]
     if "--new-id" in sys.argv:
@@ -124,12 +72,12 @@ with Cluster(3 * SIZE) as c:
     seen.append(c.outcome(far, url, 0))
 
     run("nft", "delete table ip cut")
-    roll_out(LATE)
+    c.roll_out(LATE)
     time.sleep(8)
     seen += [c.outcome(host, url, 5) for host in (near, far)]
     read = c.call(near, "GET", url + "/flows/0/0", timeout=15)[1]
     for host in REPLACED:
-        url = open_coflow(host + NEW, host)
+        url = c.open_coflow(host + NEW, host)
         c.call(near, "POST", url + "/cancel")
         assert c.outcome(host + NEW, url, 20) == "cancelled"
 finish(

@@ -161,9 +161,9 @@ impl Peers {
             let (count, first) = (awaited.len(), &awaited[..awaited.len().min(MOST_NAMED)]);
             return Some(format!(
                 "this machine replaces another, which {count} hosts may still list, among them \
-                 {first:?}. Roll out the host list, and start, replace or remove hosts that are \
-                 down. If every host has had that list, delete the key file's `former` lines and \
-                 restart"
+                 {first:?}. Make sure that the old machine is off. Then roll out the host list, and \
+                 start, replace or remove hosts that are down. If every host has had that list, \
+                 delete the key file's `former` lines and restart"
             ));
         }
         let mut refused = self.refusals.current(now);
