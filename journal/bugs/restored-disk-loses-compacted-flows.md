@@ -10,7 +10,7 @@
 
 **What failed.** A start first read only segments that the journal had forgotten. But it can still know a removed one, so the test still failed.
 
-**Not covered,** by reading: a restore at a start that also lacks another disk, or has a new one.
+**Not covered,** by reading: a restore at a start that also lacks another disk. One with a new disk was [mended later](backup-after-empty-disk-loses-compacted-flows.md).
 
 **Cost.** Such a start or mend reads those segments whole. Flows in them that were released too long ago for any host to remember stay until an operator releases them.
 

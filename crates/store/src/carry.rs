@@ -19,6 +19,7 @@ use crate::catalog::{Catalog, Version, random};
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
 use crate::journal::{Found, Journal, NAMES};
+use crate::segment;
 
 const PREFIX: &str = "segment-with-";
 const STOP_PREFIX: &str = "stopped-";
@@ -135,7 +136,7 @@ pub fn latest(
 pub fn others(
     disk: &dyn Disk,
     pool: &Pool,
-    ours: Version,
+    ours: &Catalog,
     taken: Option<&Names>,
 ) -> Result<Vec<Catalog>, Error> {
     let (files, mut others) = (disk.list().to("list", &disk.name())?, Vec::new());
@@ -143,7 +144,12 @@ pub fn others(
     for names in carried.chain(taken.map(|_| NAMES.map(String::from))) {
         let mut theirs = Catalog::default();
         let found = read(disk, pool, &names, Some(&mut theirs))?;
-        let is_other = |it: Version| (it.lineage, it.life) != (ours.lineage, ours.life);
+        // A directory and a copy of it have one life, but each numbers its later segments differently.
+        let is_strange = |id, _| ours.is_stranger(id) && files.contains(&segment::name(id));
+        let is_other = |it: Version| {
+            (it.lineage, it.life) != (ours.version.lineage, ours.version.life)
+                || theirs.space.uses_any(is_strange)
+        };
         others.extend(found.version.is_some_and(is_other).then_some(theirs));
     }
     Ok(others)

@@ -4,6 +4,8 @@
 //! whatever it did meanwhile. The bytes that the store has not heard of go to [spares](crate::spare).
 //! Only then is the copy overwritten, or any of the disk's space freed (`journal/several-disks.md`).
 
+use std::collections::BTreeSet;
+
 use tagflow_protocol::control::missed_records;
 use tagflow_protocol::io::StoredFlow;
 
@@ -81,14 +83,17 @@ impl Returned {
     }
 
     /// Keeps each flow with unheard bytes in a segment that `may_exist`, and returns its spares. The
-    /// owner finds out which were released: this copy may be too old to know.
+    /// owner finds out which were released: this copy may be too old to know. Nothing in a `restored`
+    /// segment counts as heard.
     pub fn hear(
         self,
         ledger: &mut Ledger,
+        restored: &BTreeSet<SegmentId>,
         may_exist: impl Fn(SegmentId) -> bool,
     ) -> Vec<StoredFlow> {
         let (mut parts, ours) = (self.tails, &ledger.catalog);
-        let is_unheard = |e: &Extent| !ours.space.has_heard(e) && may_exist(e.segment);
+        let is_heard = |e: &Extent| ours.space.has_heard(e) && !restored.contains(&e.segment);
+        let is_unheard = |e: &Extent| !is_heard(e) && may_exist(e.segment);
         for (key, flow) in self.theirs.index.flows() {
             let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
             if is_new_and_empty || flow.extents.iter().any(is_unheard) || parts.contains_key(&key) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of restored_disk_loses_compacted_flows.py in which the host runs on an empty replacement before the backup is put there."""
 
 import runpy

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """storage.md, Remove a disk: "That directory may be new or one that was used before".
 
 A stopped lone host's directory is backed up with `cp -a`. The host runs on the original, and then on the copy. The copy's `segment-*` files
-are moved to the original. Every flow must be read. With --control the two are first listed together once."""
+are moved to the original. Every flow must be read. With --control the two are first listed together once.
+With --beside the files go to a new directory, which is listed with the original."""
 
 import subprocess
 import sys
@@ -22,6 +22,7 @@ with Cluster(1) as c:
         c.stop(0)
     if "--control" in sys.argv:
         c.start_on("a", "copy"), time.sleep(2), c.stop(0)
-    c.move("copy", "a"), c.start_on("a")
+    disks = ["a", "new"] if "--beside" in sys.argv else ["a"]
+    c.move("copy", disks[-1]), c.start_on(*disks)
     got = [c.check(0, *flow) for flow in flows]
 finish(set(got) == {"ok"}, f"the shared, the original's and the copy's flow give {got}")

@@ -148,7 +148,9 @@ fn take_up(
         if was_unread && !storage.volumes.iter().any(|it| it.unread.load(Relaxed)) {
             storage.post(vec![Event::AllRead]);
         }
-        let spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
+        let spares = returned.hear(&mut ledger, &BTreeSet::new(), |id| {
+            misses || files.contains_key(&id)
+        });
         // The disk that it stands in for must not pass for one of this life, nor share its numbers.
         if is_other_life && ledger.heard[volume].replace(found) != Some(found) {
             ledger.begin_life();
