@@ -530,6 +530,19 @@ def daemon_starts_in_long_stage(ordeal: Ordeal) -> None:
     daemon_returns_in_long_stage(ordeal, 3)
 
 
+def daemon_returns_after_host_timeout(ordeal: Ordeal) -> None:
+    with long_stage(ordeal, 15_000) as (_app, host, step):
+        for _ in range(10):
+            step()
+            time.sleep(2)
+        ordeal.bed.daemon("restart", host)
+        for _ in range(20):
+            time.sleep(1.5)
+            if step():
+                return
+    raise ExpectedFailure("the stage went on without the daemon that had returned")
+
+
 def coflow_fails_while_tasks_compute(ordeal: Ordeal) -> None:
     with long_stage(ordeal, 15_000) as (app, _, step):
         url = f"/v1/coflows/{app.coflows()[0]}"
@@ -561,6 +574,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     daemon_dies_out_of_order: 4,
     executor_dies_out_of_order: 4,
     host_freezes: 4,
+    daemon_returns_after_host_timeout: 4,
     quorum_is_lost: 4,
     quorum_is_lost_with_its_hosts: 4,
     drivers_daemon_dies: 4,
