@@ -3,7 +3,7 @@
 """After the upgrade each host rewrites the segments that 0.3.0 ($TAGFLOW_OLD) punched, so that their flows can be found without the journal.
 
 0.3.0 punches holes before complete flows. The receiver is upgraded, and restarted cleanly at once. It gets 25 s more, and then loses its journal.
-`--back` has no such restart: the receiver had been on the new release once before, and had gone back. `--control` has neither.
+`--back` has no such restart: the receiver had been on the new release once before, and had gone back. `--control` has neither. `--brisk` allows 4 s.
 """
 
 import glob
@@ -53,7 +53,7 @@ with Cluster(4) as c:
     if not sys.argv[1:]:
         time.sleep(0.2)
         restart(1, NEW)
-    end = time.time() + 25
+    end = time.time() + (4 if "--brisk" in sys.argv else 25)
     while old & files("segment-[0-9]*") and time.time() < end:
         time.sleep(0.2)
     left = old & files("segment-[0-9]*")

@@ -90,7 +90,9 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     }
     let space = &mut ledger.catalog.space;
     space.lacks_anchors |= anchors && !(is_done && found.is_all);
-    (segments.iter().filter(|_| !is_done)).for_each(|&id| space.offer(id));
+    // One that it did not reach has not changed, so nothing else would offer it.
+    let is_unfinished = !is_done || !(found.is_all || is_stuck);
+    (segments.iter().filter(|_| is_unfinished)).for_each(|&id| space.offer(id));
     (segments.iter().filter(|_| is_stuck)).for_each(|&id| space.set_padding(id, 0));
     // If it could do nothing, the next tidying has it try again.
     let more = is_done && bytes > 0 && (space.is_worth_compacting() || storage.is_squeezed());
