@@ -13,11 +13,16 @@ ROOT = HERE.parent.parent
 SECONDS = 900
 
 
+class Broken(Exception):
+    """The script ran to its end, and found its promise broken."""
+
+
 def case(script):
     lines = script.read_text().splitlines()
     marks = []
     if "# Expected to fail" in lines:
-        marks.append(pytest.mark.xfail(reason="a known issue"))
+        known = pytest.mark.xfail(reason="a known issue", raises=Broken, strict=True)
+        marks.append(known)
     if "# Needs a quiet machine" in lines:
         marks.append(pytest.mark.quiet)
     return pytest.param(script, id=f"{script.parent.name}/{script.stem}", marks=marks)
@@ -33,4 +38,16 @@ def test_fault(script):
             env[f"TAGFLOW_{name}"] = built.strip()
     with tempfile.TemporaryDirectory() as env["TMPDIR"]:
         command = [HERE / "isolate", script]
-        subprocess.run(command, cwd=ROOT, env=env, timeout=SECONDS, check=True)
+        ended = subprocess.run(
+            command,
+            check=False,
+            cwd=ROOT,
+            env=env,
+            timeout=SECONDS,
+            stdout=subprocess.PIPE,
+        )
+    said = ended.stdout.decode(errors="replace")
+    print(said)
+    if ended.returncode == 1 and (bug := re.search("^BUG: .*", said, re.MULTILINE)):
+        raise Broken(bug[0])
+    assert ended.returncode == 0

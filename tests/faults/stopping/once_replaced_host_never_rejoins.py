@@ -17,7 +17,7 @@ with Cluster(3) as c:
     c.kill(2)
     subprocess.run(
         [BINARY, "init", c.dir + "/addresses", "--dir", c.dir + "/c", "--root", c.root]
-        + ["--gbps", "1", "--in-place", "--replace", "2"],
+        + ["--gbps", "1", "--in-place", "--replace", "2", "--old-machines-destroyed"],
         check=True,
         capture_output=True,
     )
@@ -39,7 +39,8 @@ with Cluster(3) as c:
         c.start(0)
     c.start(2)
     time.sleep(8)
-    assert c.call(2, "GET", "/v1/host")[1]["peers_connected"], "host 2 makes no session"
+    if not c.call(2, "GET", "/v1/host")[1]["peers_connected"]:
+        finish(False, "host 2 makes no session")
     url = "/v1/coflows/" + c.call(0, "POST", "/v1/ids")[1]["id"]
     c.call(0, "PUT", url, {"flows": [{"from": 0, "to": 2, "path": c.file("a", b"a")}]})
     end = c.outcome(0, url, 5)
