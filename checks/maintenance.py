@@ -92,7 +92,7 @@ class Maintenance:
         daemons, host, start = self.daemons, self.rng.choice(HOSTS), time.time()
         daemons.running[host].kill()
         daemons.addresses[host] = f"{free_address()} rack=r{host // 3}"
-        daemons.init(self.binary, f"--replace={host}")
+        daemons.init(self.binary, f"--replace={host}", "--old-machines-destroyed")
         for other in HOSTS + ADDED:
             if other != host:
                 self.at(other, "reload")

@@ -19,7 +19,8 @@ with Cluster(9) as c:
         c.kill(host)
     subprocess.run(
         [BINARY, "init", c.dir + "/addresses", "--dir", c.dir + "/c", "--root", c.root]
-        + ["--gbps", "1", "--in-place", "--replace-rack", "r2"],
+        + ["--gbps", "1", "--in-place", "--replace-rack", "r2"]
+        + ["--old-machines-destroyed"],
         check=True,
         capture_output=True,
     )

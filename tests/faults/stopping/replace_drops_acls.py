@@ -29,6 +29,7 @@ with Cluster(2) as c:
     for path in paths:
         os.setxattr(path, NAME, ACL)
     replace = ["init", c.dir + "/addresses", "--root", c.root, "--replace", "1"]
+    replace.append("--old-machines-destroyed")
     for words in replace, ["rekey", "add"]:
         line = [BINARY, *words, "--dir", c.dir + "/c"]
         subprocess.run(line, check=True, capture_output=True)

@@ -47,6 +47,7 @@ with Cluster(6) as c:
             "--gbps",
             "1",
             "--in-place",
+            "--old-machines-destroyed",
             "--replace",
             "5",
         ],

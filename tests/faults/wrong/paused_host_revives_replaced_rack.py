@@ -3,7 +3,7 @@
 
 Rack r2 of three is replaced, and its old machines run. Host 0 is paused meanwhile and misses the list. Those three are no quorum.
 But host 1, which has the new list, votes for host 0 too. When hosts 0 and 1 and the old machines are cut off, each side would have four keepers.
-The new machines must join once host 0 has the list. With --in-turn they are replaced one by one.
+The new machines must join once host 0 has the list.
 With --control the old machines are stopped first. Needs root and nft."""
 
 import os
@@ -39,19 +39,11 @@ with Machines(SIZE) as c, ThreadPoolExecutor(12) as pool:
         for host in REPLACED:
             c.kill(host)
     c.daemons[0].send_signal(signal.SIGSTOP)
-    if "--in-turn" in sys.argv:
-        c.write_files([0, 1, 2, 3, 104, 5], "--replace", "4")
-        c.roll_out([1, 2, 3])
-        c.install(104)
-        time.sleep(10)
-        c.write_files([0, 1, 2, 3, 104, 105], "--replace", "5")
-        c.roll_out([1, 2, 3, 104])
-        c.install(105)
-    else:
-        c.write_files([0, 1, 2, 3, 104, 105], "--replace-rack", "r2")
-        c.roll_out([1, 2, 3])
-        for host in REPLACED:
-            c.install(host + NEW)
+    flags = "--replace-rack", "r2", "--old-machines-destroyed"
+    c.write_files([0, 1, 2, 3, 104, 105], *flags)
+    c.roll_out([1, 2, 3])
+    for host in REPLACED:
+        c.install(host + NEW)
     time.sleep(10)
     cut([2, 3, 104, 105], [0, 1, 4, 5])
     c.daemons[0].send_signal(signal.SIGCONT)

@@ -47,6 +47,7 @@ with Machines(SIZE) as c:
         for host in REPLACED:
             c.kill(host)
     flags = ("--replace-rack", "r2") if SIZE > 1 else ("--replace", "2")
+    flags += ("--old-machines-destroyed",)
     c.write_files([*LATE, *EARLY, *(host + NEW for host in REPLACED)], *flags)
     c.roll_out(EARLY)
     if APART:

@@ -8,6 +8,7 @@ six restart with what they have."""
 
 import collections
 import contextlib
+import re
 import shutil
 import socket
 import subprocess
@@ -23,12 +24,15 @@ def copy_unless_renamed(source, target):
         shutil.copy2(source, target)
 
 
+def shorten(host, text):
+    for key, ms in ("call_timeout", 5000), ("host_timeout", 3000), ("retention", 30000):
+        text, count = re.subn(rf"\b{key}_ms = \d+", f"{key}_ms = {ms}", text)
+        assert count == 1
+    return text
+
+
 with Cluster(6) as c, ThreadPoolExecutor(40) as pool:
-    c.boot(
-        lambda host, text: text.replace(
-            "call_timeout_ms = 20000", "call_timeout_ms = 5000"
-        )
-    )
+    c.boot(shorten)
     time.sleep(2)
     for host in range(6):
         shutil.copytree(
@@ -44,9 +48,12 @@ with Cluster(6) as c, ThreadPoolExecutor(40) as pool:
                     bind_below_ephemeral(probe)
                     out.write("127.0.0.1:%d\n" % probe.getsockname()[1])
         c.init()
-        assert all(
-            c.call(host, "POST", "/v1/host/reload")[0] == 204 for host in c.daemons
-        )
+        # A host refuses the second change until the first is over.
+        for host in c.daemons:
+            end = time.time() + 120
+            while c.call(host, "POST", "/v1/host/reload")[0] != 204:
+                assert time.time() < end
+                time.sleep(1)
         for host in added:
             c.start(host)
         list(

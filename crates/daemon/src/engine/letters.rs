@@ -80,7 +80,10 @@ impl Node {
         keys: PrivateKeys,
         confined: Confined,
     ) -> Result<(), Error> {
-        (self.plane).reconfigure(now, hosts.ids(), config.control(&hosts))?;
+        let control = config.control(&hosts);
+        let list = tagflow_protocol::control::Roster::new(hosts.ids(), &control.racks);
+        self.plane.check_list(&list)?;
+        self.plane.reconfigure(now, hosts.ids(), control)?;
         self.peers.reload(keys, hosts.clone());
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
         // A new tenant is confined before its token is accepted.

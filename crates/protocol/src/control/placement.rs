@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
 use super::roster::Roster;
+use crate::request::{Code, Error};
 use crate::{CoflowId, HostId};
 
 /// The host list, and the one before it for as long as registers made under that may exist.
@@ -14,6 +15,19 @@ use crate::{CoflowId, HostId};
 pub struct Lists {
     pub current: Roster,
     pub previous: Option<Roster>,
+}
+
+impl Lists {
+    /// Refuses a change that would overwrite a previous list under which registers may still be kept.
+    pub fn check_one_change_at_a_time(&self, next: &Roster) -> Result<(), Error> {
+        if self.previous.is_none() || self.current == *next {
+            return Ok(());
+        }
+        let message = "the last change of the host list is not over, so another could lose a verdict; \
+                       run with the list that this host had for limits.retention_ms after that change, \
+                       and start or replace dead hosts";
+        Err(Error::new(Code::Conflict, message))
+    }
 }
 
 /// Hashes of the two lists, so that hosts can compare them in a few bytes.

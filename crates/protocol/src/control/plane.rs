@@ -124,6 +124,12 @@ impl Plane {
         })
     }
 
+    /// Refuses another list while the last change is unfinished. Call it before [`Self::reconfigure`].
+    pub fn check_list(&self, list: &control::Roster) -> Result<(), Error> {
+        let lists = self.control.cx.placement().lists();
+        lists.check_one_change_at_a_time(list)
+    }
+
     /// Takes up a host list, racks and limits together. An error changes nothing.
     pub fn reconfigure(
         &mut self,

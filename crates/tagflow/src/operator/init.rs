@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tagflow_api::HostId;
 use tagflow_daemon::config::{HOSTS_FILE, HostList, Tenant, config_path};
 use tagflow_daemon::ops::init::{Plan, Replace, has_too_few_racks, init, parse_tenant};
@@ -36,6 +36,9 @@ pub struct Args {
     /// The same for every host of this rack
     #[arg(long, value_name = "NAME", conflicts_with = "replace")]
     replace_rack: Option<String>,
+    /// Declares that the replaced machines will never run again. If one does, a coflow can get two verdicts
+    #[arg(long)]
+    old_machines_destroyed: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -49,10 +52,16 @@ pub fn run(args: Args) -> Result<()> {
         in_place,
         replace,
         replace_rack,
+        old_machines_destroyed,
     } = args;
     let replace = replace
         .map(Replace::Host)
         .or(replace_rack.map(Replace::Rack));
+    ensure!(
+        replace.is_none() || old_machines_destroyed,
+        "a machine that may still run keeps its number, so remove it and add a new host; \
+         if it will never run again, pass --old-machines-destroyed"
+    );
     let roots = roots
         .iter()
         .map(std::path::absolute)

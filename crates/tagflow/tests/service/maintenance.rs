@@ -63,7 +63,7 @@ fn a_dead_host_is_replaced_by_one_with_a_new_address_key_and_disk() {
     site.stop(2, Signal::KILL);
     fs::remove_dir_all(site.path("host-2/data")).unwrap();
     site.ports.insert(2, 7_500);
-    site.init("--replace 2");
+    site.init("--replace 2 --old-machines-destroyed");
     site.reload();
     site.start(2);
     load.finish(&site);
@@ -82,7 +82,7 @@ fn a_replacement_offers_itself_to_no_application_until_the_cluster_accepts_it() 
     });
     site.stop(2, Signal::KILL);
     fs::remove_dir_all(site.path("host-2/data")).unwrap();
-    site.init("--replace 2");
+    site.init("--replace 2 --old-machines-destroyed");
     site.start(2);
     let ask = || {
         let client = site.client(2).with_token(TOKEN);

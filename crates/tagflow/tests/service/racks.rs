@@ -42,7 +42,7 @@ fn replace(site: &mut Site, rack: HostId) {
         fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
         site.ports.insert(host, 8_400 + host);
     }
-    site.init(&format!("--replace-rack r{rack}"));
+    site.init(&format!("--replace-rack r{rack} --old-machines-destroyed"));
     site.reload();
     hosts_of(site, rack).for_each(|host| site.start(host));
 }
@@ -79,7 +79,7 @@ fn a_rack_that_gets_work_before_its_host_list_is_out_fails_none() {
     kill(&mut site, 2);
     // One of the new machines has the old one's address.
     site.ports.insert(5, 8_405);
-    site.init("--replace-rack r2");
+    site.init("--replace-rack r2 --old-machines-destroyed");
     for host in hosts_of(&site, 2) {
         fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
         site.start(host);
