@@ -23,6 +23,8 @@ use super::{Fault, Wait, error, unusable};
 const DIRECTORY: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 /// Without NONBLOCK, opening a pipe would wait for a writer.
 const READING: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK).union(OFlags::NOCTTY);
+const REPOINTED: &str =
+    "leads to another directory than when the daemon started: restart the daemon";
 
 #[derive(Clone, Debug)]
 struct Root {
@@ -45,6 +47,12 @@ impl Root {
     fn below<'a>(&self, path: &'a Path) -> Option<&'a Path> {
         let under = |name: &Path| path.strip_prefix(name).ok();
         under(&self.written).or_else(|| under(&self.real()))
+    }
+
+    /// Whether `path` names the root by links that no longer lead to it. The same name below the
+    /// root would then be another file than the caller's.
+    fn is_misnamed_by(&self, path: &Path) -> bool {
+        !path.starts_with(self.real()) && resolve(&self.written, |_, _| true) != self.real()
     }
 
     /// The kernel keeps the walk inside the root, so no race can swap a link in.
@@ -167,6 +175,9 @@ impl Roots {
     /// The roots that cannot be entered just now, and why.
     pub fn unusable(&self) -> impl Iterator<Item = (&Path, String)> {
         self.roots.iter().filter_map(|root| {
+            if root.is_misnamed_by(&root.written) {
+                return Some((root.written.as_path(), format!("it {REPOINTED}")));
+            }
             let cause = match root.open(Path::new(""), DIRECTORY, Wait::AsNeeded).err()? {
                 Errno::LOOP => "its path has a link that may not be followed".into(),
                 errno => errno.to_string(),
@@ -211,9 +222,20 @@ impl Roots {
         if path == tagflow_api::FILLER_PATH {
             return super::filler::open().map_err(|cause| io_fault(path, cause));
         }
+        // Whoever may not wait has pinned the file, and will read no other.
+        let check_name =
+            |root: &Root, name: &Path| match wait == Wait::AsNeeded && root.is_misnamed_by(name) {
+                true => Err(unusable(
+                    Code::SourceForbidden,
+                    path,
+                    format_args!("is under a root that {REPOINTED}"),
+                )),
+                false => Ok(()),
+            };
         let inside = self.find(Path::new(path));
         let (mut root, mut below) =
             inside.ok_or_else(|| forbidden("is not under a configured root"))?;
+        check_name(root, Path::new(path))?;
         let mut opened = root.open(below, READING, wait);
         let resolved;
         // The kernel refuses every absolute link, even one that stays inside.
@@ -222,6 +244,7 @@ impl Roots {
             resolved = resolve(&root.real().join(below), follow);
             if let Some(inside) = self.find(&resolved) {
                 (root, below) = inside;
+                check_name(root, &resolved)?;
                 opened = root.open(below, READING, wait);
             }
         }

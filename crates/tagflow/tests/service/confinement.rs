@@ -150,6 +150,23 @@ fn only_an_operators_link_leads_to_a_hosts_root() {
     assert_eq!(send(&site, &site.client(0), 0, "users/a"), FORBIDDEN);
 }
 
+#[test]
+fn a_root_that_leads_elsewhere_sends_nothing_under_its_name() {
+    let mut site = Site::new(1, 1.0);
+    make(&site, "in/a", 0o644, None);
+    symlink("in", site.path("current")).unwrap();
+    symlink(site.path("current/a"), site.path("in/absolute")).unwrap();
+    site.configure(|config| config.roots = vec![site.path("current")]);
+    site.start_all();
+    let send = |path| send(&site, &site.client(0), 0, path);
+    assert_eq!([send("current/a"), send("in/absolute")], [Ok(()); 2]);
+    std::fs::remove_file(site.path("current")).unwrap();
+    std::fs::create_dir(site.path("current")).unwrap();
+    make(&site, "current/a", 0o644, None);
+    assert_eq!([send("current/a"), send("in/absolute")], [FORBIDDEN; 2]);
+    assert_eq!(send("in/a"), Ok(()));
+}
+
 /// Root in a container often lacks the capability.
 fn may_grant_privilege() -> bool {
     let held = rustix::thread::capabilities(None).unwrap().permitted;
