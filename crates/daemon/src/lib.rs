@@ -15,6 +15,7 @@ mod seal;
 pub mod service;
 mod source;
 mod tuning;
+mod user_ids;
 
 use tagflow_store::latch;
 

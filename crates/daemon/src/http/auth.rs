@@ -140,7 +140,7 @@ fn identify_by(
                 // A proxy that runs as root must not lend its rights to the tokens that it passes.
                 Origin::Socket {
                     uid, owner: false, ..
-                } if tenant.roots.is_none() => Some(uid),
+                } if tenant.roots.is_none() => uid,
                 _ => None,
             };
             (tenant.name.as_str(), tenant.operator, user)
@@ -150,17 +150,27 @@ fn identify_by(
                 "calls over TCP need a tenant's bearer token".into(),
             ));
         }
-        (None, Origin::Socket { uid, owner, .. }) => {
-            match tenants.iter().find(|t| t.users.contains(&uid)) {
-                Some(tenant) => (tenant.name.as_str(), tenant.operator || owner, Some(uid)),
-                None if owner => (DEFAULT_TENANT, true, None),
-                None => {
-                    return Err(stranger(format!(
-                        "user {uid} is not among any tenant's users"
-                    )));
-                }
-            }
+        (None, Origin::Socket { uid: None, .. }) => {
+            return Err(stranger(
+                "the daemon's user namespace shows this user as it shows every outsider, so the call needs a tenant's bearer token".into(),
+            ));
         }
+        (
+            None,
+            Origin::Socket {
+                uid: Some(uid),
+                owner,
+                ..
+            },
+        ) => match tenants.iter().find(|t| t.users.contains(&uid)) {
+            Some(tenant) => (tenant.name.as_str(), tenant.operator || owner, Some(uid)),
+            None if owner => (DEFAULT_TENANT, true, None),
+            None => {
+                return Err(stranger(format!(
+                    "user {uid} is not among any tenant's users"
+                )));
+            }
+        },
     };
     let caller = Caller {
         tenant: tenant.into(),
@@ -201,7 +211,7 @@ mod tests {
     use super::*;
 
     const OWNER: Origin = Origin::Socket {
-        uid: 0,
+        uid: Some(0),
         pid: None,
         owner: true,
     };

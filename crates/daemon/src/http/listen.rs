@@ -18,7 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 use rustix::net::{SocketAddrAny, SocketFlags, acceptfrom_with, sockopt};
-use rustix::process::{Resource, geteuid, getrlimit};
+use rustix::process::{Resource, getrlimit};
 use tagflow_protocol::request::Lapse;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -29,7 +29,7 @@ use super::connections::{ApiThread, Connections};
 use super::origin::Origin;
 use super::stream::{Stream, vanished, watch_for};
 use super::{App, Refusal, Service, socket};
-use crate::Engine;
+use crate::{Engine, user_ids};
 
 const SOCKET_CONNECTIONS: u64 = 8_192;
 /// Counted apart, so that the network cannot shut out the host's own clients.
@@ -152,9 +152,9 @@ async fn accept(listener: &AsyncFd<Arc<OwnedFd>>) -> io::Result<(OwnedFd, Origin
             // A peer in another PID namespace has process 0, which rustix's call cannot return.
             let peer = getsockopt(&socket, PeerCredentials)?;
             Origin::Socket {
-                uid: peer.uid(),
+                uid: user_ids::identified(peer.uid()),
                 pid: Some(peer.pid()),
-                owner: [0, geteuid().as_raw()].contains(&peer.uid()),
+                owner: user_ids::is_operator(peer.uid()),
             }
         }
     };

@@ -5,7 +5,8 @@ use std::net::IpAddr;
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
     Socket {
-        uid: u32,
+        /// `None` for a user that the daemon's user namespace cannot tell from others.
+        uid: Option<u32>,
         pid: Option<i32>,
         /// The user is root or the daemon's own.
         owner: bool,
@@ -16,7 +17,7 @@ pub enum Origin {
 #[cfg(test)]
 impl Origin {
     pub fn process(uid: u32, pid: i32) -> Self {
-        let (pid, owner) = (Some(pid), uid == 0);
+        let (uid, pid, owner) = (Some(uid), Some(pid), uid == 0);
         Self::Socket { uid, pid, owner }
     }
 }

@@ -20,7 +20,7 @@ impl Client {
     /// All who are not yet known as a tenant count as one.
     pub fn new(tenant: Option<&str>, origin: Origin) -> Self {
         let (uid, address, pid) = match origin {
-            Origin::Socket { uid, pid, .. } => (Some(uid), None, pid),
+            Origin::Socket { uid, pid, .. } => (uid, None, pid),
             Origin::Tcp(address) => (None, Some(address), None),
         };
         let user = (tenant, uid, address);

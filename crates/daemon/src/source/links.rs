@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::geteuid;
+use crate::user_ids;
 
 /// As the kernel allows in one path.
 const MAX_LINKS: u32 = 40;
@@ -99,5 +99,5 @@ pub fn resolve_all(paths: &[PathBuf], follow: fn(&Metadata) -> bool) -> Vec<Reso
 
 /// Whether root or the daemon's user made a link.
 pub fn is_operators(link: &Metadata) -> bool {
-    link.uid() == 0 || link.uid() == geteuid().as_raw()
+    user_ids::is_operator(link.uid())
 }

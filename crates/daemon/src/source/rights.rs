@@ -10,6 +10,7 @@ use rustix::io::{Errno, Result};
 
 use super::Wait;
 use super::users::groups_of;
+use crate::user_ids;
 
 const READ: u32 = 4;
 const SEARCH: u32 = 1;
@@ -47,7 +48,7 @@ impl Rights {
     ) -> Result<bool> {
         let (uid, start) = match self {
             Self::Daemon | Self::User(0) => return Ok(true),
-            Self::User(uid) => (Some(uid), Path::new("/")),
+            Self::User(uid) => (user_ids::identified(uid), Path::new("/")),
             Self::Anyone => (None, root),
         };
         let found = fstat(file)?;
