@@ -8,6 +8,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::awaited::Awaited;
 use crate::read::Body;
 use crate::*;
 
@@ -76,8 +77,8 @@ impl Client {
         self
     }
 
-    /// Asks for no checksums or digests in a read of many flows, which then cannot be resumed. Every release
-    /// of the daemon takes such a call.
+    /// Asks for no checksums or digests in a read of many flows, which is then neither checked nor
+    /// can be resumed. It is for benchmarks that check the bytes themselves.
     pub fn without_checksums(mut self) -> Self {
         self.checksums = false;
         self
@@ -210,7 +211,7 @@ impl Client {
 
     /// Reads a flow that this host receives, waiting until it is saved.
     pub async fn read(&self, id: CoflowId, flow: FlowId) -> Result<FlowReader, Error> {
-        self.read_flow(id, flow, 0, "").await
+        self.read_flow(id, flow, 0, None).await
     }
 
     /// Skips the flow's first bytes. It is refused with [`Code::SourceChanged`] if an earlier read
@@ -221,18 +222,18 @@ impl Client {
         flow: FlowId,
         offset: u64,
     ) -> Result<FlowReader, Error> {
-        self.read_flow(id, flow, offset, "").await
+        self.read_flow(id, flow, offset, None).await
     }
 
     /// Goes on from where a reader stopped. Refused with [`Code::SourceChanged`] if the host has
-    /// since lost the flow and been sent other bytes.
+    /// since lost the flow and been sent other bytes. The flow's checksum is checked over both parts.
     pub async fn resume(
         &self,
         id: CoflowId,
         flow: FlowId,
-        Position { offset, digest, .. }: Position,
+        position: Position,
     ) -> Result<FlowReader, Error> {
-        self.read_flow(id, flow, offset, &format!("&digest={digest}"))
+        self.read_flow(id, flow, position.offset, Some(position))
             .await
     }
 
@@ -241,11 +242,13 @@ impl Client {
         id: CoflowId,
         FlowId { batch, index }: FlowId,
         offset: u64,
-        condition: &str,
+        resumed: Option<Position>,
     ) -> Result<FlowReader, Error> {
+        let condition = resumed.map_or_else(String::new, |it| format!("&digest={}", it.digest));
         let path = format!("/v1/coflows/{id}/flows/{batch}/{index}?offset={offset}{condition}");
         let response = self.send(Method::GET, &path, None).await?;
-        FlowReader::new(Body::new(response, self.endpoint.clone()), offset)
+        let body = Body::new(response, self.endpoint.clone());
+        FlowReader::new(body, offset, resumed.map(|it| it.crc32c_so_far))
     }
 
     /// Reads many flows that this host receives in one call, in the order given.
@@ -263,11 +266,6 @@ impl Client {
         id: CoflowId,
         request: &ReadRequest,
     ) -> Result<FlowsReader, Error> {
-        let count = request
-            .flows
-            .iter()
-            .map(|range| u64::from(range.count))
-            .sum();
         let request = &ReadRequest {
             checksums: self.checksums,
             digests: self.checksums,
@@ -282,7 +280,7 @@ impl Client {
             .await?;
         Ok(FlowsReader::new(
             Body::new(response, self.endpoint.clone()),
-            count,
+            Awaited::new(request),
             self.checksums,
         ))
     }

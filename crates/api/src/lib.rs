@@ -1,6 +1,7 @@
 //! Tagflow's public HTTP API: its JSON types, and a [`Client`] for it. The daemon's OpenAPI
 //! description is generated from the same types. `docs/api.md` is the manual.
 
+mod awaited;
 mod client;
 mod digest;
 mod endpoint;
@@ -38,6 +39,9 @@ pub const KEY_HEADER: &str = "tagflow-key";
 
 /// The header of a read that has the CRC-32C of the whole flow, in decimal.
 pub const CRC32C_HEADER: &str = "tagflow-crc32c";
+
+/// The header of a read from an offset that has the CRC-32C of the bytes before it, in decimal.
+pub const SKIPPED_CRC32C_HEADER: &str = "tagflow-skipped-crc32c";
 
 /// The header of a read that has the [`Digest`] of the whole flow.
 pub const DIGEST_HEADER: &str = "tagflow-digest";

@@ -1,9 +1,15 @@
-//! Streams of saved bytes. A stream that ends early is always an error.
+//! Streams of saved bytes. A stream that ends early is always an error, and so is a flow whose
+//! bytes do not make its CRC-32C. Its last bytes are withheld then, so it never looks whole.
 
 use bytes::Bytes;
 
+use crc_fast::CrcAlgorithm::Crc32Iscsi;
+
+use crate::awaited::Awaited;
 use crate::frame::Header;
-use crate::{CRC32C_HEADER, DIGEST_HEADER, Digest, Endpoint, Error, FlowId, Problem};
+use crate::{
+    CRC32C_HEADER, DIGEST_HEADER, Digest, Endpoint, Error, FlowId, Problem, SKIPPED_CRC32C_HEADER,
+};
 
 /// A flow's CRC-32C and digest.
 const SUMS_BYTES: usize = 20;
@@ -28,16 +34,11 @@ impl Body {
     }
 
     /// The next piece of the `left` bytes that must still come.
-    async fn take(&mut self, left: &mut u64) -> Result<Option<Bytes>, Error> {
-        if *left == 0 {
-            return Ok(None);
+    async fn take(&mut self, left: u64) -> Result<Bytes, Error> {
+        match self.gathered.is_empty() {
+            true => self.next(left).await,
+            false => Ok(std::mem::take(&mut self.gathered).into()),
         }
-        let chunk = match self.gathered.is_empty() {
-            true => self.next(*left).await?,
-            false => std::mem::take(&mut self.gathered).into(),
-        };
-        *left -= chunk.len() as u64;
-        Ok(Some(chunk))
     }
 
     /// From one byte up to `most`.
@@ -72,6 +73,12 @@ impl Body {
         Ok(std::mem::take(&mut self.gathered))
     }
 
+    fn header<T: std::str::FromStr>(&self, name: &str) -> Result<T, Error> {
+        let value = self.response.headers().get(name);
+        let value = value.and_then(|value| value.to_str().ok()?.parse().ok());
+        value.ok_or_else(|| Error::Garbled(format!("a flow came without its {name} header")))
+    }
+
     async fn rest(&mut self) -> Result<Vec<u8>, Error> {
         while self.fill().await? {
             self.gathered.extend_from_slice(&self.pending);
@@ -83,64 +90,109 @@ impl Body {
 
 /// How far a read has come, and in which version of its flow. See
 /// [`Client::resume`](crate::Client::resume).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Position {
     pub offset: u64,
+    /// Of the bytes before `offset`, as they were received.
+    pub crc32c_so_far: u32,
     /// Of the whole flow.
     pub crc32c: u32,
     pub digest: Digest,
 }
 
+/// The flow that a body is at. Every byte that a reader returns passes through [`Self::accept`].
+#[derive(Default)]
+struct Current {
+    position: Position,
+    left: u64,
+    is_checked: bool,
+    is_damaged: bool,
+}
+
+impl Current {
+    async fn chunk(&mut self, body: &mut Body) -> Result<Option<Bytes>, Error> {
+        self.accept(&[])?;
+        if self.left == 0 {
+            return Ok(None);
+        }
+        let chunk = body.take(self.left).await?;
+        self.accept(&chunk).map(|()| Some(chunk))
+    }
+
+    async fn rest(&mut self, body: &mut Body) -> Result<Vec<u8>, Error> {
+        self.accept(&[])?;
+        let rest = body.exactly(self.left).await?;
+        self.accept(&rest).map(|()| rest)
+    }
+
+    /// Moves past `bytes`, unless they end the flow with another checksum than it has.
+    fn accept(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        let (left, mut so_far) = (self.left - bytes.len() as u64, self.position.crc32c_so_far);
+        if self.is_checked && !bytes.is_empty() {
+            let mut sum = crc_fast::Digest::new_with_init_state(Crc32Iscsi, (!so_far).into());
+            sum.update(bytes);
+            so_far = sum.finalize() as u32;
+        }
+        self.is_damaged |= self.is_checked && left == 0 && so_far != self.position.crc32c;
+        if self.is_damaged {
+            return Err(damaged("a flow's bytes do not make its checksum"));
+        }
+        self.position.offset += bytes.len() as u64;
+        (self.left, self.position.crc32c_so_far) = (left, so_far);
+        Ok(())
+    }
+}
+
+fn damaged(sign: &str) -> Error {
+    let advice = "so the answer was damaged on its way: drop the flow, and read it again";
+    Error::Garbled(format!("{sign}, {advice}"))
+}
+
 /// One flow's saved bytes.
 pub struct FlowReader {
     body: Body,
-    left: u64,
-    end: u64,
-    crc32c: u32,
-    digest: Digest,
+    current: Current,
 }
 
 impl FlowReader {
-    pub(crate) fn new(body: Body, offset: u64) -> Result<Self, Error> {
-        let header = |name| body.response.headers().get(name)?.to_str().ok();
-        let crc32c = header(CRC32C_HEADER).and_then(|text| text.parse().ok());
-        let digest = header(DIGEST_HEADER).and_then(|text| text.parse().ok());
-        let (Some(left), Some(crc32c), Some(digest)) =
-            (body.response.content_length(), crc32c, digest)
-        else {
-            let message = "a flow came without its length, checksum and digest";
-            return Err(Error::Garbled(message.into()));
+    /// Without `crc32c_so_far`, the daemon must have sent that of the bytes before `offset`.
+    pub(crate) fn new(body: Body, offset: u64, crc32c_so_far: Option<u32>) -> Result<Self, Error> {
+        let position = Position {
+            offset,
+            crc32c_so_far: match crc32c_so_far {
+                Some(known) => known,
+                None if offset == 0 => 0,
+                None => body.header(SKIPPED_CRC32C_HEADER)?,
+            },
+            crc32c: body.header(CRC32C_HEADER)?,
+            digest: body.header(DIGEST_HEADER)?,
         };
-        let end = offset.saturating_add(left);
-        Ok(Self {
-            body,
-            left,
-            end,
-            crc32c,
-            digest,
-        })
+        let mut current = Current {
+            position,
+            left: body.header("content-length")?,
+            is_checked: true,
+            is_damaged: false,
+        };
+        current.accept(&[])?;
+        Ok(Self { body, current })
     }
 
     pub fn position(&self) -> Position {
-        Position {
-            offset: self.end - self.left,
-            crc32c: self.crc32c,
-            digest: self.digest,
-        }
+        self.current.position
     }
 
     /// Bytes not yet returned.
     pub fn remaining(&self) -> u64 {
-        self.left
+        self.current.left
     }
 
-    /// The next bytes, or `None` once all have come.
+    /// The next bytes, or `None` once all have come. They are known to be right only then.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
-        self.body.take(&mut self.left).await
+        self.current.chunk(&mut self.body).await
     }
 
     pub async fn bytes(mut self) -> Result<Vec<u8>, Error> {
-        self.body.exactly(self.left).await
+        self.current.rest(&mut self.body).await
     }
 }
 
@@ -148,37 +200,28 @@ impl FlowReader {
 /// [`chunk`](Self::chunk) or [`bytes`](Self::bytes), and repeat.
 pub struct FlowsReader {
     body: Body,
-    flows_left: u64,
+    awaited: Awaited,
     /// The rest of the body is an error.
     failed: bool,
-    left: u64,
-    length: u64,
-    checksums: bool,
-    crc32c: u32,
-    digest: Digest,
+    current: Current,
 }
 
 impl FlowsReader {
-    pub(crate) fn new(body: Body, flows: u64, checksums: bool) -> Self {
+    pub(crate) fn new(body: Body, awaited: Awaited, is_checked: bool) -> Self {
         Self {
             body,
-            flows_left: flows,
+            awaited,
             failed: false,
-            left: 0,
-            length: 0,
-            checksums,
-            crc32c: 0,
-            digest: Digest::default(),
+            current: Current {
+                is_checked,
+                ..Current::default()
+            },
         }
     }
 
     /// Of the bytes that have been returned of the current flow.
     pub fn position(&self) -> Position {
-        Position {
-            offset: self.length - self.left,
-            crc32c: self.crc32c,
-            digest: self.digest,
-        }
+        self.current.position
     }
 
     /// Skips what is left of the current flow, and returns the next one's name and length.
@@ -186,12 +229,17 @@ impl FlowsReader {
         while self.chunk().await?.is_some() {}
         if self.failed {
             return Err(self.failure().await);
-        } else if self.flows_left == 0 {
+        } else if self.awaited.is_empty() {
             // Reaching the end of the body lets the connection be used again.
             self.body.rest().await?;
             return Ok(None);
         }
-        let length = Header::BYTES + if self.checksums { SUMS_BYTES } else { 0 };
+        let length = Header::BYTES
+            + if self.current.is_checked {
+                SUMS_BYTES
+            } else {
+                0
+            };
         let mut head = self.body.exactly(length as u64).await?;
         head.resize(Header::BYTES + SUMS_BYTES, 0);
         let (header, sums) = head.split_first_chunk().expect("read exactly");
@@ -199,12 +247,18 @@ impl FlowsReader {
         if header.length == Header::FAILED {
             self.failed = true;
             return Err(self.failure().await);
+        } else if !self.awaited.take(header.flow) {
+            self.current.is_damaged = true;
+            return Err(damaged("a flow came that was not due"));
         }
-        self.flows_left -= 1;
-        (self.left, self.length) = (header.length, header.length);
         let (crc32c, digest) = sums.split_first_chunk().expect("read exactly");
-        self.crc32c = u32::from_be_bytes(*crc32c);
-        self.digest = Digest(digest.try_into().expect("read exactly"));
+        self.current.left = header.length;
+        self.current.position = Position {
+            crc32c: u32::from_be_bytes(*crc32c),
+            digest: Digest(digest.try_into().expect("read exactly")),
+            ..Position::default()
+        };
+        self.current.accept(&[])?;
         Ok(Some((header.flow, header.length)))
     }
 
@@ -221,15 +275,13 @@ impl FlowsReader {
         }
     }
 
-    /// The current flow's next bytes, or `None` once all have come.
+    /// The current flow's next bytes, or `None` once all have come. They are known to be right only then.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
-        self.body.take(&mut self.left).await
+        self.current.chunk(&mut self.body).await
     }
 
     /// The rest of the current flow. If this fails or is dropped, the position stays where it was.
     pub async fn bytes(&mut self) -> Result<Vec<u8>, Error> {
-        let bytes = self.body.exactly(self.left).await?;
-        self.left = 0;
-        Ok(bytes)
+        self.current.rest(&mut self.body).await
     }
 }

@@ -73,6 +73,35 @@ impl Reader {
         })
     }
 
+    /// The CRC-32C of a flow's first bytes. Only an extent that they end within is read.
+    pub fn crc32c_before(&self, key: FlowKey, end: u64) -> Result<u32, ReadError> {
+        let (offset, length) = (0, end);
+        self.settled(|| {
+            let needs = plan(
+                &self.storage.ledger.lock().catalog.index,
+                &[Span {
+                    key,
+                    offset,
+                    length,
+                }],
+            );
+            let mut crc32c = 0;
+            for need in needs? {
+                let Extent {
+                    checksum, length, ..
+                } = need.extent;
+                if need.wanted == (0..length as usize) {
+                    crc32c = crc::join(crc32c, checksum, length);
+                    continue;
+                }
+                for chunk in fetch(&self.storage, &[need])? {
+                    crc32c = crc::join(crc32c, frame::checksum(&chunk), chunk.len() as u32);
+                }
+            }
+            Ok(crc32c)
+        })
+    }
+
     /// Reads all of a flow, which shows that it can be read, and gives its digest to one that has none.
     pub fn reread(&self, key: FlowKey) -> Result<Content, ReadError> {
         let layout = |index: &Index| {

@@ -1,7 +1,13 @@
 """A client for the Tagflow shuffle daemon."""
 
 from ._client import Client, new_id
-from ._errors import CoflowFailedError, RefusedError, TagflowError, UnreachableError
+from ._errors import (
+    CoflowFailedError,
+    DamagedError,
+    RefusedError,
+    TagflowError,
+    UnreachableError,
+)
 from ._types import (
     Estimate,
     Extent,
@@ -23,6 +29,7 @@ from ._types import (
 __all__ = [
     "Client",
     "CoflowFailedError",
+    "DamagedError",
     "Estimate",
     "Extent",
     "Flow",

@@ -13,7 +13,14 @@ from http.client import HTTPResponse
 from typing import Any
 
 from . import _http
-from ._errors import CoflowFailedError, RefusedError, TagflowError, UnreachableError
+from ._crc32c import crc32c
+from ._errors import (
+    CoflowFailedError,
+    DamagedError,
+    RefusedError,
+    TagflowError,
+    UnreachableError,
+)
 from ._lease import Hold
 from ._types import (
     Estimate,
@@ -34,7 +41,7 @@ from ._types import (
 
 _DEFAULT_SOCKET = "/run/tagflow/api.sock"
 _CHUNK_BYTES = 1 << 20
-_FRAME = struct.Struct(">IIQ")
+_FRAME = struct.Struct(">IIQI")
 _FAILED_FRAME = 2**64 - 1
 # Each poll renews the coflow's lease.
 _POLL_SECONDS = 5.0
@@ -263,17 +270,26 @@ class Client:
                 yield piece
 
     def _chunks(self, coflow: str, index: int, batch: int) -> _Pieces:
-        offset, version, retry = 0, "", _Retry(self._patience, self._probe)
+        offset, so_far, version = 0, 0, ""
+        retry = _Retry(self._patience, self._probe)
         while True:
             path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}{version}")
             try:
                 with self._exchange("GET", path) as response:
                     end = offset + int(response.headers["Content-Length"])
+                    expected = response.headers.get("Tagflow-Crc32c", "")
                     digest = response.headers["Tagflow-Digest"]
+                    if offset == end:
+                        self._sum(b"", so_far, expected)
                     while offset < end:
-                        size = min(end - offset, _CHUNK_BYTES)
-                        yield _http.read_exactly(response, size), offset + size < end
-                        offset, version = offset + size, f"&digest={digest}"
+                        chunk = _http.read_exactly(
+                            response, min(end - offset, _CHUNK_BYTES)
+                        )
+                        offset, version = offset + len(chunk), f"&digest={digest}"
+                        so_far = self._sum(
+                            chunk, so_far, None if offset < end else expected
+                        )
+                        yield chunk, offset < end
                         retry.reset()
                 return
             except TagflowError as error:
@@ -283,11 +299,13 @@ class Client:
         done, retry = 0, _Retry(self._patience, self._probe)
         total = sum(flows.count for flows in ranges)
         while done < total:
-            body = _encode({"flows": list(_after(ranges, done))})
+            body = _encode({"flows": list(_after(ranges, done)), "checksums": True})
             try:
                 with self._exchange("POST", _path(coflow, "/read"), body) as response:
-                    while done < total:
-                        yield _frame(response), done + 1 < total
+                    for name in _names(list(_after(ranges, done))):
+                        data, expected = _frame(response, name)
+                        self._sum(data, 0, str(expected))
+                        yield data, done + 1 < total
                         done += 1
                         retry.reset()
             except TagflowError as error:
@@ -299,6 +317,18 @@ class Client:
                     yield data, done + 1 < total
                     done += 1
                     retry.reset()
+
+    def _sum(self, data: bytes, before: int, expected: str | None) -> int:
+        """Carries a flow's checksum on over `data`, and compares it if that is the flow's end.
+
+        Over a Unix socket the kernel copies bytes that the daemon has just checked.
+        """
+        if not _http.is_tcp(self._endpoint):
+            return before
+        found = crc32c(data, before)
+        if expected not in (None, str(found)):
+            raise DamagedError("a flow's bytes do not make its checksum")
+        return found
 
     def _status(
         self, method: str, coflow: str, rest: str, body: object = None
@@ -407,8 +437,19 @@ def _after(ranges: Sequence[FlowRange], skip: int) -> Iterator[FlowRange]:
         skip = max(skip - flows.count, 0)
 
 
-def _frame(response: HTTPResponse) -> bytes:
-    *_, length = _FRAME.unpack(_http.read_exactly(response, _FRAME.size))
+def _names(ranges: Sequence[FlowRange]) -> Iterator[tuple[int, int]]:
+    """Each flow's batch and index."""
+    for flows in ranges:
+        for step in range(flows.count):
+            yield flows.batch, flows.index + step * flows.stride
+
+
+def _frame(response: HTTPResponse, name: tuple[int, int]) -> tuple[bytes, int]:
+    """The bytes and the checksum of the next flow, which must have this name."""
+    header = _http.read_exactly(response, _FRAME.size)
+    batch, index, length, checksum = _FRAME.unpack(header)
     if length == _FAILED_FRAME:
         raise _http.refusal(response.read())
-    return _http.read_exactly(response, length)
+    if (batch, index) != name:
+        raise DamagedError("a flow came that was not due")
+    return _http.read_exactly(response, length), checksum

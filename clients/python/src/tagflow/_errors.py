@@ -19,6 +19,10 @@ class UnreachableError(TagflowError):
     """No whole answer came. The call may or may not have taken effect."""
 
 
+class DamagedError(TagflowError):
+    """A flow was changed on its way from the daemon. Drop it, and read it again."""
+
+
 class CoflowFailedError(TagflowError):
     """The coflow's verdict is `failed`."""
 

@@ -24,11 +24,15 @@ _TCP_OPTIONS = {
 }
 
 
+def is_tcp(endpoint: str) -> bool:
+    return endpoint.startswith("http://")
+
+
 class _Connection(http.client.HTTPConnection):
     def __init__(self, endpoint: str, timeout: float | None) -> None:
         self.endpoint = endpoint
         self._limit = timeout
-        self._is_tcp = endpoint.startswith("http://")
+        self._is_tcp = is_tcp(endpoint)
         address = endpoint.removeprefix("http://").rstrip("/")
         super().__init__(address if self._is_tcp else "localhost", timeout=timeout)
 

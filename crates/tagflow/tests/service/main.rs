@@ -1,6 +1,7 @@
 //! The service as its users and operators meet it: real daemons, set up and driven by the commands
 //! that the manual gives.
 
+mod checksums;
 mod commands;
 mod confinement;
 mod cuts;

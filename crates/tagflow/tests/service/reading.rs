@@ -139,7 +139,8 @@ fn a_next_flow_that_is_dropped_inside_a_header_loses_none_of_it() {
         let mut reader = client.read_many(new_id(), &flows).await.unwrap();
         let waited = tokio::time::timeout(Duration::from_millis(100), reader.next_flow()).await;
         assert!(waited.is_err());
-        let rest = [&[0; 20][..], b"flow"].concat();
+        let crc32c = crc_fast::crc32_iscsi(b"flow").to_be_bytes();
+        let rest = [&crc32c[..], &[0; 16], b"flow"].concat();
         daemon.join().unwrap().write_all(&rest).unwrap();
         assert_eq!(reader.next_flow().await.unwrap(), Some((FIRST, 4)));
         assert_eq!(reader.bytes().await.unwrap(), b"flow");

@@ -105,6 +105,7 @@ fn every_read_names_its_version() {
         let digest = Digest(tagflow_store::digest::of(b"123456789").0);
         let position = Position {
             offset,
+            crc32c_so_far: crc_fast::crc32_iscsi(b"1234"),
             crc32c,
             digest,
         };
@@ -118,6 +119,7 @@ fn every_read_names_its_version() {
             many.position(),
             Position {
                 offset: 0,
+                crc32c_so_far: 0,
                 ..position
             }
         );

@@ -1,0 +1,91 @@
+"""A read over TCP passes on no flow that was changed on its way."""
+
+import http.server
+import random
+import struct
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import pytest
+from tagflow import Client, DamagedError, FlowRange, new_id
+from tagflow._crc32c import crc32c
+
+DATA = random.Random(1).randbytes(3 << 19)
+CUT = 1 << 20
+
+
+def by_definition(data: bytes) -> int:
+    state = 0xFFFFFFFF
+    for byte in data:
+        state ^= byte
+        for _ in range(8):
+            state = state >> 1 ^ 0x82F63B78 * (state & 1)
+    return state ^ 0xFFFFFFFF
+
+
+def test_the_checksum_is_crc32c() -> None:
+    assert crc32c(b"123456789") == 0xE3069283
+    for size in [*range(200), 4_099, 300_001]:
+        data, third = DATA[:size], size // 3
+        assert crc32c(data) == by_definition(data)
+        assert crc32c(data) == crc32c(data[third:], crc32c(data[:third]))
+
+
+@contextmanager
+def answering(*answers: tuple[int, bytes]) -> Iterator[Client]:
+    """Each answer is the length that a read is promised, and the body that it gets."""
+    left = list(answers)
+
+    class Daemon(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            is_read = "/flows/" in self.path or self.path.endswith("/read")
+            length, body = left.pop(0) if is_read else (2, b"{}")
+            self.send_response(200)
+            self.send_header("Content-Length", str(length))
+            self.send_header("Tagflow-Crc32c", str(crc32c(DATA)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_POST = do_GET
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Daemon) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield Client(f"http://127.0.0.1:{server.server_port}")
+        finally:
+            server.shutdown()
+
+
+def flipped(data: bytes, place: int) -> bytes:
+    return data[:place] + bytes([data[place] ^ 1]) + data[place + 1 :]
+
+
+def resumed(data: bytes) -> bytes:
+    with answering((len(data), data[:CUT]), (len(data) - CUT, data[CUT:])) as client:
+        return client.read(new_id(), 0)
+
+
+def test_both_parts_of_a_resumed_read_are_checked() -> None:
+    assert resumed(DATA) == DATA
+    for place in 0, CUT:
+        with pytest.raises(DamagedError):
+            resumed(flipped(DATA, place))
+
+
+def test_a_flow_does_not_pass_for_an_empty_one() -> None:
+    with answering((0, b"")) as client, pytest.raises(DamagedError):
+        client.read(new_id(), 0)
+
+
+def test_many_flows_are_checked_with_their_names() -> None:
+    def read(frame: bytes) -> list[bytes]:
+        with answering((len(frame), frame)) as client:
+            return list(client.read_many(new_id(), FlowRange(0)))
+
+    frame = struct.pack(">IIQI", 0, 0, 5, crc32c(b"bytes")) + b"bytes"
+    assert read(frame) == [b"bytes"]
+    for place in 3, 7, 15, 16, 24:
+        with pytest.raises(DamagedError):
+            read(flipped(frame, place))
