@@ -332,7 +332,18 @@ def reroutes_hold(coflow: Coflow) -> Findings:
             for fault in coflow.record.faults
             if fault.kind in ("cut", "nuisance") or call.host in fault.hosts
         )
-        if call.got and call.start > told_at and not hindered:
+        if any(c.answer["state"] == "failed" for c in coflow.verdicts):
+            for _, index, length, hashed in call.got:
+                versions = (
+                    expected(flows[index], version)
+                    for flows in [coflow.routed(-1), *coflow.routes]
+                    for version in range(VERSIONS)
+                )
+                if not any(
+                    (len(it), digest(it)) == (length, hashed) for it in versions
+                ):
+                    yield call, "a former receiver serves bytes that no sender had"
+        elif call.got and call.start > told_at and not hindered:
             yield call, "a former receiver still serves the flow"
     for call in coflow.tries("flows"):
         for stock in call.answer.get("receivers", []):

@@ -304,3 +304,33 @@ fn a_receiver_that_nobody_hears_answers_the_reader_of_a_lost_copy() {
         assert_eq!(read(&mut cluster, id, 0), Ok(0));
     }
 }
+
+#[test]
+fn a_failed_coflow_tries_every_copy_before_it_refuses_a_reader() {
+    for reader_comes_first in [false, true] {
+        let mut cluster = Cluster::new(6);
+        let (id, batch) = (cluster.id(), shuffle(&[1], &[2]));
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.sleep(SECOND);
+        let flows = &mut cluster.disks.get_mut(&2).unwrap().flows;
+        let (&key, &copy) = flows.first_key_value().unwrap();
+        let spare = key.with_copy(FlowKey::FIRST_SPARE);
+        flows.insert(spare, io::StoredFlow { key: spare, ..copy });
+        cluster.kill(1);
+        cluster.boot(2);
+        if !reader_comes_first {
+            cluster.ok(0, id, Call::Cancel);
+        }
+        cluster.sleep(10 * SECOND);
+        cluster.reread_time = SECOND / 10;
+        damage(&mut cluster, id);
+        let request = cluster.start(2, id, locate(0, 0));
+        cluster.ok(0, id, Call::Cancel);
+        let reply = cluster.finish(request);
+        assert!(
+            matches!(reply, Response::Located { key, .. } if key == spare),
+            "{reply:?}"
+        );
+    }
+}

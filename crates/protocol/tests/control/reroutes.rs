@@ -309,6 +309,8 @@ fn a_reroute_moves_the_batches_before_it_and_no_later_one() {
     cluster.kill(0);
     cluster.ok(5, id, Call::Seal);
     completes(&mut cluster, id);
+    // The former receiver deletes its copies when it hears the verdict.
+    cluster.sleep(MILLISECOND);
     assert_eq!(
         [3, 6].map(|host| cluster.stored_bytes(host) / FLOW_BYTES),
         [1, 3]

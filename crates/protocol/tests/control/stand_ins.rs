@@ -240,7 +240,8 @@ fn an_unproven_copy_is_served_as_soon_as_a_read_error_has_passed() {
     completes(&mut cluster, id);
     cluster.files.insert("rerun".into(), Some(8));
     // The moved flow has to be read for its digest, as after a restart in mid-flow.
-    let (&key, &right) = cluster.disks[&3].flows.first_key_value().unwrap();
+    let mut flows = cluster.disks[&3].flows.iter();
+    let (&key, &right) = flows.find(|it| it.0.with_copy(0).flow.index == 0).unwrap();
     let mut disk = cluster.disks[&3].clone();
     disk.flows
         .get_mut(&key)

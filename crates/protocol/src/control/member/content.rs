@@ -74,6 +74,8 @@ pub struct Aside {
     pub unproven: bool,
     /// It was set aside for that reason alone, so it can be put back without being read.
     pub readable: bool,
+    /// A stand-in has other bytes, which may take its place.
+    pub superseded: bool,
     /// The source has other bytes, so only a new reader is a reason to fetch them again.
     pub resting: bool,
     /// The number of its replacement, unless that was begun before it was found.
@@ -88,6 +90,7 @@ impl Aside {
             copy,
             unproven,
             readable: false,
+            superseded: false,
             resting: false,
             next,
             turn: 0,

@@ -1,6 +1,7 @@
 //! This host's part in one coflow.
 
 mod claims;
+mod former;
 mod given_up;
 mod judge;
 mod lease;
@@ -448,11 +449,13 @@ impl Member {
             let read = self.read.take().map(|read| read.recorded());
             self.take_proofs(read.unwrap_or_default());
         }
+        self.settle_former_copies(cx, net);
+        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
+        for flow in Vec::from_iter(aside.copied().chain(all.readers.flows(self.ticket))) {
+            self.try_spares(cx, all, net, flow);
+        }
         self.settle(cx, all, net);
         (unrecorded.into_iter()).for_each(|flow| self.serve(cx, all, flow));
-        if let Some(error) = self.failure() {
-            all.readers.refuse_all(cx, self.ticket, error);
-        }
         (awaited.into_iter()).for_each(|flow| self.serve(cx, all, flow));
         self.recharge(cx, all, net);
     }

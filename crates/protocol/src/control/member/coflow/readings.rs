@@ -105,6 +105,10 @@ impl Member {
         read.terms.get(&flow).copied()
     }
 
+    pub(super) fn has_readings(&self) -> bool {
+        self.read.as_ref().is_some_and(|it| !it.terms.is_empty())
+    }
+
     pub(super) fn was_read(&self, flow: FlowId) -> bool {
         self.reading(flow).is_some()
     }

@@ -102,6 +102,7 @@ impl Member {
             }
             (Some(copy), _, None) if copy.number == key.copy() => {
                 self.set_aside(cx, all, net, flow, false);
+                self.try_spares(cx, all, net, flow);
             }
             (None, Some(mut aside), Some(_)) if aside.copy.number == key.copy() => {
                 aside.copy.sums = sums;
@@ -138,10 +139,43 @@ impl Member {
             }
             _ => {}
         }
-        if let Some(error) = self.failure().filter(|_| self.copy_of(flow).is_none()) {
-            all.readers.refuse(cx, self.key_of(flow), error);
-        }
+        self.refuse_if_failed(cx, all, flow);
         self.settle(cx, all, net);
+    }
+
+    /// In a failed coflow nothing more arrives, so a flow's readers are refused once no copy of it
+    /// counts or is being read.
+    pub(super) fn refuse_if_failed(&self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
+        let key = self.key_of(flow);
+        let is_being_read = |aside: Aside| {
+            let key = key.with_copy(aside.copy.number);
+            (self.content.doubts.as_ref()).is_some_and(|it| it.rereading.contains(&key))
+        };
+        if let Some(error) = self.failure()
+            && self.copy_of(flow).is_none()
+            && !self.content.aside(flow).is_some_and(is_being_read)
+        {
+            all.readers.refuse(cx, key, error);
+        }
+    }
+
+    /// In a failed coflow, goes on to the copies that a flow has left, if it has none that counts.
+    pub(super) fn try_spares(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+    ) {
+        if self.failure().is_none() || self.incoming.get(&flow) != Some(&None) {
+            return;
+        }
+        match self.content.aside(flow) {
+            Some(aside) if aside.readable => self.put_back(cx, all, net, flow, aside),
+            Some(_) => _ = self.retry_aside(cx, flow),
+            None => self.call_up(cx, flow),
+        }
+        self.refuse_if_failed(cx, all, flow);
     }
 
     /// Stops counting a flow as saved, and asks for it again.
@@ -240,6 +274,7 @@ impl Member {
         let Some(Aside {
             copy: old,
             unproven,
+            superseded,
             ..
         }) = self.content.aside(flow)
         else {
@@ -250,8 +285,9 @@ impl Member {
             || (old.sums.is_some() && crc(old) != crc(new))
             || (old.digest().is_some() && old.digest() != new.digest());
         let proven = new.meta.stamp.is_vouched_for();
-        let stands_in = |sender| !self.is_decided() && self.may_supersede(old, sender);
-        if differs && !unproven && !proven && !new.sender.is_some_and(stands_in) {
+        let stands_in =
+            superseded || (!new.meta.stamp.is_first() && self.may_supersede(flow, old, new.sender));
+        if differs && !unproven && !proven && (self.is_complete() || !stands_in) {
             return false;
         }
         let same = !differs && old.digest().is_some();
@@ -282,8 +318,8 @@ impl Member {
         let sender = self
             .drop_copy(cx, all, net, flow)
             .and_then(|copy| copy.sender);
-        if let Some(error) = self.failure() {
-            all.readers.refuse(cx, self.key_of(flow), error);
+        if self.failure().is_some() {
+            self.try_spares(cx, all, net, flow);
         } else if !self.is_decided() && self.disinherit(flow) {
             self.fetch_at = Some(cx.now());
         } else if !self.is_decided() {
@@ -323,7 +359,7 @@ impl Member {
         cx.output(Output::DiscardFlow(key));
         self.content.doubts().forget(flow);
         self.recharge(cx, all, net);
-        if self.is_complete() {
+        if self.is_decided() {
             self.call_up(cx, flow);
         }
         Some(copy)

@@ -5,13 +5,12 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use super::Member;
-use crate::control::context::{Context, Flows};
+use crate::control::context::Context;
 use crate::control::member::resources::Resources;
 use crate::control::member::state::Outcome;
 use crate::control::message::Share;
-use crate::control::shares::routes::wrong_host;
 use crate::control::shares::{self, Change, Part};
-use crate::io::{FlowCopy, Output};
+use crate::io::FlowCopy;
 use crate::request::Error;
 use crate::transport::Port;
 use crate::{FlowId, HostId};
@@ -24,6 +23,9 @@ pub struct Rerouted {
     /// The batches that they changed. It has had its first parts of those, though it may have no flow left.
     batches: BTreeSet<u32>,
     gave_up: bool,
+    /// See [`Member::former_bytes`] and [`Member::is_revived`].
+    pub former_bytes: u64,
+    pub revived: BTreeSet<FlowId>,
     /// The flows that have had another sender, and whether their first bytes may still be that one's.
     inherited: FxHashMap<FlowId, bool>,
 }
@@ -134,38 +136,6 @@ impl Member {
         }
     }
 
-    /// The register has chosen another receiver, so nothing here counts any more.
-    fn give_up(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Port,
-        flow: FlowId,
-        to: HostId,
-    ) {
-        let key = self.key_of(flow);
-        let saved = self.count(flow, None).or_else(|| net.take_saved(key));
-        self.incoming.remove(&flow);
-        let aside = self.content.doubts.as_mut().and_then(|doubts| {
-            doubts.forget(flow);
-            doubts.aside.remove(&flow)
-        });
-        let latest = saved
-            .map(|copy| copy.number)
-            .or(aside.and_then(|it| it.next));
-        let shelf = (self.content.doubts.as_mut()).and_then(|it| it.shelf.remove(&flow));
-        let earlier = aside.into_iter().chain(shelf.into_iter().flatten());
-        net.bar(key, None);
-        net.forget(key);
-        for number in earlier
-            .map(|it| it.copy.number)
-            .chain([latest.unwrap_or(0)])
-        {
-            cx.output(Output::DiscardFlow(key.with_copy(number)));
-        }
-        all.readers.refuse(cx, key, &wrong_host(flow, to));
-    }
-
     /// Whether bytes that do not fit their sender's may have come from the one before. That holds once.
     pub(super) fn disinherit(&mut self, flow: FlowId) -> bool {
         let inherited = (self.rerouted.as_mut()).and_then(|it| it.inherited.get_mut(&flow));
@@ -198,9 +168,19 @@ impl Member {
     }
 
     /// Whether a copy may give way to other bytes from `sender`. Those of a stand-in may differ, but
-    /// a reader must not get some flows from each.
-    pub(super) fn may_supersede(&self, copy: FlowCopy, sender: HostId) -> bool {
-        let unread = !self.content.has_readers && !self.content.restarted;
-        unread && copy.sender.is_some_and(|former| former != sender)
+    /// a reader must not get some flows from each. An earlier boot's readers have left readings.
+    pub(super) fn may_supersede(
+        &self,
+        flow: FlowId,
+        copy: FlowCopy,
+        sender: Option<HostId>,
+    ) -> bool {
+        let is_read = self.content.has_readers || (self.content.restarted && self.has_readings());
+        let is_formers = match copy.sender.zip(sender) {
+            Some((former, sender)) => former != sender,
+            // A copy that was found on the disk does not name its sender.
+            None => self.is_inherited(flow),
+        };
+        is_formers && !is_read
     }
 }

@@ -52,6 +52,7 @@ impl Member {
             Some(_) => _ = self.retry_aside(cx, flow),
             None => self.call_up(cx, flow),
         }
+        self.settle_former_copies(cx, net);
         self.settle(cx, all, net);
     }
 
