@@ -2,15 +2,18 @@
 
 use std::backtrace::Backtrace;
 use std::convert::Infallible;
+use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tagflow_protocol::request::{Code, Error};
+use tokio::io::Interest;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::http::{Server, pool};
+use crate::http::{Server, pool, watch_for};
 use crate::tuning;
 use crate::{Engine, log};
 
@@ -61,6 +64,7 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut server = Server::start(engine.clone())?;
+    tokio::spawn(follow_mounts(engine.clone()));
     tokio::select! {
         never = tend(hangup, &mut server) => match never {},
         _ = terminate.recv() => {}
@@ -68,6 +72,16 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     }
     engine.shutdown();
     Ok(())
+}
+
+/// An idle store has no timer, and would hear of a disk's replacement only from its next write or failed read.
+async fn follow_mounts(engine: Engine) -> std::io::Result<Infallible> {
+    let table = OwnedFd::from(File::open("/proc/self/mountinfo")?);
+    let table = watch_for(table, Interest::PRIORITY)?;
+    loop {
+        table.ready(Interest::PRIORITY).await?.clear_ready();
+        engine.inspect_disks();
+    }
 }
 
 async fn tend(mut hangup: Signal, server: &mut Server) -> Infallible {

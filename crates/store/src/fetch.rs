@@ -15,13 +15,14 @@ use tagflow_protocol::FlowKey;
 use crate::buffer::{BUFFER_BYTES, Buffer, POOLED_BYTES, Pool};
 use crate::catalog::Entry;
 use crate::disk::{Access, BLOCK, File};
+use crate::doubt::MISSING;
 use crate::errand::Errands;
 use crate::index::{Extent, SegmentId};
 use crate::stall::{Progress, Spot};
 use crate::storage::Storage;
-use crate::volume::VolumeId;
+use crate::volume::{Volume, VolumeId};
 use crate::watch::{self, HUNG_TICKS, PATIENT_TICKS};
-use crate::{frame, segment};
+use crate::{frame, replace, segment};
 
 /// How often a read that takes long looks whether its disk hangs.
 const LOOK_PERIOD: Duration = Duration::from_millis(1_000 / LOOKS_PER_TICK as u64);
@@ -92,7 +93,12 @@ impl Need {
         }
     }
 
-    fn unreadable(&self, error: io::Error) -> ReadError {
+    fn unreadable(&self, volume: &Volume, error: io::Error) -> ReadError {
+        if error.kind() != io::ErrorKind::NotFound || !volume.is_up() {
+            volume
+                .doubts
+                .note(self.key, format_args!("cannot be read ({error})"));
+        }
         if frame::is_gone(&error) {
             self.damaged(format_args!("cannot be read ({error})"))
         } else {
@@ -178,6 +184,7 @@ fn open(
     } else {
         Access::Read
     };
+    let name = segment::name(segment);
     let open_on = |volume: VolumeId| {
         let spot = Spot {
             volume,
@@ -185,11 +192,12 @@ fn open(
             blocks: 0..0,
         };
         approach(storage, need, at, spot)?;
-        let file = storage.volumes[volume]
-            .disk
-            .open(&segment::name(segment), access);
-        file.map_err(|error| need.unreadable(error))
+        let volume = &storage.volumes[volume];
+        (volume.disk.open(&name, access)).map_err(|error| need.unreadable(volume, error))
     };
+    // A mend places a returned disk's segments before that ceases to be missing.
+    let missing = || storage.volumes.iter().filter(|it| it.is_missing());
+    let was_missing: smallvec::SmallVec<[_; 4]> = missing().collect();
     let known = storage.ledger.lock().catalog.space.volume_of(segment);
     if let Some(volume) = known {
         return open_on(volume);
@@ -197,7 +205,12 @@ fn open(
     // It may have been put back, and then a mend takes it up.
     let mut others = (0..storage.volumes.len()).filter(|&volume| storage.volumes[volume].is_up());
     let found = others.find_map(|volume| Some((volume, open_on(volume).ok()?)));
-    let (volume, file) = found.ok_or_else(|| need.damaged("is on no working disk"))?;
+    let Some((volume, file)) = found else {
+        for volume in missing().chain(was_missing) {
+            volume.doubts.note(need.key, MISSING);
+        }
+        return Err(need.damaged("is on no working disk"));
+    };
     if storage.ledger.lock().catalog.space.knows(segment) {
         let seat = &mut storage.queue.lock().seats[volume];
         seat.mend_at = seat.mend_at.or((!seat.mending).then(Instant::now));
@@ -243,10 +256,10 @@ fn load(
 ) -> Result<Vec<Bytes>, ReadError> {
     let at = Progress::default();
     if needs.is_empty() || storage.volumes.iter().all(|it| it.disk.is_memory()) {
-        return load_here(storage, needs, &at);
+        return load_or_inspect(storage, needs, &at);
     }
     let own = (storage.clone(), needs.to_vec(), at.clone());
-    let result = errands.run(move || load_here(&own.0, &own.1, &own.2));
+    let result = errands.run(move || load_or_inspect(&own.0, &own.1, &own.2));
     let (mut last, mut looks) = (Spot::default(), 0);
     loop {
         match result.recv_timeout(LOOK_PERIOD) {
@@ -273,6 +286,18 @@ fn load(
     }
 }
 
+/// On a host that writes nothing, a read is the first to meet a disk that has failed.
+fn load_or_inspect(
+    storage: &Arc<Storage>,
+    needs: &[Need],
+    at: &Progress,
+) -> Result<Vec<Bytes>, ReadError> {
+    load_here(storage, needs, at).inspect_err(|_| {
+        let volume = at.lock().volume;
+        replace::inspect(storage, volume);
+    })
+}
+
 /// No need is split between two chunks.
 fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Bytes>, ReadError> {
     let mut order: Vec<usize> = (0..needs.len()).collect();
@@ -283,6 +308,7 @@ fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Byt
     let mut answer = Answer::new(&storage.pool, needs, &runs, scattered);
     for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
         let file = open(storage, &needs[runs[0].needs[0]], scattered, at)?;
+        let volume = &storage.volumes[at.lock().volume];
         if scattered {
             prefetch(&*file, runs);
         }
@@ -292,7 +318,7 @@ fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Byt
                 ..at.lock().clone()
             };
             approach(storage, &needs[run.needs[0]], at, spot)?;
-            answer.read(&*file, run)?;
+            answer.read((volume, &*file), run)?;
         }
     }
     storage.meters.bytes_read.fetch_add(bytes as u64, Relaxed);
@@ -344,7 +370,7 @@ impl<'a> Answer<'a> {
         }
     }
 
-    fn read(&mut self, file: &dyn File, run: &Run) -> Result<(), ReadError> {
+    fn read(&mut self, file: (&Volume, &dyn File), run: &Run) -> Result<(), ReadError> {
         let bytes = run.blocks.len();
         if !run.is_dense(self.needs) {
             let scratch = self.scratch.as_mut().expect("`new` saw the run");
@@ -405,7 +431,7 @@ impl Run<'_> {
     /// Reads its blocks into `window`, checks them, and returns where each need's bytes are.
     fn read(
         &self,
-        file: &dyn File,
+        (volume, file): (&Volume, &dyn File),
         needs: &[Need],
         window: &mut [u8],
     ) -> Result<Vec<(usize, Range<usize>)>, ReadError> {
@@ -414,7 +440,7 @@ impl Run<'_> {
             Ok(filled) => Some(filled),
             // Only the flows that lie on the sector are damaged, so each is tried by itself.
             Err(error) if self.needs.len() > 1 && frame::is_bad_sector(&error) => None,
-            Err(error) => return Err(needs[self.needs[0]].unreadable(error)),
+            Err(error) => return Err(needs[self.needs[0]].unreadable(volume, error)),
         };
         let check = |&i: &usize| {
             let (need, blocks) = (&needs[i], needs[i].blocks());
@@ -423,7 +449,7 @@ impl Run<'_> {
                 Some(filled) => filled,
                 None => {
                     let read = file.read_at(&mut window[at..][..blocks.len()], blocks.start as u64);
-                    at + read.map_err(|error| need.unreadable(error))?
+                    at + read.map_err(|error| need.unreadable(volume, error))?
                 }
             };
             Ok((i, need.check(&window[..filled], start)?))

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
+use procfs::process::MountInfo;
 use rustix::fs::{Mode, OFlags};
 
 const BTRFS: u32 = 0x9123_683e;
@@ -15,7 +16,7 @@ const MOST_LINKS: usize = 80;
 
 pub struct Mount {
     /// No other mount has it while a file of this one is open.
-    id: String,
+    id: i32,
     /// Of its whole file system. Each Btrfs subvolume has another in its files' metadata.
     pub device: u64,
     /// The directory of that file system that it shows, and where.
@@ -64,7 +65,8 @@ impl Mount {
         let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_fd().as_raw_fd()));
         let info = info.ok()?;
         let id = info.lines().find_map(|line| line.strip_prefix("mnt_id:"))?;
-        table().into_iter().find(|it| it.id == id.trim())
+        let id: i32 = id.trim().parse().ok()?;
+        table().into_iter().find(|it| it.id == id)
     }
 
     pub fn is_unmounted(&self) -> bool {
@@ -98,18 +100,16 @@ impl Mount {
     }
 }
 
-/// Every mount.
+/// Every mount. Lines are parsed one by one, so that another mount's odd name hides none.
 fn table() -> Vec<Mount> {
     let parse = |line: &str| {
-        let [id, _, device, root, point, ..] = Vec::from_iter(line.split(' '))[..] else {
-            return None;
-        };
-        let (major, minor) = device.split_once(':')?;
+        let info = MountInfo::from_line(line).ok()?;
+        let (major, minor) = info.majmin.split_once(':')?;
         Some(Mount {
-            id: id.to_owned(),
+            id: info.mnt_id,
             device: rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?),
-            root: unescape(root),
-            point: unescape(point),
+            root: unescape(&info.root),
+            point: unescape(info.mount_point.to_str()?),
         })
     };
     let table = fs::read("/proc/self/mountinfo").unwrap_or_default();

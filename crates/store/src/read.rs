@@ -3,16 +3,19 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
-use tagflow_protocol::{Digest, FlowKey};
+use tagflow_protocol::{Digest, FlowKey, Ticket};
 
 use crate::catalog::Change;
 use crate::digest::Partial;
+use crate::doubt::{Doubt, MISSING};
 use crate::fetch::{Need, ReadError, fetch};
-use crate::index::{Extent, Index};
+use crate::index::{Extent, Index, Target};
 use crate::storage::Storage;
-use crate::{crc, frame};
+use crate::volume::VolumeId;
+use crate::{crc, frame, replace};
 
 /// A run of one flow's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +107,14 @@ impl Reader {
 
     /// Reads all of a flow, which shows that it can be read, and gives its digest to one that has none.
     pub fn reread(&self, key: FlowKey) -> Result<Content, ReadError> {
+        let (began, outcome) = (Instant::now(), self.read_through(key));
+        if !matches!(outcome, Err(ReadError::Busy(_))) {
+            self.storage.forget_doubts(Target::Flow(key), began);
+        }
+        outcome
+    }
+
+    fn read_through(&self, key: FlowKey) -> Result<Content, ReadError> {
         let layout = |index: &Index| {
             let (flow, content) = (index.get(key)?, |e: &Extent| (e.offset, e.checksum));
             Some((
@@ -146,12 +157,37 @@ impl Reader {
         Ok(found)
     }
 
-    /// A disk that has stopped answering reads, if any. What cannot be read meanwhile may not be lost.
-    pub fn stalled_disk(&self) -> Option<String> {
-        let (stuck, mut volumes) = (&self.storage.stuck, self.storage.volumes.iter().zip(0..));
-        let stalled =
-            volumes.find(|(it, number)| it.watch.is_stalled() || stuck.has_any_on(*number));
-        stalled.map(|(volume, _)| volume.disk.name())
+    /// Whether a disk has stopped answering reads.
+    pub fn is_stalled(&self) -> bool {
+        (0..self.storage.volumes.len()).any(|volume| self.stalls(volume))
+    }
+
+    fn stalls(&self, volume: VolumeId) -> bool {
+        self.storage.volumes[volume].watch.is_stalled() || self.storage.stuck.has_any_on(volume)
+    }
+
+    /// A disk that may have what could not be read of a coflow that `is_meant`. One that the store has
+    /// never read may have a copy of any flow.
+    pub fn doubt(&self, is_meant: impl Fn(Ticket) -> bool) -> Option<Doubt> {
+        let mut volumes = self.storage.volumes.iter().enumerate();
+        volumes.find_map(|(number, volume)| {
+            let cause = if self.stalls(number) {
+                "has stopped answering".into()
+            } else if volume.unread.load(Relaxed) {
+                MISSING.into()
+            } else if volume.doubts.has_just_returned() {
+                "has only just been mounted".into()
+            } else {
+                volume.doubts.cause(&is_meant)?
+            };
+            let disk = volume.disk.name();
+            Some(Doubt { disk, cause })
+        })
+    }
+
+    /// Has each disk looked at, in the background. Call it when something is mounted or unmounted.
+    pub fn inspect_disks(&self) {
+        (0..self.storage.volumes.len()).for_each(|volume| replace::inspect(&self.storage, volume));
     }
 
     /// Reads again if the bytes may have been moved from under a read that failed.

@@ -1,18 +1,44 @@
-//! Gives up on a disk that hangs, once another has been mounted in its place.
+//! Notices that a disk has failed or been replaced, where no write would.
 //!
-//! A mend takes up the new one, but waits for the jobs on the old, which may never end. So those are
+//! A mend takes up the new one, but waits for the jobs on the old. If that hangs they may never end. So those are
 //! written off, and what they hold is taken back (`journal/bugs/hung-disk-is-not-replaced.md`).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use crate::error::Error;
+use crate::error::{Context, Error};
 use crate::seat::{Part, Seat};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
 use crate::{crew, watch};
 
-/// Looks on another thread, since whatever is mounted there now may hang too.
+/// Starts a mend if the volume's directory cannot be synced, as when its file system has shut down or
+/// its path leads elsewhere.
+pub fn inspect(storage: &Arc<Storage>, number: VolumeId) {
+    let volume = &storage.volumes[number];
+    if !volume.is_up() || volume.inspections.fetch_add(1, SeqCst) > 0 {
+        return;
+    }
+    let shared = storage.clone();
+    storage.gauges.run(move || {
+        let volume = &shared.volumes[number];
+        loop {
+            let asked = volume.inspections.load(SeqCst);
+            if let Err(error) = volume.disk.sync().to("use", &volume.disk.name()) {
+                let mut queue = shared.queue.lock();
+                shared.fail(&mut queue, number, Part::Segments, &error);
+                crew::schedule(&shared, queue);
+                shared.announce();
+            }
+            if volume.inspections.fetch_sub(asked, SeqCst) == asked {
+                return;
+            }
+        }
+    });
+    storage.keep_watch();
+}
+
+/// Gives up on a disk that hangs, if it has been replaced. Looks on another thread, since whatever is mounted there now may hang too.
 pub fn probe(storage: &Arc<Storage>, volume: VolumeId) {
     if storage.volumes[volume].probing.swap(true, SeqCst) {
         return;

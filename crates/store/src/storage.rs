@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::era::Era;
 use crate::errand::Errands;
+use crate::index::Target;
 use crate::kin::Keys;
 use crate::latch::{Held, Latch};
 use crate::ledger::Ledger;
@@ -298,6 +299,10 @@ impl Storage {
         if queue.seats[volume].fail(Instant::now(), part, error) {
             self.notice(volume, format_args!("has failed: {error}"));
         }
+    }
+
+    pub fn forget_doubts(&self, target: Target, before: Instant) {
+        (self.volumes.iter()).for_each(|volume| volume.doubts.forget(target, before));
     }
 
     pub fn notice(&self, volume: VolumeId, what: std::fmt::Arguments) {

@@ -3,10 +3,11 @@
 //! `journal/room.md` has the measurements behind its numbers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use crate::Options;
 use crate::disk::Disk;
+use crate::doubt::Doubts;
 use crate::watch::Watch;
 
 /// A disk's place in the store's list. Nothing stored depends on it.
@@ -40,11 +41,16 @@ pub struct Volume {
     pub down: AtomicBool,
     /// It was missing at the start, and has not been read since.
     pub unread: AtomicBool,
+    /// It had segments in use when it failed, and has not worked since.
+    pub away: AtomicBool,
+    pub doubts: Doubts,
     pub watch: Arc<Watch>,
     /// A thread is asking its file system for these figures.
     pub measuring: AtomicBool,
     /// A thread is looking whether it has been [replaced](crate::replace).
     pub probing: AtomicBool,
+    /// How many [inspections](crate::replace::inspect) have been asked for and have not ended.
+    pub inspections: AtomicU32,
 }
 
 pub const UNSHARED: u64 = u64::MAX;
@@ -64,9 +70,12 @@ impl Volume {
             full: false.into(),
             down: false.into(),
             unread: false.into(),
+            away: false.into(),
+            doubts: Doubts::default(),
             watch,
             measuring: false.into(),
             probing: false.into(),
+            inspections: 0.into(),
         };
         volume.measure();
         volume
@@ -74,6 +83,11 @@ impl Volume {
 
     pub fn is_up(&self) -> bool {
         !self.down.load(Relaxed) && !self.watch.is_hung()
+    }
+
+    /// Whether it may have segments that no working disk has.
+    pub fn is_missing(&self) -> bool {
+        self.unread.load(Relaxed) || self.away.load(Relaxed)
     }
 
     /// Asks the file system afresh.

@@ -25,8 +25,8 @@ pub const PATIENT_TICKS: u32 = 60;
 /// A read has stalled after this many, which is well before anyone gives up on it.
 const STALLED_TICKS: u32 = HUNG_TICKS / 2;
 
-/// For so long after a stall, news of a read that it has failed may be on its way.
-const AFTERMATH: Duration = Duration::from_secs(3);
+/// For so long after a stall or a fault, news of a read that it has failed may be on its way.
+pub const AFTERMATH: Duration = Duration::from_secs(3);
 
 /// A file system that is frozen can still be read.
 #[derive(Clone, Copy, PartialEq, Eq)]

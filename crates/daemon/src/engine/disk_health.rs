@@ -4,8 +4,11 @@
 //! neither silent nor of any use, so its coflows would never end.
 
 use tagflow_protocol::control::Plane;
-use tagflow_protocol::{Nanos, SECOND};
-use tagflow_store::Store;
+use tagflow_protocol::request::{Code, Error, Response};
+use tagflow_protocol::{HostId, Nanos, SECOND};
+use tagflow_store::{Doubt, Store};
+
+use super::RETRY_MS;
 
 const LOOK_PERIOD: Nanos = SECOND;
 
@@ -89,4 +92,24 @@ impl DiskHealth {
         }
         self.watching = waiting || unsynced;
     }
+}
+
+/// A flow is not lost while a disk that cannot be read may have it.
+pub fn doubt_loss(
+    host: HostId,
+    response: Response,
+    doubt: impl FnOnce() -> Option<Doubt>,
+) -> Response {
+    if let Response::Error(loss) = &response
+        && loss.code == Code::DataLost
+        && let Some(Doubt { disk, cause }) = doubt()
+    {
+        let message = format!(
+            "the disk of {disk} on host {host} {cause}, and may have the flow's only copy. Mount or \
+             mend it. If it is dead, run `tagflow disk remove --give-up {disk}` there. Without it, {loss}"
+        );
+        let error = Error::new(Code::Unavailable, message).at(host);
+        return Response::Error(error.retry_after(RETRY_MS));
+    }
+    response
 }

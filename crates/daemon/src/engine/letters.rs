@@ -18,7 +18,7 @@ impl Node {
     pub fn handle_mail(&mut self, now: Nanos, hub: &Hub, mail: Mail) {
         match mail {
             Mail::Request(id, request, caller, _parsed) => {
-                self.calls.insert(id, caller);
+                self.calls.insert(id, (request.coflow, caller));
                 self.plane.handle_request(now, id, request);
             }
             Mail::Abandon(id) => {

@@ -27,7 +27,7 @@ struct Unstarted {
 #[derive(Clone)]
 pub struct Rereads {
     queue: Arc<Mutex<Unstarted>>,
-    reader: Reader,
+    pub reader: Reader,
     mailer: Mailer,
 }
 

@@ -36,6 +36,11 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     let answers = !read.as_ref().is_err_and(Error::is_hang);
     let trial = read.is_ok().then(|| try_segment(storage, disk));
     let works = trial.as_ref().is_some_and(Result::is_ok);
+    let own = &storage.volumes[volume];
+    own.down.fetch_or(!works, Relaxed);
+    if read.is_ok() && own.unread.load(Relaxed) {
+        own.doubts.note_return();
+    }
     let mut has_any = survey(storage, volume, is_ours, works);
     let journal = read.and_then(|(opened, files, returned)| {
         has_any |= take_up(storage, volume, (files, returned), (&opened, works));
@@ -51,10 +56,14 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
         disk.detach();
     }
     if answers {
-        storage.volumes[volume].watch.set_left_out(false);
+        own.watch.set_left_out(false);
     }
-    storage.volumes[volume].measure();
-    storage.volumes[volume].down.store(!works, Relaxed);
+    own.measure();
+    own.down.store(!works, Relaxed);
+    if works {
+        own.away.store(false, Relaxed);
+        own.doubts.note_mend();
+    }
     let (copying, in_memory) = (disk.writes_by_copying(), disk.is_memory());
 
     let mut queue = storage.settle(storage.ledger.lock());
@@ -255,6 +264,7 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
     let lost: BTreeSet<_> = in_use.iter().filter(is_lost).map(|(id, _)| *id).collect();
 
     if !lost.is_empty() {
+        storage.volumes[volume].away.fetch_or(!works, Relaxed);
         let mut ledger = storage.ledger.lock();
         (lost.iter()).for_each(|&id| ledger.catalog.space.place(id, None));
         let is_hit =

@@ -140,7 +140,7 @@ fn records_go_on_while_segments_cannot_be_written() {
 
 /// An unmounted disk is the same: its path leads to another directory.
 #[test]
-fn files_stay_in_the_directory_that_was_measured_when_its_path_leads_elsewhere() {
+fn nothing_is_confirmed_in_a_directory_whose_path_leads_elsewhere() {
     let root = tempfile::tempdir().unwrap();
     let [path, moved] = ["data", "moved"].map(|name| root.path().join(name));
     let mut host = Host::in_directory(&path, Options::default()).unwrap();
@@ -148,8 +148,11 @@ fn files_stay_in_the_directory_that_was_measured_when_its_path_leads_elsewhere()
     fs::create_dir(&path).unwrap();
     let flow = Flow::new(1, 0, 9_000);
     host.save(flow);
+    host.set("key", Some(b"value"));
+    drop(host);
+    let host = Host::in_directory(&path, Options::default()).unwrap();
     host.assert_holds(flow);
-    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+    assert_eq!(host.found.records, [(b"key".to_vec(), b"value".to_vec())]);
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn a_disk_that_hangs_holds_no_caller_and_counts_again_once_it_answers() {
     disks[0].state().hangs = true;
     assert_eq!(host.store.stats().disks[0].fault, None);
     assert!(is_damaged(&host, flows[0]));
-    assert!(host.store.reader().stalled_disk().is_some());
+    assert!(host.store.reader().is_stalled());
     let stalled_at = std::time::Instant::now();
     eventually("it is named", || {
         host.store.stats().disks[0].fault.is_some()
@@ -70,13 +70,11 @@ fn a_start_goes_on_without_a_disk_that_hangs_and_takes_it_up_later() {
     host.assert_holds(flows[1]);
     host.set("key", None);
     assert_eq!(host.lost, [flows[0].key]);
-    assert!(host.store.reader().stalled_disk().is_some());
+    assert!(host.store.reader().is_stalled());
     disks[0].hold_syncs(None);
     host.wait(|host| host.notices.iter().any(|it| it.contains("works again")));
     host.assert_holds(flows[0]);
-    eventually("no loss is doubted", || {
-        host.store.reader().stalled_disk().is_none()
-    });
+    eventually("no loss is doubted", || !host.store.reader().is_stalled());
 }
 
 #[test]
