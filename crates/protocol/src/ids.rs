@@ -1,5 +1,6 @@
 //! Names and units that every layer shares.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Stamp;
@@ -14,8 +15,11 @@ pub const MILLISECOND: Nanos = 1_000_000;
 pub const SECOND: Nanos = 1_000_000_000;
 
 /// The client's name for a coflow: a version 7 UUID, which starts with its creation time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CoflowId(pub [u8; 16]);
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct CoflowId(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
 
 impl CoflowId {
     /// Creation time, in milliseconds since the Unix epoch.
@@ -26,19 +30,28 @@ impl CoflowId {
 
 /// A coflow's place in arrival order, issued once by the host that admits it. It also names the
 /// coflow's bytes on the wire and on disk, so those of an admission that lost a race never count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct Ticket {
     /// The admitting host's hybrid logical clock, in microseconds since the Unix epoch.
+    #[n(0)]
     pub micros: u64,
+    #[n(1)]
     pub host: HostId,
     /// Random, so that a host whose disk and clock both went back cannot repeat a ticket.
+    #[n(2)]
     pub salt: u32,
 }
 
 /// A flow within its coflow: the batch that added it, and its position in that batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct FlowId {
+    #[n(0)]
     pub batch: u32,
+    #[n(1)]
     pub index: u32,
 }
 

@@ -8,6 +8,7 @@
 #[cfg(test)]
 extern crate self as tagflow_protocol;
 
+mod codec;
 pub mod control;
 mod delay;
 mod host;

@@ -1,14 +1,17 @@
 //! Many flows, named briefly.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::FlowId;
 
 /// `count` flows of one batch, from `first` in steps of `stride`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Run {
+    #[n(0)]
     pub first: FlowId,
+    #[n(1)]
     pub count: u32,
+    #[n(2)]
     pub stride: u32,
 }
 

@@ -2,12 +2,16 @@
 
 use std::fmt;
 
+use minicbor::{Decode, Encode};
 use serde::de::{self, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Tells one run of bytes from any other. The store's `digest` module works it out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Digest(pub [u8; 16]);
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct Digest(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
 
 impl Digest {
     /// Digests of parts add up, in any order, to that of the whole.

@@ -1,14 +1,20 @@
-//! The control plane's records on disk, and the encoding that they share with messages.
+//! The control plane's records on disk: their keys, and the values that exist only to be stored.
 
-use serde::de::DeserializeOwned;
+use std::sync::Arc;
+
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use super::member::Reservation;
+use super::placement::Lists;
+use super::positional;
+use super::record::Value;
+use super::register::Slot;
+use crate::codec::{self, Owned};
 use crate::{CoflowId, FlowId, Ticket};
 
-/// Starts every key. Those of formats 1 and 2 start with a byte below 12.
-const KEY_MARK: u8 = 0x30;
-/// Far past the index of any flow.
-const FIRST_PAGE: u32 = 1 << 31;
+/// Starts every key of format 4. Those of earlier formats start with a lower byte.
+const KEY_MARK: u8 = 0x40;
 
 /// Names a record. The store's format version covers these and their values. Variants are stored
 /// by position, so new ones go last.
@@ -27,7 +33,7 @@ pub enum Key {
     Final(CoflowId),
     /// The ID of a coflow that this host takes part in.
     Member(Ticket),
-    /// The fingerprint of a source, under its first flow. See also [`Key::proofs`].
+    /// The fingerprint of a source, under its first flow.
     Stamp(Ticket, FlowId),
     /// The tenant of a coflow that this host takes part in, and the room promised to it.
     Charge(Ticket),
@@ -39,38 +45,71 @@ pub enum Key {
     Novice,
     /// There may have been a host list that this disk does not know of.
     Gap,
+    /// A numbered page of a receiver's proofs.
+    Proofs(Ticket, u32),
 }
 
 impl Key {
-    /// A numbered page of a receiver's proofs. It is the addition to an empty fingerprint of a flow
-    /// that no batch can have, which the release before keeps until the coflow is released.
-    pub fn proofs(ticket: Ticket, page: u32) -> Self {
-        let (batch, index) = (u32::MAX, FIRST_PAGE + page);
-        Self::Stamp(ticket, FlowId { batch, index })
-    }
-
-    pub fn as_proofs(self) -> Option<(Ticket, u32)> {
-        match self {
-            Self::Stamp(ticket, flow) => Some((ticket, flow.index.checked_sub(FIRST_PAGE)?)),
-            _ => None,
-        }
-    }
-
     pub fn to_bytes(self) -> Vec<u8> {
-        encode(&(KEY_MARK, self))
+        positional::encode(&(KEY_MARK, self))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        decode(bytes.strip_prefix(&[KEY_MARK])?)
+        positional::decode(bytes.strip_prefix(&[KEY_MARK])?)
     }
 }
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every protocol type can be encoded")
+/// The value under [`Key::Hosts`].
+#[derive(Encode, Decode)]
+pub struct StoredLists {
+    #[n(0)]
+    pub lists: Lists,
+    /// An empty disk was still being repaired, so a restart begins that again.
+    #[n(1)]
+    pub under_repair: bool,
 }
 
-/// Bytes left over mean that they were some other type.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-    rest.is_empty().then_some(value)
+/// The value under [`Key::Slot`].
+#[derive(Encode, Decode)]
+pub struct StoredSlot {
+    #[n(0)]
+    pub slot: Slot<Value>,
+    /// A term had written to this keeper, while it knew the lists that the disk has now.
+    #[n(1)]
+    pub placed: bool,
+}
+
+/// The value under [`Key::Charge`].
+#[derive(Encode, Decode)]
+pub struct StoredCharge {
+    #[cbor(n(0), with = "codec::arc")]
+    pub tenant: Arc<str>,
+    #[n(1)]
+    pub promise: Reservation,
+    /// The coflow is charged for all of its memory. One that began under 0.3.0 is charged only for names.
+    #[n(2)]
+    pub is_weighed: bool,
+}
+
+/// Every value on disk has this around it.
+#[derive(Encode, Decode)]
+pub struct Stored<T> {
+    #[n(0)]
+    pub value: T,
+    /// The [running time](super::running) at which the host got it, if its age matters.
+    #[n(1)]
+    pub since_ms: Option<u64>,
+}
+
+pub fn encode(value: &impl Encode<()>) -> Vec<u8> {
+    encode_since(value, None)
+}
+
+pub fn encode_since(value: &impl Encode<()>, since_ms: impl Into<Option<u64>>) -> Vec<u8> {
+    let since_ms = since_ms.into();
+    codec::encode(&Stored { value, since_ms })
+}
+
+pub fn decode<T: Owned>(bytes: &[u8]) -> Option<T> {
+    codec::decode(bytes).map(|stored: Stored<T>| stored.value)
 }

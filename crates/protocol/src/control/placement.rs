@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
@@ -11,9 +11,11 @@ use crate::request::{Code, Error};
 use crate::{CoflowId, HostId};
 
 /// The host list, and the one before it for as long as registers made under that may exist.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub struct Lists {
+    #[n(0)]
     pub current: Roster,
+    #[n(1)]
     pub previous: Option<Roster>,
 }
 
@@ -31,10 +33,12 @@ impl Lists {
 }
 
 /// Hashes of the two lists, so that hosts can compare them in a few bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Digests {
+    #[n(0)]
     pub current: u32,
     /// Zero if there is none.
+    #[n(1)]
     pub previous: u32,
 }
 
@@ -140,5 +144,5 @@ impl Placement {
 }
 
 fn digest(list: &Roster) -> u32 {
-    xxh3_64(&super::disk::encode(list)) as u32
+    xxh3_64(&crate::codec::encode(list)) as u32
 }

@@ -1,6 +1,6 @@
 //! What a finished member has told its steward, as the log keeps it for the next one.
-//!
-//! The release before reads every note as rows of a flow and a digest, so a receipt has that shape.
+
+use minicbor::{Decode, Encode};
 
 use super::sums::Summands;
 use super::tally::Tally;
@@ -9,14 +9,21 @@ use crate::{Digest, FlowId, HostId};
 pub type Row = (FlowId, Digest);
 
 /// The part of a report that a verdict needs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Finish {
+    #[n(0)]
     pub routed: u32,
+    #[n(1)]
     pub saved: Tally,
+    #[n(2)]
     pub opened: Tally,
+    #[n(3)]
     pub content: Digest,
+    #[n(4)]
     pub reopened: bool,
+    #[n(5)]
     pub revised: bool,
+    #[n(6)]
     pub bytes: u64,
 }
 
@@ -27,58 +34,17 @@ impl Finish {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Receipt {
+    #[n(0)]
     pub host: HostId,
     /// With no flows, it only takes back the host's last.
+    #[n(1)]
     pub finish: Finish,
     /// Those since its last receipt, or else from the first.
+    #[n(2)]
     pub summands: Summands,
 }
 
-/// How many rows a receipt has beside its summands.
+/// How many rows a receipt counts for beside its summands, in the pacing of notes.
 pub const HEAD_ROWS: usize = 4;
-
-impl Receipt {
-    pub fn write(&self, rows: &mut Vec<Row>) {
-        let (finish, Summands { before, parts }) = (self.finish, &self.summands);
-        let row = |batch, (index, sum): (u32, u128)| (FlowId { batch, index }, sum.into());
-        let head: [Row; HEAD_ROWS] = [
-            row(
-                self.host.into(),
-                (parts.len() as u32, finish.content.into()),
-            ),
-            row(finish.routed, finish.saved.into()),
-            row(*before, finish.opened.into()),
-            row(
-                finish.reopened.into(),
-                ((!finish.revised).into(), finish.bytes.into()),
-            ),
-        ];
-        rows.extend(head.iter().chain(parts));
-    }
-
-    /// Takes the first one off `rows`.
-    pub fn read(rows: &mut &[Row]) -> Option<Self> {
-        let ([first, saved, opened, last], rest) = rows.split_first_chunk::<HEAD_ROWS>()?;
-        let (parts, rest) = rest.split_at_checked(first.0.index as usize)?;
-        *rows = rest;
-        let tally = |row: &Row| Tally::from((row.0.index, row.1.into()));
-        Some(Self {
-            host: first.0.batch.try_into().ok()?,
-            finish: Finish {
-                routed: saved.0.batch,
-                saved: tally(saved),
-                opened: tally(opened),
-                content: first.1,
-                reopened: last.0.batch != 0,
-                revised: last.0.batch != 0 && last.0.index == 0,
-                bytes: u128::from(last.1) as u64,
-            },
-            summands: Summands {
-                before: opened.0.batch,
-                parts: parts.to_vec(),
-            },
-        })
-    }
-}

@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::encode::{self, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::additions::{self, Additions};
 use super::config::MAX_BATCH_BYTES;
-use super::disk;
 use super::packed::Packed;
-use super::receipt::Row;
+use super::positional;
+use super::receipt::Receipt;
 use super::sums::{SourceSum, SourceSums};
 use super::tally::{ContentSum, Tally};
+use crate::codec::{self, LaterFields, Owned};
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
 use crate::reroute::Reroute;
@@ -23,69 +25,134 @@ use crate::transport::Basis;
 use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 
 /// A register's value. `None` says that the ID has not been admitted.
-pub type Value = Option<Arc<Record>>;
+pub type Value = Option<SharedRecord>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One more than the highest tag in [`Record`].
+const RECORD_FIELDS: usize = 23;
+
+/// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
+/// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SharedRecord(Arc<Record>);
+
+impl From<Record> for SharedRecord {
+    fn from(record: Record) -> Self {
+        Self(Arc::new(record))
+    }
+}
+
+impl Deref for SharedRecord {
+    type Target = Record;
+
+    fn deref(&self) -> &Record {
+        &self.0
+    }
+}
+
+impl DerefMut for SharedRecord {
+    fn deref_mut(&mut self) -> &mut Record {
+        Arc::make_mut(&mut self.0)
+    }
+}
+
+impl<C> Encode<C> for SharedRecord {
+    fn encode<W: Write>(&self, e: &mut Encoder<W>, _: &mut C) -> codec::Written<W> {
+        let bytes = self.later.append_to(codec::encode(&**self), RECORD_FIELDS);
+        (e.writer_mut().write_all(&bytes)).map_err(encode::Error::write)
+    }
+}
+
+impl<'b, C> Decode<'b, C> for SharedRecord {
+    fn decode(d: &mut Decoder<'b>, ctx: &mut C) -> Result<Self, decode::Error> {
+        let later = LaterFields::read(&mut d.clone(), RECORD_FIELDS)?;
+        let known = codec::strict(d, ctx)?;
+        Ok(Record { later, ..known }.into())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Record {
+    #[n(0)]
     pub ticket: Ticket,
+    #[n(1)]
     pub tenant: String,
+    #[cbor(n(2), with = "minicbor::bytes")]
     pub key: [u8; 16],
+    #[n(3)]
     pub label: String,
+    #[n(4)]
     pub lease: Leases,
+    #[n(5)]
     pub basis: Basis,
+    #[n(6)]
     pub estimate: Option<Estimate>,
     /// The digest of batch 0, if the coflow was submitted whole.
+    #[n(7)]
     pub whole: Option<u64>,
+    #[n(8)]
     pub tip: Tip,
+    #[n(9)]
     pub flows: u64,
+    #[n(10)]
     pub bytes: Option<u64>,
+    #[n(11)]
     pub sealed: bool,
+    #[cbor(n(12), decode_with = "codec::strict")]
     pub verdict: Option<Verdict>,
     /// What was known to be saved when the verdict was reached.
+    #[n(13)]
     pub saved: Saved,
     /// From the admission to the verdict. Earlier releases did not record it.
+    #[n(14)]
     pub duration_micros: Option<NonZeroU64>,
     /// What the bytes of each source summed to when the coflow completed. A sender proves against
     /// this that a source is unchanged.
+    #[n(15)]
     pub sums: SourceSums,
     /// The same for each receiving host's flows, in order of host. A receiver proves against this
     /// that it has the verdict's bytes, with no sender.
+    #[n(16)]
     pub contents: Vec<(HostId, ContentSum)>,
     /// Whether a receiver may have had a flow in another version than the verdict's. Earlier
     /// releases did not record it.
+    #[n(17)]
     pub revised: Option<bool>,
+    #[n(18)]
     pub released: bool,
-    /// The first is [`Added`].
-    pub additions: Additions,
-}
-
-/// What a steward of the release before copies, and neither reads nor sets.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Added {
     /// The receivers that [`Record::revised`] is true of, unless it is empty.
-    pub revised: Vec<HostId>,
+    #[n(19)]
+    pub revised_hosts: Vec<HostId>,
     /// The coflow completed with the bytes of its readings, so they can prove a copy. It is set only
     /// if a disk may have other versions.
+    #[n(20)]
     pub fits_readings: bool,
     /// Readings that are too few yet to be worth an entry in the log.
+    #[n(21)]
     pub unpaged: Vec<Reading>,
     /// It was opened under the limit on the memory of manifests, so its batches may be refused for that.
+    #[n(22)]
     pub is_limited: bool,
+    #[cbor(skip)]
+    pub later: LaterFields,
 }
 
 /// How much of a coflow its receivers have made durable: whole flows, and bytes of any flow.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Saved {
+    #[n(0)]
     pub flows: u64,
+    #[n(1)]
     pub bytes: u64,
 }
 
 /// How long a coflow outlives its owner's last call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Leases {
     /// Until it fails for that.
+    #[n(0)]
     pub ms: u64,
     /// Until it is released, if its owner or the operator chose that.
+    #[n(1)]
     pub complete_ms: Option<u64>,
 }
 
@@ -105,16 +172,6 @@ impl Leases {
 }
 
 impl Record {
-    pub fn added(&self) -> Added {
-        additions::first(&self.additions).unwrap_or_default()
-    }
-
-    pub fn edit_added(&mut self, edit: impl FnOnce(&mut Added)) {
-        let mut added = self.added();
-        edit(&mut added);
-        additions::set_first(&mut self.additions, &added);
-    }
-
     /// The lease that runs now, if one does.
     pub fn lease_ms(&self) -> Option<u64> {
         match self.verdict {
@@ -206,9 +263,11 @@ pub fn released() -> Error {
 }
 
 /// Names a log by its length and a hash of all its entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Tip {
+    #[n(0)]
     pub len: u32,
+    #[n(1)]
     pub chain: u64,
 }
 
@@ -230,11 +289,9 @@ impl Tip {
 const REROUTE: u64 = 1 << 32;
 /// The same for a page of [`SourceSums`].
 const SUMS: u64 = 2 << 32;
-/// And for a page of readings. The release before takes it for one of sums, which it never asks for.
+/// The same for the kinds of notes: readings, senders' tallies and [receipts](super::receipt).
 const READINGS: u64 = 3 << 32;
-/// The same for senders' tallies, which are stored in that shape too.
 const TALLIES: u64 = 4 << 32;
-/// And for [receipts](super::receipt).
 const RECEIPTS: u64 = 5 << 32;
 
 /// A flow that was read before the verdict, with its [`content_term`](super::tally::content_term).
@@ -242,55 +299,67 @@ const RECEIPTS: u64 = 5 << 32;
 pub type Reading = (FlowId, Digest);
 
 /// A batch, a reroute, or a page of sums or notes, as it is stored and sent: encoded and compressed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Batches and reroutes are [positional], and pages are [tagged](codec).
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Entry {
+    #[n(0)]
     key: u64,
+    /// Of the body as it was first encoded. Logs are named by it, so it outlasts a change of format.
+    #[n(1)]
     pub digest: u64,
+    #[cbor(n(2), with = "codec::arc")]
     body: Arc<Packed>,
 }
 
 impl Entry {
     pub fn pack(number: u32, batch: &Batch) -> Result<Self, Error> {
-        Self::of(number.into(), disk::encode(batch))
+        Self::of(number.into(), positional::encode(batch))
     }
 
     pub fn pack_reroute(number: u32, reroute: &Reroute) -> Result<Self, Error> {
-        Self::of(REROUTE + u64::from(number), disk::encode(reroute))
+        Self::of(REROUTE + u64::from(number), positional::encode(reroute))
     }
 
     pub fn pack_sums(number: u32, page: &[SourceSum]) -> Self {
-        Self::of(SUMS + u64::from(number), disk::encode(&page)).expect("a page is small")
+        Self::of_page(SUMS, number, &page)
     }
 
     pub fn pack_readings(number: u32, page: &[Reading]) -> Self {
-        Self::of(READINGS + u64::from(number), disk::encode(&page)).expect("a page is small")
+        Self::of_page(READINGS, number, &page)
     }
 
     pub fn pack_tallies(number: u32, tallies: &[(HostId, Tally)]) -> Self {
-        let row = |&(host, tally): &(HostId, Tally)| {
-            let (batch, (index, sum)): (u32, (u32, u128)) = (host.into(), tally.into());
-            (FlowId { batch, index }, Digest::from(sum))
-        };
-        let page = Vec::from_iter(tallies.iter().map(row));
-        Self::of(TALLIES + u64::from(number), disk::encode(&page)).expect("a page is small")
+        Self::of_page(TALLIES, number, &tallies)
+    }
+
+    pub fn pack_receipts(number: u32, receipts: &[Receipt]) -> Self {
+        Self::of_page(RECEIPTS, number, &receipts)
+    }
+
+    pub fn unpack_readings(&self) -> Option<Vec<Reading>> {
+        self.page(READINGS)
     }
 
     pub fn unpack_tallies(&self) -> Option<Vec<(HostId, Tally)>> {
-        let row = |(FlowId { batch, index }, sum): (_, Digest)| {
-            Some((batch.try_into().ok()?, (index, sum.into()).into()))
-        };
-        let page = (TALLIES..RECEIPTS)
-            .contains(&self.key)
-            .then(|| self.unpack_page())??;
-        page.into_iter().map(row).collect()
+        self.page(TALLIES)
     }
 
-    pub fn pack_receipts(number: u32, rows: &[Row]) -> Self {
-        Self::of(RECEIPTS + u64::from(number), disk::encode(&rows)).expect("a page is small")
+    pub fn unpack_receipts(&self) -> Option<Vec<Receipt>> {
+        self.page(RECEIPTS)
     }
 
-    pub fn unpack_receipts(&self) -> Option<Vec<Row>> {
-        (self.key >= RECEIPTS).then(|| self.unpack_page())?
+    /// An entry of an earlier disk format, with its body as that is encoded now.
+    pub fn renewed(key: u64, digest: u64, body: Packed) -> Self {
+        let body = Arc::new(body);
+        Self { key, digest, body }
+    }
+
+    fn of_page(kind: u64, number: u32, page: &impl Encode<()>) -> Self {
+        Self::of(kind + u64::from(number), codec::encode(page)).expect("a page is small")
+    }
+
+    fn page<T: Owned>(&self, kind: u64) -> Option<T> {
+        (self.key >> 32 == kind >> 32).then(|| codec::decode(&self.body.unpack()?))?
     }
 
     fn of(key: u64, plain: Vec<u8>) -> Result<Self, Error> {
@@ -320,11 +389,13 @@ impl Entry {
     }
 
     pub fn unpack(&self) -> Option<Batch> {
-        self.batch_number().and_then(|_| self.body.unpack())
+        self.batch_number()?;
+        positional::decode(&self.body.unpack()?)
     }
 
     pub fn unpack_reroute(&self) -> Option<Reroute> {
-        self.is_reroute().then(|| self.body.unpack())?
+        self.is_reroute()
+            .then(|| positional::decode(&self.body.unpack()?))?
     }
 
     pub fn is_reroute(&self) -> bool {
@@ -345,15 +416,11 @@ impl Entry {
         if self.is_note() { 0 } else { self.body.len() }
     }
 
-    pub fn unpack_page(&self) -> Option<Vec<(FlowId, Digest)>> {
-        (self.key >= SUMS).then(|| self.body.unpack())?
-    }
-
-    /// `None` if it cannot be decoded.
+    /// `None` for a note, or if it cannot be decoded.
     pub fn expanded_bytes(&self) -> Option<u64> {
         let batch = self.unpack().map(|batch| batch.expanded_bytes());
         (batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes())))
-            .or_else(|| Some(size_of_val(&self.unpack_page()?[..]) as u64))
+            .or_else(|| Some(size_of_val(&self.page::<Vec<SourceSum>>(SUMS)?[..]) as u64))
     }
 }
 
@@ -424,7 +491,7 @@ impl Log {
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {
-        self.get(self.find(SUMS + u64::from(page))?).unpack_page()
+        self.get(self.find(SUMS + u64::from(page))?).page(SUMS)
     }
 
     pub fn since(&self, len: u32) -> Vec<Entry> {

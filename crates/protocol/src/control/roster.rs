@@ -3,22 +3,25 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
 use crate::HostId;
+use crate::codec;
 use crate::request::{Code, Error};
 
 /// The rack of each host that has one, by name.
 pub type Racks = Arc<BTreeMap<HostId, String>>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Roster {
     /// In ascending order.
+    #[cbor(n(0), with = "codec::arc")]
     pub hosts: Arc<[HostId]>,
     /// For each host that shares a rack with a lower one, the lowest. So names do not matter, and a
     /// host with no rack is in one of its own.
+    #[cbor(n(1), with = "codec::arc")]
     racks: Arc<BTreeMap<HostId, HostId>>,
 }
 

@@ -36,7 +36,7 @@ impl Record {
     pub fn decision_for(&self, host: HostId) -> Option<Decision> {
         let at = self.contents.binary_search_by_key(&host, |entry| entry.0);
         let concerns_host = || {
-            let listed = self.added().revised;
+            let listed = &self.revised_hosts;
             listed.is_empty() || listed.contains(&host)
         };
         Some(Decision {

@@ -27,7 +27,7 @@ impl Running {
         self.before_ms + (now - self.booted_at) / MILLISECOND
     }
 
-    /// Since when the host has had a record that it booted with. An earlier release did not say.
+    /// Since when the host has had a record that it booted with. An earlier format may not say.
     pub fn since_ms(&self, key: Key) -> u64 {
         self.stamps.get(&key).copied().unwrap_or(self.before_ms)
     }

@@ -1,14 +1,14 @@
 //! A checksum over a set of flows, by which the two ends of a coflow are compared.
 
-use serde::{Deserialize, Serialize};
+use minicbor::encode::Write;
+use minicbor::{Decode, Decoder, Encode, Encoder, decode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::{Digest, FlowId, FlowMeta};
+use crate::{Digest, FlowId, FlowMeta, codec};
 
 /// Counts flows, and sums a hash of each one's name, length and source stamp. Senders' and
 /// receivers' tallies add up to the same only if they mean the same versions of the same flows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(u32, u128)", into = "(u32, u128)")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub flows: u32,
     /// The lowest 32 bits of the sum, which are all that disk format 2 has, and the other 96.
@@ -16,18 +16,26 @@ pub struct Tally {
     upper: [u8; 12],
 }
 
-// As a number, the sum of no flows takes one byte.
+// Most reports have a tally of no flows, whose sum takes one byte this way.
+impl<C> Encode<C> for Tally {
+    fn encode<W: Write>(&self, e: &mut Encoder<W>, ctx: &mut C) -> codec::Written<W> {
+        let sum = Some(self.whole_sum()).filter(|&sum| sum != 0);
+        (self.flows, sum.map(Digest::from)).encode(e, ctx)
+    }
+}
+
+impl<'b, C> Decode<'b, C> for Tally {
+    fn decode(d: &mut Decoder<'b>, ctx: &mut C) -> Result<Self, decode::Error> {
+        let (flows, sum): (u32, Option<Digest>) = d.decode_with(ctx)?;
+        Ok((flows, sum.map_or(0, u128::from)).into())
+    }
+}
+
 impl From<(u32, u128)> for Tally {
     fn from((flows, sum): (u32, u128)) -> Self {
         let [_, _, _, _, upper @ ..] = sum.to_le_bytes();
         let sum = sum as u32;
         Self { flows, sum, upper }
-    }
-}
-
-impl From<Tally> for (u32, u128) {
-    fn from(tally: Tally) -> Self {
-        (tally.flows, tally.whole_sum())
     }
 }
 
@@ -73,11 +81,14 @@ pub fn format_2_term(flow: FlowId, length: u64, stamp: u64) -> u32 {
 }
 
 /// What a verdict records of the bytes of all one receiver's flows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum ContentSum {
-    Digests(Digest),
+    #[n(0)]
+    Digests(#[n(0)] Digest),
     /// All that disk format 2 has.
-    Crcs(u32),
+    #[n(1)]
+    Crcs(#[n(0)] u32),
 }
 
 /// A flow's part in a sum of digests. Such sums are stored, so no release may change this.

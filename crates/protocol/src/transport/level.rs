@@ -1,10 +1,25 @@
 //! Sizes in one byte.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// A size rounded up to a quarter of an octave, in one byte.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Level(pub(super) u8);
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[cbor(transparent)]
+pub struct Level(#[n(0)] pub(super) u8);
 
 impl Level {
     const TOP: Self = Self(240);

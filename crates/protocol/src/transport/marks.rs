@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use crate::sparse::Sparse;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 const MARKS: u64 = u32::BITS as u64;
 
@@ -20,9 +20,11 @@ const MARKS: u64 = u32::BITS as u64;
 const GOLDEN: f64 = 0.618_033_988_749_895;
 
 /// The length of a line, in marks. When there would be too many, every second one is dropped.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Span {
+    #[n(0)]
     pub(super) halvings: u8,
+    #[n(1)]
     pub(super) marks: u8,
 }
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 use std::ops::{Range, RangeInclusive};
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::level::Level;
 use super::marks::Span;
@@ -12,19 +12,26 @@ use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What every participant is told about a coflow, and ranks it by. Loads leave out flows within
 /// one host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Profile {
+    #[n(0)]
     pub ticket: Ticket,
+    #[n(1)]
     pub basis: Basis,
     /// A hash of its tenant's name.
+    #[n(2)]
     pub tenant: u32,
     /// Declared or estimated sizes.
+    #[n(3)]
     pub size: Option<Size>,
     /// Distinct sending and receiving hosts, or 0 if the coflow was admitted open.
+    #[n(4)]
     pub senders: u32,
+    #[n(5)]
     pub receivers: u32,
     /// The coflow was admitted whole and declared, and every sending host has a flow to every other
     /// host that receives.
+    #[n(6)]
     pub mesh: bool,
 }
 
@@ -42,12 +49,15 @@ impl Profile {
 pub const PRIORITIES: RangeInclusive<i8> = -3..=3;
 
 /// What the host that took a submission settled for its rank, so that no other host's settings count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Basis {
     /// That host's link, in kB/s. Sizes count as time on it. At 0, each host takes its own.
+    #[n(0)]
     pub rate: u32,
     /// Its tenant's weight. Tenants that have none count as one, of weight 1.
+    #[n(1)]
     pub weight: Option<NonZeroU16>,
+    #[n(2)]
     pub priority: i8,
 }
 
@@ -57,10 +67,13 @@ impl Basis {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Size {
+    #[n(0)]
     pub total: u64,
+    #[n(1)]
     pub most_sent: u64,
+    #[n(2)]
     pub most_received: u64,
 }
 
@@ -71,24 +84,31 @@ impl Size {
 }
 
 /// What one batch means for one host's view of its coflow's progress.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Stake {
     /// On the uplink, then on the downlink.
+    #[n(0)]
     pub loads: [Load; 2],
     /// The coflow's marks after this batch, and those that it gives this host.
+    #[n(1)]
     pub span: Span,
+    #[n(2)]
     pub marks: Range<u8>,
     /// The coflow's width after this batch, if its profile has none.
+    #[n(3)]
     pub width: u32,
     /// The batch goes to more than one host.
+    #[n(4)]
     pub spread: bool,
 }
 
 /// One batch's flows on one link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Load {
+    #[n(0)]
     pub flows: u32,
     /// Their sum, if the batch declares its sizes.
+    #[n(1)]
     pub bytes: Option<u64>,
 }
 
@@ -180,15 +200,19 @@ pub struct Counters {
 }
 
 /// How a host fares in one direction.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Gait {
     /// Its disks have yet to be tried.
+    #[n(0)]
     #[default]
     Unknown,
     /// It can move so many bytes a second.
-    Keeps(Level),
+    #[n(1)]
+    Keeps(#[n(0)] Level),
     /// The same, and that is what holds it far below its link's rate.
-    Lags(Level),
+    #[n(2)]
+    Lags(#[n(0)] Level),
 }
 
 impl Gait {

@@ -7,6 +7,10 @@ use tagflow_protocol::{HostId, SECOND};
 
 use crate::cluster::*;
 
+/// As records encode them.
+const FALSE: u8 = 0xf4;
+const TRUE: u8 = 0xf5;
+
 /// Host 2 takes one flow, refuses a second, and takes that too once the first is released.
 #[track_caller]
 fn refuses_a_second(mut cluster: Cluster, code: Code) {
@@ -311,10 +315,11 @@ fn a_coflow_keeps_the_weights_that_its_host_took_it_on_with() {
         cluster.sleep(SECOND);
         cluster.kill(1);
         let records = cluster.disks.get_mut(&1).unwrap().records.iter_mut();
-        let mut charges = records.filter(|(key, _)| key.starts_with(&[0x30, 8]));
+        let mut charges = records.filter(|(key, _)| key.starts_with(&[0x40, 8]));
         let charge = charges.next().unwrap().1;
-        assert!(charge.ends_with(&[1, 1]));
-        charge.truncate(charge.len() - if is_old { 2 } else { 0 });
+        // Its last field says that all of the coflow's memory is counted.
+        assert_eq!(charge.pop(), Some(TRUE));
+        charge.push(if is_old { FALSE } else { TRUE });
         cluster.limits.max_host_flows = limit;
         // The second start reads what this release has stored.
         for number in 3..5 {
@@ -475,13 +480,13 @@ fn a_coflow_that_was_opened_before_the_limit_on_manifests_is_not_held_to_it() {
         cluster.ok(0, id, open());
         cluster.sleep(SECOND);
         cluster.kill(0);
-        // The record's additions, of which 0.3.0 stored none.
-        let added = [1, 4, 0, 0, 0, 1];
+        // The record ends with its list of readings, and whether it is limited.
+        let added = [FALSE, 0x80, TRUE];
         let mut records = cluster.disks.get_mut(&0).unwrap().records.values_mut();
-        let found = records.find_map(|it| Some((it.windows(6).position(|it| it == added)?, it)));
+        let found = records.find_map(|it| Some((it.windows(3).position(|it| it == added)?, it)));
         let (at, record) = found.unwrap();
         if is_old {
-            record.splice(at..at + added.len(), [0]);
+            record[at + 2] = FALSE;
         }
         cluster.boot(0);
         cluster.ok(0, id, add(0));

@@ -7,6 +7,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::cluster::*;
 use crate::content::*;
 
+fn encode(value: impl minicbor::Encode<()>) -> Vec<u8> {
+    minicbor::to_vec(value).unwrap()
+}
+
 /// A complete coflow from host 1 to hosts 2 and 3, as this format left it. No host is up.
 fn left_by(format: u8) -> (Cluster, CoflowId) {
     let mut cluster = Cluster::new(6);
@@ -22,12 +26,12 @@ fn left_by(format: u8) -> (Cluster, CoflowId) {
         xxh3_64(words.as_flattened()) as u32
     });
     // The record's sums of sources and of receivers, and whether it was revised.
-    let sources = (1u8, vec![(0u32, 0u32, terms[0].plus(terms[1]))]);
-    let receivers = vec![(2u32, 0u8, terms[0]), (3, 0, terms[1])];
-    let new = postcard::to_stdvec(&(sources, receivers, Some(false))).unwrap();
-    let mut receivers = vec![(2u32, 1u8, crcs[0]), (3, 1, crcs[1])];
+    let sources = (1, [((0, 0), terms[0].plus(terms[1]))]);
+    let receivers = [(2, (0, terms[0])), (3, (0, terms[1]))];
+    let new = [encode(sources), encode(receivers), encode(false)].concat();
+    let mut receivers = vec![(2, (1, crcs[0])), (3, (1, crcs[1]))];
     receivers.retain(|_| format == 2);
-    let old = postcard::to_stdvec(&(0u8, receivers, None::<bool>)).unwrap();
+    let old = [encode([0]), encode(receivers), encode(None::<bool>)].concat();
     let mut rewritten = 0;
     for value in cluster
         .disks
@@ -41,12 +45,13 @@ fn left_by(format: u8) -> (Cluster, CoflowId) {
     }
     assert_eq!(rewritten, 6);
     let term = |index: u64| xxh3_64([index, FLOW_BYTES, 0].map(u64::to_le_bytes).as_flattened());
-    let fingerprint = (2u32, term(0).wrapping_add(term(1)) as u32, None::<()>);
+    let sum = u128::from(term(0).wrapping_add(term(1)) as u32);
+    let fingerprint = [(2, Digest::from(sum))];
     let records = &mut cluster.disks.get_mut(&1).unwrap().records;
     let stored = records
         .values_mut()
         .find(|it| it.ends_with(&terms[0].plus(terms[1]).0));
-    *stored.unwrap() = postcard::to_stdvec(&fingerprint).unwrap();
+    *stored.unwrap() = encode([fingerprint]);
     (0..6).for_each(|host| cluster.kill(host));
     (cluster, id)
 }

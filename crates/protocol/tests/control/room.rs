@@ -141,16 +141,16 @@ fn a_restarted_receiver_keeps_its_promises_before_any_steward_speaks() {
 
 #[test]
 fn saved_flows_count_against_a_quota_before_any_steward_speaks() {
-    // The first byte of a key names its kind. 0.1.0 stored no charge, and a crash can lose both.
+    // The second byte of a key names its kind. 0.1.0 stored no charge, and a crash can lose both.
     const MEMBER: u8 = 6;
-    const CHARGE: u8 = 11;
+    const CHARGE: u8 = 8;
     for lost in [&[][..], &[CHARGE], &[CHARGE, MEMBER]] {
         for (declared, room) in [(Some(FLOW_BYTES), 1), (None, 1), (Some(FLOW_BYTES), 2)] {
             let mut cluster = with_quota(room * FLOW_BYTES);
             let saved = cluster.submit(0, declaring(&[1], None));
             assert_eq!(failure(&mut cluster, saved), None);
             let records = &mut cluster.disks.get_mut(&2).unwrap().records;
-            records.retain(|key, _| !lost.contains(&key[0]));
+            records.retain(|key, _| !lost.contains(&key[1]));
             let end = outcome_after_restart(&mut cluster, declared, 200 * MILLISECOND);
             assert_eq!(end, (room == 1).then_some(Code::OverQuota), "{lost:?}");
             assert_eq!(cluster.stored_bytes(2), room * FLOW_BYTES);

@@ -355,7 +355,7 @@ fn so_it_is_on_a_receiver_that_was_down_at_the_verdict() {
     assert_eq!(read_first(&mut cluster, id), Ok(9));
     cluster.ok(5, id, Call::Release);
     cluster.sleep(SECOND);
-    let is_a_members = |key: &&Vec<u8>| (6..10).contains(&key[1]);
+    let is_a_members = |key: &&Vec<u8>| matches!(key[1], 6..10 | 13);
     assert_eq!(cluster.disks[&3].records.keys().find(is_a_members), None);
 }
 
@@ -394,7 +394,7 @@ fn the_proofs_of_many_batches_are_each_stored_once() {
         cluster.ok(0, id, Call::Add { number, batch });
         cluster.sleep(20 * MILLISECOND);
         let records = cluster.disks[&3].records.iter();
-        let new = records.filter(|&(key, value)| key[1] == 7 && before.get(key) != Some(value));
+        let new = records.filter(|&(key, value)| key[1] == 13 && before.get(key) != Some(value));
         written += new.map(|(_, value)| value.len()).sum::<usize>();
     }
     assert!((1_600..3_200).contains(&written), "{written}");

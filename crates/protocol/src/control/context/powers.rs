@@ -7,7 +7,7 @@
 //! | keeper | [`Records`], [`Settings`] |
 //! | member | [`Records`], [`Clients`], [`Flows`] |
 
-use serde::Serialize;
+use minicbor::Encode;
 
 use super::Context;
 use crate::control::disk::{self, Key};
@@ -132,26 +132,15 @@ impl Stewardship for Context {
 /// The records on this host's disk, which are written in order.
 pub trait Records {
     /// Writes a record, or with `None` deletes it. The driver returns the `token` once it is synced.
-    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>) {
-        self.persist_with(key, value, &(), token);
-    }
-
-    /// The same, with additions that an earlier release skips.
-    fn persist_with(
-        &mut self,
-        key: Key,
-        value: Option<Vec<u8>>,
-        added: &impl Serialize,
-        token: Option<u64>,
-    );
+    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>);
 
     /// Writes a record with the [running time](crate::control::running) at which the host got it.
-    fn store_since(&mut self, key: Key, value: &impl Serialize, since_ms: u64) {
-        self.persist_with(key, Some(disk::encode(value)), &since_ms, None);
+    fn store_since(&mut self, key: Key, value: &impl Encode<()>, since_ms: u64) {
+        self.persist(key, Some(disk::encode_since(value, since_ms)), None);
     }
 
     /// Writes a record without waiting for it.
-    fn store(&mut self, key: Key, value: &impl Serialize) {
+    fn store(&mut self, key: Key, value: &impl Encode<()>) {
         self.persist(key, Some(disk::encode(value)), None);
     }
 
@@ -164,16 +153,8 @@ pub trait Records {
 }
 
 impl Records for Context {
-    fn persist_with(
-        &mut self,
-        key: Key,
-        mut value: Option<Vec<u8>>,
-        added: &impl Serialize,
-        token: Option<u64>,
-    ) {
-        if let Some(value) = &mut value {
-            crate::control::additions::append(value, added, self.as_next_version);
-        }
+    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>) {
+        let value = value.map(|bytes| self.as_own_version(bytes));
         let key = key.to_bytes();
         self.outputs
             .push_back(Output::Persist { key, value, token });

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::quota::Charge;
 use crate::control::context::{Context, Records};
-use crate::control::disk::{self, Key};
+use crate::control::disk::{self, Key, StoredSlot};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};
 use crate::{CoflowId, Nanos, Ticket};
@@ -153,8 +153,10 @@ impl RegisterCopy {
     }
 
     pub fn store_slot(&self, cx: &mut Context, id: CoflowId, token: Option<u64>) {
-        let added = (self.since.map_or(0, |since| since.1), self.placed);
-        cx.persist_with(Key::Slot(id), Some(disk::encode(&self.slot)), &added, token);
+        let (slot, placed) = (self.slot.clone(), self.placed);
+        let since_ms = self.since.map_or(0, |since| since.1);
+        let value = disk::encode_since(&StoredSlot { slot, placed }, since_ms);
+        cx.persist(Key::Slot(id), Some(value), token);
     }
 
     pub fn erase(&mut self, cx: &mut Context, id: CoflowId) {

@@ -6,7 +6,7 @@ use super::supply::Pass;
 use crate::Nanos;
 use crate::control::Roster;
 use crate::control::context::{Context, Records, Settings, Timer};
-use crate::control::disk::{self, Key};
+use crate::control::disk::{self, Key, StoredLists};
 
 pub(super) fn previous_list_time(cx: &Context) -> Nanos {
     cx.config().retention.max(10 * cx.config().host_timeout)
@@ -71,7 +71,7 @@ impl Keeper {
     pub fn set_draining(&mut self, cx: &mut Context, draining: bool) {
         cx.set_draining(draining);
         self.settings_token = self.next_token();
-        let value = draining.then(Vec::new);
+        let value = draining.then(|| disk::encode(&()));
         cx.persist(Key::Draining, value, Some(self.settings_token));
     }
 
@@ -100,8 +100,12 @@ impl Keeper {
         let state = Some((cx.placement().digests(), under_repair));
         if self.is_bound && std::mem::replace(&mut self.stored_lists, state) != state {
             self.settings_token = self.next_token();
-            let lists = Some(disk::encode(cx.placement().lists()));
-            cx.persist_with(Key::Hosts, lists, &under_repair, Some(self.settings_token));
+            let lists = cx.placement().lists().clone();
+            let value = disk::encode(&StoredLists {
+                lists,
+                under_repair,
+            });
+            cx.persist(Key::Hosts, Some(value), Some(self.settings_token));
         }
     }
 }

@@ -22,7 +22,7 @@ use self::memory::Boot;
 use self::quota::{Charge, Usage};
 pub use self::tombstones::Page as TombstonePage;
 use super::context::{Context, Records, Timer};
-use super::disk::{self, Key};
+use super::disk::{self, Key, StoredSlot};
 use super::link::Watch;
 use super::message::{Dated, Final, Message, Prepare, Promise, ToKeeper, ToSteward, Want};
 use super::payer::Payer;
@@ -91,7 +91,9 @@ impl Keeper {
                 Key::Hosts => keeper.is_bound = true,
                 Key::Novice => keeper.catch_up.novice = true,
                 Key::Gap => keeper.catch_up.lineage.gap = true,
-                Key::Slot(id) => slots.push((id, disk::decode(&bytes))),
+                Key::Slot(id) => {
+                    slots.push((id, disk::decode(&bytes).map(|it: StoredSlot| it.slot)))
+                }
                 Key::Batch(id, chain) => {
                     batches.extend(disk::decode(&bytes).map(|b| ((id, chain), b)))
                 }

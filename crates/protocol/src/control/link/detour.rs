@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Link;
-use crate::control::disk;
+use crate::control::positional;
 use crate::io::kind;
 use crate::{HostId, Nanos};
 
@@ -44,7 +44,7 @@ pub enum Hop {
 
 impl Hop {
     pub fn before(self, datagram: &[u8]) -> Vec<u8> {
-        let mut bytes = disk::encode(&(kind::CONTROL, MARK, self));
+        let mut bytes = positional::encode(&(kind::CONTROL, MARK, self));
         bytes.extend(datagram);
         bytes
     }

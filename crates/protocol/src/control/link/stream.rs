@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::control::disk;
+use crate::control::positional;
 
 /// The most bytes in flight to one peer: a quarter of the smallest queue on the path.
 pub const WINDOW_BYTES: u64 = 64 << 10;
@@ -33,7 +33,8 @@ impl Outbound {
     }
 
     pub fn push(&mut self, message: &[u8]) {
-        self.bytes.extend(disk::encode(&(message.len() as u32)));
+        self.bytes
+            .extend(positional::encode(&(message.len() as u32)));
         self.bytes.extend(message);
         self.ends.push_back(self.end());
     }

@@ -26,7 +26,7 @@ mod summands;
 mod unclaimed;
 mod witness;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
 use smallvec::SmallVec;
@@ -40,7 +40,7 @@ pub use self::source::Fingerprint;
 use self::state::{Admission, Tie};
 use self::unclaimed::{Refused, Unclaimed};
 use super::context::{Clients, Context, Flows, Records, Timer};
-use super::disk::{self, Key};
+use super::disk::{self, Key, StoredCharge};
 use super::footprint::Weights;
 use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
@@ -64,13 +64,7 @@ pub struct Members {
 }
 
 impl Members {
-    /// `weighed` are the coflows whose stored charges have [`Weights::Whole`].
-    pub fn boot(
-        cx: &mut Context,
-        records: &[(Key, Vec<u8>)],
-        weighed: &BTreeSet<Ticket>,
-        flows: Vec<StoredFlow>,
-    ) -> Self {
+    pub fn boot(cx: &mut Context, records: &[(Key, Vec<u8>)], flows: Vec<StoredFlow>) -> Self {
         let mut this = Self::default();
         this.all.booted_at = cx.now();
         for (key, bytes) in records {
@@ -89,15 +83,26 @@ impl Members {
         for (key, bytes) in records {
             if let Key::Stamp(ticket, first) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
-                    Some(_) if key.as_proofs().is_some() => {}
                     Some((member, fingerprint)) => member.sources.restore(first, fingerprint),
+                    None => cx.erase(*key),
+                }
+            } else if let Key::Proofs(ticket, number) = *key {
+                match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
+                    Some((member, page)) => member.restore_proofs(number, page),
                     None => cx.erase(*key),
                 }
             } else if let Key::Charge(ticket) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
-                    Some((member, (tenant, promise))) => {
+                    Some((
+                        member,
+                        StoredCharge {
+                            tenant,
+                            promise,
+                            is_weighed,
+                        },
+                    )) => {
                         (member.tenant, member.room.promise) = (tenant, Some(promise));
-                        if !weighed.contains(&ticket) {
+                        if !is_weighed {
                             member.room.charge.weights = Weights::NamesOnly;
                         }
                     }
@@ -125,14 +130,6 @@ impl Members {
         this
     }
 
-    /// Takes what the disk has to prove each coflow's copies by.
-    pub fn restore_proofs(&mut self, proofs: BTreeMap<(Ticket, u32), ProofPage>) {
-        for ((ticket, number), page) in proofs {
-            (self.members.entry(ticket)).and_modify(|member| member.restore_proofs(number, page));
-        }
-    }
-
-    /// Returns whether the token was a member's.
     pub fn on_persisted(&mut self, cx: &mut Context, net: &mut Port, token: u64) -> bool {
         let Some(ticket) = self.all.unsynced.remove(&token) else {
             return false;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::ledger::{Charge, Demand};
 use super::reserves::{Reserves, Sums};
@@ -18,11 +18,14 @@ pub const MOST_IN_FLIGHT: u64 = 32 << 20;
 pub const SHORTFALL_GRACE: Nanos = 2 * SECOND;
 
 /// What is stored of a charge. The flows on disk may show more bytes.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub struct Reservation {
     /// The room that it had been given, for whatever bytes.
+    #[n(0)]
     pub declared: u64,
+    #[n(1)]
     pub flows: u64,
+    #[n(2)]
     pub source_bytes: u64,
 }
 

@@ -9,7 +9,7 @@ mod placing;
 mod proposer;
 mod recall;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 pub use self::placing::Placing;
 pub use self::proposer::Proposer;
@@ -18,12 +18,13 @@ use crate::HostId;
 
 /// Names one steward's term. The nonce is random, so a host that forgot its past cannot use a
 /// ballot twice.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Ballot {
+    #[n(0)]
     pub round: u32,
+    #[n(1)]
     pub host: HostId,
+    #[n(2)]
     pub nonce: u32,
 }
 
@@ -35,20 +36,23 @@ impl Ballot {
 }
 
 /// Orders all writes to a register. A term numbers its writes from 1.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Version {
+    #[n(0)]
     pub ballot: Ballot,
+    #[n(1)]
     pub write: u32,
 }
 
 /// One keeper's copy. It must be on disk before the keeper answers.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Slot<V> {
+    #[n(0)]
     pub promised: Ballot,
+    #[n(1)]
     pub accepted: Option<(Version, V)>,
     /// An earlier copy may have expired here, so finding nothing in this one means nothing.
+    #[n(2)]
     pub blank: bool,
 }
 
@@ -110,21 +114,27 @@ impl<V> Slot<V> {
 }
 
 /// Whether a voting keeper is known to remember its earlier votes on this register.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub enum Memory {
+    #[n(0)]
     Sure,
     /// Its disk may be an old one, and it has not caught up in this boot.
+    #[n(1)]
     Unsure {
+        #[n(0)]
         boot: u32,
     },
 }
 
 /// A coflow's keepers under one host list.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Keepers {
     /// In order of preference, without those that have since left the cluster.
+    #[n(0)]
     pub hosts: Vec<HostId>,
     /// How many there were before any left.
+    #[n(1)]
     pub size: u8,
 }
 

@@ -7,51 +7,68 @@ pub mod routes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::config::{MAX_EXPANDED_BATCH_BYTES, MAX_FLOWS};
 use super::placement::Placement;
+use super::positional;
 use super::sizes::{declared, groups, total, width};
 use super::survey::Survey;
 use crate::HostId;
+use crate::codec;
 use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error};
 use crate::transport::{Level, Stake};
 
 /// What one host does in one batch.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Part {
+    #[n(0)]
     pub batch: u32,
+    #[n(1)]
     pub sends: Vec<Sends>,
+    #[n(2)]
     pub receives: Vec<Receives>,
     /// Declared bytes to receive.
+    #[n(3)]
     pub reserve: u64,
+    #[n(4)]
     pub stake: Stake,
     /// Set if the part is what a reroute changes. The rest of it is then what the host gains.
+    #[n(5)]
     pub change: Option<Box<Change>>,
     /// The position in the log of the call that named its sources, if this steward has yet to answer
-    /// that. An addition.
-    #[serde(skip)]
+    /// that.
+    #[n(6)]
     pub call: Option<u32>,
 }
 
 /// What one reroute takes from a host in one batch, and what it does to the other ends of its flows.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Change {
     /// The reroute's, in the log.
+    #[n(0)]
     pub position: u32,
     /// Flows that it no longer receives, with the host that does, and their declared bytes.
+    #[n(1)]
     pub leaving: Vec<(Receives, HostId)>,
+    #[n(2)]
     pub unreserve: u64,
     /// The first flows of the sources that it no longer sends, and what those counted for.
+    #[n(3)]
     pub closing: Vec<u32>,
+    #[n(4)]
     pub flows_out: u64,
+    #[n(5)]
     pub source_bytes: u64,
+    #[n(6)]
     pub retargets: Vec<Retarget>,
     /// Flows that it receives from another host now, each with the one before.
+    #[n(7)]
     pub barred: Vec<(u32, HostId)>,
     /// The first flows of the entries whose declared sizes no longer bind.
+    #[n(8)]
     pub resized: Vec<u32>,
 }
 
@@ -65,44 +82,58 @@ impl Change {
 }
 
 /// New hosts for some of the targets of one group's sources.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Retarget {
     /// The first flow of each source.
+    #[n(0)]
     pub firsts: Vec<u32>,
+    #[n(1)]
     pub targets: Vec<(u32, HostId)>,
 }
 
 /// One host's sources that go to the same targets.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Sends {
+    #[cbor(n(0), with = "codec::arc")]
     pub targets: Arc<Targets>,
+    #[n(1)]
     pub feeds: Vec<Feed>,
 }
 
 /// A group's receivers, and in a declared mesh their hosts' loads.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Targets {
+    #[cbor(n(0), with = "positional::field")]
     pub hosts: Vec<HostId>,
+    #[cbor(n(1), with = "positional::field")]
     pub loads: Vec<Level>,
 }
 
 /// A source, whose flow to target `r` has index `first + r`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Feed {
+    #[n(0)]
     pub first: u32,
+    #[cbor(n(1), with = "positional::field")]
     pub source: Source,
+    #[n(2)]
     pub late: bool,
     /// The declared total of its flows.
+    #[n(3)]
     pub bytes: Option<u64>,
 }
 
 /// One receiver's flows in one group.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Receives {
+    #[n(0)]
     pub first: u32,
+    #[n(1)]
     pub stride: u32,
+    #[n(2)]
     pub count: u32,
     /// Their declared total.
+    #[n(3)]
     pub bytes: Option<u64>,
 }
 

@@ -79,7 +79,7 @@ impl Steward {
         record: &Record,
         manifest_bytes: u64,
     ) -> Result<(), Error> {
-        if !record.added().is_limited {
+        if !record.is_limited {
             return Ok(());
         }
         let (now, longest) = (cx.now(), cx.config().host_timeout);

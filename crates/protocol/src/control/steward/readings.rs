@@ -113,8 +113,8 @@ impl Steward {
 
     /// Returns how many the write carries.
     fn write_readings(&mut self, mut flows: Vec<Reading>) -> usize {
-        let unpaged = (self.term.value.as_ref()).map_or(Vec::new(), |it| it.added().unpaged);
-        flows.extend(&unpaged);
+        let unpaged = (self.term.value.as_ref()).map_or(Vec::new(), |it| it.unpaged.clone());
+        flows.extend(unpaged);
         let (count, log) = (flows.len(), &mut self.term.log);
         if count >= LEAST_READINGS || !log.has_pages_of_readings(MOST_SHORT_PAGES) {
             (std::mem::take(&mut flows).chunks(PAGE_READINGS))
@@ -123,9 +123,7 @@ impl Steward {
         let tip = log.tip();
         self.change(|record| {
             record.tip = tip;
-            if flows != unpaged {
-                record.edit_added(|it| it.unpaged = flows);
-            }
+            record.unpaged = flows;
         });
         self.recording.write = self.term.latest_write();
         count

@@ -47,7 +47,7 @@ impl Steward {
         }
         check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
         // A small one passes, as it may be all that can save the coflow.
-        if record.added().is_limited && manifest_bytes - log.bytes() > SMALL_LOG_BYTES {
+        if record.is_limited && manifest_bytes - log.bytes() > SMALL_LOG_BYTES {
             check_memory(cx, &record.tenant, self.holding, manifest_bytes)?;
         }
         let by_root = has_root_rights(caller, reroute.user);

@@ -1,7 +1,6 @@
 //! One steward's term at a register: it prepares once, then writes as often as it likes.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use crate::control::context::Context;
 use crate::control::earlier;
@@ -10,7 +9,7 @@ use crate::control::link::Watch;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::payer::Payer;
 use crate::control::placement::Digests;
-use crate::control::record::{Entry, Log, Record, Tip, Value};
+use crate::control::record::{Entry, Log, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Placing, Proposer, Slot, Version};
 use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos};
@@ -59,7 +58,7 @@ pub enum Outcome {
     Expired,
     /// Some keepers have this record, and too few are sure of it. This one is blank, and so may have
     /// dropped its release.
-    Disputed(Arc<Record>, HostId),
+    Disputed(SharedRecord, HostId),
 }
 
 pub struct Term {

@@ -3,14 +3,17 @@
 
 use std::sync::Arc;
 
-use serde::Serialize;
+use minicbor::Encode;
 
 use super::*;
-use crate::control::Roster;
-use crate::control::record::{Leases, Record, Saved, Tip};
-use crate::control::register::{Ballot, Version};
-use crate::control::sums::SourceSums;
+use crate::codec::LaterFields;
+use crate::control::member::Reservation;
+use crate::control::receipt::{Finish, Receipt};
+use crate::control::record::{Leases, Record, Saved, SharedRecord, Tip, Value};
+use crate::control::register::{Ballot, Slot, Version};
+use crate::control::sums::{SourceSums, Summands};
 use crate::control::tally::{ContentSum, Tally};
+use crate::control::{Lists, Roster, positional};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
 use crate::reroute::{Move, Reroute, SenderMove};
@@ -62,8 +65,8 @@ pub fn error() -> Error {
     Error::new(Code::HostLost, "why").at(18).retry_after(19)
 }
 
-pub fn record() -> Arc<Record> {
-    Arc::new(Record {
+pub fn record() -> SharedRecord {
+    SharedRecord::from(Record {
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],
@@ -89,7 +92,11 @@ pub fn record() -> Arc<Record> {
         ],
         revised: Some(true),
         released: false,
-        additions: Some(Arc::new(vec![0xad].into())),
+        revised_hosts: vec![130],
+        fits_readings: true,
+        unpaged: vec![(FLOW, 131.into())],
+        is_limited: true,
+        later: LaterFields::default(),
     })
 }
 
@@ -178,8 +185,23 @@ pub fn entry() -> Entry {
     Entry::pack(38, &Batch { groups: Vec::new() }).unwrap()
 }
 
-pub fn hex(value: &impl Serialize) -> String {
-    hex_of(&disk::encode(value))
+fn receipt() -> Receipt {
+    Receipt {
+        host: 96,
+        finish: Finish {
+            routed: 97,
+            saved: TALLY,
+            opened: Tally::default(),
+            content: 98.into(),
+            reopened: true,
+            revised: false,
+            bytes: 99,
+        },
+        summands: Summands {
+            before: 100,
+            parts: vec![(FLOW, 101.into())],
+        },
+    }
 }
 
 pub fn hex_of(bytes: &[u8]) -> String {
@@ -204,82 +226,136 @@ pub fn assert_golden(found: &[(&str, String)], file: &str) {
     assert!(found == golden, "the bytes are now:\n{found}");
 }
 
-#[test]
-fn records_keep_their_bytes() {
-    let stored = |key: Key, value: String| format!("{}={value}", hex_of(&key.to_bytes()));
-    let lists = Lists {
-        current: roster(&[0, 1, 300]),
-        previous: Some(roster(&[0, 1])),
+/// One record of each kind.
+pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
+    use disk::{encode, encode_since};
+    let hosts = StoredLists {
+        lists: Lists {
+            current: roster(&[0, 1, 300]),
+            previous: Some(roster(&[0, 1])),
+        },
+        under_repair: true,
     };
-    let digest = Entry::pack(0, &batch()).unwrap().digest;
-    let rerouting = Entry::pack_reroute(91, &reroute()).unwrap();
-    let page = Entry::pack_sums(94, &[(FLOW, 95.into())]);
-    let mut limited = batch();
-    limited.limit_to(41);
-    let promise = Reservation {
-        declared: 42,
-        flows: 43,
-        source_bytes: 44,
+    let (slot, placed) = (slot(), true);
+    let charge = StoredCharge {
+        tenant: "etl".into(),
+        promise: Reservation {
+            declared: 42,
+            flows: 43,
+            source_bytes: 44,
+        },
+        is_weighed: true,
     };
-    let found = [
-        ("hosts", stored(Key::Hosts, hex(&lists))),
-        ("draining", stored(Key::Draining, hex(&()))),
-        ("novice", stored(Key::Novice, hex(&()))),
-        ("gap", stored(Key::Gap, hex(&()))),
-        ("mark", stored(Key::Mark, hex(&MARK))),
-        ("slot", stored(Key::Slot(ID), hex(&slot()))),
-        ("batch", stored(Key::Batch(ID, 39), hex(&(40u64, entry())))),
+    let logged =
+        |name, chain, entry: Entry| (name, Key::Batch(ID, chain), encode(&(chain + 1, entry)));
+    let proofs: ProofPage = vec![(FLOW, (102.into(), true))];
+    vec![
+        ("hosts", Key::Hosts, encode(&hosts)),
+        ("draining", Key::Draining, encode(&())),
+        ("novice", Key::Novice, encode(&())),
+        ("gap", Key::Gap, encode(&())),
+        ("mark", Key::Mark, encode_since(&MARK, 103)),
         (
-            "reroute",
-            stored(Key::Batch(ID, 89), hex(&(90u64, rerouting))),
+            "slot",
+            Key::Slot(ID),
+            encode_since(&StoredSlot { slot, placed }, 104),
         ),
-        ("sums", stored(Key::Batch(ID, 92), hex(&(93u64, page)))),
-        ("paged", hex(&SourceSums::Paged([FLOW].into()))),
-        ("final", stored(Key::Final(ID), hex(&last()))),
-        ("member", stored(Key::Member(TICKET), hex(&ID))),
-        ("stamp", stored(Key::Stamp(TICKET, FLOW), hex(&FINGERPRINT))),
-        (
-            "charge",
-            stored(Key::Charge(TICKET), hex(&("etl", promise))),
+        logged("batch", 39, entry()),
+        logged("reroute", 89, Entry::pack_reroute(91, &reroute()).unwrap()),
+        logged("sums", 92, Entry::pack_sums(94, &[(FLOW, 95.into())])),
+        logged(
+            "readings",
+            105,
+            Entry::pack_readings(106, &[(FLOW, 107.into())]),
         ),
-        ("admitted", stored(Key::Admitted(TICKET), hex(&ID))),
+        logged("tallies", 108, Entry::pack_tallies(109, &[(110, TALLY)])),
+        logged("receipts", 111, Entry::pack_receipts(112, &[receipt()])),
+        ("final", Key::Final(ID), encode_since(&last(), 113)),
+        ("member", Key::Member(TICKET), encode_since(&ID, 114)),
+        ("stamp", Key::Stamp(TICKET, FLOW), encode(&FINGERPRINT)),
+        ("proofs", Key::Proofs(TICKET, 115), encode(&proofs)),
+        ("charge", Key::Charge(TICKET), encode(&charge)),
+        ("admitted", Key::Admitted(TICKET), encode_since(&ID, 116)),
         (
             "tombstones",
-            stored(Key::Tombstones(45), hex(&vec![(ID, TICKET)])),
+            Key::Tombstones(45),
+            encode(&vec![(ID, TICKET)]),
         ),
-        ("complete", hex(&Verdict::Complete)),
-        // A client that repeats a submission after an upgrade must get the same digest.
-        ("manifest", hex(&(batch(), digest))),
-        ("chain", hex(&TIP.after(&entry()))),
-        ("as-user", hex(&limited)),
-    ];
-    assert_golden(&found, "stored/golden.txt");
+    ]
 }
 
-#[test]
-fn error_codes_keep_their_numbers() {
-    let codes = "BadManifest TooLarge NotFound Expired Forbidden Conflict Sealed Overloaded \
-        NoSpace OverQuota Draining Unavailable WrongHost SourceMissing SourceChanged \
-        SourceForbidden HostLost DataLost Cancelled LeaseExpired Released Decided";
-    for (number, name) in (0..).zip(codes.split_whitespace()) {
-        let code: Code = disk::decode(&[number]).unwrap();
-        assert_eq!(format!("{code:?}"), name);
+pub fn hex(value: &impl Encode<()>) -> String {
+    hex_of(&codec::encode(value))
+}
+
+/// A value that decodes must keep every variant in it. Each small number is made one that names no
+/// variant in turn. If this fails, an optional field with an enum in it lacks [`codec::strict`].
+#[track_caller]
+pub fn assert_drops_no_variant<T: Encode<()> + Owned>(value: &T) {
+    let bytes = codec::encode(value);
+    for at in (0..bytes.len()).filter(|&at| bytes[at] < 24) {
+        let changed = [&bytes[..at], &[0x18, 0xfe], &bytes[at + 1..]].concat();
+        let is_number = codec::decode::<Skipped>(&changed).is_some();
+        if let Some(decoded) = codec::decode::<T>(&changed).filter(|_| is_number) {
+            assert_eq!(hex(&decoded), hex_of(&changed), "at byte {at}");
+        }
     }
 }
 
 #[test]
+fn records_keep_their_bytes() {
+    let line = |(name, key, value): (_, Key, Vec<u8>)| {
+        (
+            name,
+            format!("{}={}", hex_of(&key.to_bytes()), hex_of(&value)),
+        )
+    };
+    let mut found = Vec::from_iter(records().into_iter().map(line));
+    let codes = (0..).map_while(|number: u32| codec::decode::<Code>(&codec::encode(&number)));
+    found.extend([
+        ("paged", hex(&SourceSums::Paged([FLOW].into()))),
+        ("complete", hex(&Verdict::Complete)),
+        ("chain", hex(&TIP.after(&entry()))),
+        ("codes", format!("{:?}", Vec::from_iter(codes))),
+    ]);
+    assert_golden(&found, "stored/golden.txt");
+}
+
+/// A client that repeats a submission after an upgrade must get the same digest.
+#[test]
+fn manifests_keep_the_bytes_and_digests_of_format_3() {
+    let pinned = |name| unhex(super::upgrades::line(3, name));
+    let digest = Entry::pack(0, &batch()).unwrap().digest;
+    assert_eq!(positional::encode(&(batch(), digest)), pinned("manifest"));
+    let mut limited = batch();
+    limited.limit_to(41);
+    assert_eq!(positional::encode(&limited), pinned("as-user"));
+    let Tip { len, chain } = TIP.after(&entry());
+    assert_eq!(positional::encode(&(len, chain)), pinned("chain"));
+}
+
+#[test]
 fn a_record_that_does_not_decode_whole_is_refused() {
-    let lines = include_str!("golden.txt").lines();
-    let records = lines.filter_map(|line| line.split_once(' ')?.1.split_once('='));
-    for (key, value) in records.map(|(key, value)| (unhex(key), unhex(value))) {
+    for (_, key, value) in records() {
+        let key = key.to_bytes();
         let longer = |bytes: &[u8]| [bytes, &[0]].concat();
         let accepts = |key: &[u8], value: &[u8]| check(&[(key.into(), value.into())]).is_ok();
         assert!(accepts(&key, &value));
         assert!(!accepts(&longer(&key), &value));
         assert!(!accepts(&[0x7f], &value));
         assert!(!accepts(&key, &longer(&value)));
-        assert!(accepts(&key, &[&value[..], &[2, 0xad, 0xad]].concat()));
-        assert!(!accepts(&key, &[&value[..], &[1, 0xad, 0xad]].concat()));
+        let added = LaterFields::made_up().append_to(value.clone(), codec::MADE_UP_TAG);
+        assert!(accepts(&key, &added));
+        assert!(!accepts(&key, &longer(&added)));
         assert!((0..value.len()).all(|cut| !accepts(&key, &value[..cut])));
     }
+}
+
+#[test]
+fn a_register_keeps_a_later_releases_fields_and_is_refused_for_its_variants() {
+    let mut record = record();
+    record.later = LaterFields::made_up();
+    let decoded = codec::decode(&codec::encode(&record));
+    assert_eq!(decoded, Some(record));
+    assert_drops_no_variant(&slot());
 }

@@ -3,38 +3,46 @@
 
 #[cfg(test)]
 pub(super) mod golden;
+mod renew;
 mod returned;
 #[cfg(test)]
 mod upgrades;
 mod v1;
 mod v2;
+mod v3;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-
-use serde::de::DeserializeOwned;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 pub use self::returned::missed_records;
 use super::context::{Context, Records};
-use super::disk::{self, Key};
+use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
 use super::keeper::TombstonePage;
-use super::member::{Fingerprint, ProofPage, Reservation};
+use super::member::{Fingerprint, ProofPage};
 use super::message::{Final, Mark};
-use super::record::{Entry, Value};
-use super::register::Slot;
-use super::{Lists, additions};
+use super::record::Entry;
+use crate::CoflowId;
+use crate::codec::{self, Owned, Skipped};
 use crate::request::{Code, Error};
-use crate::{CoflowId, Ticket};
+
+/// A disk's records, all in the present format.
+#[derive(Default)]
+pub struct Found {
+    named: BTreeMap<Key, Vec<u8>>,
+    /// Those that the disk has only in an earlier format.
+    renewed: Vec<Key>,
+    old_keys: Vec<Vec<u8>>,
+    unknown_key: Option<Vec<u8>>,
+}
 
 /// The store has checked these bytes, so a record that does not decode is not damage. Another
 /// version wrote it, and dropping it would forget a verdict or a vote.
-pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<(), Error> {
-    let unknown = |(key, value): &&(Vec<u8>, Vec<u8>)| match Key::from_bytes(key) {
-        Some(key) => !is_understood(key, value),
-        None => upgrade(key, value).is_none(),
-    };
-    let Some((key, _)) = records.iter().find(unknown) else {
-        return Ok(());
+pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<Found, Error> {
+    let found = Found::new(records.iter().cloned());
+    let mut named = found.named.iter();
+    let unread = named.find(|(key, value)| !is_understood(**key, value));
+    let Some(key) = (found.unknown_key.clone()).or(unread.map(|(key, _)| key.to_bytes())) else {
+        return Ok(found);
     };
     let message = format!(
         "the disk has a sound record that this version cannot decode, with the key {key:02x?}; \
@@ -43,133 +51,109 @@ pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<(), Error> {
     Err(Error::new(Code::Conflict, message))
 }
 
-fn is_understood(key: Key, value: &[u8]) -> bool {
-    let unpacks = |((_, entry), _): ((u64, Entry), _)| entry.expanded_bytes().is_some();
-    match key {
-        Key::Batch(..) => additions::decode(value).is_some_and(unpacks),
-        _ => known_length(key, value).is_some(),
+impl Found {
+    /// Where a crash has left a record in two formats, the later one counts.
+    pub fn new(records: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Self {
+        // A later format's key for the same record starts with a higher byte.
+        let mut records = Vec::from_iter(records);
+        records.sort_by_key(|(key, _)| Reverse(key.first().copied()));
+        let mut found = Self::default();
+        for (stored_key, value) in records {
+            if let Some(key) = Key::from_bytes(&stored_key) {
+                found.named.insert(key, value);
+            } else if let Some((key, value)) = upgrade(&stored_key, &value) {
+                if let btree_map::Entry::Vacant(place) = found.named.entry(key) {
+                    place.insert(value);
+                    found.renewed.push(key);
+                }
+                found.old_keys.push(stored_key);
+            } else {
+                found.unknown_key = Some(stored_key);
+            }
+        }
+        found
     }
-}
 
-/// The length of a value without what a later version has added to it.
-fn known_length(key: Key, value: &[u8]) -> Option<usize> {
-    fn of<T: DeserializeOwned>(value: &[u8]) -> Option<usize> {
-        Some(additions::decode::<T>(value)?.1)
+    /// `None` if the disk is empty.
+    pub fn lists(&self) -> Option<StoredLists> {
+        disk::decode(self.named.get(&Key::Hosts)?)
     }
-    match key {
-        Key::Hosts => of::<Lists>(value),
-        Key::Draining | Key::Novice | Key::Gap => of::<()>(value),
-        Key::Mark => of::<Mark>(value),
-        Key::Slot(_) => of::<Slot<Value>>(value),
-        Key::Final(_) => of::<Final>(value),
-        Key::Batch(..) => of::<(u64, Entry)>(value),
-        Key::Member(_) | Key::Admitted(_) => of::<CoflowId>(value),
-        Key::Tombstones(_) => of::<TombstonePage>(value),
-        Key::Charge(_) => of::<(String, Reservation)>(value),
-        Key::Stamp(..) => of::<Fingerprint>(value),
+
+    /// The registers whose slots are [placed](StoredSlot::placed).
+    pub fn placed(&self) -> BTreeSet<CoflowId> {
+        let placed = |(key, value): (&Key, &Vec<u8>)| match *key {
+            Key::Slot(id) => disk::decode::<StoredSlot>(value)?.placed.then_some(id),
+            _ => None,
+        };
+        self.named.iter().filter_map(placed).collect()
+    }
+
+    /// The [running time](super::running) of each record that has one.
+    pub fn stamps(&self) -> BTreeMap<Key, u64> {
+        let stamped = |(key, value): (&Key, &Vec<u8>)| Some((*key, since_ms(value)?));
+        self.named.iter().filter_map(stamped).collect()
+    }
+
+    /// Rewrites the records of earlier formats. All the new ones are written before any old one is
+    /// deleted, and the disk keeps that order, so a crash at any point loses none.
+    pub fn load(self, cx: &mut Context) -> Vec<(Key, Vec<u8>)> {
+        let renewed = BTreeSet::from_iter(self.renewed);
+        for (&key, value) in &self.named {
+            if let Some(value) = stamped(key, value, cx.running_ms()) {
+                cx.persist(key, Some(value), None);
+            } else if renewed.contains(&key) {
+                cx.persist(key, Some(value.clone()), None);
+            }
+        }
+        for key in self.old_keys {
+            cx.erase_old(key);
+        }
+        self.named.into_iter().collect()
     }
 }
 
 /// A record of an earlier format, as it is stored now.
 fn upgrade(key: &[u8], value: &[u8]) -> Option<(Key, Vec<u8>)> {
-    v2::upgrade(disk::decode(key)?, value)
+    renew::renew(v3::read(key, value).or_else(|| v2::read(key, value))?)
 }
 
-/// The host lists, unless the disk is empty.
-pub fn lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
-    let find = |key: &[u8]| Some(&records.iter().find(|record| record.0 == key)?.1);
-    let old = |key: v2::Key| v2::upgrade(key, find(&disk::encode(&key))?);
-    match find(&Key::Hosts.to_bytes()) {
-        Some(value) => Some(additions::decode(value)?.0),
-        None => disk::decode(&old(v2::Key::Hosts).or_else(|| old(v2::Key::HostsV1))?.1),
+fn is_understood(key: Key, value: &[u8]) -> bool {
+    fn is<T: Owned>(value: &[u8]) -> bool {
+        disk::decode::<T>(value).is_some()
+    }
+    // A later release may add kinds of notes, which this one passes on unread.
+    let unpacks = |(_, entry): (u64, Entry)| entry.is_note() || entry.expanded_bytes().is_some();
+    match key {
+        Key::Hosts => is::<StoredLists>(value),
+        Key::Draining | Key::Novice | Key::Gap => is::<()>(value),
+        Key::Mark => is::<Mark>(value),
+        Key::Slot(_) => is::<StoredSlot>(value),
+        Key::Final(_) => is::<Final>(value),
+        Key::Batch(..) => disk::decode(value).is_some_and(unpacks),
+        Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
+        Key::Tombstones(_) => is::<TombstonePage>(value),
+        Key::Charge(_) => is::<StoredCharge>(value),
+        Key::Stamp(..) => is::<Fingerprint>(value),
+        Key::Proofs(..) => is::<ProofPage>(value),
     }
 }
 
-/// Whether the lists were stored while an empty disk was still being repaired.
-pub fn is_under_repair(records: &[(Vec<u8>, Vec<u8>)]) -> bool {
-    let key = Key::Hosts.to_bytes();
-    let added = |value: &[u8]| additions::added(value, known_length(Key::Hosts, value)?);
-    (records.iter()).any(|record| record.0 == key && added(&record.1) == Some(true))
+fn since_ms(value: &[u8]) -> Option<u64> {
+    codec::decode::<Stored<Skipped>>(value)?.since_ms
 }
 
-/// The [running time](super::running) in a record's additions.
-fn stamp(key: Key, value: &[u8]) -> Option<u64> {
-    let is_stamped = is_listed(key) || matches!(key, Key::Mark | Key::Final(_));
-    additions::added(value, is_stamped.then(|| known_length(key, value))??)
-}
-
-/// The registers that a term had written to this keeper, while it knew the lists that the disk has now.
-pub fn placed(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeSet<CoflowId> {
-    let placed = |(key, value): &(Vec<u8>, Vec<u8>)| match Key::from_bytes(key)? {
-        key @ Key::Slot(id) => {
-            let (_, placed): (u64, bool) = additions::added(value, known_length(key, value)?)?;
-            placed.then_some(id)
-        }
+/// The record with a running time, if it has none and operators are told the age of its coflow.
+fn stamped(key: Key, value: &[u8], now_ms: u64) -> Option<Vec<u8>> {
+    match key {
+        _ if since_ms(value).is_some() => None,
+        Key::Slot(_) => Some(disk::encode_since(
+            &disk::decode::<StoredSlot>(value)?,
+            now_ms,
+        )),
+        Key::Member(_) | Key::Admitted(_) => Some(disk::encode_since(
+            &disk::decode::<CoflowId>(value)?,
+            now_ms,
+        )),
         _ => None,
-    };
-    records.iter().filter_map(placed).collect()
-}
-
-/// The coflows that this host has charged for all of their memory. Earlier releases counted only names.
-pub fn weighed(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeSet<Ticket> {
-    let weighed = |(key, value): &(Vec<u8>, Vec<u8>)| match Key::from_bytes(key)? {
-        key @ Key::Charge(ticket) => {
-            additions::added::<bool>(value, known_length(key, value)?)?.then_some(ticket)
-        }
-        _ => None,
-    };
-    records.iter().filter_map(weighed).collect()
-}
-
-/// Whether operators are told the age of this record's coflow.
-fn is_listed(key: Key) -> bool {
-    matches!(key, Key::Slot(_) | Key::Member(_) | Key::Admitted(_))
-}
-
-pub fn stamps(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeMap<Key, u64> {
-    let stamped = |(key, value): &(Vec<u8>, Vec<u8>)| {
-        let key = Key::from_bytes(key)?;
-        Some((key, stamp(key, value)?))
-    };
-    records.iter().filter_map(stamped).collect()
-}
-
-/// The pages of receivers' proofs, by ticket and number.
-pub fn proofs(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeMap<(Ticket, u32), ProofPage> {
-    let page = |(key, value): &(Vec<u8>, Vec<u8>)| {
-        let key = Key::from_bytes(key)?;
-        let name = key.as_proofs()?;
-        let page = additions::added(value, known_length(key, value)?);
-        Some((name, page.unwrap_or_default()))
-    };
-    records.iter().filter_map(page).collect()
-}
-
-/// Names the records, and rewrites those of earlier formats. The new one is written before the old
-/// is deleted, so a crash may leave both, and then the new one counts.
-pub fn load(cx: &mut Context, mut records: Vec<(Vec<u8>, Vec<u8>)>) -> Vec<(Key, Vec<u8>)> {
-    // A later format's key for the same record starts with a higher byte.
-    records.sort_by_key(|(key, _)| Reverse(key.first().copied()));
-    let mut named = BTreeMap::new();
-    for (stored_key, mut value) in records {
-        if let Some(key) = Key::from_bytes(&stored_key) {
-            let unstamped = is_listed(key) && stamp(key, &value).is_none();
-            value.truncate(known_length(key, &value).expect("it was checked"));
-            if unstamped {
-                cx.persist_with(key, Some(value.clone()), &cx.running_ms(), None);
-            }
-            named.insert(key, value);
-            continue;
-        }
-        let (key, value) = upgrade(&stored_key, &value).expect("it was checked");
-        named.entry(key).or_insert_with(|| {
-            match is_listed(key) {
-                true => cx.persist_with(key, Some(value.clone()), &cx.running_ms(), None),
-                false => cx.persist(key, Some(value.clone()), None),
-            }
-            value
-        });
-        cx.erase_old(stored_key);
     }
-    named.into_iter().collect()
 }

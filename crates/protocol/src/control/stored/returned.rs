@@ -5,29 +5,38 @@
 //! added is only ever what this keeper did once store.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use serde::de::DeserializeOwned;
-
-use crate::control::disk::{self, Key};
+use super::Found;
+use crate::codec::Owned;
+use crate::control::disk::{self, Key, StoredLists, StoredSlot};
 use crate::control::keeper::TombstonePage;
 use crate::control::message::{Final, Mark};
-use crate::control::record::{Entry, Record, Tip, Value};
+use crate::control::record::{Entry, Record, SharedRecord, Tip, Value};
 use crate::control::register::Slot;
-use crate::control::{Lists, additions};
 use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, Ticket};
 
-struct Records<'a>(BTreeMap<Key, &'a [u8]>);
+struct Records(BTreeMap<Key, Vec<u8>>);
 
-impl<'a> Records<'a> {
-    fn new(records: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
-        let named = records.filter_map(|(key, value)| Some((Key::from_bytes(key)?, value)));
-        Self(named.collect())
+/// What another turn knew of the host lists does not count, so the slot is not placed.
+fn encode_slot(slot: Slot<Value>) -> Vec<u8> {
+    let placed = false;
+    disk::encode(&StoredSlot { slot, placed })
+}
+
+impl Records {
+    /// A disk that was away during an upgrade still has the earlier format.
+    fn new<'a>(records: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
+        let owned = records.map(|(key, value)| (key.to_vec(), value.to_vec()));
+        Self(Found::new(owned).named)
     }
 
-    fn get<T: DeserializeOwned>(&self, key: Key) -> Option<T> {
-        Some(additions::decode(self.0.get(&key)?)?.0)
+    fn get<T: Owned>(&self, key: Key) -> Option<T> {
+        disk::decode(self.0.get(&key)?)
+    }
+
+    fn slot(&self, id: CoflowId) -> Option<Slot<Value>> {
+        self.get(Key::Slot(id)).map(|it: StoredSlot| it.slot)
     }
 
     fn pages(&self) -> impl Iterator<Item = (u32, TombstonePage)> {
@@ -40,9 +49,7 @@ impl<'a> Records<'a> {
 
     /// Whether its register of this ID holds another coflow.
     fn has_rival(&self, id: CoflowId, ticket: Ticket) -> bool {
-        let held = self
-            .get::<Slot<Value>>(Key::Slot(id))
-            .and_then(|slot| slot.accepted?.1);
+        let held = self.slot(id).and_then(|slot| slot.accepted?.1);
         held.is_some_and(|record| record.ticket != ticket)
     }
 
@@ -68,8 +75,7 @@ impl<'a> Records<'a> {
     /// Its slot with a failure, if each disk has taken a change to an undecided coflow that the other
     /// lacks. That takes an operator who gave up a disk, and then brought it back.
     fn failed_for_fork(&self, theirs: &Self, id: CoflowId) -> Option<Vec<u8>> {
-        let (mut slot, other): (Slot<Value>, Slot<Value>) =
-            (self.get(Key::Slot(id))?, theirs.get(Key::Slot(id))?);
+        let (mut slot, other): (Slot<Value>, Slot<Value>) = (self.slot(id)?, theirs.slot(id)?);
         let ((version, own), other) = (slot.accepted.as_mut()?, other.accepted?.1?);
         let own = own.as_mut().filter(|own| own.ticket == other.ticket)?;
         let is_open = own.verdict.is_none() && other.verdict.is_none();
@@ -81,9 +87,9 @@ impl<'a> Records<'a> {
         }
         let message = "the host's disks have taken turns, and each has batches or a seal that the other lacks";
         let error = Error::new(Code::HostLost, message).at(version.ballot.host);
-        Arc::make_mut(own).verdict = Some(Verdict::Failed(error.into()));
+        own.verdict = Some(Verdict::Failed(error.into()));
         version.write += 1;
-        Some(disk::encode(&slot))
+        Some(encode_slot(slot))
     }
 }
 
@@ -113,7 +119,8 @@ pub fn missed_records<'a>(
     }
     let is_open =
         |id| !is_past(id) && !buried.contains(&id) && !ours.0.contains_key(&Key::Final(id));
-    let [our_lists, lists] = [&ours, &theirs].map(|it| it.get::<Lists>(Key::Hosts));
+    let [our_lists, lists] =
+        [&ours, &theirs].map(|it| Some(it.get::<StoredLists>(Key::Hosts)?.lists));
     let is_alone = (lists.as_ref()).is_some_and(|it| it.current.hosts.len() == 1);
     // If the lists have changed, its registers have been handed over since.
     let are_placed = our_lists.zip(lists).is_none_or(|(ours, theirs)| {
@@ -151,8 +158,7 @@ pub fn missed_records<'a>(
 /// The slot that `theirs` have stored, with the higher of the two promises, if it has the later value. A host that
 /// `is_alone` has chosen both values, under ballots that say nothing of each other.
 fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> Option<Vec<u8>> {
-    let (ours, mut slot): (Option<Slot<Value>>, Slot<Value>) =
-        (own.get(Key::Slot(id)), theirs.get(Key::Slot(id))?);
+    let (ours, mut slot): (Option<Slot<Value>>, Slot<Value>) = (own.slot(id), theirs.slot(id)?);
     let rank = |records: &Records, slot: &Slot<Value>| {
         let (version, value) = slot.accepted.as_ref()?;
         let is_decided = value.as_ref().is_some_and(|it| it.verdict.is_some());
@@ -165,7 +171,7 @@ fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> 
     };
     let record = |slot: &Slot<Value>| slot.accepted.as_ref()?.1.clone();
     let is_settled = |ours: &Slot<Value>| {
-        let stands = |own: Arc<Record>| !record(&slot).is_some_and(|it| it.releases(&own));
+        let stands = |own: SharedRecord| !record(&slot).is_some_and(|it| it.releases(&own));
         is_alone && record(ours).is_some_and(|own| own.verdict.is_some() && stands(own))
     };
     let our_rank = ours.as_ref().and_then(|ours| rank(own, ours));
@@ -173,13 +179,30 @@ fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> 
         return None;
     }
     slot.promised = ours.map_or(slot.promised, |ours| ours.promised.max(slot.promised));
-    Some(disk::encode(&slot))
+    Some(encode_slot(slot))
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::golden::{ID, TICKET, last, roster, slot};
+    use super::super::golden::{ID, TICKET, entry, last, roster, slot};
     use super::*;
+    use crate::control::Lists;
+
+    fn hosts(hosts: &[crate::HostId]) -> (Key, Vec<u8>) {
+        let (current, previous, under_repair) = (roster(hosts), None, false);
+        let lists = Lists { current, previous };
+        (
+            Key::Hosts,
+            disk::encode(&StoredLists {
+                lists,
+                under_repair,
+            }),
+        )
+    }
+
+    fn batch(chain: u64) -> (Key, Vec<u8>) {
+        (Key::Batch(ID, chain), disk::encode(&(0u64, entry())))
+    }
 
     fn missed(ours: &[(Key, Vec<u8>)], theirs: &[(Key, Vec<u8>)]) -> Vec<Key> {
         let stored = |records: &[(Key, Vec<u8>)]| {
@@ -197,22 +220,30 @@ mod tests {
 
     #[test]
     fn a_register_returns_without_its_running_time() {
-        let (key, mut stamped) = (Key::Slot(ID).to_bytes(), disk::encode(&slot()));
-        additions::append(&mut stamped, &(86_400_000u64, true), false);
+        let (key, placed) = (Key::Slot(ID).to_bytes(), true);
+        let stamped = disk::encode_since(
+            &StoredSlot {
+                slot: slot(),
+                placed,
+            },
+            86_400_000,
+        );
         let missed = missed_records([].into_iter(), [(&key[..], &stamped[..])].into_iter());
-        assert_eq!(missed, [(key, disk::encode(&slot()))]);
+        assert_eq!(missed, [(key, encode_slot(slot()))]);
     }
 
     #[test]
     fn a_lone_host_takes_a_release_and_fails_a_coflow_whose_logs_have_forked() {
         let disk_with = |change: &dyn Fn(&mut Record)| {
-            let (mut slot, current, previous) = (slot(), roster(&[1]), None);
-            let record = Arc::make_mut(slot.accepted.as_mut().unwrap().1.as_mut().unwrap());
+            let mut slot = slot();
+            let record = slot.accepted.as_mut().unwrap().1.as_mut().unwrap();
             (record.verdict, record.released, record.sealed) = (None, false, false);
             change(record);
-            let batch = (Key::Batch(ID, record.tip.chain), Vec::new());
-            let hosts = (Key::Hosts, disk::encode(&Lists { current, previous }));
-            [hosts, batch, (Key::Slot(ID), disk::encode(&slot))]
+            [
+                hosts(&[1]),
+                batch(record.tip.chain),
+                (Key::Slot(ID), encode_slot(slot)),
+            ]
         };
         let complete = disk_with(&|it| it.verdict = Some(Verdict::Complete));
         let released = disk_with(&|it| (it.verdict, it.released) = (Some(Verdict::Complete), true));
@@ -226,16 +257,8 @@ mod tests {
 
     #[test]
     fn a_register_returns_unless_it_was_released_handed_over_or_overtaken() {
-        let hosts = |hosts| {
-            let (current, previous) = (roster(hosts), None);
-            (Key::Hosts, disk::encode(&Lists { current, previous }))
-        };
-        let register = (Key::Slot(ID), disk::encode(&slot()));
-        let theirs = [
-            hosts(&[1, 2]),
-            register.clone(),
-            (Key::Batch(ID, 1), Vec::new()),
-        ];
+        let register = (Key::Slot(ID), encode_slot(slot()));
+        let theirs = [hosts(&[1, 2]), register.clone(), batch(1)];
         assert_eq!(
             missed(&[hosts(&[1, 2])], &theirs),
             [Key::Batch(ID, 1), Key::Slot(ID)]

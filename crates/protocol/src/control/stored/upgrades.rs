@@ -1,23 +1,77 @@
-//! Records that a released format wrote keep their meaning. `format-2.txt` never changes.
+//! Records that a released format wrote keep their meaning. `format-2.txt` and `format-3.txt` never change.
 
-use super::golden::{BALLOT, ID, TICKET, VERSION, error, roster, unhex};
+use super::golden::{self, BALLOT, ID, TICKET, VERSION, error, roster, unhex};
 use super::*;
+use crate::control::positional;
 use crate::manifest::Batch;
 use crate::request::Verdict;
 
-fn line(name: &str) -> &'static str {
-    let mut lines = include_str!("format-2.txt").lines();
+pub fn line(format: u8, name: &str) -> &'static str {
+    let files = [include_str!("format-2.txt"), include_str!("format-3.txt")];
+    let mut lines = files[usize::from(format) - 2].lines();
     let rest = lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
     rest.unwrap()
 }
 
-fn old(name: &str) -> (Vec<u8>, Vec<u8>) {
-    let (key, value) = line(name).split_once('=').unwrap();
+fn old(format: u8, name: &str) -> (Vec<u8>, Vec<u8>) {
+    let (key, value) = line(format, name).split_once('=').unwrap();
     (unhex(key), unhex(value))
 }
 
-fn upgraded<T: DeserializeOwned>(name: &str) -> (Key, T) {
-    let (key, value) = old(name);
+#[test]
+fn every_record_of_release_0_4_0_becomes_the_same_record_of_today() {
+    let pinned = include_str!("format-3.txt").lines();
+    let names = pinned.filter_map(|line| line.split_once(' ')?.0.strip_prefix("0.4.0-"));
+    let (today, mut count) = (golden::records(), 0);
+    for name in names {
+        let (key, value) = old(3, &format!("0.4.0-{name}"));
+        let (key, mut value) = upgrade(&key, &value).unwrap();
+        let (_, expected_key, expected) = today.iter().find(|it| it.0 == name).unwrap();
+        if let Key::Batch(..) = key {
+            // A page keeps the digest of its first encoding, since the log is named by that.
+            let (before, mut entry): (u64, Entry) = disk::decode(&value).unwrap();
+            let stored = old(3, &format!("0.4.0-{name}")).1;
+            assert_eq!(
+                entry.digest,
+                positional::decode::<v3::Entry>(&stored).unwrap().digest
+            );
+            if entry.batch_number().is_none() && !entry.is_reroute() {
+                entry.digest = disk::decode::<(u64, Entry)>(expected).unwrap().1.digest;
+            }
+            value = disk::encode(&(before, entry));
+        }
+        assert_eq!((key, &value), (*expected_key, expected), "{name}");
+        count += 1;
+    }
+    assert_eq!(count, 19);
+}
+
+#[test]
+fn every_record_of_release_0_3_0_is_understood_and_only_whole() {
+    let pinned = include_str!("format-3.txt").lines();
+    let records = pinned.filter(|line| !line.starts_with("0.4.0-"));
+    for (key, value) in records.filter_map(|line| line.split_once(' ')?.1.split_once('=')) {
+        let (key, value) = (unhex(key), unhex(value));
+        let accepts = |value: &[u8]| check(&[(key.clone(), value.into())]).is_ok();
+        assert!(accepts(&value));
+        assert!(!accepts(&[&value[..], &[0]].concat()));
+        assert!((0..value.len()).all(|cut| !accepts(&value[..cut])));
+    }
+}
+
+#[test]
+fn the_latest_format_counts_where_a_crash_has_left_several() {
+    let now = (Key::Mark.to_bytes(), disk::encode(&Mark::default()));
+    let mark = |records: Vec<_>| disk::decode(&Found::new(records).named[&Key::Mark]);
+    assert_eq!(
+        mark(vec![old(2, "mark"), old(3, "mark")]),
+        Some(golden::MARK)
+    );
+    assert_eq!(mark(vec![now, old(3, "mark")]), Some(Mark::default()));
+}
+
+fn upgraded<T: Owned>(name: &str) -> (Key, T) {
+    let (key, value) = old(2, name);
     let (key, value) = upgrade(&key, &value).unwrap();
     (key, disk::decode(&value).unwrap())
 }
@@ -25,7 +79,7 @@ fn upgraded<T: DeserializeOwned>(name: &str) -> (Key, T) {
 #[test]
 fn every_record_of_format_2_becomes_one_that_is_understood() {
     for name in "hosts draining mark slot batch final member stamp charge".split(' ') {
-        let (key, value) = old(name);
+        let (key, value) = old(2, name);
         let (new_key, new_value) = upgrade(&key, &value).unwrap();
         assert!(is_understood(new_key, &new_value), "{name}");
         assert!(upgrade(&key, &[&value[..], &[0]].concat()).is_none());
@@ -34,7 +88,7 @@ fn every_record_of_format_2_becomes_one_that_is_understood() {
 
 #[test]
 fn a_register_of_format_2_keeps_every_field() {
-    let (key, slot): (_, Slot<Value>) = upgraded("slot");
+    let (key, StoredSlot { slot, .. }) = upgraded("slot");
     assert_eq!((key, slot.promised), (Key::Slot(ID), BALLOT));
     let (version, record) = slot.accepted.unwrap();
     let r = record.unwrap();
@@ -56,7 +110,7 @@ fn a_register_of_format_2_keeps_every_field() {
 
 #[test]
 fn racks_of_format_2_stay() {
-    let lists = lists(&[old("hosts")]).unwrap();
+    let lists = Found::new([old(2, "hosts")]).lists().unwrap().lists;
     assert_eq!(lists.current, roster(&[0, 1, 300]));
     assert_eq!(lists.previous, Some(roster(&[0, 1])));
 }
@@ -64,9 +118,9 @@ fn racks_of_format_2_stay() {
 /// A client that repeats a submission after an upgrade must get the same digest.
 #[test]
 fn manifests_of_format_2_keep_their_digests() {
-    let (batch, digest): (Batch, u64) = disk::decode(&unhex(line("manifest"))).unwrap();
+    let (batch, digest): (Batch, u64) = positional::decode(&unhex(line(2, "manifest"))).unwrap();
     assert_eq!(Entry::pack(0, &batch).unwrap().digest, digest);
-    assert!(disk::decode::<Batch>(&unhex(line("as-user"))).is_some());
+    assert!(positional::decode::<Batch>(&unhex(line(2, "as-user"))).is_some());
 }
 
 #[test]
@@ -91,7 +145,8 @@ fn no_lease_of_format_1_deletes_a_complete_coflow() {
         sources,
         false,
     );
-    let (_, value) = v2::upgrade(v2::Key::FinalV1(ID), &disk::encode(&(record, 1u32))).unwrap();
+    let key = positional::encode(&(5u8, ID));
+    let (_, value) = upgrade(&key, &positional::encode(&(record, 1u32))).unwrap();
     let record = disk::decode::<Final>(&value).unwrap().record;
     assert_eq!(record.verdict, Some(Verdict::Complete));
     assert_eq!((record.lease.ms, record.lease.complete_ms), (6_000, None));

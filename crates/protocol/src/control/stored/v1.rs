@@ -2,7 +2,6 @@
 
 use serde::Deserialize;
 
-use crate::request::Code;
 use crate::{HostId, Ticket};
 
 #[derive(Deserialize)]
@@ -23,12 +22,12 @@ pub struct Record {
     pub released: bool,
 }
 
-/// Format 2 has it unchanged.
+/// Formats 2 and 3 have it unchanged.
 #[derive(Deserialize)]
 pub enum Verdict {
     Complete,
     Failed {
-        code: Code,
+        code: u32,
         message: String,
         host: Option<HostId>,
         retry_after_ms: Option<u64>,

@@ -1,23 +1,15 @@
-//! The records of format 2, and what each becomes. The types here never change.
-//!
-//! IDs, error codes and manifests are the live types, which may only gain variants at the end.
+//! The records of format 2, and what each was in format 3. The types here never change.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::v1::{self, Verdict};
-use crate::control::disk::{self, decode, encode};
-use crate::control::packed::Packed;
-use crate::control::{member, message, placement, record, register, roster, tally};
-use crate::request;
-use crate::transport::Basis;
+use super::v3::{self, ContentSum, Roster, Slot, Stored};
+use crate::control::positional::decode;
 use crate::{CoflowId, FlowId, HostId, Ticket};
 
 /// Format 2 took over the keys of format 1, and added four.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Key {
+#[derive(Deserialize)]
+enum Key {
     HostsV1,
     Draining,
     Mark,
@@ -33,29 +25,7 @@ pub enum Key {
 }
 
 #[derive(Deserialize)]
-pub struct Roster {
-    pub hosts: Vec<HostId>,
-    /// The lowest host of each other host's rack.
-    pub racks: BTreeMap<HostId, HostId>,
-}
-
-#[derive(Deserialize)]
-struct Ballot {
-    round: u32,
-    host: HostId,
-    nonce: u32,
-}
-
-#[derive(Deserialize)]
-pub struct Slot<R> {
-    promised: Ballot,
-    /// The ballot, the number of its write, and the value.
-    accepted: Option<(Ballot, u32, Option<R>)>,
-    blank: bool,
-}
-
-#[derive(Deserialize)]
-pub struct Record {
+struct Record {
     pub ticket: Ticket,
     pub tenant: String,
     pub key: [u8; 16],
@@ -79,145 +49,72 @@ pub struct Record {
     pub released: bool,
 }
 
-/// The key and the value of a record of format 1 or 2, as they are stored now.
-pub fn upgrade(key: Key, value: &[u8]) -> Option<(disk::Key, Vec<u8>)> {
-    use disk::Key as Now;
-    Some(match key {
-        Key::HostsV1 => (Now::Hosts, lists(unracked_lists(decode(value)?))),
-        Key::Hosts => (Now::Hosts, lists(decode(value)?)),
-        Key::Draining => (Now::Draining, encode(&decode::<()>(value)?)),
-        Key::Mark => (Now::Mark, mark(decode(value)?)),
-        Key::SlotV1(id) => (Now::Slot(id), slot::<v1::Record>(decode(value)?)),
-        Key::Slot(id) => (Now::Slot(id), slot::<Record>(decode(value)?)),
-        Key::FinalV1(id) => (Now::Final(id), last::<v1::Record>(decode(value)?)),
-        Key::Final(id) => (Now::Final(id), last::<Record>(decode(value)?)),
-        Key::Batch(id, chain) => (Now::Batch(id, chain), batch(decode(value)?)?),
-        Key::Member(ticket) => (Now::Member(ticket), membership(decode(value)?)),
-        Key::Stamp(ticket, flow) => (Now::Stamp(ticket, flow), stamp(decode(value)?)),
-        Key::Charge(ticket) => (Now::Charge(ticket), charge(decode(value)?)),
+/// Reads a record of format 1 or 2.
+pub fn read(key: &[u8], value: &[u8]) -> Option<Stored> {
+    Some(match decode(key)? {
+        Key::HostsV1 => Stored::Hosts(unracked_lists(decode(value)?), false),
+        Key::Hosts => Stored::Hosts(decode(value)?, false),
+        Key::Draining => decode(value).map(|()| Stored::Draining)?,
+        Key::Mark => {
+            // This format had no tombstones, so every ID that may have expired is blank.
+            let (before_ms, floor) = decode(value)?;
+            Stored::Mark((before_ms, floor, before_ms), None)
+        }
+        Key::SlotV1(id) => slot::<v1::Record>(id, decode(value)?),
+        Key::Slot(id) => slot::<Record>(id, decode(value)?),
+        Key::FinalV1(id) => last::<v1::Record>(id, decode(value)?),
+        Key::Final(id) => last::<Record>(id, decode(value)?),
+        // A batch's number is its key in format 3.
+        Key::Batch(id, chain) => Stored::Batch(id, chain, decode(value)?),
+        Key::Member(ticket) => Stored::Member(ticket, decode(value)?, None),
+        Key::Stamp(ticket, flow) => {
+            let (flows, sum): (u32, u32) = decode(value)?;
+            Stored::Stamp(ticket, flow, ((flows, sum.into()), None))
+        }
+        Key::Charge(ticket) => Stored::Charge(ticket, decode(value)?, false),
     })
 }
 
-fn lists((current, previous): (Roster, Option<Roster>)) -> Vec<u8> {
-    let renew = |old: Roster| {
-        let name = |&host| (host, old.racks.get(&host).unwrap_or(&host).to_string());
-        let racks = Arc::new(old.hosts.iter().map(name).collect());
-        roster::Roster::new(old.hosts.into(), &racks)
-    };
-    encode(&placement::Lists {
-        current: renew(current),
-        previous: previous.map(renew),
-    })
-}
-
-fn mark((before_ms, floor): (u64, u32)) -> Vec<u8> {
-    // This format had no tombstones.
-    let blank_ms = before_ms;
-    encode(&message::Mark {
-        before_ms,
-        floor,
-        blank_ms,
-    })
-}
-
-fn slot<R: Into<Record>>(old: Slot<R>) -> Vec<u8> {
-    let renew = |Ballot { round, host, nonce }| register::Ballot { round, host, nonce };
-    let accepted = old.accepted.map(|(ballot, write, value)| {
-        let ballot = renew(ballot);
-        (register::Version { ballot, write }, value.map(record))
-    });
-    encode(&register::Slot {
-        promised: renew(old.promised),
-        accepted,
+fn slot<R: Into<Record>>(id: CoflowId, old: Slot<R>) -> Stored {
+    let slot = Slot {
+        promised: old.promised,
+        accepted: (old.accepted).map(|(ballot, write, value)| (ballot, write, value.map(record))),
         blank: old.blank,
-    })
-}
-
-fn last<R: Into<Record>>((old, round): (R, u32)) -> Vec<u8> {
-    let record = record(old);
-    encode(&message::Final { record, round })
-}
-
-fn record(old: impl Into<Record>) -> Arc<record::Record> {
-    let old: Record = old.into();
-    let estimate = |(total_bytes, bottleneck_bytes)| request::Estimate {
-        total_bytes,
-        bottleneck_bytes,
     };
-    Arc::new(record::Record {
+    Stored::Slot(id, slot, None)
+}
+
+fn last<R: Into<Record>>(id: CoflowId, (old, round): (R, u32)) -> Stored {
+    Stored::Final(id, (record(old), round), None)
+}
+
+fn record(old: impl Into<Record>) -> v3::Record {
+    let old: Record = old.into();
+    v3::Record {
         ticket: old.ticket,
         tenant: old.tenant,
         key: old.key,
         label: old.label,
-        lease: record::Leases {
-            ms: old.lease_ms,
-            complete_ms: old.complete_lease_ms,
-        },
-        basis: Basis::default(),
-        estimate: old.estimate.map(estimate),
+        lease_ms: old.lease_ms,
+        complete_lease_ms: old.complete_lease_ms,
+        basis: (0, None, 0),
+        estimate: old.estimate,
         whole: old.whole,
-        tip: record::Tip {
-            len: old.tip.0,
-            chain: old.tip.1,
-        },
+        tip: old.tip,
         flows: old.flows,
         bytes: old.bytes,
         sealed: old.sealed,
-        verdict: old.verdict.map(verdict),
-        saved: record::Saved {
-            flows: old.saved.0,
-            bytes: old.saved.1,
-        },
+        verdict: old.verdict,
+        saved: old.saved,
         duration_micros: None,
-        sums: Default::default(),
+        sums: v3::SourceSums::Unknown,
         contents: (old.contents.into_iter())
-            .map(|(host, sum)| (host, tally::ContentSum::Crcs(sum)))
+            .map(|(host, sum)| (host, ContentSum::Crcs(sum)))
             .collect(),
         revised: None,
         released: old.released,
         additions: None,
-    })
-}
-
-fn verdict(old: Verdict) -> request::Verdict {
-    match old {
-        Verdict::Complete => request::Verdict::Complete,
-        Verdict::Failed {
-            code,
-            message,
-            host,
-            retry_after_ms,
-        } => request::Verdict::Failed(Box::new(request::Error {
-            code,
-            message,
-            host,
-            retry_after_ms,
-        })),
     }
-}
-
-/// Records name their batches by digest, so it must come out the same.
-fn batch((before, number, digest, body): (u64, u32, u64, Packed)) -> Option<Vec<u8>> {
-    let entry = record::Entry::pack(number, &body.unpack()?).ok()?;
-    (entry.digest == digest).then(|| encode(&(before, entry)))
-}
-
-fn membership(id: CoflowId) -> Vec<u8> {
-    encode(&id)
-}
-
-fn stamp((flows, sum): (u32, u32)) -> Vec<u8> {
-    let (tally, content) = (tally::Tally::of_format_2(flows, sum), None);
-    encode(&member::Fingerprint { tally, content })
-}
-
-fn charge((tenant, declared, flows, source_bytes): (String, u64, u64, u64)) -> Vec<u8> {
-    let promise = member::Reservation {
-        declared,
-        flows,
-        source_bytes,
-    };
-    encode(&(tenant, promise))
 }
 
 impl From<v1::Record> for Record {

@@ -15,7 +15,6 @@ use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
-use crate::control::member::source::Fingerprint;
 use crate::control::record::Reading;
 use crate::control::tally::ContentSum;
 use crate::io::FlowCopy;
@@ -144,10 +143,8 @@ impl Member {
         };
         let rows = ProofPage::from_iter(take(&mut proofs.changed).into_iter().filter_map(row));
         for page in rows.chunks(PAGE_TERMS) {
-            let (key, token) = (Key::proofs(ticket, proofs.pages), all.await_sync(ticket));
-            let (tally, content) = Default::default();
-            let known = disk::encode(&Fingerprint { tally, content });
-            cx.persist_with(key, Some(known), &page, Some(token));
+            let (key, token) = (Key::Proofs(ticket, proofs.pages), all.await_sync(ticket));
+            cx.persist(key, Some(disk::encode(&page)), Some(token));
             proofs.pages += 1;
             // A disk that does not sync must not keep the coflow from its verdict.
             let until = proofs
@@ -176,6 +173,6 @@ impl Member {
 
     pub(super) fn erase_proofs(&self, cx: &mut Context) {
         let pages = self.proofs.as_ref().map_or(0, |it| it.pages);
-        (0..pages).for_each(|page| cx.erase(Key::proofs(self.ticket, page)));
+        (0..pages).for_each(|page| cx.erase(Key::Proofs(self.ticket, page)));
     }
 }

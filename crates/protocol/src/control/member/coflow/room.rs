@@ -8,7 +8,7 @@
 use super::Member;
 use super::outgrown::Prospect;
 use crate::control::context::{Context, Records};
-use crate::control::disk::{self, Key};
+use crate::control::disk::{Key, StoredCharge};
 use crate::control::footprint::Weights;
 use crate::control::member::ledger::{Charge, Demand};
 use crate::control::member::resources::Resources;
@@ -322,9 +322,12 @@ impl Member {
                 flows: charge.flows,
                 source_bytes: charge.source_bytes,
             };
-            let value = disk::encode(&(&self.tenant, promise));
-            let is_weighed = charge.weights == Weights::Whole;
-            cx.persist_with(Key::Charge(self.ticket), Some(value), &is_weighed, None);
+            let stored = StoredCharge {
+                tenant: self.tenant.clone(),
+                promise,
+                is_weighed: charge.weights == Weights::Whole,
+            };
+            cx.store(Key::Charge(self.ticket), &stored);
             self.room.promise = Some(promise);
         }
     }

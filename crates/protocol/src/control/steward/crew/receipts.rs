@@ -111,7 +111,7 @@ impl Crew {
     }
 
     /// The next page for the log, if it is time for one.
-    pub fn take_receipts(&mut self, cx: &mut Context) -> Option<Vec<Row>> {
+    pub fn take_receipts(&mut self, cx: &mut Context) -> Option<Vec<Receipt>> {
         let receipts = &mut self.gathering.as_mut()?.receipts;
         let (now, (_, room)) = (cx.now(), receipts.next.take_if(|next| next.0 <= cx.now())?);
         let news = |member: &MemberView| {
@@ -138,9 +138,9 @@ impl Crew {
             receipts.next = Some(at.map_or((now + longest, 0), |at| (at + 1, room)));
             return None;
         }
-        let (mut rows, mut taken) = (Vec::new(), BTreeMap::new());
+        let (mut page, mut rows, mut taken) = (Vec::new(), 0, BTreeMap::new());
         for ((member, finish), (host, parts)) in news.into_iter().zip(parts) {
-            let Some(room) = room.checked_sub(rows.len() + HEAD_ROWS) else {
+            let Some(room) = room.checked_sub(rows + HEAD_ROWS) else {
                 break;
             };
             let mut summands = Summands { before: 0, parts };
@@ -153,12 +153,12 @@ impl Crew {
                 None => all.remove(&host),
             });
             let finish = finish.unwrap_or_default();
-            Receipt {
+            rows += HEAD_ROWS + summands.parts.len();
+            page.push(Receipt {
                 host,
                 finish,
                 summands,
-            }
-            .write(&mut rows);
+            });
         }
         receipts.unwritten.retain(|(host, _)| {
             let left = taken.get_mut(host).filter(|left| **left > 0);
@@ -166,7 +166,7 @@ impl Crew {
         });
         receipts.unwritten.shrink_to_fit();
         receipts.next = Some((now + 1, 0));
-        Some(rows)
+        Some(page)
     }
 
     /// Finds the members that earlier terms have written of.
@@ -225,8 +225,7 @@ impl Crew {
 fn receipts_in(log: &Log, len: u32) -> BTreeMap<HostId, Receipt> {
     let mut all = BTreeMap::<HostId, (u32, Receipt)>::new();
     for page in (0..len).filter_map(|at| log.get(at).unpack_receipts()) {
-        let mut rows = &page[..];
-        while let Some(mut next) = Receipt::read(&mut rows) {
+        for mut next in page {
             let (last, after) = (all.remove(&next.host), next.summands.after());
             if let Some((_, mut last)) = last.filter(|last| last.0 == next.summands.before) {
                 last.summands.parts.append(&mut next.summands.parts);

@@ -1,0 +1,257 @@
+//! What each record of format 3 is now. Those of formats 1 and 2 come here by way of format 3.
+//!
+//! Every keeper converts its own copy, so the result may depend on nothing but the record.
+
+use std::sync::Arc;
+
+use super::v1;
+use super::v3::{self, Body, Stored};
+use crate::codec::{self, LaterFields};
+use crate::control::disk::{Key, StoredCharge, StoredLists, StoredSlot, encode, encode_since};
+use crate::control::member::{Fingerprint, Reservation};
+use crate::control::message::{Final, Mark};
+use crate::control::packed::Packed;
+use crate::control::placement::Lists;
+use crate::control::receipt::{Finish, Receipt};
+use crate::control::record::{Entry, Leases, Record, Saved, SharedRecord, Tip};
+use crate::control::register::{Ballot, Slot, Version};
+use crate::control::roster::Roster;
+use crate::control::sums::{SourceSums, Summands};
+use crate::control::tally::{ContentSum, Tally};
+use crate::request::{Code, Error, Estimate, Verdict};
+use crate::transport::Basis;
+
+/// By their numbers in formats 1 to 3.
+const CODES: [Code; 22] = {
+    use Code::*;
+    [
+        BadManifest,
+        TooLarge,
+        NotFound,
+        Expired,
+        Forbidden,
+        Conflict,
+        Sealed,
+        Overloaded,
+        NoSpace,
+        OverQuota,
+        Draining,
+        Unavailable,
+        WrongHost,
+        SourceMissing,
+        SourceChanged,
+        SourceForbidden,
+        HostLost,
+        DataLost,
+        Cancelled,
+        LeaseExpired,
+        Released,
+        Decided,
+    ]
+};
+
+/// The key and the value under which the record is stored now.
+pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
+    Some(match old {
+        Stored::Hosts((current, previous), under_repair) => {
+            let (current, previous) = (roster(current), previous.map(roster));
+            let lists = Lists { current, previous };
+            (
+                Key::Hosts,
+                encode(&StoredLists {
+                    lists,
+                    under_repair,
+                }),
+            )
+        }
+        Stored::Draining => (Key::Draining, encode(&())),
+        Stored::Novice => (Key::Novice, encode(&())),
+        Stored::Gap => (Key::Gap, encode(&())),
+        Stored::Mark((before_ms, floor, blank_ms), since) => {
+            let mark = Mark {
+                before_ms,
+                floor,
+                blank_ms,
+            };
+            (Key::Mark, encode_since(&mark, since))
+        }
+        Stored::Batch(id, chain, old) => {
+            (Key::Batch(id, chain), encode(&(old.before, entry(old)?)))
+        }
+        Stored::Slot(id, old, added) => {
+            let (since, placed) = added.unzip();
+            let (slot, placed) = (slot(old)?, placed == Some(true));
+            (
+                Key::Slot(id),
+                encode_since(&StoredSlot { slot, placed }, since),
+            )
+        }
+        Stored::Final(id, (old, round), since) => {
+            let record = record(old)?;
+            (
+                Key::Final(id),
+                encode_since(&Final { record, round }, since),
+            )
+        }
+        Stored::Member(ticket, id, since) => (Key::Member(ticket), encode_since(&id, since)),
+        Stored::Admitted(ticket, id, since) => (Key::Admitted(ticket), encode_since(&id, since)),
+        Stored::Stamp(ticket, flow, (tally, content)) => {
+            let tally = tally.into();
+            (
+                Key::Stamp(ticket, flow),
+                encode(&Fingerprint { tally, content }),
+            )
+        }
+        Stored::Proofs(ticket, number, page) => (Key::Proofs(ticket, number), encode(&page)),
+        Stored::Charge(ticket, (tenant, declared, flows, source_bytes), is_weighed) => {
+            let tenant = tenant.into();
+            let promise = Reservation {
+                declared,
+                flows,
+                source_bytes,
+            };
+            (
+                Key::Charge(ticket),
+                encode(&StoredCharge {
+                    tenant,
+                    promise,
+                    is_weighed,
+                }),
+            )
+        }
+        Stored::Tombstones(number, page) => (Key::Tombstones(number), encode(&page)),
+    })
+}
+
+fn roster(old: v3::Roster) -> Roster {
+    let name = |&host| (host, old.racks.get(&host).unwrap_or(&host).to_string());
+    let racks = Arc::new(old.hosts.iter().map(name).collect());
+    Roster::new(old.hosts.into(), &racks)
+}
+
+fn slot(old: v3::Slot<v3::Record>) -> Option<Slot<Option<SharedRecord>>> {
+    let ballot = |(round, host, nonce)| Ballot { round, host, nonce };
+    let accepted = match old.accepted {
+        None => None,
+        Some((term, write, value)) => {
+            let value = match value {
+                None => None,
+                Some(value) => Some(record(value)?),
+            };
+            let ballot = ballot(term);
+            Some((Version { ballot, write }, value))
+        }
+    };
+    Some(Slot {
+        promised: ballot(old.promised),
+        accepted,
+        blank: old.blank,
+    })
+}
+
+fn record(old: v3::Record) -> Option<SharedRecord> {
+    let added = old.added();
+    let ((rate, weight, priority), (len, chain), (flows, bytes)) = (old.basis, old.tip, old.saved);
+    let estimate = |(total_bytes, bottleneck_bytes)| Estimate {
+        total_bytes,
+        bottleneck_bytes,
+    };
+    let content = |(host, sum)| match sum {
+        v3::ContentSum::Digests(sum) => (host, ContentSum::Digests(sum)),
+        v3::ContentSum::Crcs(sum) => (host, ContentSum::Crcs(sum)),
+    };
+    let record = Record {
+        ticket: old.ticket,
+        tenant: old.tenant,
+        key: old.key,
+        label: old.label,
+        lease: Leases {
+            ms: old.lease_ms,
+            complete_ms: old.complete_lease_ms,
+        },
+        basis: Basis {
+            rate,
+            weight,
+            priority,
+        },
+        estimate: old.estimate.map(estimate),
+        whole: old.whole,
+        tip: Tip { len, chain },
+        flows: old.flows,
+        bytes: old.bytes,
+        sealed: old.sealed,
+        verdict: match old.verdict {
+            None => None,
+            Some(old) => Some(verdict(old)?),
+        },
+        saved: Saved { flows, bytes },
+        duration_micros: old.duration_micros,
+        sums: match old.sums {
+            v3::SourceSums::Unknown => SourceSums::Unknown,
+            v3::SourceSums::Inline(sums) => SourceSums::Inline(sums.into()),
+            v3::SourceSums::Paged(firsts) => SourceSums::Paged(firsts.into()),
+        },
+        contents: old.contents.into_iter().map(content).collect(),
+        revised: old.revised,
+        released: old.released,
+        revised_hosts: added.revised,
+        fits_readings: added.fits_readings,
+        unpaged: added.unpaged,
+        is_limited: added.is_limited,
+        later: LaterFields::default(),
+    };
+    Some(record.into())
+}
+
+fn verdict(old: v1::Verdict) -> Option<Verdict> {
+    Some(match old {
+        v1::Verdict::Complete => Verdict::Complete,
+        v1::Verdict::Failed {
+            code,
+            message,
+            host,
+            retry_after_ms,
+        } => {
+            let code = *CODES.get(code as usize)?;
+            Verdict::Failed(Box::new(Error {
+                code,
+                message,
+                host,
+                retry_after_ms,
+            }))
+        }
+    })
+}
+
+/// Records name their logs by the keys and digests of the entries, so only a body may change.
+fn entry(old: v3::Entry) -> Option<Entry> {
+    let page = match old.body()? {
+        Body::Manifest => return Some(Entry::renewed(old.key, old.digest, Packed(old.packed))),
+        Body::Sums(rows) | Body::Readings(rows) => codec::encode(&rows),
+        Body::Tallies(all) => {
+            let all = all.into_iter().map(|(host, it)| (host, Tally::from(it)));
+            codec::encode(&Vec::from_iter(all))
+        }
+        Body::Receipts(all) => codec::encode(&Vec::from_iter(all.into_iter().map(receipt))),
+    };
+    Some(Entry::renewed(old.key, old.digest, Packed::new(&page)))
+}
+
+fn receipt(old: v3::Receipt) -> Receipt {
+    Receipt {
+        host: old.host,
+        finish: Finish {
+            routed: old.routed,
+            saved: old.saved.into(),
+            opened: old.opened.into(),
+            content: old.content,
+            reopened: old.reopened,
+            revised: old.revised,
+            bytes: old.bytes,
+        },
+        summands: Summands {
+            before: old.before,
+            parts: old.summands,
+        },
+    }
+}
