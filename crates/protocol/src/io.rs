@@ -50,6 +50,8 @@ pub enum Output {
         writers: Writers,
         /// It can have a writer only if it is opened before its call is answered, so it goes first.
         urgent: bool,
+        /// Unless a sum or a declared CRC will show whether it has the bytes that were submitted.
+        history: Option<History>,
     },
     CloseSource {
         token: u64,
@@ -81,6 +83,26 @@ pub enum Writers {
     Await,
     /// It takes the file's digest. Something else must show that those are the right bytes.
     Allow,
+}
+
+/// What is known of a source's past. The driver opens it only if that shows that no power cut can
+/// have changed it since its call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct History {
+    /// When its call came, if that was made while this process ran.
+    pub heard_at: Option<Nanos>,
+    pub footing: Option<Footing>,
+}
+
+/// What the bytes of a source without digests rest on. It is stored, so no release may change its hashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Footing {
+    /// A hash of the machine's boot and the mounts of its files. It changes when the page cache is lost.
+    #[n(0)]
+    pub mounts: u64,
+    /// A hash of its files' versions, once they are all synced.
+    #[n(1)]
+    pub synced: Option<u64>,
 }
 
 /// An opened source.

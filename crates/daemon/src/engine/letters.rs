@@ -43,6 +43,7 @@ impl Node {
                 let settled = self.sources.settle(hub, token, result);
                 self.report_source(now, hub, token, settled);
             }
+            Mail::Footing(token, footing) => self.plane.handle_footing(now, token, footing),
             Mail::Unreadable {
                 source,
                 token,

@@ -8,22 +8,24 @@ use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 
 use super::hub::Hub;
-use crate::source::{Opened, Opener, Wanted};
+use crate::source::{Opened, Opener, Syncer, Wanted};
 
 const KEPT: usize = 64;
 
 /// Those that are open are in [`Hub::sources`], where the workers find them.
 pub struct Sources {
     opener: Opener,
+    syncer: Syncer,
     opening: FxHashMap<u64, Ticket>,
     /// How many of each coflow's sources the opener has.
     awaited: FxHashMap<Ticket, usize>,
 }
 
 impl Sources {
-    pub fn new(opener: Opener) -> Self {
+    pub fn new(opener: Opener, syncer: Syncer) -> Self {
         Self {
             opener,
+            syncer,
             opening: FxHashMap::default(),
             awaited: FxHashMap::default(),
         }
@@ -69,7 +71,7 @@ impl Sources {
         result: Result<Opened, Error>,
     ) -> Option<Result<SourceInfo, Error>> {
         self.end_opening(token)?;
-        Some(result.map(|opened| publish(hub, token, opened)))
+        Some(result.map(|opened| publish(hub, &self.syncer, token, opened)))
     }
 
     /// Closes a source that could not be read. Returns whether the token still stood for it.
@@ -95,12 +97,13 @@ impl Sources {
     }
 }
 
-fn publish(hub: &Hub, token: u64, mut opened: Opened) -> SourceInfo {
+fn publish(hub: &Hub, syncer: &Syncer, token: u64, mut opened: Opened) -> SourceInfo {
     let info = SourceInfo {
         files: std::mem::take(&mut opened.files),
         ..opened.info()
     };
     let opened = Arc::new(opened);
+    syncer.follow(token, &opened);
     hub.sources.lock().insert(token, opened);
     info
 }

@@ -21,7 +21,7 @@ const FRESH: Nanos = MILLISECOND;
 /// The index of a source that has a part for each receiver.
 #[derive(Debug)]
 pub(super) struct Index {
-    file: Arc<Pinned>,
+    pub file: Arc<Pinned>,
     fresh_until: AtomicU64,
 }
 

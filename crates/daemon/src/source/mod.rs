@@ -5,10 +5,12 @@ mod confined;
 mod cursor;
 mod cuts;
 mod filler;
+mod footing;
 mod format_2;
 mod late;
 mod links;
 mod measure;
+mod mounts;
 mod opened;
 mod opener;
 mod pinned;
@@ -18,10 +20,12 @@ mod quiet;
 mod rights;
 mod roots;
 mod sights;
+mod syncer;
 #[cfg(test)]
 mod tests;
 mod users;
 mod visits;
+mod writeback;
 
 use tagflow_protocol::request::{Code, Error};
 
@@ -29,11 +33,13 @@ pub use backlog::{Wanted, unanswered};
 pub use confined::Confined;
 pub use cursor::Cursor;
 pub use links::resolve;
+pub use mounts::follow_mounts;
 pub use opened::{Obstacle, Opened};
 pub use opener::Opener;
 pub use place::Place;
 pub use private::Private;
 pub use roots::Roots;
+pub use syncer::Syncer;
 
 /// Whether a call may wait for a disk, or for room in a socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

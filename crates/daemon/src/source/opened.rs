@@ -47,6 +47,8 @@ pub struct Opened {
     pub(super) digests: Vec<Digest>,
     pub(super) format_2_stamp: Option<u64>,
     pub(super) times: Option<Times>,
+    /// Its files that a power cut could change, empty ones too, unless it has digests.
+    pub(super) at_risk: Vec<Arc<Pinned>>,
     /// [`SourceInfo::files`], until they are taken.
     pub files: Vec<FileState>,
 }
@@ -65,6 +67,12 @@ pub(super) struct Run {
 impl Opened {
     pub(super) fn length(&self) -> u64 {
         self.runs.last().map_or(0, |run| run.end)
+    }
+
+    /// The bytes of files that it depends on.
+    pub(super) fn ranges(&self) -> impl Iterator<Item = (&Arc<Pinned>, Range<u64>)> {
+        let runs = self.runs.iter().map(|run| (&run.file, run.range.clone()));
+        runs.chain(self.index.iter().map(|it| (&it.file, 0..it.file.length)))
     }
 
     /// Where one receiver's bytes are among the source's.

@@ -22,7 +22,8 @@ use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::sights::Sight;
 use super::visits::cached;
-use super::{Fault, Wait, error};
+use super::writeback::{Writeback, has_unwritten, take_error};
+use super::{Fault, Wait, error, unusable};
 
 /// File system types, from `statfs(2)`: ext4, XFS and Btrfs, and then others.
 const DISKS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
@@ -43,7 +44,7 @@ enum Medium {
 
 /// A file's device, number and time of birth. Its caller's right to read it was checked, and holds
 /// for no other file that takes its name or its number.
-type Identity = (u64, u64, Option<SystemTime>);
+pub(super) type Identity = (u64, u64, Option<SystemTime>);
 
 fn identity(meta: &Metadata) -> Identity {
     (meta.dev(), meta.ino(), meta.created().ok())
@@ -55,12 +56,16 @@ pub(super) struct Pinned {
     pub length: u64,
     identity: Identity,
     times: Times,
+    modified_ns: u64,
     changed_ns: u64,
     /// Its next change would move that time.
     was_old: bool,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
+    is_on_local_disk: bool,
+    /// Kept for such a file, if there was room. Without, it has no guard.
+    writeback: Option<Arc<Writeback>>,
     /// A lease is refused only for a writer.
     shows_writers: bool,
     /// It has no guard, and can have a writer that no lease shows.
@@ -98,6 +103,12 @@ impl Pinned {
             }),
         };
         let (guard, meta) = found.map_err(|cause| io_fault(path, cause))?;
+        let version = (identity(&meta), changed_ns(&meta));
+        let writeback = disk.then(|| Writeback::follow(&file, version)).flatten();
+        let guard = match disk && writeback.is_none() {
+            true => guard.and(Err(Unrest::Unknown)),
+            false => guard,
+        };
         let pinned = Self {
             path: path.into(),
             length: meta.len(),
@@ -107,12 +118,17 @@ impl Pinned {
             } else {
                 Times::UNSOUND
             },
+            modified_ns: (meta.mtime() as u64)
+                .wrapping_mul(SECOND)
+                .wrapping_add(meta.mtime_nsec() as u64),
             changed_ns: changed_ns(&meta),
             was_old: is_old(&meta),
             medium,
             hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
             sight: Sight::of(&meta),
             guard,
+            is_on_local_disk: disk,
+            writeback,
             shows_writers,
             cold: AtomicBool::new(false),
         };
@@ -174,6 +190,59 @@ impl Pinned {
         self.identity.0
     }
 
+    pub fn born(&self) -> Option<SystemTime> {
+        self.identity.2
+    }
+
+    /// What tells it from other files and other versions, also after a boot.
+    pub fn version(&self) -> [u64; 4] {
+        let born = self
+            .born()
+            .and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
+        let born_ns = born.unwrap_or_default().as_nanos() as u64;
+        [self.identity.1, born_ns, self.length, self.modified_ns]
+    }
+
+    /// A power cut takes a file in memory whole, and can leave any other with wrong bytes.
+    pub fn is_at_risk(&self) -> bool {
+        self.medium != Medium::Memory
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        self.is_at_risk() && !self.writeback.as_ref().is_some_and(|it| it.is_synced())
+    }
+
+    /// `file` is a new opening of it.
+    pub fn sync(&self, file: &File) -> io::Result<()> {
+        (self.writeback.as_ref()).map_or_else(|| file.sync_all(), |it| it.sync(file))
+    }
+
+    /// Succeeds if no failed writeback can have changed what has been read of it so far.
+    pub fn check_writeback(&self, roots: &Roots) -> Result<(), Fault> {
+        let checked = match &self.writeback {
+            Some(writeback) => writeback.check(),
+            None if self.is_on_local_disk => take_error(&self.reopen(roots, Wait::AsNeeded)?),
+            None => Ok(()),
+        };
+        checked.map_err(|cause| self.unwritten(cause))
+    }
+
+    /// The same for the time when nobody followed it, as far as its blocks show.
+    pub fn check_written(&self, file: &File, bytes: Range<u64>) -> Result<(), Fault> {
+        if has_unwritten(file, bytes.clone()) {
+            file.sync_data().map_err(|cause| self.unwritten(cause))?;
+            if has_unwritten(file, bytes) {
+                return Err(self.unwritten("some of its blocks were never written"));
+            }
+        }
+        Ok(())
+    }
+
+    fn unwritten(&self, cause: impl std::fmt::Display) -> Fault {
+        let cause = format_args!("may have lost bytes on the way to its disk: {cause}");
+        unusable(Code::SourceMissing, &self.path, cause)
+    }
+
     pub fn state(&self) -> FileState {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         FileState {
@@ -208,7 +277,7 @@ impl Pinned {
 
     /// Reads from `file`, which was opened at this path. With `guarded`, gives only the bytes that a
     /// quiet file had when it was pinned: a writer shows itself before it changes any, so a check
-    /// after the read covers it.
+    /// after the read covers it. So does a failed writeback, before its pages can go.
     pub fn read(
         &self,
         file: &File,
@@ -226,6 +295,9 @@ impl Pinned {
             self.cold.store(true, Relaxed);
             return Err(Fault::Busy);
         };
+        if let Some(writeback) = self.writeback.as_ref().filter(|_| guarded) {
+            writeback.check().map_err(|cause| self.unwritten(cause))?;
+        }
         let fault = |cause| io_fault(&self.path, cause);
         let meta = file.metadata().map_err(fault)?;
         let holds = || match &self.guard {

@@ -47,6 +47,8 @@ pub enum Key {
     Gap,
     /// A numbered page of a receiver's proofs.
     Proofs(Ticket, u32),
+    /// What the bytes of a source rest on, under its first flow.
+    Footing(Ticket, FlowId),
 }
 
 impl Key {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Control;
 use super::context::Pump;
 use crate::control;
-use crate::io::{Boot, Output, SourceInfo, StoredFlow};
+use crate::io::{Boot, Footing, Output, SourceInfo, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
 use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -62,6 +62,11 @@ impl Plane {
         self.control(now, |control, net| {
             control.handle_source(net, token, result)
         });
+    }
+
+    /// Says what an open source's bytes rest on, if it was asked for with a history.
+    pub fn handle_footing(&mut self, now: Nanos, token: u64, footing: Footing) {
+        self.control(now, |control, _| control.handle_footing(token, footing));
     }
 
     /// A reader could not read this copy. It is kept until another is saved.

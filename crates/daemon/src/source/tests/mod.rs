@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use tagflow_protocol::Ticket;
-use tagflow_protocol::io::Writers;
+use tagflow_protocol::io::{History, Writers};
 use tagflow_protocol::manifest::{Extent, Source};
 use tempfile::TempDir;
 
@@ -26,6 +26,7 @@ struct Disk {
     reports: mpsc::Receiver<(u64, Result<Opened, Error>)>,
     check: bool,
     writers: Writers,
+    history: Option<History>,
 }
 
 /// Each token has a coflow of its own.
@@ -63,6 +64,7 @@ impl Disk {
             reports,
             check: false,
             writers: Writers::Allow,
+            history: None,
         }
     }
 
@@ -102,6 +104,7 @@ impl Disk {
         let roots = self.roots.clone();
         Wanted {
             urgent: false,
+            history: self.history.map(|history| (history, ticket(token))),
             token,
             source,
             parts,

@@ -46,7 +46,7 @@ use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToStewa
 use super::record;
 use super::register::Ballot;
 use super::shares;
-use crate::io::{Output, SourceInfo, StoredFlow};
+use crate::io::{Footing, Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
 use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
@@ -89,6 +89,11 @@ impl Members {
             } else if let Key::Proofs(ticket, number) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
                     Some((member, page)) => member.restore_proofs(number, page),
+                    None => cx.erase(*key),
+                }
+            } else if let Key::Footing(ticket, first) = *key {
+                match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
+                    Some((member, footing)) => member.sources.restore_footing(first, footing),
                     None => cx.erase(*key),
                 }
             } else if let Key::Charge(ticket) = *key {
@@ -407,6 +412,14 @@ impl Members {
             self.with(cx, net, first.ticket, |member, cx, all, net| {
                 member.on_opened(cx, all, net, first.flow, result);
             });
+        }
+    }
+
+    pub fn on_footing(&mut self, cx: &mut Context, token: u64, footing: Footing) {
+        if let Some(first) = self.all.tokens.get(token)
+            && let Some(member) = self.members.get_mut(&first.ticket)
+        {
+            member.sources.on_footing(cx, first.flow, footing);
         }
     }
 

@@ -17,7 +17,7 @@ use crate::control::message::Digesting;
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
 use crate::control::tally::Tally;
-use crate::io::{FileState, SourceInfo};
+use crate::io::{FileState, Footing, SourceInfo};
 use crate::on_demand::{Blank, OnDemand};
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -44,8 +44,9 @@ pub struct Sources {
 struct Own {
     /// By first flow.
     sources: BTreeMap<FlowId, Box<Source>>,
-    /// Fingerprints found on disk, of sources that the steward has yet to name.
+    /// Fingerprints and footings found on disk, of sources that the steward has yet to name.
     stored: Sparse<BTreeMap<FlowId, Fingerprint>>,
+    footings: Sparse<BTreeMap<FlowId, Footing>>,
     /// Sources being checked, each after the length of log that came before it.
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
@@ -92,6 +93,16 @@ impl Sources {
 
     pub fn restore(&mut self, first: FlowId, fingerprint: Fingerprint) {
         self.own.stored.edit(|all| all.insert(first, fingerprint));
+    }
+
+    pub fn restore_footing(&mut self, first: FlowId, footing: Footing) {
+        self.own.footings.edit(|all| all.insert(first, footing));
+    }
+
+    pub fn on_footing(&mut self, cx: &mut Context, first: FlowId, footing: Footing) {
+        let key = Key::Footing(self.ticket, first);
+        self.with(first, |source| source.history.footing = Some(footing));
+        cx.store(key, &footing);
     }
 
     pub fn complete(&mut self) {
@@ -235,6 +246,9 @@ impl Sources {
         again: bool,
     ) {
         self.pass_over_blocked(cx);
+        // A message that was made for an earlier boot may name a call that is long over.
+        let is_current = !again || (part.call.is_some() && !cx.link().is_young(cx.now()));
+        let again = again || part.change.is_some();
         for sends in part.sends {
             for feed in sends.feeds {
                 let flow = FlowId {
@@ -259,7 +273,10 @@ impl Sources {
                 }
                 self.own.sources.insert(flow, Box::new(source));
                 let stored = self.own.stored.edit(|all| all.remove(&flow));
+                let footing = self.own.footings.edit(|all| all.remove(&flow));
                 self.with(flow, |source| {
+                    source.history.footing = footing;
+                    source.history.heard_at = is_current.then_some(cx.now());
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
                     if start.is_some() {
                         // No call waits for a late source.
@@ -595,6 +612,9 @@ impl Sources {
                 .edit(|all| all.remove(&(source.before, first)));
             self.own.absent.edit(|all| all.remove(&first));
             cx.erase(Key::Stamp(self.ticket, first));
+            if source.history.footing.is_some() {
+                cx.erase(Key::Footing(self.ticket, first));
+            }
         }
     }
 
@@ -707,6 +727,10 @@ impl Sources {
             .filter(|(_, source)| source.fingerprint.is_some());
         for first in opened.map(|(first, _)| first).chain(self.own.stored.keys()) {
             cx.erase(Key::Stamp(self.ticket, *first));
+        }
+        let footed = (self.own.sources.iter()).filter(|it| it.1.history.footing.is_some());
+        for first in footed.map(|it| it.0).chain(self.own.footings.keys()) {
+            cx.erase(Key::Footing(self.ticket, *first));
         }
     }
 }

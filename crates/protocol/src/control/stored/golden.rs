@@ -272,6 +272,14 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         logged("receipts", 111, Entry::pack_receipts(112, &[receipt()])),
         ("final", Key::Final(ID), encode_since(&last(), 113)),
         ("member", Key::Member(TICKET), encode_since(&ID, 114)),
+        (
+            "footing",
+            Key::Footing(TICKET, FLOW),
+            encode(&crate::io::Footing {
+                mounts: 1 << 40,
+                synced: Some(2 << 40),
+            }),
+        ),
         ("stamp", Key::Stamp(TICKET, FLOW), encode(&FINGERPRINT)),
         ("proofs", Key::Proofs(TICKET, 115), encode(&proofs)),
         ("charge", Key::Charge(TICKET), encode(&charge)),

@@ -23,6 +23,7 @@ use super::message::{Final, Mark};
 use super::record::Entry;
 use crate::CoflowId;
 use crate::codec::{self, Owned, Skipped};
+use crate::io::Footing;
 use crate::request::{Code, Error};
 
 /// A disk's records, all in the present format.
@@ -133,6 +134,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
         Key::Tombstones(_) => is::<TombstonePage>(value),
         Key::Charge(_) => is::<StoredCharge>(value),
+        Key::Footing(..) => is::<Footing>(value),
         Key::Stamp(..) => is::<Fingerprint>(value),
         Key::Proofs(..) => is::<ProofPage>(value),
     }

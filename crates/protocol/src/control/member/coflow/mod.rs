@@ -386,7 +386,7 @@ impl Member {
                     }
                 }
             }
-            let again = send != Some(false) || part.change.is_some();
+            let again = send != Some(false);
             let start = send.map(|_| self.upto);
             (self.sources).add(cx, (net, &mut all.tokens), part, start, again);
         }

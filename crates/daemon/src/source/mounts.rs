@@ -1,0 +1,147 @@
+//! Since when each local file system has been mounted without a break. Bytes that nobody has synced
+//! last as long as that, and no longer.
+//!
+//! The kernel gives each mounted ext4, XFS or Btrfs a directory in sysfs, whose inode number no later
+//! mount gets before the next boot. It is the same in every mount namespace, unlike a mount's ID.
+//! The kernel does not say when it was made, so the daemon notes when it first sees each. That
+//! record outlasts the daemon and its data disks.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{LazyLock, Mutex};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{major, minor};
+use rustix::io::retry_on_intr;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+const DIRECTORIES: [&str; 3] = ["/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/btrfs"];
+const BTRFS_IOC_FS_INFO: libc::Ioctl = 0x8400_941f_u32 as _;
+
+/// Names this boot of the machine. Without the kernel's name, no earlier daemon is taken to share it.
+pub(super) static BOOT: LazyLock<String> = LazyLock::new(|| {
+    let name = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    name.unwrap_or_else(|_| crate::random::random().to_string())
+});
+
+static TABLE: LazyLock<Mutex<Table>> = LazyLock::new(|| Mutex::new(Table::as_of_boot()));
+
+/// One time of a file system's being mounted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Mount(pub u64);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Table {
+    boot: String,
+    /// The machine's uptime when each was first seen.
+    seen_at: BTreeMap<Mount, Duration>,
+}
+
+impl Table {
+    /// For the first daemon of a boot, which takes the mounts that it finds for the boot's own.
+    fn as_of_boot() -> Self {
+        Self {
+            boot: BOOT.clone(),
+            seen_at: present().map(|mount| (mount, Duration::ZERO)).collect(),
+        }
+    }
+
+    fn refresh(&mut self) {
+        let dated = |mount| {
+            (
+                mount,
+                self.seen_at.get(&mount).copied().unwrap_or_else(uptime),
+            )
+        };
+        self.seen_at = present().map(dated).collect();
+    }
+
+    fn save(&self, record: &Path) -> io::Result<()> {
+        let draft = record.with_added_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        file.sync_data()?;
+        fs::rename(draft, record)
+    }
+}
+
+impl Mount {
+    /// `None` for other kinds of file system.
+    pub fn of(file: &File) -> Option<Self> {
+        let device = file.metadata().ok()?.dev();
+        let name = match major(device) {
+            0 => btrfs_name(file)?,
+            major => fs::read_link(format!("/sys/dev/block/{major}:{}", minor(device))).ok()?,
+        };
+        let name = name.file_name()?;
+        let find = |directory| Path::new(directory).join(name).metadata().ok();
+        Some(Self(DIRECTORIES.iter().find_map(find)?.ino()))
+    }
+}
+
+/// For how long a file system has been mounted, at least. One whose mounts cannot be told apart
+/// counts from the boot.
+pub(super) fn age(mount: Option<Mount>) -> Duration {
+    let Some(mount) = mount else {
+        return uptime();
+    };
+    let mut table = TABLE.lock().unwrap();
+    if !table.seen_at.contains_key(&mount) {
+        table.refresh();
+    }
+    (table.seen_at.get(&mount)).map_or(Duration::ZERO, |&seen_at| uptime().saturating_sub(seen_at))
+}
+
+/// Takes up what earlier daemons of this boot left in the file `record`, and keeps it up to date.
+pub fn follow_mounts(record: PathBuf) -> io::Result<()> {
+    let changes = File::open("/proc/self/mountinfo")?;
+    let mut table = TABLE.lock().unwrap();
+    match fs::read(&record).map(|bytes| serde_json::from_slice::<Table>(&bytes)) {
+        Ok(Ok(earlier)) if earlier.boot == *BOOT => *table = earlier,
+        Ok(Ok(_)) => {}
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        // Any mount may be later than the record that was lost.
+        Ok(Err(_)) | Err(_) => table.seen_at.clear(),
+    }
+    table.refresh();
+    let follow = move || {
+        let mut saved = None;
+        loop {
+            let table = TABLE.lock().unwrap().clone();
+            if saved.as_ref() != Some(&table) {
+                match table.save(&record) {
+                    Ok(()) => saved = Some(table),
+                    Err(error) => tracing::warn!(%error, ?record, "cannot record the mounts"),
+                }
+            }
+            let _ = retry_on_intr(|| poll(&mut [PollFd::new(&changes, PollFlags::PRI)], None));
+            TABLE.lock().unwrap().refresh();
+        }
+    };
+    let builder = std::thread::Builder::new().name("source-mounts".into());
+    builder.spawn(follow).map(drop)
+}
+
+fn present() -> impl Iterator<Item = Mount> {
+    let entries = DIRECTORIES.iter().flat_map(fs::read_dir).flatten();
+    entries.flatten().map(|entry| Mount(entry.ino()))
+}
+
+fn uptime() -> Duration {
+    (clock_gettime(ClockId::Boottime).try_into()).expect("the uptime is positive")
+}
+
+/// The UUID of the Btrfs that has this file.
+fn btrfs_name(file: &File) -> Option<PathBuf> {
+    let mut info = [0u8; 1024];
+    // SAFETY: the descriptor is open, and the buffer has the size that the request names.
+    let status = unsafe { libc::ioctl(file.as_raw_fd(), BTRFS_IOC_FS_INFO, info.as_mut_ptr()) };
+    let groups = [16..20, 20..22, 22..24, 24..26, 26..32].map(|range| hex::encode(&info[range]));
+    (status == 0).then(|| groups.join("-").into())
+}

@@ -1,0 +1,148 @@
+//! Shows that the kernel has not failed to write a file to its disk.
+//!
+//! After such a failure the file's pages count as clean. Once they are evicted it reads as zeros or as
+//! older bytes, and none of its times has moved. Only a descriptor that was open at the time is sure
+//! to be told, so one is kept until the file is synced or no source needs it.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, LazyLock, Mutex};
+
+use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
+
+use super::pinned::Identity;
+
+const FS_IOC_FIEMAP: libc::Ioctl = 0xc020_660b_u32 as _;
+/// `FIEMAP_EXTENT_DELALLOC` and `FIEMAP_EXTENT_UNWRITTEN`.
+const NOT_ON_DISK: u32 = 0x4 | 0x800;
+const EXTENTS_AT_ONCE: usize = 32;
+
+/// By file and status-change time, so that the sources of one version share a descriptor.
+type Table = FxHashMap<(Identity, u64), Arc<Writeback>>;
+static FOLLOWED: LazyLock<Mutex<Table>> = LazyLock::new(Mutex::default);
+
+/// Clients' connections may take five eighths of the descriptors.
+static MOST_FOLLOWED: LazyLock<u64> =
+    LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4);
+
+#[derive(Debug)]
+pub(super) struct Writeback(Mutex<State>);
+
+#[derive(Debug)]
+enum State {
+    Pending(File),
+    Synced,
+    /// The kernel tells a descriptor only once, so its error number is kept.
+    Failed(i32),
+}
+
+impl Writeback {
+    /// `None` if no descriptor can be spared.
+    pub fn follow(file: &File, version: (Identity, u64)) -> Option<Arc<Self>> {
+        let table = FOLLOWED.lock().unwrap();
+        if let Some(known) = table.get(&version) {
+            return Some(known.clone());
+        }
+        let has_room = (table.len() as u64) < *MOST_FOLLOWED;
+        drop(table);
+        let state = State::Pending(has_room.then(|| file.try_clone().ok())??);
+        let new = Arc::new(Self(Mutex::new(state)));
+        let mut table = FOLLOWED.lock().unwrap();
+        Some(table.entry(version).or_insert_with(|| new.clone()).clone())
+    }
+
+    /// Succeeds if all that has been read so far was the file's own bytes. It waits for no disk.
+    pub fn check(&self) -> io::Result<()> {
+        let mut state = self.0.lock().unwrap();
+        match &*state {
+            State::Pending(file) => take_error(file).inspect_err(|error| {
+                *state = State::Failed(error.raw_os_error().unwrap_or(libc::EIO))
+            }),
+            State::Synced => Ok(()),
+            State::Failed(number) => Err(io::Error::from_raw_os_error(*number)),
+        }
+    }
+
+    pub fn is_synced(&self) -> bool {
+        matches!(*self.0.lock().unwrap(), State::Synced)
+    }
+
+    /// Syncs the file by `another` opening of it, which leaves any error for the kept one to hear.
+    pub fn sync(&self, another: &File) -> io::Result<()> {
+        another.sync_all()?;
+        self.check()?;
+        let _closed_after_the_lock = std::mem::replace(&mut *self.0.lock().unwrap(), State::Synced);
+        Ok(())
+    }
+}
+
+/// Closes the descriptors that no source needs. Returns whether any others are left.
+pub(super) fn sweep() -> bool {
+    let mut table = FOLLOWED.lock().unwrap();
+    let unused = Vec::from_iter(table.extract_if(|_, it| Arc::strong_count(it) == 1));
+    let left = table.len();
+    table.shrink_to(4 * left);
+    // To close a deleted file waits for its disk.
+    drop((table, unused));
+    left > 0
+}
+
+/// Gives any failure since the file was opened, or an earlier one that nobody has been told of.
+pub(super) fn take_error(file: &File) -> io::Result<()> {
+    const PAST_ANY_PAGE: i64 = 1 << 62;
+    let (fd, only_wait) = (file.as_raw_fd(), libc::SYNC_FILE_RANGE_WAIT_AFTER);
+    // SAFETY: the descriptor is open, and the call takes only integers.
+    match unsafe { libc::sync_file_range(fd, PAST_ANY_PAGE, 1, only_wait) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// `struct fiemap`.
+#[repr(C)]
+#[derive(Default)]
+struct ExtentMap {
+    start: u64,
+    length: u64,
+    flags: u32,
+    found: u32,
+    room: u32,
+    reserved: u32,
+    extents: [MappedExtent; EXTENTS_AT_ONCE],
+}
+
+#[repr(C)]
+#[derive(Default)]
+struct MappedExtent {
+    start: u64,
+    physical: u64,
+    length: u64,
+    reserved: [u64; 2],
+    flags: u32,
+    padding: [u32; 3],
+}
+
+/// Whether some of these bytes have been promised blocks, or given them, and never been written there.
+/// The file systems that cannot say have none.
+pub(super) fn has_unwritten(file: &File, mut bytes: Range<u64>) -> bool {
+    while !bytes.is_empty() {
+        let mut map = ExtentMap {
+            start: bytes.start,
+            length: bytes.end - bytes.start,
+            room: EXTENTS_AT_ONCE as u32,
+            ..ExtentMap::default()
+        };
+        // SAFETY: the descriptor is open, and the map has room for as many extents as it says.
+        let status = unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP, &raw mut map) };
+        let found = &map.extents[..if status == 0 { map.found as usize } else { 0 }];
+        match found.last() {
+            None => break,
+            _ if found.iter().any(|it| it.flags & NOT_ON_DISK != 0) => return true,
+            Some(last) => bytes.start = last.start + last.length,
+        }
+    }
+    false
+}

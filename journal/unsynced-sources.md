@@ -1,0 +1,62 @@
+# Sources that a power cut or a failed writeback has changed
+
+**Kept: send a source after its call only on proof that its file system has stayed mounted, or that it was synced. Keep a descriptor for writeback errors.**
+
+## The problem
+
+Nearly every producer closes its file and does not sync it. An aimed test cut the power of a sender whose source waited behind another batch. The file came back empty,
+and the coflow completed with an empty flow. A preallocated file came back as zeros at its full length, so declared `bytes` passed it too. The sender had stored nothing of
+the source, and took whatever it found for a new version. A second test filled a thin volume: the writeback failed, the pages were evicted, and a flow went on with zeros, while no time of the file moved.
+
+A script with one case for each window showed that 0.4.0 completes with wrong bytes in all six: the source was open, was empty, or was late, and the sender was down for the call, was paused, or lost its disk.
+
+## What must still work
+
+A daemon that is killed loses no page cache, so its unsynced sources must resume, also if it missed their call or comes back with an empty disk. A synced source must resume after a real cut.
+And the usual source, which is sent and deleted before the kernel has written it, must cost nothing.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Sync each source before the call is answered | Writes every shuffle to the sender's disk, and puts that in each stage's time. Not built |
+| Digest each source first | Reads it twice: 331 to 371 ms for 256 MiB against 225, in [content.md](content.md). Neither this nor a sync helps a sender that misses the call |
+| Record length and times at the first opening | A preallocated file keeps both, and a missed call leaves no record |
+| Look for holes and unwritten blocks after a restart | A short file has none, nor has one that was overwritten in place |
+| Fail every source that is opened after a restart | Ends resuming |
+| **Ask whether the page cache can have been lost** | Chosen. It is one fact for each file system, and not one for each byte |
+
+## Knowing a mount
+
+| Name of a mount | Why not, or why |
+|---|---|
+| The boot's ID alone | Misses a disk that drops out and is mounted again, which is also how tests cut the power |
+| The unique mount ID of `statx` | Each mount namespace has its own, so every start under systemd or in a container would pass for a cut |
+| The superblock's mount time | Needs the block device, and XFS has none |
+| **The boot's ID, and the inode number of the directory in `/sys/fs`** | Chosen. It is made at the mount, and is the same in every namespace |
+
+Nothing gives the time of a mount. The sysfs directory's own times are those of its first lookup, and start again when its inode is evicted. So the daemon notes when it first sees each mount.
+That record is beside the socket and not in the store, since a sender with an empty disk needs it most.
+
+A file that was *created* in this mount needs no record of its own. Its birth time says so, and a `chown -R` at the start, as Kubernetes makes, does not move it. An older file needs the call to be later than the mount.
+A sender that hears of a call at the time knows that on its own clock. Otherwise only the ticket dates it, so that counts with 10 minutes of slack. Without this, a data set from before the last boot would fail whenever its sender missed a call.
+
+## Knowing that a file is synced
+
+`cachestat` would say, but it needs Linux 6.5 and the right to write the file, and clean pages are not yet durable. So a thread syncs the file itself, once `FIEMAP` shows that no byte of the source awaits a block. That leaves the disk
+only a flush, and never forces a new file out. It starts 10 ms after the opening, so no call or flow waits for it, and short stages never pay. A cut within those milliseconds fails a synced source, which is safe.
+
+## Failed writebacks
+
+The kernel reports one to each descriptor that was open at the time, and to a later one only if nobody has been told and the inode is still cached. The sender used to hold no descriptor. It now holds one until the file is synced,
+and asks it with a `sync_file_range` that only waits, on a range past any page. That starts no writing and cannot block.
+
+For the time when the daemon was down, `syncfs` would report any error of the file system, but it writes out everything first, which can outlast the host timeout. So such a source is refused if its bytes lie in unwritten blocks after a sync of that one file.
+That is what a failed write of new data leaves on ext4 and XFS. It also refuses a source that names preallocated bytes which nobody wrote, unless it was seen to be synced.
+
+## What cannot be done
+
+- **A synced source whose sender missed the call, and then lost power, fails.** The disk of a finished file of 1 MiB is the same as that of a file of 2 MiB whose second half was never written out. Nobody saw it before the cut. A declared `crc32c` is the only other witness.
+- **A writeback can fail unseen** if no daemon has the file open, another program takes the error or the inode is evicted, and the failure leaves a hole or older bytes. The machine is then in a state that a mere restart of the daemon also gives, with a sparse or other file.
+  To refuse it would be to refuse every unsynced source after a restart. A sender that was only paused for the call does not look at the blocks, since it cannot tell that it was.
+- **A producer that rewrites a submitted file** still has the new version sent whole, if no receiver has other bytes. To tell that from a rewrite with the same bytes takes a first reading.
