@@ -71,11 +71,6 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    /// Whether it is of 0.3.0, which neither tells its previous list nor asks for those of others.
-    pub fn omits_lists(&self) -> bool {
-        self.version.starts_with("0.3.")
-    }
-
     /// Equal for hosts that count the same lists.
     pub fn list_digests(&self) -> (&str, Option<&str>) {
         (&self.host_list, self.previous_list.as_deref())

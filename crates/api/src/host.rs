@@ -29,7 +29,7 @@ pub struct HostInfo {
     pub live_coflows: u64,
     /// Coflows whose admission and verdict this host keeps, released ones included.
     pub kept_coflows: u64,
-    /// Records still to pass to other keepers, after a drain or a change of the host list.
+    /// Records still to pass to other keepers, after a drain or a change of the host list, and work left from an upgrade.
     pub handovers_left: u64,
     pub calls_in_progress: u64,
     /// Peers that this host has keys for, having talked to them lately.

@@ -114,8 +114,6 @@ pub struct SourceInfo {
     pub opening: u64,
     /// One for each receiver. With none, the driver vouches for each read that it lets through.
     pub digests: Vec<Digest>,
-    /// What disk format 2 made of its files' times, if it is quiet and no write can have left them as they were.
-    pub format_2_stamp: Option<u64>,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
     /// Set if a file of it could hide a writer, and showed none.

@@ -83,12 +83,7 @@ impl Stamp {
         Self::Doubted(u128::from(digest) as u64 >> 1)
     }
 
-    /// For an opening whose source has the times that disk format 2 recorded. Its CRCs must fit too.
-    pub fn format_2_doubt(opening: u64) -> Self {
-        Self::Doubted(FORMAT_2_DOUBT << 24 | (opening % (1 << 24)))
-    }
-
-    /// Whether it is such a one, or disk format 2 stored it with a flow that only CRCs had proved.
+    /// Whether disk format 2 stored it with a flow that only CRCs had proved.
     pub fn is_format_2_doubt(self) -> bool {
         matches!(self, Self::Doubted(opening) if opening >> 24 == FORMAT_2_DOUBT)
     }

@@ -132,6 +132,8 @@ pub struct Space {
     pub lacks_anchors: bool,
     /// The log has said that the rewrite of opaque segments waits for room.
     pub has_told_of_rewrite: bool,
+    /// The segments that only the journal describes, until each is removed.
+    opaque: BTreeSet<SegmentId>,
     held_bytes: Vec<u64>,
     /// The segments with more padding than the room allows for, each with its bytes, and their sum.
     padded: BTreeMap<SegmentId, u64>,
@@ -141,6 +143,10 @@ pub struct Space {
 impl Space {
     pub fn segment_count(&self) -> u64 {
         self.segments.len() as u64
+    }
+
+    pub fn opaque_count(&self) -> u64 {
+        self.opaque.len() as u64
     }
 
     /// Each segment, with the end of its last indexed frame.
@@ -248,9 +254,11 @@ impl Space {
     pub fn adopt(&mut self, id: SegmentId, volume: VolumeId, file: &Listed) {
         let fit = |at: u64| at.min(u32::MAX.into()) as u32;
         let ranges = file.allocated.iter().map(|r| fit(r.start)..fit(r.end));
+        let is_opaque = file.is_opaque && file.kept_from.is_none();
+        self.opaque.extend(is_opaque.then_some(id));
         self.edit(id, |segment| {
             (segment.volume, segment.kept_from) = (Some(volume), file.kept_from);
-            segment.is_opaque = file.is_opaque && file.kept_from.is_none();
+            segment.is_opaque = is_opaque;
             segment.held = ranges.filter(|range| !range.is_empty()).collect();
             segment.held_bytes = segment.held.iter().map(|range| range.len() as u64).sum();
         });
@@ -355,6 +363,7 @@ impl Space {
     fn forget(&mut self, id: SegmentId) {
         self.place(id, None);
         self.segments.remove(&id);
+        self.opaque.remove(&id);
         for set in [&mut self.changed, &mut self.thinned, &mut self.sparse] {
             set.remove(&id);
         }

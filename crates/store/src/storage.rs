@@ -38,6 +38,7 @@ pub struct Meters {
     /// Memory held by batches and changes until they are on disk.
     pub buffered_bytes: AtomicUsize,
     pub segments: AtomicU64,
+    pub segments_to_rewrite: AtomicU64,
     pub flows: AtomicU64,
     pub bytes_read: AtomicU64,
     pub syncs: AtomicU64,
@@ -266,6 +267,7 @@ impl Storage {
         meters
             .segments
             .store(catalog.space.segment_count(), Relaxed);
+        (meters.segments_to_rewrite).store(catalog.space.opaque_count(), Relaxed);
         (meters.moved_bytes).store(catalog.space.moved_bytes, Relaxed);
         (meters.padded_bytes).store(catalog.space.padded_bytes(), Relaxed);
         let squeezes = self.is_squeezed() && catalog.space.can_squeeze();

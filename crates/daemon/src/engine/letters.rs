@@ -131,10 +131,12 @@ impl Node {
         sealing.unknown_messages = self.limits.unknown_messages;
         sealing.wrong_version = self.limits.wrong_versions;
         let store = hub.store.stats();
+        let mut control = self.plane.stats();
+        control.handovers_left += store.segments_to_rewrite;
         Snapshot {
             uptime: Duration::from_nanos(now),
             transport,
-            control: self.plane.stats(),
+            control,
             previous_list: self.plane.previous_list().cloned(),
             disk_failures: store.failures,
             store,

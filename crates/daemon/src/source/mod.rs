@@ -6,7 +6,6 @@ mod cursor;
 mod cuts;
 mod filler;
 mod footing;
-mod format_2;
 mod late;
 mod links;
 mod measure;

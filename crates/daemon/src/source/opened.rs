@@ -45,7 +45,6 @@ pub struct Opened {
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
-    pub(super) format_2_stamp: Option<u64>,
     pub(super) times: Option<Times>,
     /// Its files that a power cut could change, empty ones too, unless it has digests.
     pub(super) at_risk: Vec<Arc<Pinned>>,
@@ -152,7 +151,6 @@ impl Opened {
             // Short ones save bytes in every offer.
             opening: crate::random::random() >> 32,
             digests: digests.copied().collect(),
-            format_2_stamp: self.format_2_stamp,
             files: Vec::new(),
             times: self.times,
         }

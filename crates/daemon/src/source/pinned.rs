@@ -17,7 +17,6 @@ use tagflow_protocol::SECOND;
 use tagflow_protocol::io::FileState;
 use tagflow_protocol::request::Code;
 
-use super::format_2::{Stamper, Times};
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::sights::Sight;
@@ -55,7 +54,6 @@ pub(super) struct Pinned {
     pub path: Box<str>,
     pub length: u64,
     identity: Identity,
-    times: Times,
     modified_ns: u64,
     changed_ns: u64,
     /// Its next change would move that time.
@@ -113,11 +111,6 @@ impl Pinned {
             path: path.into(),
             length: meta.len(),
             identity: identity(&meta),
-            times: if disk {
-                Times::of(&meta)
-            } else {
-                Times::UNSOUND
-            },
             modified_ns: (meta.mtime() as u64)
                 .wrapping_mul(SECOND)
                 .wrapping_add(meta.mtime_nsec() as u64),
@@ -251,10 +244,6 @@ impl Pinned {
             has_writer: self.had_writer(),
             length: self.length,
         }
-    }
-
-    pub fn stamp(&self, stamper: &mut Stamper, range: &Range<u64>) {
-        stamper.add(self.identity.1, self.length, self.times, range);
     }
 
     pub fn is_quiet(&self) -> bool {

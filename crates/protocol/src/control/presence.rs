@@ -38,6 +38,6 @@ impl Control {
         }
         self.redirect_calls(id, term);
         self.renew_for_calls(id, term.host);
-        self.cx.send(term.host, Message::Vacant(id, term));
+        self.cx.send(term.host, Message::Present(id, term));
     }
 }

@@ -75,7 +75,7 @@ impl Tally {
 }
 
 /// A flow's part in the sums of disk format 2.
-pub fn format_2_term(flow: FlowId, length: u64, stamp: u64) -> u32 {
+fn format_2_term(flow: FlowId, length: u64, stamp: u64) -> u32 {
     let name = u64::from(flow.batch) << 32 | u64::from(flow.index);
     xxh3_64([name, length, stamp].map(u64::to_le_bytes).as_flattened()) as u32
 }

@@ -32,7 +32,7 @@ enum Command {
     Cancel(FlowKey),
     Bar(FlowKey, Option<HostId>),
     Forget(FlowKey),
-    Abandon(FlowKey, bool),
+    Abandon(FlowKey),
     Keep(FlowKey, Box<FlowCopy>),
     Allow(Ticket, u64),
     /// Says whether a [`Notice::Closed`] is to follow.
@@ -62,7 +62,7 @@ impl Command {
             | Self::Cancel(key)
             | Self::Bar(key, _)
             | Self::Forget(key)
-            | Self::Abandon(key, _)
+            | Self::Abandon(key)
             | Self::Keep(key, _) => Some(key.ticket),
             Self::StrainedTimeout(_) | Self::Rack(_) | Self::TryAgain(_) => None,
         }
@@ -224,9 +224,8 @@ impl Port {
     }
 
     /// Has an unfinished flow named by an [`Event::Abandoned`], so that it can be forgotten.
-    /// With `dismiss`, one that is doubted is also acknowledged, which ends its offer.
-    pub fn abandon(&mut self, key: FlowKey, dismiss: bool) {
-        self.command(Command::Abandon(key, dismiss));
+    pub fn abandon(&mut self, key: FlowKey) {
+        self.command(Command::Abandon(key));
     }
 
     pub fn keep(&mut self, key: FlowKey, copy: FlowCopy) {
@@ -474,7 +473,7 @@ impl Port {
                 net.forget(key);
                 self.recount(net, key.ticket);
             }
-            Command::Abandon(key, dismiss) => net.abandon(key, dismiss),
+            Command::Abandon(key) => net.abandon(key),
             Command::Keep(key, copy) => {
                 net.keep(key, *copy);
                 self.recount(net, key.ticket);

@@ -515,7 +515,6 @@ impl Cluster {
                     SourceInfo {
                         lengths,
                         opening: self.now,
-                        format_2_stamp: Some(version),
                         files: vec![tagflow_protocol::io::FileState {
                             path: path
                                 .bytes()

@@ -44,14 +44,10 @@ fn left_by(format: u8) -> (Cluster, CoflowId) {
         }
     }
     assert_eq!(rewritten, 6);
-    let term = |index: u64| xxh3_64([index, FLOW_BYTES, 0].map(u64::to_le_bytes).as_flattened());
-    let sum = u128::from(term(0).wrapping_add(term(1)) as u32);
-    let fingerprint = [(2, Digest::from(sum))];
+    // Those formats have no sum of a source's digests at its sender either.
     let records = &mut cluster.disks.get_mut(&1).unwrap().records;
-    let stored = records
-        .values_mut()
-        .find(|it| it.ends_with(&terms[0].plus(terms[1]).0));
-    *stored.unwrap() = encode([fingerprint]);
+    let stored = records.extract_if(.., |_, it| it.ends_with(&terms[0].plus(terms[1]).0));
+    assert_eq!(stored.count(), 1);
     (0..6).for_each(|host| cluster.kill(host));
     (cluster, id)
 }
@@ -92,38 +88,32 @@ fn a_receiver_that_kept_its_disk_is_protected_though_another_did_not() {
 }
 
 #[test]
-fn a_copy_that_was_lost_before_that_is_fetched_if_its_source_has_its_old_times() {
-    for loses_disk in [false, true] {
-        let (mut cluster, id) = left_by(2);
-        let key = *cluster.disks[&2].flows.keys().next().unwrap();
-        match loses_disk {
-            true => _ = cluster.disks.remove(&2),
-            false => _ = cluster.unreadable.insert(key),
-        }
+fn a_receiver_that_has_lost_its_disk_before_that_waits_for_it() {
+    for (format, version) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        let (mut cluster, id) = left_by(format);
+        let old = cluster.disks.remove(&2).unwrap();
+        rewrite(&mut cluster, 1, version);
         upgrade(&mut cluster);
-        assert_eq!(read(&mut cluster, id, 0), Ok(0));
-        // From then on its digest serves.
-        cluster.unreadable.clear();
-        cluster.sleep(10 * SECOND);
-        [1, 2].into_iter().for_each(|host| cluster.replace(host));
+        assert_eq!(read(&mut cluster, id, 0), Err(Code::Unavailable));
+        assert_eq!(cluster.stored_bytes(2), 0);
+        cluster.kill(2);
+        cluster.disks.insert(2, old);
+        cluster.boot(2);
         assert_eq!(read(&mut cluster, id, 0), Ok(0));
     }
 }
 
 #[test]
-fn a_copy_that_was_lost_before_that_is_not_replaced_by_one_with_its_crc() {
-    for (format, loses_disk) in [(1, false), (1, true), (2, false), (2, true)] {
+fn a_copy_that_was_damaged_before_that_is_not_replaced_by_one_with_its_crc() {
+    for format in [1, 2] {
         let (mut cluster, id) = left_by(format);
         let key = *cluster.disks[&2].flows.keys().next().unwrap();
-        match loses_disk {
-            true => _ = cluster.disks.remove(&2),
-            false => _ = cluster.unreadable.insert(key),
-        }
+        cluster.unreadable.insert(key);
         rewrite(&mut cluster, 1, 1);
         upgrade(&mut cluster);
         assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
         cluster.unreadable.clear();
-        assert!(loses_disk || read(&mut cluster, id, 0) == Ok(0));
+        assert_eq!(read(&mut cluster, id, 0), Ok(0));
     }
 }
 

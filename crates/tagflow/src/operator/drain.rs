@@ -100,11 +100,6 @@ fn obstacles(host: HostId, fleet: &[FleetHost]) -> Vec<String> {
     let Some((_, own)) = heard.clone().find(|it| it.0 == host) else {
         return vec![format!("let host {host} answer `tagflow fleet`")];
     };
-    if own.omits_lists() {
-        return vec![format!(
-            "upgrade host {host}, since 0.3.0 does not tell whether a previous host list needs it"
-        )];
-    }
     let holds_up = |list: &Vec<ListedHost>| {
         let list = roster(list.iter().map(|it| (it.host, Some(it.rack.to_string()))));
         // A list of one or two needs all its hosts. Waiting helps only once the cluster has outgrown it.
@@ -214,14 +209,6 @@ mod tests {
         assert!(obstacles(0, &hosts).is_empty());
         hosts[2].vitals.as_mut().unwrap().previous_list = None;
         assert_eq!(obstacles(0, &hosts).len(), 1);
-    }
-
-    #[test]
-    fn a_daemon_that_cannot_ask_for_lists_keeps_it_shut() {
-        let mut hosts = fleet(8, 1, &[]);
-        hosts[0].vitals.as_mut().unwrap().version = "0.3.0".into();
-        assert!(obstacles(0, &hosts)[0].starts_with("upgrade host 0"));
-        assert!(obstacles(1, &hosts).is_empty());
     }
 
     #[test]

@@ -553,7 +553,6 @@ impl Process {
                     lengths,
                     // As long on the wire as the daemon's.
                     opening: u64::from(version) | 1 << 32,
-                    format_2_stamp: None,
                     files: Vec::new(),
                     times: None,
                 }

@@ -43,17 +43,13 @@ pub async fn serve(app: App) {
 }
 
 /// These are the daemon's own calls, so no metric counts them.
-pub async fn request(app: &App, step: Interview) -> Response {
+pub async fn interview(app: &App, step: Interview) -> Result<Note, Error> {
     let request = Request {
         coflow: CoflowId([0; 16]),
         caller: Caller::default(),
         call: Call::Interview(step),
     };
-    app.engine.request(request).await
-}
-
-pub async fn interview(app: &App, step: Interview) -> Result<Note, Error> {
-    match request(app, step).await {
+    match app.engine.request(request).await {
         Response::Note(note) => Ok(note),
         Response::Error(error) => Err(error),
         _ => Err(Error::new(Code::Unavailable, "the daemon is stopping")),

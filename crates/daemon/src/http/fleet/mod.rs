@@ -4,7 +4,6 @@
 mod answers;
 mod condition;
 mod gathered;
-mod old_release;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -107,7 +106,6 @@ async fn add_lists(app: &App, fleet: &mut [FleetHost]) -> Result<(), Refusal> {
             peer.vitals = Some(vitals);
         }
     }
-    old_release::add_previous_lists(app, fleet).await;
     Ok(())
 }
 

@@ -181,24 +181,3 @@ fn a_busy_writer_casts_no_doubt_on_another_file() {
         Code::SourceChanged
     );
 }
-
-#[test]
-fn a_source_has_the_stamp_of_disk_format_2_only_where_its_times_tell() {
-    use std::os::unix::fs::MetadataExt;
-
-    for mut disk in Disk::each() {
-        let path = disk.write("in/a", "bytes");
-        let it = fs::metadata(&path).unwrap();
-        let ns = |seconds, nanos| (seconds * 1_000_000_000 + nanos) as u64;
-        let (modified, changed) = (
-            ns(it.mtime(), it.mtime_nsec()),
-            ns(it.ctime(), it.ctime_nsec()),
-        );
-        let words = [it.ino(), 5, modified, 0, 5, changed, 0].map(u64::to_le_bytes);
-        let stamp = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, words.as_flattened());
-        let info = disk.open(disk.whole("in/a"), 1).unwrap().info();
-        let in_memory = rustix::fs::statfs(&path).unwrap().f_type == 0x0102_1994;
-        let tells = info.digests.is_empty() && !in_memory;
-        assert_eq!(info.format_2_stamp, tells.then_some(stamp));
-    }
-}

@@ -476,9 +476,6 @@ impl Members {
     pub fn on_reset(&mut self, cx: &mut Context, net: &mut Port, peer: HostId) {
         let is_led = |_: &Context, member: &Member| member.term().is_some_and(|it| it.host == peer);
         self.each(cx, net, is_led, |member, cx| member.miss_orders(cx));
-        for member in self.members.values_mut().filter(|it| it.is_complete()) {
-            member.sources.forget_refusals(peer);
-        }
     }
 
     pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, term: Ballot) {

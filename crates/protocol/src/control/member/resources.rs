@@ -22,8 +22,6 @@ pub struct Resources {
     /// The lengths of the flows in `stored` whose tenant is not known.
     pub unowned: BTreeMap<Ticket, u64>,
     pub booted_at: Nanos,
-    /// When the questions that receivers have put to stewards of the release before will have been paid for.
-    pub asks_paid_at: Nanos,
     /// By token, the coflows that wait for a record to be synced, and how many have.
     pub unsynced: BTreeMap<u64, Ticket>,
     syncs: u64,

@@ -686,12 +686,6 @@ impl Sources {
         }
     }
 
-    pub fn forget_refusals(&mut self, receiver: HostId) {
-        if let Some(own) = self.own.made() {
-            (own.sources.values_mut()).for_each(|source| source.forget_refusal(receiver));
-        }
-    }
-
     pub fn offered_to(&self, receiver: HostId) -> Vec<FlowId> {
         let sources = self.own.sources.values();
         sources

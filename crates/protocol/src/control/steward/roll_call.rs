@@ -86,7 +86,7 @@ impl RollCall {
             if host != cx.host() && !is_gone(cx, host) {
                 self.awaited.insert(host, false);
                 cx.rewatch(None, Some(host), Watch::Loose);
-                cx.send(host, Message::Check(self.id, term.ballot()));
+                cx.send(host, Message::RollCall(self.id, term.ballot()));
             }
         }
         true
@@ -108,7 +108,7 @@ impl RollCall {
         if std::mem::replace(was_reset, true) && self.began + cx.config().host_timeout <= cx.now() {
             self.give_up(cx, |it| it == host);
         } else {
-            cx.send(host, Message::Check(self.id, term.ballot()));
+            cx.send(host, Message::RollCall(self.id, term.ballot()));
         }
     }
 

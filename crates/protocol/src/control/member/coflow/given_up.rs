@@ -21,9 +21,6 @@ const LONGEST_REST: Nanos = 60 * SECOND;
 #[derive(Default)]
 pub struct GivenUp {
     flows: BTreeSet<FlowId>,
-    /// Declined, and no terms have come since. A sender of 0.3.0 ignores a refusal, and offers the
-    /// file that it has open until that is acknowledged, even if the source has been put right.
-    pub unanswered: BTreeSet<FlowId>,
     until: Nanos,
     rest: Nanos,
 }
@@ -33,7 +30,7 @@ impl Member {
     pub(super) fn give_up_on(&mut self, cx: &Context, net: &mut Port, flow: FlowId) {
         let key = self.key_of(flow);
         let given_up = self.given_up.get_or_insert_default();
-        net.abandon(key, given_up.unanswered.contains(&flow));
+        net.abandon(key);
         if given_up.until <= cx.now() {
             given_up.flows.clear();
             given_up.rest = (2 * given_up.rest)
@@ -64,9 +61,6 @@ impl Member {
             Some(sender) => {
                 let lost = ToMember::Lost(vec![flow], source_changed(flow, Some(sender)));
                 cx.tell_member(sender, self.ticket, lost);
-                if let Some(given_up) = &mut self.given_up {
-                    given_up.unanswered.insert(flow);
-                }
             }
             None => {}
         }

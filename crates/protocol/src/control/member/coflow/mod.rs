@@ -15,6 +15,7 @@ mod reroute;
 mod rivals;
 mod room;
 mod shelf;
+mod undigested;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -73,8 +74,6 @@ pub struct Member {
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
     read: Option<Box<Read>>,
-    /// Its steward is known to tell it the verdict unasked.
-    is_told_verdict: bool,
     proofs: Option<Box<Proofs>>,
     /// Of its last order, and its last share.
     serial: u32,
@@ -124,7 +123,6 @@ impl Member {
             room: Room::default(),
             rerouted: None,
             read: None,
-            is_told_verdict: false,
             proofs: None,
             serial: 0,
             brief_serial: 0,
@@ -320,11 +318,13 @@ impl Member {
                 self.retell();
                 self.report_at = Some(cx.now());
             }
-            Order::Confirm(key, tells_verdict, kept, is_closing) => {
+            Order::Confirm {
+                key,
+                kept,
+                is_closing,
+            } => {
                 (self.lease.keeps_flows, self.lease.is_closing) = (kept, is_closing);
-                self.is_told_verdict |= tells_verdict;
                 self.admission.hear(key);
-                self.expect_verdict(cx);
             }
             Order::Decided(decision) => {
                 // The verdict may rest on a receipt from before this host took other bytes.
@@ -509,7 +509,6 @@ impl Member {
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now()), false);
             self.check_declared(cx);
-            self.expect_verdict(cx);
         }
     }
 
@@ -611,7 +610,6 @@ impl Member {
             self.report_at = Some(cx.now());
         }
         self.retry_if_due(cx, all);
-        self.ask_for_verdict_if_due(cx, all);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
             self.fetch_missing(cx, all, net);
         }
@@ -634,7 +632,6 @@ impl Member {
         let times = [
             self.term().and(self.report_at),
             self.fetch_at,
-            self.ask_for_verdict_at(),
             self.sources.deadline(),
             self.content.deadline(),
             self.proofs_deadline(),

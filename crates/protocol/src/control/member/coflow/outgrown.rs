@@ -22,11 +22,6 @@ pub enum Prospect {
 impl Member {
     pub fn on_terms(&mut self, terms: Vec<(FlowId, Digest)>) {
         self.room.has_declined = true;
-        if let Some(given_up) = &mut self.given_up {
-            for (flow, _) in &terms {
-                given_up.unanswered.remove(flow);
-            }
-        }
         let known = terms
             .into_iter()
             .filter(|it| self.incoming.contains_key(&it.0));

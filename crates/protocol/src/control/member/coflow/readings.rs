@@ -5,20 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Member, check_interval};
+use super::Member;
 use crate::control::context::{Context, Timer};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
-use crate::control::message::{Readings, ToSteward};
+use crate::control::message::Readings;
 use crate::control::record::Reading;
 use crate::control::register::Ballot;
 use crate::control::turns::most_readings;
 use crate::io::FlowCopy;
 use crate::request::{Code, Response};
-use crate::{Digest, FlowId, Nanos};
-
-/// Questions for the verdict take about a 400th of a link.
-const LINK_BYTES_PER_ASK: u64 = 50_000;
+use crate::{Digest, FlowId};
 
 #[derive(Default)]
 pub struct Read {
@@ -27,8 +24,6 @@ pub struct Read {
     /// Saved flows whose readers wait for the next call.
     waiting: BTreeSet<FlowId>,
     asked: Option<Readings>,
-    /// When to ask for the verdict, and the longest pause after that.
-    ask: Option<(Nanos, Nanos)>,
 }
 
 impl Read {
@@ -40,16 +35,14 @@ impl Read {
 
 impl Member {
     /// Takes the readings that came with a share. [`Member::settle`] must follow.
-    pub(super) fn take_readings(&mut self, cx: &mut Context, recorded: Option<Vec<Reading>>) {
-        self.is_told_verdict = recorded.is_some();
-        self.expect_verdict(cx);
+    pub(super) fn take_readings(&mut self, cx: &mut Context, recorded: Vec<Reading>) {
         if let Some(read) = &mut self.read {
             read.terms.values_mut().for_each(|it| it.1 = false);
             if !read.waiting.is_empty() {
                 cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
             }
         }
-        for (flow, term) in recorded.unwrap_or_default() {
+        for (flow, term) in recorded {
             self.read
                 .get_or_insert_default()
                 .terms
@@ -60,43 +53,6 @@ impl Member {
             {
                 self.content.doubts().question(flow);
             }
-        }
-    }
-
-    /// The verdict may be near. Any steward says so to a receiver that lacks the key.
-    pub(super) fn expect_verdict(&mut self, cx: &Context) {
-        if !self.is_told_verdict && self.admission.key().is_some() && !self.is_decided() {
-            self.read.get_or_insert_default().ask = Some((cx.now(), cx.link().patience() / 20));
-        }
-    }
-
-    pub(super) fn ask_for_verdict_at(&self) -> Option<Nanos> {
-        let is_ripe = !self.is_told_verdict
-            && !self.is_decided()
-            && !self.incoming.is_empty()
-            && !self.lacks_flows();
-        Some(self.read.as_ref().filter(|_| is_ripe)?.ask?.0)
-    }
-
-    /// Any steward answers a request for flows with the verdict, even one for none.
-    /// The pause stays short for as long as this host's budget for that allows.
-    pub(super) fn ask_for_verdict_if_due(&mut self, cx: &mut Context, all: &mut Resources) {
-        if self.ask_for_verdict_at().is_some_and(|at| at <= cx.now())
-            && let Some(term) = self.term()
-            && let Some((at, pause)) = self.read.as_mut().and_then(|read| read.ask.as_mut())
-        {
-            cx.tell_steward(
-                term.host,
-                self.id,
-                ToSteward::Fetch(self.ticket, Vec::new()),
-            );
-            // Every host may be asking the same steward.
-            let bytes = LINK_BYTES_PER_ASK * cx.placement().current().len() as u64;
-            let paid_at = all.asks_paid_at.max(cx.now()) + cx.link().pace().time_of(bytes);
-            all.asks_paid_at = paid_at.min(cx.now() + check_interval(cx));
-            let soonest = cx.now() + cx.link().patience() / 20;
-            *at = all.asks_paid_at.max(soonest).min(cx.now() + *pause);
-            *pause = check_interval(cx).min(2 * *pause);
         }
     }
 

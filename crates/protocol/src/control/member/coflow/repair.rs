@@ -48,17 +48,6 @@ impl Member {
             if self.given_up.is_some() {
                 self.fetch_at.get_or_insert(cx.now() + refetch_interval(cx));
             }
-        } else if let Some(term) = self.term().filter(|_| self.has_unrecorded_sum()) {
-            // A steward of 0.3.0 does not say that it has recorded a sum, but answers this with its verdict.
-            let question = ToSteward::Fetch(self.ticket, Vec::new());
-            cx.tell_steward(term.host, self.id, question);
-            self.await_record_of_sum(cx);
-        }
-    }
-
-    pub(super) fn await_record_of_sum(&mut self, cx: &Context) {
-        if self.has_unrecorded_sum() {
-            self.fetch_at.get_or_insert(cx.now() + refetch_interval(cx));
         }
     }
 
@@ -78,7 +67,8 @@ impl Member {
         self.fetch(cx, flows);
     }
 
-    fn fetch(&mut self, cx: &mut Context, flows: Vec<FlowId>) {
+    fn fetch(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {
+        flows.retain(|&flow| !self.needs_old_disk(flow));
         if let Some(term) = self
             .term()
             .filter(|_| self.failure().is_none() && !flows.is_empty())
