@@ -220,7 +220,7 @@ class Coflow:
             for f in self.named()
         )
 
-    def lease_may_be_over(self, at: float, since: float = 0) -> bool:
+    def lease_may_be_over(self, at: float) -> bool:
         """Whether a whole lease fits between two calls that surely renewed it."""
         requests = [call.request for call in self.accepted if call.op == "submit"]
         requests = requests or [call.request for call in self.tries("submit")]
@@ -228,7 +228,7 @@ class Coflow:
             return False
         default = 1000 * self.record.lease
         lease = min(float(r.get("lease_ms", default)) for r in requests) / 1000
-        renewed = max(self.born, since)
+        renewed = self.born
         for call in self.statuses:
             if call.end >= at or call.answer["released"]:
                 break
@@ -241,11 +241,7 @@ class Coflow:
         """A lease that nobody chose releases only a coflow with no flows."""
         chosen = any("lease_ms" in call.request for call in self.tries("submit"))
         empty = not any(call.answer["flows"] for call in self.statuses)
-        # A steward counts only its own time, so one daemon of 0.3.0 must have seen the whole lease pass.
-        spans = [(0.0, at)] if chosen or empty else self.record.ran_0_3
-        lapsed = any(
-            self.lease_may_be_over(min(at, end), start) for start, end in spans
-        )
+        lapsed = (chosen or empty) and self.lease_may_be_over(at)
         return self.tried(at, "release") or lapsed
 
     def may_have_expired(self, at: float) -> bool:

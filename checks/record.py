@@ -92,8 +92,6 @@ class Record:
     damage: list[tuple[int, str]] = field(default_factory=list)
     # The hosts' `limits.lease_ms`, in seconds.
     lease: float = 600.0
-    # When each daemon of 0.3.0 began and ended. Its default lease releases any coflow that is not complete.
-    ran_0_3: list[tuple[float, float]] = field(default_factory=list)
     # The hosts' `limits.retention_ms`.
     retention: float = 3600.0
     link_gbps: float = 0.1
@@ -137,7 +135,7 @@ def read_record(paths: list[Path]) -> Record:
                 record.exits.append(entry)
             elif kind == "damage":
                 record.damage.append((entry[0], entry[1]))
-            elif kind in ("host_timeout", "lease", "ran_0_3", "retention", "link_gbps"):
+            elif kind in ("host_timeout", "lease", "retention", "link_gbps"):
                 setattr(record, kind, entry)
             else:
                 raise ValueError(f"{path}: unknown entry {kind}")

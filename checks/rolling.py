@@ -1,10 +1,9 @@
 """Rolls a new release out and back under load, one host at a time, and judges every call."""
 
 import argparse
-import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -30,7 +29,6 @@ def roll(
     args: argparse.Namespace,
     daemons: Daemons,
     client: Client,
-    restarts: list[Fault],
     end: float,
 ) -> None:
     steps = [(binary, host) for binary in ("new", "old") for host in HOSTS]
@@ -42,26 +40,9 @@ def roll(
         configure(daemons.homes[host], "link", "as_next_version", value)
         start = time.time()
         daemons.restart(host, getattr(args, binary))
-        restarts.append(Fault("down", [host], start, time.time(), binary))
-        client.recorder.write("fault", restarts[-1])
-
-
-def lives(binary: str, restarts: list[Fault]) -> Iterator[tuple[float, float]]:
-    """The earliest start and the latest end of each daemon of the "old" or the "new" binary."""
-    for host in HOSTS:
-        runs, since = "old", 0.0
-        for restart in restarts:
-            if restart.hosts == [host]:
-                if runs == binary:
-                    yield since, restart.end
-                runs, since = restart.how, restart.start
-        if runs == binary:
-            yield since, time.time()
-
-
-def is_0_3(path: str) -> bool:
-    version = subprocess.check_output([path, "--version"], text=True)
-    return version.startswith("tagflow 0.3.")
+        client.recorder.write(
+            "fault", Fault("down", [host], start, time.time(), binary)
+        )
 
 
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
@@ -75,12 +56,8 @@ def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -
         "rekey": operator.rekey,
         "reshape": partial(operator.reshape, args.power_cuts),
     }
-    restarts: list[Fault] = []
-    change = changes.get(args.instead, partial(roll, args, daemons, client, restarts))
+    change = changes.get(args.instead, partial(roll, args, daemons, client))
     Load(client, root, args).run(change)
-    binaries = [name for name in ("old", "new") if is_0_3(getattr(args, name))]
-    spans = [span for name in binaries for span in lives(name, restarts)]
-    client.recorder.write("ran_0_3", spans)
     if any(daemon.poll() is not None for daemon in daemons.running):
         sys.exit("A daemon ended unasked.")
 

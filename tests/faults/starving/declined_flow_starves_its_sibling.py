@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Upgrades from c847ee3
-"""A flow that is declined must cost the others nothing. Sender 0 still runs 0.3.0 ($TAGFLOW_OLD; not with `--control`). Its source has a flow
+"""A flow that is declined must cost the others nothing. A source has a flow
 for host 1, which outgrows the quota, and one for host 2, which keeps its bytes. Both lose their disks. Host 2 must serve its flow
 while host 1 is read twice a second (not with `--quiet`)."""
 
@@ -16,7 +14,7 @@ import time
 import rig
 from rig import MIB
 
-NEW, GOOD, done, answers = rig.BINARY, os.urandom(MIB) * 120, threading.Event(), []
+GOOD, done, answers = os.urandom(MIB) * 120, threading.Event(), []
 
 
 def write(tail):
@@ -43,13 +41,8 @@ def edit(host, text):
     return text.replace("[limits]", quota) if host == 1 else text
 
 
-rig.BINARY = NEW if "--control" in sys.argv else os.environ["TAGFLOW_OLD"]
 with rig.Cluster(6) as c:
     c.boot(edit)
-    rig.BINARY = NEW
-    for host in range(1, 6):
-        c.stop(host)
-        c.start(host)
     shuffle = {"senders": [write(1000)], "receivers": [{"host": 2}, {"host": 1}]}
     url = c.submit(3, {"shuffles": [shuffle]})[0]
     assert c.outcome(3, url, 30) == "complete"

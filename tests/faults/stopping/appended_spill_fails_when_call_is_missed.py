@@ -3,7 +3,7 @@
 """By docs/sources.md, bytes outside the extents may change at any time, as in a spill file that is appended to. A pause may cost only time.
 
 The daemons are another user than the producer, with no CAP_LEASE. The producer adds a finished extent, and goes on appending. The sender is
-paused for the second that the call lasts. With --old there is no fault, and the steward runs $TAGFLOW_OLD. With --control there is neither.
+paused for the second that the call lasts. With --control there is no fault.
 It needs root."""
 
 import os
@@ -12,18 +12,9 @@ import sys
 import threading
 import time
 
-import rig
 from rig import MIB, Unprivileged, finish
 
-NEW, DATA, PAUSES = rig.BINARY, os.urandom(32 * MIB), not sys.argv[1:]
-
-
-class Mixed(Unprivileged):
-    def start(self, host):
-        rig.BINARY = (
-            os.environ["TAGFLOW_OLD"] if "--old" in sys.argv and host == 2 else NEW
-        )
-        super().start(host)
+DATA, PAUSES = os.urandom(32 * MIB), not sys.argv[1:]
 
 
 def append():
@@ -32,7 +23,7 @@ def append():
             spill.write(b"x" * 100)
 
 
-with Mixed(3) as c:
+with Unprivileged(3) as c:
     c.boot()
     time.sleep(1.5)
     path, done = c.file("spill", DATA), threading.Event()

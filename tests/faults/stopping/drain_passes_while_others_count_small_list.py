@@ -5,6 +5,5 @@ No fault. A cluster of two grows to six, and host 0 takes up the list 8 s before
 drained, and stopped once that says that it can be removed. Every coflow must still answer. The previous list counts for 20 s here."""
 
 from growth import drain_the_first_to_reload
-from rig import BINARY
 
-drain_the_first_to_reload(BINARY)
+drain_the_first_to_reload()

@@ -3,7 +3,7 @@
 """storage.md: the first start after 0.3.0 ($TAGFLOW_OLD) has the segments that it punched rewritten. Until then their flows need the journal.
 
 0.3.0 punches holes before complete flows, and another program leaves 12 MiB of the disk free. Within 20 s of the upgrade the rewrite must be done,
-or the log or `GET /v1/host` must speak of it. `--control` leaves the other program out.
+or the log or `GET /v1/host` must speak of it, with `handovers_left` above 0. `--control` leaves the other program out.
 """
 
 import glob
@@ -40,8 +40,9 @@ def waiting():
 
 
 def is_told():
-    host = str(c.call(0, "GET", "/v1/host")[1])
-    return bool(re.search("(?i)rewrit", host + Path(c.home(0), "log").read_text()))
+    host = c.call(0, "GET", "/v1/host")[1]
+    said = str(host) + Path(c.home(0), "log").read_text()
+    return host["handovers_left"] > 0 and bool(re.search("(?i)rewrit", said))
 
 
 with Cluster(1) as c:

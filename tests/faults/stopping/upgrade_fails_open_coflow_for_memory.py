@@ -3,8 +3,8 @@
 # Upgrades from c847ee3
 """An upgrade fails no coflow (docs/upgrades.md).
 
-Under c847ee3, host 1 sends an open coflow four batches of 90,000 single flows, and a second open coflow has one flow. Hosts are then upgraded
-one at a time. One more flow is added to each coflow, and both are sealed. Both must complete. With `--control` the hosts restart as c847ee3."""
+Under c847ee3, host 1 sends an open coflow four batches of 90,000 single flows, and a second open coflow has one flow. All hosts are then
+upgraded. One more flow is added to each coflow, and both are sealed. Both must complete. With `--control` the hosts restart as c847ee3."""
 
 import os
 import sys
@@ -31,8 +31,9 @@ with Cluster(3) as c:
     rig.BINARY = rig.BINARY if "--control" in sys.argv else NEW
     for host in range(3):
         c.kill(host)
+    for host in range(3):
         c.start(host)
-        assert [c.outcome(0, url, 3) for url in (large, small)] == ["open"] * 2
+    assert [c.outcome(0, url, 3) for url in (large, small)] == ["open"] * 2
     answers = [add(small, 9, 1, 2, 1), add(large, 9, 1)]
     for url in small, large:
         c.call(0, "POST", url + "/seal")

@@ -2,14 +2,17 @@
 # Upgrades from c847ee3
 """Saved flows are found without the journal, also where 0.3.0 ($TAGFLOW_OLD) has freed space around them.
 
-Under 0.3.0 one receiver punches a hole before a complete flow, and another compacts some. The sources are cleaned up. After the upgrade both lose
-their journals, and the flows must still be read. With `--at-once` they lose them in the stop for the upgrade.
+Under 0.3.0 one receiver punches a hole before a complete flow, and another compacts some. The sources are cleaned up. Once their
+`handovers_left` is 0 after the upgrade, both lose their journals, and the flows must still be read. With `--at-once` they lose them in the stop for
+the upgrade. Then no read may give other bytes, and the flows must all be there when a directory with the old journal is listed.
 """
 
 import glob
 import os
+import shutil
 import sys
 import time
+from pathlib import Path
 
 import rig
 from rig import MIB, Cluster, finish, new_id
@@ -34,6 +37,10 @@ def read(url, number, host):
 
 def segments(host):
     return set(glob.glob(c.home(host) + "/data/segment-*"))
+
+
+def is_upgraded(host):
+    return c.call(host, "GET", "/v1/host")[1]["handovers_left"] == 0
 
 
 def await_(done):
@@ -64,13 +71,22 @@ with Cluster(4) as c:
     for host in (0, 3) if "--at-once" in sys.argv else range(c.count):
         c.kill(host)
         c.start(host)
-    old = segments(1) | segments(2)
     if "--at-once" not in sys.argv:
-        await_(lambda: not old & (segments(1) | segments(2)))
+        await_(lambda: is_upgraded(1) and is_upgraded(2))
     for host in 1, 2:
         c.kill(host)
-        for path in glob.glob(c.home(host) + "/data/journal-*"):
-            os.remove(path)
+        os.mkdir(found := c.home(host) + "/found")
+        for path in glob.glob(c.home(host) + "/data/*journal-*"):
+            shutil.move(path, found)
         c.start(host)
+    if "--at-once" in sys.argv:
+        answers = [(read(kept, n, host), data) for n, host, data in flows]
+        codes = {it["code"] for it, data in answers if it != data}
+        assert codes == {"data_lost"}, codes
+        time.sleep(3)
+        for host in 1, 2:
+            c.stop(host)
+            Path(c.home(host), "found", "format-3").touch()
+            c.start_on("data", "found", host=host)
     wrong = [host for n, host, data in flows if read(kept, n, host) != data]
 finish(not wrong, "%d flows of hosts %s cannot be read" % (len(wrong), set(wrong)))

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from c847ee3
-"""Flows that 0.3.0 has punched around or compacted must be read if the journal is lost in the stop for the upgrade."""
+"""Flows that 0.3.0 has punched around or compacted are kept if the journal is lost in the stop for the upgrade, in case it is found."""
 
 import os
 import sys

@@ -3,7 +3,7 @@
 """After the upgrade each host rewrites the segments that 0.3.0 ($TAGFLOW_OLD) punched, so that their flows can be found without the journal.
 
 0.3.0 punches holes before complete flows. The receiver is upgraded, and restarted cleanly at once. It gets 25 s more, and then loses its journal.
-`--back` has no such restart: the receiver had been on the new release once before, and had gone back. `--control` has neither. `--brisk` allows 4 s.
+`--back` has no such restart: the receiver had run 0.4.0 ($TAGFLOW_MIDDLE), and had gone back. `--control` has neither. `--brisk` allows 4 s.
 """
 
 import glob
@@ -41,7 +41,7 @@ with Cluster(4) as c:
     rig.BINARY = OLD
     c.boot()
     if "--back" in sys.argv:
-        restart(1, NEW)
+        restart(1, os.environ["TAGFLOW_MIDDLE"])
         restart(1, OLD)
     flows = [save() for _ in range(64)]
     for url, _ in flows[::2]:

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # Upgrades from c847ee3
-"""As restart_ends_rewrite_of_old_holes.py, where the receiver had been upgraded once before, and had gone back."""
+# By way of b0b15fdf
+"""As restart_ends_rewrite_of_old_holes.py, where the receiver had run 0.4.0, and had gone back."""
 
 import os
 import sys

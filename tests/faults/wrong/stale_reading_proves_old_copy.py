@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 # Upgrades from c847ee3
+# By way of b0b15fdf
 """No host serves other bytes after the verdict, whatever it has missed.
 
-A flow is read before the verdict, and its receiver's disk is then backed up. The cluster is rolled back to 0.3.0, the receiver loses that disk, and the
+Under 0.4.0 a flow is read before the verdict, and its receiver's disk is then backed up. The cluster is rolled back to 0.3.0, the receiver loses that disk, and the
 source is rewritten, so the coflow completes with new bytes and one more flow. After the next upgrade the sources are gone, and the receiver is restored from
 the backup. It must not serve the old bytes. With --control nobody reads before the verdict."""
 
@@ -47,6 +48,7 @@ def restore_disk():
 
 
 with rig.Cluster(4) as c:
+    rig.BINARY = os.environ["TAGFLOW_MIDDLE"]
     c.boot()
     url, status, body = c.submit(0, {"open": True})
     assert status == 200, body

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Upgrades from 770b50c
 """upgrades.md: after the upgrade from 0.2.0, "replace no disk until `tagflow_handovers_left` is 0 on every host". Then an unchanged source repairs a flow.
 
 Wide shuffles complete under 0.2.0, and all hosts are upgraded. Once the gate shows 0 on every host twice in a row, the last host gets an empty disk.
@@ -11,11 +10,10 @@ import sys
 import time
 from collections import Counter
 
-import rig
-from rig import Cluster, finish
+from old_disks import Upgraded
+from rig import finish
 
-NEW, DATA, CRC32C, RECEIVERS = rig.BINARY, b"123456789", 0xE3069283, 36
-rig.BINARY = os.path.abspath(os.environ["TAGFLOW_OLD"])
+DATA, CRC32C, RECEIVERS = b"123456789", 0xE3069283, 36
 DELAY = 5 if "--control" in sys.argv else 0
 
 
@@ -24,8 +22,7 @@ def is_gate_open():
     return all(it.get("handovers_left") == 0 for it in answers)
 
 
-with Cluster(4) as c:
-    c.boot()
+def prepare():
     shuffle = {
         "senders": [{"host": 0, "path": c.file("a", DATA)}],
         "receivers": [{"host": it % c.count} for it in range(RECEIVERS)],
@@ -34,11 +31,12 @@ with Cluster(4) as c:
     manifest = {"flows": [flow], "shuffles": [shuffle]}
     urls = [c.submit(it % c.count, manifest)[0] for it in range(40)]
     assert all(c.outcome(0, url, 10) == "complete" for url in urls)
-    for daemon in c.daemons.values():
-        daemon.terminate()
-    for daemon in c.daemons.values():
-        daemon.wait()
-    rig.BINARY = NEW
+    c.stop_all()
+    return urls
+
+
+with Upgraded(4) as c:
+    urls = c.left_by_old_release(prepare)
     for host in range(c.count):
         c.start(host)
     while not (is_gate_open() and is_gate_open()):

@@ -1,43 +1,50 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Upgrades from 770b50c
-"""An unchanged source is enough to repair a lost flow.
+"""A receiver whose disk is swapped in the stop for the upgrade from 0.2.0 waits for the old one.
 
-Trigger: a coflow completes under 0.2.0 or 0.1.0 ($TAGFLOW_OLD), and its receiver's disk is replaced during the stop for the
-upgrade. The source has a declared `crc32c`, and is never touched. With --control the disk is replaced 5 s after the upgrade."""
+No digest was recorded, so even a source with its declared `crc32c` proves nothing. Reads must be refused with the
+remedy, and not as `data_lost`. The old disk must then serve, and from then on the source repairs the flow."""
 
 import os
 import shutil
-import sys
 import time
 
-import rig
-from rig import Cluster, finish
+from old_disks import Upgraded
+from rig import finish
 
-NEW, DATA, CRC32C = rig.BINARY, b"123456789", 0xE3069283
-rig.BINARY = os.path.abspath(os.environ["TAGFLOW_OLD"])
-with Cluster(6) as c:
-    c.boot()
-    url = c.submit(
-        0,
-        {"flows": [{"from": 0, "to": 1, "path": c.file("a", DATA), "crc32c": CRC32C}]},
-    )[0]
+DATA, CRC32C = b"123456789", 0xE3069283
+
+
+def prepare():
+    flow = {"from": 0, "to": 1, "path": c.file("a", DATA), "crc32c": CRC32C}
+    url = c.submit(0, {"flows": [flow]})[0]
     assert c.outcome(0, url, 10) == "complete"
-    for daemon in c.daemons.values():
-        daemon.terminate()
-    for daemon in c.daemons.values():
-        daemon.wait()
-    rig.BINARY = NEW
-    if "--control" in sys.argv:
-        for host in range(c.count):
-            c.start(host)
-        time.sleep(5)
-        c.kill(1)
-    shutil.rmtree(c.home(1) + "/data")
-    for host in [1] if "--control" in sys.argv else range(c.count):
+    c.stop_all()
+    return url
+
+
+def restart_on(other):
+    c.kill(1)
+    shutil.rmtree(disk)
+    if other:
+        os.rename(other, disk)
+    c.start(1)
+
+
+with Upgraded(6) as c:
+    url, disk = c.left_by_old_release(prepare), c.home(1) + "/data"
+    os.rename(disk, disk + ".old")
+    for host in range(c.count):
         c.start(host)
     time.sleep(3)
-    status, body = c.call(1, "GET", url + "/flows/0/0")
+    refusal = c.call(1, "GET", url + "/flows/0/0")[1]
+    restart_on(disk + ".old")
+    returned = c.check(1, url, DATA)
+    while c.call(1, "GET", "/v1/host")[1]["handovers_left"]:
+        time.sleep(0.1)
+    restart_on(None)
+    repaired = c.check(1, url, DATA)
 finish(
-    body == DATA, "with its source unchanged, the flow reads as %d %s" % (status, body)
+    "old disk" in str(refusal)
+    and (refusal["code"], returned, repaired) == ("unavailable", "ok", "ok"),
+    f"an empty disk gives {refusal}, the old one {returned}, and then an empty one {repaired}",
 )

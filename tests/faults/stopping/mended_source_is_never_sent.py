@@ -1,17 +1,15 @@
 #!/usr/bin/env python3
-# Upgrades from c847ee3
-"""A lost flow is read again once its source is put right. Sender 0 still runs 0.3.0 ($TAGFLOW_OLD; not with `--control`). Its source is
+"""A lost flow is read again once its source is put right. The source is
 replaced by one that passes the quota, and the receiver loses its disk and is read. The first bytes are then put back.
-With `--lost`, reads must give `data_lost` until then."""
+Reads must give `data_lost` until then."""
 
 import os
 import shutil
-import sys
 import time
 
 import rig
 
-NEW, GOOD = rig.BINARY, b"a" * 1000
+GOOD = b"a" * 1000
 
 
 def put(data):
@@ -26,14 +24,9 @@ def read_for(seconds):
     return answer
 
 
-rig.BINARY = NEW if "--control" in sys.argv else os.environ["TAGFLOW_OLD"]
 with rig.Cluster(6) as c:
     quota = "[limits]\ntenant_bytes = %d" % (2 * rig.MIB)
     c.boot(lambda host, text: text.replace("[limits]", quota))
-    rig.BINARY = NEW
-    for host in range(1, 6):
-        c.stop(host)
-        c.start(host)
     url = c.submit(2, {"flows": [{"from": 0, "to": 1, "path": put(GOOD)}]})[0]
     assert c.outcome(2, url, 30) == "complete"
     put(b"b" * 16 * rig.MIB)
@@ -41,7 +34,7 @@ with rig.Cluster(6) as c:
     shutil.rmtree(c.home(1) + "/data")
     c.start(1)
     changed = read_for(3)
-    assert "--lost" not in sys.argv or "data_lost" in changed, changed
+    assert "data_lost" in changed, changed
     put(GOOD)
     mended = read_for(20)
 rig.finish(

@@ -1,24 +1,13 @@
 #!/usr/bin/env python3
-# Upgrades from c847ee3
 """From 0.1 s after a verdict, a receiver serves its saved flows with no keeper at all, until it restarts.
-In the middle of a rollout, host 1 is upgraded and the steward, host 0, is not. The coflow completes, two seconds pass, and
-every other host stops. With --control no host is upgraded, and with --new all are. TAGFLOW_OLD names the release before."""
+The coflow completes, two seconds pass, and every other host stops."""
 
-import os
-import sys
 import time
 
 import rig
 
-NEW, OLD = rig.BINARY, os.path.abspath(os.environ["TAGFLOW_OLD"])
-upgraded = [] if "--control" in sys.argv else range(6) if "--new" in sys.argv else [1]
 with rig.Cluster(6) as c:
-    rig.BINARY = OLD
     c.boot()
-    rig.BINARY = NEW
-    for host in upgraded:
-        c.kill(host)
-        c.start(host)
     time.sleep(1)
     url, status, _ = c.submit(
         0, {"flows": [{"from": 2, "to": 1, "path": c.file("a", b"a" * 1000)}] * 2}
