@@ -1,6 +1,6 @@
 # A map that no lease shows can be rewritten between batches
 
-**Found by** the tester of the fixes to sources. **Not fixed.** 0.3.0 does it too.
+**Found by** the tester of the fixes to sources. **Fixed** since, by [one check after the last batch](../shared-files.md). This is how it stood before. 0.3.0 does it too.
 
 **How it shows.** As [with a map that is seen](mapped-file-rewritten-between-batches.md), but the daemon has no lease, or the file is on overlayfs. The coflow completes with 1 MiB of each version. Each flow has the bytes that its own call named.
 
@@ -15,4 +15,4 @@
 | Check only at batches 2, 4, 8 and so on | It would pass the script, and miss a rewrite after the last check |
 | Write the file back at each batch, so that the next store faults and moves its time | It forces every such source to disk during its call, and does nothing on tmpfs or ramfs. It is the one to try next |
 
-**Test.** `hidden_map_rewritten_between_batches.py` is expected to fail.
+**Test.** `hidden_map_rewritten_between_batches.py`.

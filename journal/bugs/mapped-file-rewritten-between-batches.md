@@ -13,4 +13,4 @@
 **Not covered:** a writer that neither batch sees and that moves no time. That is a map on tmpfs that comes and goes between them, or [one that no lease shows](unseen-writer-mixes-versions.md).
 Each flow then has the bytes that its own call named. To cover it, every batch from a closed file in those places would have the earlier ones read again.
 
-**Test.** The script `mapped_file_rewritten_between_batches.py`. The developer of the store showed the case on tmpfs with `passing_map_rewrites_file_between_batches.py`, which is expected to fail.
+**Test.** The script `mapped_file_rewritten_between_batches.py`. The developer of the store showed the case on tmpfs with `passing_map_rewrites_file_between_batches.py`. Both are [covered now](../shared-files.md).

@@ -1,6 +1,6 @@
 # Batches from a preallocated file cost quadratic reading
 
-**Found by** the second tester of the fixes to sources. **Not fixed.**
+**Found by** the second tester of the fixes to sources. **Fixed** since, by [one check after the last batch](../shared-files.md). This is how it stood before.
 
 **How it showed.** For 200 batches of 1 MiB the sender read the file 203 times.
 
@@ -13,4 +13,4 @@ aligned extents of a file that was not filled with zeros.
 
 One check at the seal was weighed and not built. Senders do not hear of the seal, and a sender that has finished may die without failing the coflow, so a check that it still owed would be skipped.
 
-**Tests.** `preallocated_spill_is_read_quadratically.py` and `closed_preallocated_spill_is_read_quadratically.py` are expected to fail.
+**Tests.** `preallocated_spill_is_read_quadratically.py` and `closed_preallocated_spill_is_read_quadratically.py`.

@@ -1,5 +1,8 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
+use std::any::Any;
+use std::sync::Arc;
+
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
 pub use crate::transport::{Burst, ENVELOPE_BYTES, FlowCopy, Fresh, Piece, SourceRef, StoredFlow};
@@ -129,14 +132,37 @@ pub enum Times {
 }
 
 /// A file as an opening found it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct FileState {
-    /// A hash of its path, and one that changes when the file may have.
+    /// A hash of its path, and one of its identity, length and times.
     pub path: u64,
     pub state: u64,
-    /// Then it can change and keep its `state`, as through a map.
-    pub has_writer: bool,
     pub length: u64,
+    /// The number of a watch that has seen no writer, if it has none now either.
+    pub watch: Option<i32>,
+    pub assurance: Assurance,
+}
+
+/// What will show a later opening that a file has not changed. Its state alone misses a store through a
+/// map, and a second write within one tick of the clock.
+#[derive(Clone, Debug)]
+pub enum Assurance {
+    /// Any write will move its times.
+    Settled,
+    /// The same [`FileState::watch`]. That lasts for as long as somebody has the `handle`.
+    Watched {
+        id: i32,
+        handle: Arc<dyn Any + Send + Sync>,
+    },
+    Nothing,
+}
+
+impl Assurance {
+    pub fn forget_watch(&mut self) {
+        if matches!(self, Self::Watched { .. }) {
+            *self = Self::Nothing;
+        }
+    }
 }
 
 /// What a host starts from. After a failed write or sync the driver drops its `Host`, recovers

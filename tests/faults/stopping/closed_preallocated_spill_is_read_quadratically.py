@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of preallocated_spill_is_read_quadratically.py in which the file is closed before each call."""
 
 import runpy

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""By docs/sources.md, "bytes outside the extents may change at any time, as in a spill file that is appended to or was preallocated." Each batch has the earlier ones read again. No fault.
+"""By docs/sources.md, "bytes outside the extents may change at any time, as in a spill file that is appended to or was preallocated." No fault.
 
 A producer preallocates its spill file, keeps it open, and adds each finished MiB as a batch. No named byte changes. The coflow must complete, and
 its sender must read at most ten times the file. With --control the file is not preallocated. A number gives the batches.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A coflow must not complete with two versions of one file. No fault.
 
 As mapped_file_rewritten_between_batches, but the daemons are another user than the producer, with no CAP_LEASE. With --overlay they are root, and

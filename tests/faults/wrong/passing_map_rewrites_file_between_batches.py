@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """By docs/sources.md, a new source that finds its file changed has the sources checked that may have seen the same bytes. No fault.
 
 The first half of a closed file on tmpfs is added as a batch. Once that is saved, the file is mapped, read, written anew and closed, and

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use rustix::fs::makedev;
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::SECOND;
-use tagflow_protocol::io::FileState;
+use tagflow_protocol::io::{Assurance, FileState};
 use tagflow_protocol::request::Code;
 
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
@@ -238,11 +238,21 @@ impl Pinned {
 
     pub fn state(&self) -> FileState {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let watch = self.guard.as_ref().ok().and_then(|it| it.watch.as_ref());
+        let lacked_writer = !self.had_writer() && !self.hides_writers;
         FileState {
             path: hasher.hash_one(&self.path),
             state: hasher.hash_one((self.identity, self.length, self.changed_ns)),
-            has_writer: self.had_writer(),
             length: self.length,
+            watch: watch.map(|watch| watch.id),
+            assurance: match watch {
+                _ if self.is_on_local_disk && self.was_old && lacked_writer => Assurance::Settled,
+                Some(watch) => Assurance::Watched {
+                    id: watch.id,
+                    handle: watch.clone(),
+                },
+                None => Assurance::Nothing,
+            },
         }
     }
 

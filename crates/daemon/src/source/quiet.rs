@@ -48,7 +48,7 @@ pub(super) enum Unrest {
 /// Keeps track of a file that had no writer when it was opened.
 #[derive(Debug)]
 pub(super) struct Guard {
-    watch: Option<Watch>,
+    pub watch: Option<Arc<Watch>>,
     /// Every new writer of the file moves its status-change time.
     timed: bool,
     /// While the file has this status-change time, no other check is needed. 0 is none.
@@ -59,6 +59,7 @@ impl Guard {
     /// Also gives the state of the file that the guard, if there can be one, vouches for.
     pub fn new(file: &File, timed: bool) -> std::io::Result<(Result<Self, Unrest>, Metadata)> {
         let watch = WATCHER.as_ref().and_then(|watcher| watcher.watch(file));
+        let watch = watch.map(Arc::new);
         let meta = file.metadata()?;
         let settles = timed && is_old(&meta);
         let quiet = lacks_writer(file).and_then(|()| match &watch {
@@ -136,8 +137,9 @@ pub(super) fn lacks_writer(file: &File) -> Result<(), Unrest> {
 }
 
 #[derive(Debug)]
-struct Watch {
-    id: i32,
+pub(super) struct Watch {
+    /// The kernel gives a file a new one after its first event.
+    pub id: i32,
     touched: Arc<AtomicBool>,
 }
 

@@ -28,7 +28,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 23;
+const RECORD_FIELDS: usize = 24;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -132,6 +132,9 @@ pub struct Record {
     /// It was opened under the limit on the memory of manifests, so its batches may be refused for that.
     #[n(22)]
     pub is_limited: bool,
+    /// In order, the senders that must check files which several of their sources name before it completes.
+    #[n(23)]
+    pub debtors: Vec<HostId>,
     #[cbor(skip)]
     pub later: LaterFields,
 }

@@ -520,7 +520,11 @@ impl Cluster {
                                 .bytes()
                                 .fold(0, |hash, byte| hash << 8 | u64::from(byte)),
                             state: version,
-                            has_writer: digest_time.is_some(),
+                            watch: None,
+                            assurance: match digest_time {
+                                Some(_) => io::Assurance::Nothing,
+                                None => io::Assurance::Settled,
+                            },
                             length: self.flow_bytes,
                         }],
                         digests,

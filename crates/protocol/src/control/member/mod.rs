@@ -18,6 +18,7 @@ mod reserves;
 mod resources;
 mod restart;
 mod room;
+mod shared_files;
 mod shortfall;
 mod source;
 mod sources;
@@ -243,6 +244,7 @@ impl Members {
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);
         member.tell_digesting(cx);
+        member.tell_debt(cx);
         member.tell_summands(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
@@ -278,6 +280,16 @@ impl Members {
             ToMember::Witnessed { question, in_time } => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.on_witnessed(cx, all, net, question, in_time)
+                });
+            }
+            ToMember::DebtNoted(question) => {
+                self.with(cx, net, ticket, |member, cx, _, net| {
+                    member.sources.on_debt_noted(cx, net, question)
+                });
+            }
+            ToMember::Sealed => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.sources.seal(cx, (net, &mut all.tokens))
                 });
             }
             ToMember::Terms(terms) => {

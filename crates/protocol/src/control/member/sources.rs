@@ -1,19 +1,16 @@
 //! A member's sending side: opens its sources, and offers their flows until they are delivered.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use rustc_hash::FxHashMap;
-
 use super::intake::Intake;
+use super::shared_files::SharedFiles;
 use super::source::{Fingerprint, Phase, Source, Tokens};
 use super::summands::Untold;
 use super::witness::{Found, Witness};
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
-use crate::control::earlier;
-use crate::control::message::Digesting;
+use crate::control::message::{Debt, Digesting};
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
 use crate::control::tally::Tally;
@@ -24,16 +21,15 @@ use crate::sparse::Sparse;
 use crate::transport::Port;
 use crate::{Digest, FlowId, FlowKey, HostId, MILLISECOND, Nanos, Ticket};
 
-/// Doubts that come within this time share one search for other sources of the same files.
+/// Sources that are doubted within this time are opened again together, and so find their files in one state.
 const DOUBT_PAUSE: Nanos = 5 * MILLISECOND;
-/// Or within this much for each source, if that is longer, since the search looks at them all.
-const PAUSE_PER_SOURCE: Nanos = MILLISECOND / 500;
 
 type Links<'a> = (&'a mut Port, &'a mut Tokens);
 
 pub struct Sources {
     ticket: Ticket,
     phase: Phase,
+    is_sealed: bool,
     /// What the steward has yet to hear, of these sources and of the flows that this host receives.
     pub untold: Untold,
     /// Apart, because a host only receives in many of its coflows.
@@ -60,18 +56,10 @@ struct Own {
     reopening: u32,
     /// How many owe the steward a sum that they do not know yet.
     unsummed: u32,
-    /// [`SourceInfo::files`], by path, until the verdict.
-    files: FxHashMap<u64, Seen>,
+    /// Until the verdict.
+    shared: SharedFiles,
     /// Sources that may have been written to, and when to open them again.
     shaken: Option<Box<(Vec<FlowId>, Nanos)>>,
-}
-
-/// A file as it was last found.
-struct Seen {
-    state: u64,
-    length: u64,
-    /// Some source may have taken it in another state, which had the bytes before this offset.
-    stale_below: u64,
 }
 
 impl Blank for Own {
@@ -86,6 +74,7 @@ impl Sources {
         Self {
             ticket,
             phase: Phase::Undecided,
+            is_sealed: false,
             untold: Untold::default(),
             own: OnDemand::default(),
         }
@@ -107,6 +96,9 @@ impl Sources {
 
     pub fn complete(&mut self) {
         self.phase = Phase::Complete;
+        if let Some(own) = self.own.made() {
+            own.shared = SharedFiles::default();
+        }
     }
 
     /// Takes what the register says that some sources must sum to.
@@ -317,7 +309,7 @@ impl Sources {
             self.shake(cx, (net, tokens), first);
             return Ok(());
         }
-        let (is_new, raced) = (source.fingerprint.is_none(), source.races());
+        let (is_free, raced) = (source.content().is_none(), source.races());
         if source.refuses_writers() && result.as_ref().is_err_and(doubt) {
             self.race(cx, (net, tokens), first);
             return Ok(());
@@ -367,21 +359,25 @@ impl Sources {
         self.own.checking.edit(|all| all.remove(&(before, first)));
         self.own.absent.edit(|all| all.remove(&first));
         accepted?;
-        // An earlier source may be delivered and closed, so that no read can see its file change.
-        if files.is_some_and(|files| self.note_files(first, &files, is_new)) {
-            self.shake(cx, (net, tokens), first);
-            return Ok(());
+        if let Some(files) = files {
+            self.note_files(cx, tokens, first, files, is_free);
         }
-        self.own.intake.push(first, parts);
+        match self.own.sources[&first].is_wanted() {
+            true => self.own.intake.push(first, parts),
+            false => {
+                self.with(first, |source| source.close(cx, tokens, net));
+                self.close_if_delivered(cx, (net, tokens), first);
+            }
+        }
         self.offer_opened(cx, net);
+        self.check_shared_if_due(cx, (net, tokens));
         Ok(())
     }
 
-    /// Takes a source off offer until the next search, which has it checked.
+    /// Takes a source off offer until it is checked.
     fn shake(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
         self.with(first, |source| source.withdraw(cx, tokens, net));
-        let pause = DOUBT_PAUSE.max(self.own.sources.len() as Nanos * PAUSE_PER_SOURCE);
-        let later = || Box::new((Vec::new(), cx.now() + pause));
+        let later = || Box::new((Vec::new(), cx.now() + DOUBT_PAUSE));
         self.own.shaken.get_or_insert_with(later).0.push(first);
     }
 
@@ -493,39 +489,79 @@ impl Sources {
         (racing.into_iter()).for_each(|first| self.race(cx, (net, tokens), first));
     }
 
-    /// Says whether a new source names bytes that another may have seen in another version. One that
-    /// names only what has been appended does not.
-    fn note_files(&mut self, first: FlowId, files: &[FileState], is_new: bool) -> bool {
+    fn note_files(
+        &mut self,
+        cx: &mut Context,
+        tokens: &mut Tokens,
+        first: FlowId,
+        files: Vec<FileState>,
+        is_free: bool,
+    ) {
         let own = &mut *self.own;
-        let Some(source) = own.sources.get_mut(&first) else {
-            return false;
-        };
-        source.note_lengths(files);
-        let mut is_due = false;
-        for (nth, file) in files.iter().enumerate() {
-            // Its writer leaves it alone only during one call.
-            let call = u64::from(file.has_writer) * (u64::from(first.batch) + 1);
-            let (path, state, length) = (file.path, file.state ^ call, file.length);
-            let seen = own.files.entry(path).or_insert(Seen {
-                state,
-                length,
-                stale_below: 0,
-            });
-            if seen.state != state {
-                seen.stale_below = seen.stale_below.max(seen.length).max(1);
-                (seen.state, seen.length) = (state, 0);
-            }
-            seen.length = seen.length.max(length);
-            if is_new && source.start_in(nth) < seen.stale_below {
-                (is_due, seen.stale_below) = (true, source.start_in(nth));
+        if let Some(source) = own.sources.get_mut(&first) {
+            let look = source.look(tokens, &files, is_free);
+            let files = (files.into_iter().enumerate()).map(|(nth, it)| (it, source.start_in(nth)));
+            own.shared.note(cx, &look, files);
+        }
+    }
+
+    pub fn seal(&mut self, cx: &mut Context, (net, tokens): Links) {
+        self.is_sealed = true;
+        if self.own.made().is_some() {
+            self.check_shared_if_due(cx, (net, tokens));
+        }
+    }
+
+    /// Starts a round of checks after a lull, or once no further source can cause another.
+    fn check_shared_if_due(&mut self, cx: &mut Context, (net, tokens): Links) {
+        let is_last = self.is_sealed && self.has_opened_all();
+        if is_last {
+            self.own.shared.close();
+        }
+        if (self.own.shared.deadline()).is_some_and(|at| at <= cx.now() || is_last) {
+            let own = &mut *self.own;
+            for first in own.shared.start_round(|it| own.sources.get(&it)?.looked_at) {
+                self.close_if_delivered(cx, (net, tokens), first);
             }
         }
-        is_due
+    }
+
+    /// A check that a source awaits starts once its flows are delivered, when its sum is known.
+    fn close_if_delivered(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+        let is_done = |source: &Source| !source.is_wanted() && !source.is_opening();
+        if self.own.sources.get(&first).is_some_and(|it| is_done(it)) {
+            let due = self.own.shared.take_due(first);
+            self.with(first, |source| {
+                source.close(cx, tokens, net);
+                due.inspect(|&may_grow| source.verify(cx, tokens, net, may_grow));
+            });
+        }
+    }
+
+    /// For a whole share, once it is taken on.
+    pub fn review_debt(&mut self, is_listed: bool) {
+        if let Some(own) = self.own.made() {
+            own.shared.review(is_listed);
+        }
+    }
+
+    pub fn take_debt(&mut self, is_sound: bool) -> Option<Debt> {
+        let has_opened_all = is_sound && self.is_vouched_for();
+        self.own.made()?.shared.take_word(has_opened_all)
+    }
+
+    pub fn on_debt_noted(&mut self, cx: &Context, net: &mut Port, question: u64) {
+        if let Some(own) = self.own.made() {
+            own.shared.on_noted(question);
+            self.offer_opened(cx, net);
+        }
     }
 
     /// Offers the flows of the opened sources whose slice has come.
     fn offer_opened(&mut self, cx: &Context, net: &mut Port) {
-        while let Some(first) = self.own.intake.pop(cx.now()) {
+        while !self.own.shared.bars_offers()
+            && let Some(first) = self.own.intake.pop(cx.now())
+        {
             if let Some(source) = self.own.sources.get(&first) {
                 (source.wanted_parts()).for_each(|part| source.offer(net, part));
             }
@@ -537,44 +573,21 @@ impl Sources {
             return;
         }
         self.offer_opened(cx, net);
-        let Some(shaken) = self.own.shaken.take_if(|shaken| shaken.1 <= cx.now()) else {
-            return;
-        };
-        let (firsts, phase) = (shaken.0, self.phase);
-        if phase != Phase::Undecided {
-            for first in firsts {
-                self.with(first, |source| source.open(cx, tokens, net, phase));
-            }
-            return;
+        self.check_shared_if_due(cx, (net, tokens));
+        let (shaken, phase) = (self.own.shaken.take_if(|it| it.1 <= cx.now()), self.phase);
+        for first in shaken.into_iter().flat_map(|shaken| shaken.0) {
+            self.with(first, |source| source.open(cx, tokens, net, phase));
         }
-        self.check_files_of(cx, (net, tokens), &firsts);
-    }
-
-    /// Checks these sources, and the others that may have seen another version of their bytes.
-    fn check_files_of(&mut self, cx: &mut Context, (net, tokens): Links, firsts: &[FlowId]) {
-        let mut starts = FxHashMap::<String, u64>::default();
-        for source in firsts.iter().filter_map(|it| self.own.sources.get(it)) {
-            for (nth, path) in source.paths().into_iter().enumerate() {
-                let start = starts.entry(path.into_owned()).or_insert(u64::MAX);
-                *start = source.start_in(nth).min(*start);
-            }
-        }
-        let firsts = BTreeSet::from_iter(firsts);
-        let is_due = |first, source: &Source| {
-            let has_seen = |(nth, path): (_, &Cow<str>)| {
-                (starts.get(&**path)).is_some_and(|&start| source.has_seen(nth, start))
-            };
-            firsts.contains(&first) || source.paths().iter().enumerate().any(has_seen)
-        };
-        self.check_again(cx, (net, tokens), is_due);
     }
 
     /// When to call [`Self::on_timer`].
     pub fn deadline(&self) -> Option<Nanos> {
-        earlier(
-            self.own.intake.deadline(),
+        let times = [
+            (self.own.intake.deadline()).filter(|_| !self.own.shared.bars_offers()),
             self.own.shaken.as_ref().map(|shaken| shaken.1),
-        )
+            self.own.shared.deadline(),
+        ];
+        times.into_iter().flatten().min()
     }
 
     /// Before the verdict, has the receivers compare their bytes with those of the chosen sources.
@@ -611,6 +624,7 @@ impl Sources {
                 .checking
                 .edit(|all| all.remove(&(source.before, first)));
             self.own.absent.edit(|all| all.remove(&first));
+            self.own.shared.take_due(first);
             cx.erase(Key::Stamp(self.ticket, first));
             if source.history.footing.is_some() {
                 cx.erase(Key::Footing(self.ticket, first));
@@ -647,14 +661,19 @@ impl Sources {
             let Some((first, part)) = self.find(flow) else {
                 continue;
             };
+            let is_barred = self.own.shared.bars_offers();
             self.with(first, |source| {
                 let is_ready = source.carries_on(part, phase);
                 source.want_again(part);
                 match is_ready {
+                    true if is_barred => {}
                     true => source.offer(net, part),
                     false => source.open(cx, tokens, net, phase),
                 }
             });
+            if is_barred {
+                self.own.intake.push(first, 1);
+            }
         }
     }
 
@@ -666,12 +685,8 @@ impl Sources {
         digest: Option<Digest>,
     ) {
         if let Some((first, part)) = self.find(flow) {
-            self.with(first, |source| {
-                source.on_delivered(cx, part, digest);
-                if !source.is_wanted() && !source.is_opening() {
-                    source.close(cx, tokens, net);
-                }
-            });
+            self.with(first, |source| source.on_delivered(cx, part, digest));
+            self.close_if_delivered(cx, (net, tokens), first);
         }
     }
 
@@ -700,7 +715,7 @@ impl Sources {
         for source in own.sources.values_mut() {
             source.close(cx, tokens, net);
         }
-        own.witness = None;
+        (own.witness, own.shared) = (None, SharedFiles::default());
         own.checking.clear();
         own.absent.clear();
         (own.busy, own.reopening, own.shaken) = (0, 0, None);

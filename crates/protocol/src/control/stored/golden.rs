@@ -67,6 +67,7 @@ pub fn error() -> Error {
 
 pub fn record() -> SharedRecord {
     SharedRecord::from(Record {
+        debtors: vec![9],
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],

@@ -180,6 +180,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         flows: old.flows,
         bytes: old.bytes,
         sealed: old.sealed,
+        debtors: Vec::new(),
         verdict: match old.verdict {
             None => None,
             Some(old) => Some(verdict(old)?),

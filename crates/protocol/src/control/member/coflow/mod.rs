@@ -242,6 +242,10 @@ impl Member {
         self.content.restarted |= restarted;
         (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
         self.take_on(cx, all, net, share, undecided.then_some(again));
+        self.sources.review_debt(brief.is_in_debt && undecided);
+        if brief.sealed {
+            self.sources.seal(cx, (net, &mut all.tokens));
+        }
         self.take_readings(cx, brief.read);
         self.retell();
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {
