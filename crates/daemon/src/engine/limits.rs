@@ -47,7 +47,7 @@ impl Limits {
         complain(now, &mut self.last_wrong_version, || {
             format!(
                 "refused a datagram that names host {from} and wire version {version}: this \
-                 daemon speaks only version {WIRE_VERSION}"
+                 daemon speaks only version {WIRE_VERSION}; give both hosts the same release"
             )
         });
     }

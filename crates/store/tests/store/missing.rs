@@ -389,7 +389,8 @@ fn bytes_on_a_disk_that_is_gone_do_not_hide_those_that_were_sent_again() {
 #[test]
 fn a_release_that_only_a_returned_disk_knows_is_kept() {
     // A page with one tombstone, as the control plane stores it.
-    let (key, page) = (b"0\n\0", [&[1][..], &[0x1d; 16], &[1, 2, 3]].concat());
+    let page = [&b"\x81\x81\x82\x50"[..], &[0x1d; 16], b"\x83\x01\x02\x03"].concat();
+    let key = b"\x40\n\0";
     let has_it = |host: &Host| host.found.records.iter().any(|it| it.1 == page);
     let disks = [MemoryDisk::default(), MemoryDisk::default()];
     let start = |disks: &[MemoryDisk]| Host::on_all(disks, Options::default()).unwrap();

@@ -133,6 +133,11 @@ fn a_disk_of_format_3_opens_whole() {
     assert_opens_with_later_states("format-3.tar.gz");
 }
 
+#[test]
+fn a_disk_of_release_0_4_0_opens_whole() {
+    assert_opens_with_later_states("format-3-of-0.4.0.tar.gz");
+}
+
 fn assert_opens_with_later_states(archive: &str) {
     assert_opens(site_with(archive, Some(2)), async |site| {
         assert_whole(site).await;

@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 pub use self::returned::missed_records;
-use super::context::{Context, Records};
+use super::context::Records;
 use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
 use super::keeper::TombstonePage;
 use super::member::{Fingerprint, ProofPage};
@@ -97,10 +97,10 @@ impl Found {
 
     /// Rewrites the records of earlier formats. All the new ones are written before any old one is
     /// deleted, and the disk keeps that order, so a crash at any point loses none.
-    pub fn load(self, cx: &mut Context) -> Vec<(Key, Vec<u8>)> {
+    pub fn load(self, cx: &mut impl Records, running_ms: u64) -> Vec<(Key, Vec<u8>)> {
         let renewed = BTreeSet::from_iter(self.renewed);
         for (&key, value) in &self.named {
-            if let Some(value) = stamped(key, value, cx.running_ms()) {
+            if let Some(value) = stamped(key, value, running_ms) {
                 cx.persist(key, Some(value), None);
             } else if renewed.contains(&key) {
                 cx.persist(key, Some(value.clone()), None);

@@ -70,6 +70,58 @@ fn the_latest_format_counts_where_a_crash_has_left_several() {
     assert_eq!(mark(vec![now, old(3, "mark")]), Some(Mark::default()));
 }
 
+/// A disk, and what it held after each write.
+struct History(Vec<BTreeMap<Vec<u8>, Vec<u8>>>);
+
+impl History {
+    fn write(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        let mut next = self.0.last().unwrap().clone();
+        match value {
+            Some(value) => next.insert(key, value),
+            None => next.remove(&key),
+        };
+        self.0.push(next);
+    }
+}
+
+impl Records for History {
+    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, _: Option<u64>) {
+        self.write(key.to_bytes(), value);
+    }
+
+    fn erase_old(&mut self, key: Vec<u8>) {
+        self.write(key, None);
+    }
+}
+
+#[test]
+fn a_crash_after_any_write_of_the_upgrade_leads_to_the_same_disk() {
+    let start = |disk: &BTreeMap<_, _>| {
+        let mut history = History(vec![disk.clone()]);
+        Found::new(disk.clone()).load(&mut history, 7);
+        history.0
+    };
+    let kinds = [
+        "hosts", "mark", "slot", "batch", "final", "member", "stamp", "charge",
+    ];
+    for (format, release) in [(2, ""), (3, ""), (3, "0.4.0-")] {
+        let states = start(
+            &kinds
+                .map(|it| old(format, &format!("{release}{it}")))
+                .into(),
+        );
+        let last = states.last().unwrap();
+        assert_eq!(
+            (last.len(), states.len()),
+            (kinds.len(), 2 * kinds.len() + 1)
+        );
+        assert!(last.keys().all(|key| Key::from_bytes(key).is_some()));
+        for state in &states {
+            assert_eq!(start(state).last(), Some(last));
+        }
+    }
+}
+
 fn upgraded<T: Owned>(name: &str) -> (Key, T) {
     let (key, value) = old(2, name);
     let (key, value) = upgrade(&key, &value).unwrap();
