@@ -37,7 +37,7 @@ enum Key {
     Gap,
 }
 
-/// The running time at which the host got a record. Only 0.4.0 stored it.
+/// The running time at which the host got a record. It may not have been stored.
 type Since = Option<u64>;
 /// A count of flows, and the sum of their hashes.
 pub type Tally = (u32, u128);
