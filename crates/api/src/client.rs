@@ -355,6 +355,25 @@ impl Client {
         self.send(method, "/v1/host/drain", None).await.map(drop)
     }
 
+    /// The directories of the host's `storage.dir`. For operators.
+    pub async fn disks(&self) -> Result<Vec<crate::Disk>, Error> {
+        self.call(Method::GET, "/v1/host/disks", None).await
+    }
+
+    /// Starts to move a disk's flows to the host's others. [`Client::disks`] says when it has been removed. With
+    /// `give_up`, what cannot be read is left behind. For operators.
+    pub async fn remove_disk(&self, path: &str, give_up: bool) -> Result<(), Error> {
+        let path = format!("{}&give_up={give_up}", disk_url(path));
+        self.send(Method::DELETE, &path, None).await.map(drop)
+    }
+
+    /// Has the host use a disk that is being removed, or has been, again. For operators.
+    pub async fn add_disk(&self, path: &str) -> Result<(), Error> {
+        self.send(Method::PUT, &disk_url(path), None)
+            .await
+            .map(drop)
+    }
+
     /// Has the host read its configuration and host list again. For operators.
     pub async fn reload(&self) -> Result<(), Error> {
         self.send(Method::POST, "/v1/host/reload", None)
@@ -478,6 +497,11 @@ impl Client {
 /// The daemon cuts a longer wait, but refuses a number that it cannot parse.
 fn wait_ms(limit: Duration) -> u64 {
     limit.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+fn disk_url(path: &str) -> String {
+    let query = serde_urlencoded::to_string([("path", path)]).expect("a pair is flat");
+    format!("/v1/host/disks?{query}")
 }
 
 fn json(body: &impl Serialize) -> Option<Bytes> {

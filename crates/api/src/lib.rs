@@ -4,6 +4,7 @@
 mod awaited;
 mod client;
 mod digest;
+mod disk;
 mod endpoint;
 mod error;
 mod fleet;
@@ -19,6 +20,7 @@ use std::fmt::{self, Write};
 
 pub use client::Client;
 pub use digest::Digest;
+pub use disk::{Disk, DiskState};
 pub use endpoint::Endpoint;
 pub use error::{Code, Error, Problem};
 pub use fleet::*;

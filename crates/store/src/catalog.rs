@@ -2,7 +2,7 @@
 //! and a recovering one change it through the same [`Catalog::apply`].
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 
@@ -16,6 +16,7 @@ use crate::frame::HEADER_BYTES;
 use crate::index::{Extent, Flow, Index, STEP_ITEMS, SegmentId, Target};
 use crate::recent::Place;
 use crate::records::Records;
+use crate::removal::Departure;
 use crate::space::Space;
 
 /// A new life skips up to this fraction of the segments' numbers that are left (`journal/several-disks.md`).
@@ -133,6 +134,11 @@ pub enum Change<'a> {
         segment: SegmentId,
         position: u32,
     },
+    /// Begins, advances or ends the [removal](crate::removal) of the disk with this name.
+    Departure {
+        disk: String,
+        departure: Option<Departure>,
+    },
 }
 
 /// Tells which of the journal's copies is the latest.
@@ -205,6 +211,7 @@ pub struct Catalog {
     pub records: Records,
     pub index: Index,
     pub space: Space,
+    pub departures: BTreeMap<String, Departure>,
     /// Discards that overtook pieces on their way to the disk, and must still catch them.
     tombstones: FxHashMap<Target, u64>,
     /// Every piece with a lower number is indexed, or never will be.
@@ -241,6 +248,10 @@ impl Catalog {
                 digest,
             } => self.index.set_sums(key, crc32c, digest),
             Change::Segment { id, end } => self.extend_segment(id, end),
+            Change::Departure { disk, departure } => match departure {
+                Some(departure) => _ = self.departures.insert(disk, departure),
+                None => _ = self.departures.remove(&disk),
+            },
             Change::Counters {
                 next_piece,
                 next_segment,
@@ -286,6 +297,10 @@ impl Catalog {
         }
         for (id, end) in (self.space.ends()).chain(self.removing.iter().map(|&id| (id, 0))) {
             Change::Segment { id, end }.encode(&mut out);
+        }
+        for (disk, &departure) in &self.departures {
+            let (disk, departure) = (disk.clone(), Some(departure));
+            Change::Departure { disk, departure }.encode(&mut out);
         }
         Step::Records(None)
     }
@@ -344,7 +359,9 @@ impl Catalog {
         let small = 1 + self.records.iter().len() as u64 + self.space.segment_count();
         let small = small + self.removing.len() as u64;
         let large = self.index.flow_count() + self.tombstones.len() as u64;
+        let names: usize = self.departures.keys().map(|disk| disk.len() + 16).sum();
         self.records.bytes
+            + names as u64
             + 16 * small
             + 64 * large
             + 32 * self.index.extent_count
@@ -386,6 +403,13 @@ impl Catalog {
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {
         self.space.extend(id, end);
         self.next_segment = self.next_segment.max(id.saturating_add(1));
+    }
+
+    /// The flows with bytes in any of these segments.
+    pub fn flows_in(&self, segments: &BTreeSet<SegmentId>) -> Vec<FlowKey> {
+        let is_hit = |flow: &Flow| flow.extents.iter().any(|e| segments.contains(&e.segment));
+        let flows = self.index.flows().filter(|(_, flow)| is_hit(flow));
+        Vec::from_iter(flows.map(|(key, _)| key))
     }
 
     fn remove(&mut self, target: Target) {

@@ -9,6 +9,7 @@ use crate::catalog::{Change, Entry, Frame, Version};
 use crate::disk::BLOCK;
 use crate::frame::{self, HEADER_BYTES};
 use crate::index::{Extent, Target};
+use crate::removal::Departure;
 use crate::{Options, Store};
 
 fn hex(bytes: &[u8]) -> String {
@@ -87,6 +88,13 @@ fn changes_keep_their_bytes() {
             "0301020304050607011011121314",
         ),
         (Change::Segment { id: 21, end: 22 }, "041516"),
+        (
+            Change::Departure {
+                disk: "a".into(),
+                departure: Some(Departure::Gone),
+            },
+            "0901610102",
+        ),
         (counters, "051718"),
         (Change::Version(version), "071b1c1d1e1f"),
         (sums, "060102030405190000000000000000000000000000001a"),

@@ -36,8 +36,8 @@ pub struct Placement<'a> {
 impl<'a> Placement<'a> {
     pub fn new(seats: &'a [Seat], now: Instant) -> Self {
         let working = seats.iter().filter(|s| s.is_sound(now) && !s.is_full(now));
-        let any_ample = working.clone().any(|seat| !seat.tight);
-        let rates = working.filter_map(|s| s.pace.rate().filter(|_| !(s.tight && any_ample)));
+        let any_ample = working.clone().any(|seat| !seat.is_tight());
+        let rates = working.filter_map(|s| s.pace.rate().filter(|_| !(s.is_tight() && any_ample)));
         Self {
             seats,
             now,
@@ -47,7 +47,7 @@ impl<'a> Placement<'a> {
     }
 
     fn is_usable(&self, seat: &Seat) -> bool {
-        seat.is_sound(self.now) && !(seat.tight && self.any_ample)
+        seat.is_sound(self.now) && !(seat.is_tight() && self.any_ample)
     }
 
     /// Its rate, if it is slow.

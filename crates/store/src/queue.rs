@@ -1,6 +1,7 @@
 //! Work that waits for the disks, and the rules for when it starts. Its lock is the only one that
 //! an append needs. Nobody holds it while copying, mapping memory, waking a thread or using a disk.
 
+use std::cmp::Reverse;
 use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -44,6 +45,7 @@ pub enum Job {
     Mend(VolumeId, Vec<Writer>),
     /// Onto this volume.
     Compact(VolumeId),
+    Evacuate(VolumeId),
     Sweep,
     Tidy,
 }
@@ -56,7 +58,8 @@ impl Job {
             | Self::Renew(volume, _)
             | Self::Reclaim(volume, _)
             | Self::Mend(volume, _)
-            | Self::Compact(volume) => Some(volume),
+            | Self::Compact(volume)
+            | Self::Evacuate(volume) => Some(volume),
             Self::Sweep | Self::Tidy => None,
         }
     }
@@ -87,7 +90,8 @@ pub struct Queue {
     pub sweep_wanted: bool,
     pub sweeping: bool,
     pub compaction_wanted: bool,
-    /// The volume that a compaction is writing to, unless that hangs.
+    pub evacuation_wanted: bool,
+    /// The volume that either is writing to, unless that hangs.
     pub compacting: Option<VolumeId>,
     pub roll: Roll,
 }
@@ -108,6 +112,7 @@ impl Queue {
             sweep_wanted: false,
             sweeping: false,
             compaction_wanted: false,
+            evacuation_wanted: false,
             compacting: None,
             roll: Roll::default(),
         }
@@ -149,7 +154,7 @@ impl Queue {
     fn next_commit(&self) -> Option<(Instant, VolumeId)> {
         let count = self.seats.len();
         let mut in_turn = (self.lead..self.lead + count).map(|volume| volume % count);
-        let free = in_turn.find(|&volume| self.seats[volume].journal.is_some());
+        let free = in_turn.find(|&volume| self.seats[volume].can_commit());
         let awaited = self.changes.synced < self.changes.taken;
         let due = match self.seats[self.lead].committing_since {
             Some(since) if awaited => Some(since + COMMIT_PATIENCE),
@@ -163,14 +168,14 @@ impl Queue {
     pub fn journaled_by_all(&self, now: Instant) -> u64 {
         let works = |seat: &&Seat| match seat.committing_since {
             Some(since) => now < since + WRITE_PATIENCE,
-            None => seat.journal.is_some(),
+            None => seat.can_commit(),
         };
         let counts = self.seats.iter().filter(works).map(|seat| seat.journaled);
         counts.min().unwrap_or(0)
     }
 
     fn next_catch_up(&self) -> Option<(Instant, VolumeId)> {
-        let free = (self.seats.iter().zip(0..)).filter(|(seat, _)| seat.journal.is_some());
+        let free = (self.seats.iter().zip(0..)).filter(|(seat, _)| seat.can_commit());
         free.filter_map(|(seat, volume)| Some((seat.catch_up_at?, volume)))
             .min()
     }
@@ -210,14 +215,18 @@ impl Queue {
         first
     }
 
-    /// Where a compaction can write now.
+    /// Where a compaction or an evacuation can write now.
     fn next_compaction(&self, now: Instant) -> Option<VolumeId> {
-        let placement = (self.compaction_wanted && self.compacting.is_none())
-            .then(|| Placement::new(&self.seats, now))?;
+        let is_wanted = self.compaction_wanted || self.evacuation_wanted;
+        let placement =
+            (is_wanted && self.compacting.is_none()).then(|| Placement::new(&self.seats, now))?;
         // A store at its cap may need just this to get under it, so a full volume is tried too.
         let free = (0..self.seats.len()).filter(|&volume| placement.free_at(volume).is_some());
         // One that is busy may hang.
-        free.min_by_key(|&volume| self.seats[volume].committing_since.is_some())
+        free.min_by_key(|&volume| {
+            let seat = &self.seats[volume];
+            (seat.committing_since.is_some(), Reverse(seat.offer))
+        })
     }
 
     fn can_reclaim(seat: &Seat) -> bool {
@@ -310,7 +319,10 @@ impl Queue {
         if let Some(volume) = self.next_compaction(now) {
             self.compacting = Some(volume);
             self.seats[volume].writing += 1;
-            return Some(Job::Compact(volume));
+            return Some(match self.compaction_wanted {
+                true => Job::Compact(volume),
+                false => Job::Evacuate(volume),
+            });
         }
         (reached(self.tidy_due) && !self.tidying).then(|| {
             (self.tidy_due, self.tidying) = (None, true);

@@ -169,7 +169,8 @@ impl Reader {
     /// A disk that may have what could not be read of a coflow that `is_meant`. One that the store has
     /// never read may have a copy of any flow.
     pub fn doubt(&self, is_meant: impl Fn(Ticket) -> bool) -> Option<Doubt> {
-        let mut volumes = self.storage.volumes.iter().enumerate();
+        let volumes = self.storage.volumes.iter().enumerate();
+        let mut volumes = volumes.filter(|(_, volume)| !volume.gone.load(Relaxed));
         volumes.find_map(|(number, volume)| {
             let cause = if self.stalls(number) {
                 "has stopped answering".into()

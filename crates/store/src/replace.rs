@@ -61,6 +61,7 @@ fn start_afresh(storage: &Arc<Storage>, number: VolumeId) {
     // It takes no job until the old disk has been let go.
     let mut seat = Seat::new(&*volume.disk, None);
     (seat.mending, seat.reclaiming) = (true, true);
+    seat.duty = queue.seats[number].duty;
     let old = std::mem::replace(&mut queue.seats[number], seat);
     queue.roll.workers -= jobs;
     queue.compacting.take_if(|onto| *onto == number);

@@ -21,7 +21,16 @@ pub enum Part {
     Journal,
 }
 
+/// What a volume may be given to do. It has less while it is being [removed](crate::removal).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Duty {
+    All,
+    JournalOnly,
+    None,
+}
+
 pub struct Seat {
+    pub duty: Duty,
     pub pace: Pace,
     pub in_memory: bool,
     /// How many of the store's threads are doing a job of it.
@@ -34,8 +43,8 @@ pub struct Seat {
     pub writing_part: Option<Instant>,
     /// It had no space, and takes no write before this.
     pub retry_at: Option<Instant>,
-    /// It is down to the space that is kept free.
-    pub tight: bool,
+    /// What its file system may be promised.
+    pub offer: u64,
     /// A write of it has been given to another volume, and none has ended since.
     pub suspect: bool,
 
@@ -64,6 +73,7 @@ pub struct Seat {
 impl Seat {
     pub fn new(disk: &dyn Disk, journal: Option<Journal>) -> Self {
         Self {
+            duty: Duty::All,
             pace: Pace::new(disk.writes_by_copying()),
             in_memory: disk.is_memory(),
             jobs: 0,
@@ -72,7 +82,7 @@ impl Seat {
             writing: 0,
             writing_part: None,
             retry_at: None,
-            tight: false,
+            offer: u64::MAX,
             suspect: false,
             journal,
             committing_since: None,
@@ -109,7 +119,25 @@ impl Seat {
     /// Whether it takes flow bytes, once a writer is free and it has space.
     pub fn is_sound(&self, now: Instant) -> bool {
         let mending = self.mending || self.mend_at.is_some_and(|at| at <= now);
-        self.fault(Part::Segments).is_none() && !self.suspect && !mending
+        self.duty == Duty::All && self.fault(Part::Segments).is_none() && !self.suspect && !mending
+    }
+
+    /// Whether it is down to the space that is kept free.
+    pub fn is_tight(&self) -> bool {
+        self.offer == 0
+    }
+
+    /// Whether its copy of the journal can take a commit now.
+    pub fn can_commit(&self) -> bool {
+        self.journal.is_some() && self.duty != Duty::None
+    }
+
+    fn is_busy(&self) -> bool {
+        self.mending || self.renewing || self.writing > 0 || self.committing_since.is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_busy() && !self.reclaiming
     }
 
     pub fn is_full(&self, now: Instant) -> bool {
@@ -127,8 +155,6 @@ impl Seat {
 
     /// A mend may take up another directory, so it waits for the jobs on the old one.
     pub fn mend_due(&self) -> Option<Instant> {
-        let busy =
-            self.mending || self.renewing || self.writing > 0 || self.committing_since.is_some();
-        self.mend_at.filter(|_| !busy)
+        (self.mend_at).filter(|_| !self.is_busy() && self.duty != Duty::None)
     }
 }

@@ -191,9 +191,37 @@ impl Space {
         self.segments.get(&id)?.volume
     }
 
+    fn on(&self, volume: VolumeId) -> impl Iterator<Item = (&SegmentId, &Segment)> {
+        (self.segments.iter()).filter(move |(_, segment)| segment.volume == Some(volume))
+    }
+
+    /// The closed segments of a volume that are in use, each with the most that a move of it writes.
+    pub fn movable_on(&self, volume: VolumeId) -> impl Iterator<Item = (SegmentId, u64)> {
+        let movable = self
+            .on(volume)
+            .filter(|(_, it)| !it.open && !it.is_unused());
+        movable.map(|(id, it)| (*id, it.compacted_bytes()))
+    }
+
+    /// Whether a segment of this volume is yet to be removed.
+    pub fn has_unused_on(&self, volume: VolumeId) -> bool {
+        (self.on(volume)).any(|(_, it)| it.is_unused() && it.kept_from.is_none())
+    }
+
+    pub fn keeps_any_on(&self, volume: VolumeId) -> bool {
+        self.on(volume).any(|(_, it)| it.kept_from.is_some())
+    }
+
+    /// Counts a volume's segments as on no disk, and returns them.
+    pub fn lose_all_on(&mut self, volume: VolumeId) -> BTreeSet<SegmentId> {
+        let own = BTreeSet::from_iter(self.on(volume).map(|(id, _)| *id));
+        own.iter().for_each(|&id| self.place(id, None));
+        own
+    }
+
     /// The segments of a volume that are in use, each with the last of those bytes.
     pub fn in_use_on(&self, volume: VolumeId) -> Vec<(SegmentId, u32)> {
-        let own = (self.segments.iter()).filter(|(_, segment)| segment.volume == Some(volume));
+        let own = self.on(volume);
         let last = |it: &Segment| {
             let anchor = it.anchors.keys().next_back().copied();
             it.live.last().map(|run| run.end - 1).or(anchor)
@@ -279,7 +307,7 @@ impl Space {
     }
 
     pub fn close_all_on(&mut self, volume: VolumeId) {
-        let own = (self.segments.iter()).filter(|(_, segment)| segment.volume == Some(volume));
+        let own = self.on(volume);
         (Vec::from_iter(own.map(|(id, _)| *id)).into_iter()).for_each(|id| self.close(id));
     }
 

@@ -32,6 +32,10 @@ const REPORTED_SHARE: u64 = 256;
 const INDEX_LINGER: Duration = Duration::from_secs(1);
 const MOST_UNJOURNALED_BYTES: u64 = 128 << 20;
 
+fn less_overhead(room: u64) -> u64 {
+    room - room / OVERHEAD_SHARE
+}
+
 /// Figures that can be read without waiting for the ledger, which a snapshot holds for long.
 #[derive(Default)]
 pub struct Meters {
@@ -183,18 +187,44 @@ impl Storage {
         a == b || (first == second && first != UNSHARED)
     }
 
-    /// Sums `offer` over the file systems of the volumes that `count`, within `most`.
-    fn sum(
-        &self,
-        count: impl Fn(&Volume) -> bool,
-        offer: impl Fn(VolumeId) -> u64,
-        most: u64,
-    ) -> u64 {
-        let counted = (0..self.volumes.len()).filter(|&volume| count(&self.volumes[volume]));
+    /// Sums `offer` over the file systems of the volumes that `count`.
+    fn sum(&self, count: impl Fn(VolumeId) -> bool, offer: impl Fn(VolumeId) -> u64) -> u64 {
+        let counted = (0..self.volumes.len()).filter(|&volume| count(volume));
         let is_first = |&v: &VolumeId| counted.clone().find(|&o| self.share_space(v, o)) == Some(v);
         let offers = counted.clone().filter(is_first).map(offer);
-        let room = offers.fold(0, u64::saturating_add).min(most);
-        room - room / OVERHEAD_SHARE
+        offers.fold(0, u64::saturating_add)
+    }
+
+    fn is_leaving(&self, volume: VolumeId) -> bool {
+        self.volumes[volume].leaving.load(Relaxed)
+    }
+
+    /// What the file systems of the working volumes that stay may be promised, and what they must
+    /// first take over from those that `leave`.
+    fn offers_and_debts(&self, leave: impl Fn(VolumeId) -> bool) -> (u64, u64) {
+        // With no volume left, the failure may pass. The owner knows when to give up on that.
+        let any_up = self.volumes.iter().any(Volume::is_up);
+        let counts = |number: VolumeId| {
+            let volume = &self.volumes[number];
+            !leave(number) && !volume.full.load(Relaxed) && (volume.is_up() || !any_up)
+        };
+        let all = 0..self.volumes.len();
+        let owes = |&it: &VolumeId| {
+            leave(it)
+                && !self.volumes[it].watch.is_hung()
+                && !(all.clone()).any(|other| counts(other) && self.share_space(it, other))
+        };
+        let debts = (all.clone().filter(owes)).map(|it| self.volumes[it].held_bytes.load(Relaxed));
+        (self.sum(counts, |it| self.offer_of(it)), debts.sum())
+    }
+
+    /// How many of a volume's bytes would not fit the others beside what is `promised`.
+    pub fn lack_of_room_without(&self, volume: VolumeId, promised: u64) -> u64 {
+        let (offers, debts) = self.offers_and_debts(|it| it == volume || self.is_leaving(it));
+        let debts = debts.saturating_sub(self.meters.moved_bytes.load(Relaxed));
+        // A volume that has nothing to move takes no room from anyone.
+        let promised = if debts == 0 { 0 } else { promised };
+        (debts.saturating_add(promised)).saturating_sub(less_overhead(offers))
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -205,11 +235,9 @@ impl Storage {
 
     /// What could be written now.
     fn room(&self) -> u64 {
-        // With no volume left, the failure may pass. The owner knows when to give up on that.
-        let any_up = self.volumes.iter().any(Volume::is_up);
-        let counts = |v: &Volume| !v.full.load(Relaxed) && (v.is_up() || !any_up);
+        let (offers, debts) = self.offers_and_debts(|it| self.is_leaving(it));
         let (under_cap, kept) = (self.under_cap(), self.options.compaction_bytes());
-        let room = self.sum(counts, |volume| self.offer_of(volume), under_cap);
+        let room = less_overhead(offers.saturating_sub(debts).min(under_cap));
         room.min(under_cap.saturating_sub(kept))
     }
 
@@ -220,11 +248,8 @@ impl Storage {
             let total = Some(volume.total_bytes.load(Relaxed)).filter(|&total| total > 0);
             volume.offer(&self.options, total.unwrap_or(u64::MAX), 0)
         };
-        self.sum(
-            |_| true,
-            offer,
-            self.options.capacity_bytes.unwrap_or(u64::MAX),
-        )
+        let total = self.sum(|it| !self.is_leaving(it), offer);
+        less_overhead(total.min(self.options.capacity_bytes.unwrap_or(u64::MAX)))
     }
 
     /// Leaves `events` for the owner, who hears of them at the next [`Storage::announce`].
@@ -276,14 +301,14 @@ impl Storage {
             ledger.unjournaled_data_bytes > MOST_UNJOURNALED_BYTES || catalog.space.has_changed();
         let is_behind = |copy: &Option<Vec<u8>>| copy.as_ref().is_none_or(|copy| !copy.is_empty());
         let states = (ledger.unjournaled.iter().zip(0..))
-            .map(|(copy, volume)| (is_behind(copy), self.offer_of(volume) == 0));
+            .map(|(copy, volume)| (is_behind(copy), self.offer_of(volume)));
         let states: smallvec::SmallVec<[_; 16]> = states.collect();
         drop(ledger);
 
         let (catch_up_at, mut queue) = (Instant::now() + INDEX_LINGER, self.queue.lock());
-        for (seat, (behind, tight)) in queue.seats.iter_mut().zip(states) {
+        for (seat, (behind, offer)) in queue.seats.iter_mut().zip(states) {
             seat.catch_up_at = seat.catch_up_at.or(behind.then_some(catch_up_at));
-            seat.tight = tight;
+            seat.offer = offer;
         }
         queue.compaction_wanted |= squeezes;
         if urgent {
@@ -300,6 +325,14 @@ impl Storage {
         down.fetch_or(part == Part::Segments, Relaxed);
         if queue.seats[volume].fail(Instant::now(), part, error) {
             self.notice(volume, format_args!("has failed: {error}"));
+        }
+    }
+
+    /// Nothing more is awaited from a volume that the start may have missed.
+    pub fn note_read(&self, volume: VolumeId) {
+        let was_unread = self.volumes[volume].unread.swap(false, Relaxed);
+        if was_unread && !self.volumes.iter().any(|it| it.unread.load(Relaxed)) {
+            self.post(vec![Event::AllRead]);
         }
     }
 

@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use crate::Options;
 use crate::disk::Disk;
 use crate::doubt::Doubts;
+use crate::latch::Latch;
+use crate::removal::Leave;
 use crate::watch::Watch;
 
 /// A disk's place in the store's list. Nothing stored depends on it.
@@ -44,6 +46,11 @@ pub struct Volume {
     /// It had segments in use when it failed, and has not worked since.
     pub away: AtomicBool,
     pub doubts: Doubts,
+    /// Its [removal](crate::removal), if any. This is locked after the ledger, and before the queue.
+    pub leave: Latch<Option<Leave>>,
+    /// Whether it has one, and whether that has let go of the disk.
+    pub leaving: AtomicBool,
+    pub gone: AtomicBool,
     pub watch: Arc<Watch>,
     /// A thread is asking its file system for these figures.
     pub measuring: AtomicBool,
@@ -72,6 +79,9 @@ impl Volume {
             unread: false.into(),
             away: false.into(),
             doubts: Doubts::default(),
+            leave: Latch::default(),
+            leaving: false.into(),
+            gone: false.into(),
             watch,
             measuring: false.into(),
             probing: false.into(),
@@ -88,6 +98,10 @@ impl Volume {
     /// Whether it may have segments that no working disk has.
     pub fn is_missing(&self) -> bool {
         self.unread.load(Relaxed) || self.away.load(Relaxed)
+    }
+
+    pub fn is_absent(&self) -> bool {
+        self.is_missing() || self.watch.is_hung()
     }
 
     /// Asks the file system afresh.

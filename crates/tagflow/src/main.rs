@@ -90,6 +90,8 @@ subcommands! {
     List => operator::list,
     /// Have a host take no new coflows, so that it can be removed
     Drain => operator::drain,
+    /// List a host's disks, or remove or replace one while the host runs
+    Disk => operator::disk,
     /// Have a host read its configuration and host list again
     Reload => operator::reload,
     /// Run a workload on simulated hosts

@@ -7,10 +7,11 @@ use tagflow_protocol::Nanos;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::Queued;
+use tagflow_store::Removal;
 
 use super::hub::Hub;
 use super::node::Node;
-use super::{Mail, QueueEntry, Snapshot, clock};
+use super::{DiskChange, Mail, QueueEntry, Snapshot, clock};
 use crate::config::{Config, HostList, PrivateKeys};
 use crate::source::Confined;
 
@@ -39,6 +40,15 @@ impl Node {
                 drop(caller.send(self.reload(now, config, hosts, keys, confined)))
             }
             Mail::Drain(draining) => self.plane.set_draining(draining),
+            Mail::Disk(directory, change, caller) => {
+                let promised = self.plane.stats().bytes_reserved;
+                let _ = caller.send(match change {
+                    DiskChange::Remove { give_up } => {
+                        hub.store.remove_disk(&directory, give_up, promised)
+                    }
+                    DiskChange::Add => hub.store.add_disk(&directory),
+                });
+            }
             Mail::Source { token, result } => {
                 let settled = self.sources.settle(hub, token, result);
                 self.report_source(now, hub, token, settled);
@@ -99,8 +109,11 @@ impl Node {
         let store = hub.store.stats();
         let mut met = (self.limits).met(&hub.outside.sockets, &store, path);
         met.extend(store.disks.iter().filter_map(|disk| {
-            let (path, cause) = (&disk.path, disk.fault.as_ref()?);
-            Some(format!("the disk of {path} is out of use: {cause}"))
+            let path = &disk.path;
+            Some(match &disk.removal {
+                Some(Removal::Waiting(cause)) => format!("the removal of {path} waits: {cause}"),
+                _ => format!("the disk of {path} is out of use: {}", disk.fault.as_ref()?),
+            })
         }));
         met.extend(self.disk.fault().map(|cause| {
             format!("the disk cannot be written, so this host receives nothing: {cause}")

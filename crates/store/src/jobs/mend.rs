@@ -153,10 +153,7 @@ fn take_up(
         storage.post(Vec::from_iter(
             (!records.is_empty()).then_some(Event::Records(records)),
         ));
-        let was_unread = storage.volumes[volume].unread.swap(false, Relaxed);
-        if was_unread && !storage.volumes.iter().any(|it| it.unread.load(Relaxed)) {
-            storage.post(vec![Event::AllRead]);
-        }
+        storage.note_read(volume);
         let spares = returned.hear(&mut ledger, &BTreeSet::new(), |id| {
             misses || files.contains_key(&id)
         });
@@ -267,14 +264,7 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         storage.volumes[volume].away.fetch_or(!works, Relaxed);
         let mut ledger = storage.ledger.lock();
         (lost.iter()).for_each(|&id| ledger.catalog.space.place(id, None));
-        let is_hit =
-            |flow: &crate::index::Flow| flow.extents.iter().any(|e| lost.contains(&e.segment));
-        let flows = ledger
-            .catalog
-            .index
-            .flows()
-            .filter(|(_, flow)| is_hit(flow));
-        let keys: Vec<_> = flows.map(|(key, _)| key).collect();
+        let keys = ledger.catalog.flows_in(&lost);
         storage.notice(
             volume,
             format_args!("has lost bytes of {} flows", keys.len()),

@@ -2,7 +2,9 @@
 
 mod commit;
 mod compact;
+mod evacuate;
 mod mend;
+mod relocate;
 mod renew;
 mod tidy;
 mod write;
@@ -23,6 +25,7 @@ pub fn run(storage: &Arc<Storage>, job: Job) {
         Job::Reclaim(volume, reclaims) => tidy::reclaim(storage, volume, reclaims),
         Job::Mend(volume, writers) => mend::mend(storage, volume, writers),
         Job::Compact(volume) => compact::compact(storage, volume),
+        Job::Evacuate(volume) => evacuate::evacuate(storage, volume),
         Job::Sweep => tidy::sweep(storage),
         Job::Tidy => tidy::tidy(storage),
     }

@@ -13,7 +13,7 @@ use crate::segment::{self, Writer};
 use crate::space::Reclaim;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{crew, replace};
+use crate::{crew, removal, replace};
 
 /// A punch is slow and holds up the file's other I/O. So holes wait this many tidyings, in which
 /// most merge or go with their whole segment.
@@ -92,6 +92,7 @@ pub fn tidy(storage: &Arc<Storage>) {
             drop(storage.settle(ledger));
             replace::probe(storage, number);
         }
+        removal::advance(storage, number);
         busy |= !volume.watch.is_idle();
         low |= volume.available_bytes.load(Relaxed) < LOW_SPACE;
     }

@@ -10,6 +10,7 @@ mod memory;
 mod missing;
 mod ordering;
 mod recent;
+mod removal;
 mod returns;
 mod several;
 mod space;

@@ -27,6 +27,7 @@ pub type Image = BTreeMap<String, Contents>;
 
 #[derive(Default)]
 pub struct State {
+    pub name: Option<&'static str>,
     pub files: Vec<Contents>,
     pub names: BTreeMap<String, usize>,
     durable_names: BTreeMap<String, usize>,
@@ -238,7 +239,7 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn name(&self) -> String {
-        "memory".into()
+        self.state().name.unwrap_or("memory").into()
     }
 
     fn attach(&self) -> Result<(), tagflow_store::Error> {

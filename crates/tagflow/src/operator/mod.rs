@@ -1,6 +1,7 @@
 //! The commands that set up, watch and maintain hosts.
 
 pub mod check;
+pub mod disk;
 pub mod drain;
 pub mod fleet;
 pub mod init;

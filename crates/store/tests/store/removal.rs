@@ -1,0 +1,231 @@
+//! Disks that are taken out of a running store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
+use tagflow_store::{Obstacle, Options, Removal};
+
+use crate::memory::MemoryDisk;
+use crate::{Flow, Host, eventually};
+
+const MIB: u64 = 1 << 20;
+
+fn disks<const N: usize>() -> [MemoryDisk; N] {
+    std::array::from_fn(|at| {
+        let disk = MemoryDisk::default();
+        disk.state().name = Some(["a", "b", "c"][at]);
+        disk
+    })
+}
+
+fn open(disks: &[MemoryDisk]) -> Host {
+    let options = Options {
+        segment_bytes: 64 << 10,
+        keep_free_bytes: Some(0),
+        ..Options::default()
+    };
+    Host::on_all(disks, options).unwrap()
+}
+
+/// Some are empty.
+fn fill(host: &mut Host, coflow: u64) -> Vec<Flow> {
+    let flows = Vec::from_iter((0..24).map(|n| Flow::new(coflow, n, u64::from(n % 6) * 9_000)));
+    flows.iter().for_each(|&flow| host.save(flow));
+    host.wait(|host| host.whole.iter().any(|it| it.0 == flows[18].key));
+    host.set(&coflow.to_string(), Some(b"value"));
+    flows
+}
+
+fn remove(host: &Host, gives_up: bool) -> Result<(), Obstacle> {
+    host.store.remove_disk("a".as_ref(), gives_up, 0)
+}
+
+fn removal(host: &Host) -> Option<Removal> {
+    host.store.stats().disks.remove(0).removal
+}
+
+fn await_removal(host: &mut Host) {
+    eventually("it is removed", || removal(host) == Some(Removal::Done));
+    host.poll();
+}
+
+fn assert_whole(host: &Host, flows: &[Flow]) {
+    for &flow in flows {
+        assert_eq!(host.durable_at_boot(flow), Some(flow.meta.length));
+        host.assert_holds(flow);
+    }
+}
+
+/// The fuse ends every disk's writes at once. A removal makes about 50, and each of these runs is mostly asleep.
+#[test]
+fn a_power_cut_at_any_step_of_a_removal_loses_nothing() {
+    let run = |steps: i32| {
+        let (disks, mut rng) = (disks::<3>(), fastrand::Rng::with_seed(steps as u64));
+        let mut host = open(&disks);
+        let mut flows = fill(&mut host, 1);
+        let fuse = Arc::new(AtomicI32::new(steps));
+        (disks.iter()).for_each(|disk| disk.state().shared_fuse = Some(fuse.clone()));
+        let _ = remove(&host, false);
+        let is_done = || removal(&host) == Some(Removal::Done);
+        eventually("it ends", || fuse.load(Relaxed) < 0 || is_done());
+        let was_done = is_done();
+        let mut restart = |host: Host, listed: &[MemoryDisk]| {
+            drop(host);
+            for disk in &disks {
+                (disk.state().shared_fuse, disk.state().fuse) = (None, None);
+                disk.cut_power(&mut rng);
+            }
+            open(listed)
+        };
+        if !was_done {
+            host = restart(host, &disks);
+            assert_whole(&host, &flows);
+            remove(&host, false).unwrap();
+            flows.extend(fill(&mut host, 2));
+            await_removal(&mut host);
+        }
+        // Either of the other journals is enough.
+        let host = restart(host, &disks[1..]);
+        assert_whole(&host, &flows);
+        assert_eq!(host.found.records.len(), flows.len() / 24);
+        was_done
+    };
+    let ends = std::thread::scope(|scope| {
+        let runs = Vec::from_iter((0..64).map(|steps| scope.spawn(move || run(steps))));
+        Vec::from_iter(runs.into_iter().map(|it| it.join().unwrap()))
+    });
+    assert!(
+        !ends[0] && ends[63],
+        "the cuts cover a whole removal: {ends:?}"
+    );
+}
+
+#[test]
+fn a_removal_outlasts_restarts_until_the_disk_is_added_or_off_the_list() {
+    let disks = disks::<2>();
+    let mut host = open(&disks);
+    let mut flows = fill(&mut host, 1);
+    remove(&host, false).unwrap();
+    host.store.close();
+    let mut host = open(&disks);
+    flows.extend(fill(&mut host, 2));
+    await_removal(&mut host);
+    host.store.close();
+
+    disks[0].state().dead = true;
+    let mut host = open(&disks);
+    assert_eq!(host.found.missing_disk, None);
+    assert_whole(&host, &flows);
+    await_removal(&mut host);
+    disks[0].state().recover();
+    host.store.add_disk("a".as_ref()).unwrap();
+    eventually("it works", || host.store.stats().disks[0].fault.is_none());
+    fill(&mut host, 3);
+    assert!(host.store.stats().disks[0].disk_bytes > 0);
+
+    remove(&host, false).unwrap();
+    await_removal(&mut host);
+    host.store.close();
+    open(&disks[1..]).store.close();
+    assert_eq!(removal(&open(&disks)), None);
+}
+
+#[test]
+fn a_removal_is_refused_without_another_disk_or_its_room() {
+    let disks = disks::<2>();
+    let mut host = open(&disks[..1]);
+    let flows = fill(&mut host, 1);
+    assert_eq!(remove(&host, true), Err(Obstacle::LastDisk));
+    host.store.close();
+    disks[1].state().capacity = Some(10 << 20);
+    let mut host = open(&disks);
+    let promising = |bytes| host.store.remove_disk("a".as_ref(), false, bytes);
+    assert!(matches!(promising(2 * MIB), Err(Obstacle::NoRoom(_))));
+    assert_eq!(removal(&host), None);
+
+    // The room that the move will take is not offered to anyone else.
+    disks[1].hold_syncs(Some("segment-0"));
+    let stats = host.store.stats();
+    promising(MIB / 2).unwrap();
+    let (free, held) = (stats.disks[1].free_bytes, stats.disks[0].disk_bytes);
+    assert!(host.store.free_bytes() <= free - held);
+    disks[1].hold_syncs(None);
+    await_removal(&mut host);
+    flows.iter().for_each(|&flow| host.assert_holds(flow));
+}
+
+#[test]
+fn what_cannot_be_read_is_left_behind_only_when_given_up_and_is_never_deleted() {
+    let disks = disks::<2>();
+    let mut host = open(&disks[..1]);
+    let flows = fill(&mut host, 1);
+    host.store.close();
+    let mut host = open(&disks);
+    disks[0].state().bad_sector = Some(5_000);
+    remove(&host, false).unwrap();
+    let is_stuck = || {
+        matches!(
+            removal(&host),
+            Some(Removal::Waiting(Obstacle::Unreadable(_)))
+        )
+    };
+    eventually("it waits", is_stuck);
+    host.poll();
+    let (lost, moved): (Vec<Flow>, Vec<_>) =
+        flows.iter().partition(|it| host.lost.contains(&it.key));
+    assert!(!lost.is_empty() && lost.len() < moved.len());
+    assert_eq!(host.store.reader().doubt(|_| true).unwrap().disk, "a");
+    assert!(host.store.reader().doubt(|_| false).is_none());
+
+    remove(&host, true).unwrap();
+    await_removal(&mut host);
+    moved.iter().for_each(|&flow| host.assert_holds(flow));
+    assert!(host.store.reader().reread(lost[0].key).is_err());
+    assert!(host.store.reader().doubt(|_| true).is_none());
+
+    disks[0].state().bad_sector = None;
+    host.store.add_disk("a".as_ref()).unwrap();
+    eventually("it works", || host.store.stats().disks[0].fault.is_none());
+    flows.iter().for_each(|&flow| host.assert_holds(flow));
+}
+
+#[test]
+fn a_disk_that_is_missing_or_hangs_must_be_given_up() {
+    for hangs in [false, true] {
+        let disks = disks::<2>();
+        let mut host = open(&disks);
+        fill(&mut host, 1);
+        if hangs {
+            disks[0].hold_syncs(Some(""));
+            fill(&mut host, 2);
+            eventually("it hangs", || host.store.stats().disks[0].fault.is_some());
+        } else {
+            host.store.close();
+            disks[0].state().dead = true;
+            host = open(&disks);
+        }
+        assert_eq!(remove(&host, false), Err(Obstacle::Absent));
+        remove(&host, true).unwrap();
+        await_removal(&mut host);
+        assert!(!host.lost.is_empty() && host.found.missing_disk.is_none());
+
+        // Its return changes nothing.
+        disks[0].state().recover();
+        disks[0].hold_syncs(None);
+        let late = fill(&mut host, 3);
+        drop(host);
+        assert_whole(&open(&disks[1..]), &late);
+    }
+}
+
+#[test]
+fn a_read_only_disk_is_emptied() {
+    let disks = disks::<2>();
+    let mut host = open(&disks);
+    let flows = fill(&mut host, 1);
+    disks[0].state().read_only = true;
+    remove(&host, false).unwrap();
+    await_removal(&mut host);
+    drop(host);
+    assert_whole(&open(&disks[1..]), &flows);
+}
