@@ -53,6 +53,31 @@ promise made at admission stays good. The figure is a judgement, and was not tun
 An idle store has no timer, so its last word on free space could be hours old. The engine now asks
 again when it wakes, at most once a second.
 
+## The reserve
+
+One figure answered two questions: what may be promised, and whether what was promised can still be written. Once all room is promised, any padding takes the first to 0,
+and at 0 every unfinished coflow failed. Of 40 admitted coflows of 100 bytes, 13 completed.
+
+A trial counted small padding as free, by lending it the compactions' reserve, and completed 40 of 40. It was not kept. It offered that room to new coflows too,
+it left a file system without `max_bytes` as it was, and it did not cover headers, which under a cap come out of the same reserve.
+
+The store now gives two figures. Promises are made from the free space, and coflows fail only when free space and reserve together are used up or far short.
+Under a cap the reserve is what was already left to compactions. On a file system it is 1 MiB of what is kept free, four times the padding at which a compaction starts.
+It is small so that a neighbour which fills the disk still stops the host's writes at once.
+
+While writing the removal of disks, a test showed that a move counted as about to be given back before it had taken anything. On a file system that overstated the room by up to a segment.
+Only what has been copied counts now.
+
+## Room after the verdict
+
+A complete coflow could overfill a disk in two ways. Its share brought its reservation back, unvetted, since a verdict cannot be refused. And a lost copy kept its room, although that had gone with the disk.
+To vet the share would have refused all of a coflow whose one wanted flow fits. So the verdict ends the reservation, a lost copy gives its room back, and each flow asks again when it is offered.
+
+The transport credits all of a coflow's held flows or none. Rather than teach it to choose, control gives up on those that do not fit, as it already did for doubted ones.
+Flows that nobody reads can still take the last room before a reader comes: their lengths are not known until they are offered.
+
+The quota still does not apply to such a flow. The tenant was within it when the coflow completed, and the loss is the host's fault.
+
 ## A disk that cannot be written
 
 Recovering after each failed write made a host that was never silent and never of use: a 20 MiB flow

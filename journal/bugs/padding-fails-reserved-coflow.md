@@ -6,6 +6,6 @@
 
 **Cause,** by reading. Each write is padded to 4 KiB, and nobody reserves that. Padding counts as free only from 256 KiB, and only up to the room that is left, which a compaction needs. With nothing free, every unfinished coflow fails.
 
-**Still open.** No fix was tried.
+**Fix.** Having nothing to promise is no longer taken for a full disk: see [the reserve](../room.md#the-reserve).
 
-**Test.** `padding_fails_reserved_coflow.py`, which is expected to fail.
+**Test.** `padding_fails_reserved_coflow.py`.

@@ -80,7 +80,7 @@ impl Host {
                 match event {
                     Event::Saved(piece) => self.unsaved -= u64::from(piece.length),
                     Event::Persisted(_) => self.persisted = true,
-                    Event::Whole(..) | Event::FreeSpace(_) => {}
+                    Event::Whole(..) | Event::FreeSpace(_) | Event::Reserve(_) => {}
                     news @ (Event::Lost(_)
                     | Event::Found(_)
                     | Event::Records(_)

@@ -20,6 +20,8 @@ pub enum Event {
     Persisted(u64),
     /// [`crate::Store::free_bytes`] changed much.
     FreeSpace(u64),
+    /// So did [`crate::Stats::reserve_bytes`].
+    Reserve(u64),
     /// Some bytes of these flows were on a disk that has failed, or was missing at the start.
     /// Nothing of them is deleted.
     Lost(Vec<FlowKey>),

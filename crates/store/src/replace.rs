@@ -76,6 +76,7 @@ fn start_afresh(storage: &Arc<Storage>, number: VolumeId) {
         storage.fail(&mut queue, number, part, &error);
     }
     volume.moving_bytes.store(0, Relaxed);
+    volume.copied_bytes.store(0, Relaxed);
     volume.writing_bytes.store(0, Relaxed);
     volume.measuring.store(false, SeqCst);
     drop(queue);

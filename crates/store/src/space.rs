@@ -11,7 +11,7 @@ use crate::catalog::Entry;
 use crate::disk::BLOCK;
 use crate::index::{Extent, Flow, SegmentId};
 use crate::opening::Listed;
-use crate::storage::OVERHEAD_SHARE;
+use crate::room::OVERHEAD_SHARE;
 use crate::volume::VolumeId;
 
 /// Smaller holes, such as those between frames, would cost more in fragments than they free.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use crate::buffer::{BUFFER_BYTES, Pool};
+use crate::buffer::Pool;
 use crate::era::Era;
 use crate::errand::Errands;
 use crate::index::Target;
@@ -18,23 +18,18 @@ use crate::queue::{Queue, TIDY_PERIOD};
 use crate::recent::Recent;
 use crate::seat::Part;
 use crate::stall::Stuck;
-use crate::volume::{UNSHARED, Volume, VolumeId};
+use crate::volume::{Volume, VolumeId};
 use crate::{Error, Event, Options, crew};
-
-/// This fraction of the space is never offered, since headers and padding take some too.
-pub const OVERHEAD_SHARE: u64 = 64;
 
 /// Free space is reported when it changes by this fraction, which the overhead's share covers.
 const REPORTED_SHARE: u64 = 256;
+/// Nothing is promised on the strength of the reserve, so it needs less precision.
+const REPORTED_RESERVE_SHARE: u64 = 4;
 
 /// The index goes to every copy of the journal at the latest after this long, and to one after
 /// this much flow data. Recovery reads whatever it lacks.
 const INDEX_LINGER: Duration = Duration::from_secs(1);
 const MOST_UNJOURNALED_BYTES: u64 = 128 << 20;
-
-fn less_overhead(room: u64) -> u64 {
-    room - room / OVERHEAD_SHARE
-}
 
 /// Figures that can be read without waiting for the ledger, which a snapshot holds for long.
 #[derive(Default)]
@@ -64,6 +59,7 @@ pub struct Outbox {
     pub events: Vec<Event>,
     /// The free space that the owner last heard of.
     pub free_bytes: u64,
+    pub reserve_bytes: u64,
 }
 
 /// The disks, with all that is known of them or waits for them. Locks are taken in the order of
@@ -93,22 +89,6 @@ pub struct Storage {
 }
 
 impl Storage {
-    fn total(&self, of: impl Fn(&Volume) -> &AtomicU64) -> u64 {
-        self.volumes.iter().map(|it| of(it).load(Relaxed)).sum()
-    }
-
-    pub fn held_bytes(&self) -> u64 {
-        self.total(|volume| &volume.held_bytes)
-    }
-
-    fn moving_bytes(&self) -> u64 {
-        self.total(|volume| &volume.moving_bytes)
-    }
-
-    pub fn writing_bytes(&self) -> u64 {
-        self.total(|volume| &volume.writing_bytes)
-    }
-
     /// Asks the file systems afresh. An answer that takes longer than `patience` counts when it comes.
     pub fn measure(self: &Arc<Self>, patience: Duration) {
         let (deadline, mut asked) = (Instant::now() + patience, Vec::new());
@@ -137,121 +117,6 @@ impl Storage {
         crew::schedule(self, queue);
     }
 
-    /// What `max_bytes` leaves.
-    pub fn under_cap(&self) -> u64 {
-        let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        cap.saturating_sub(self.held_bytes() + self.moving_bytes())
-    }
-
-    /// Promised bytes fit, unless a compaction has borrowed their room.
-    pub fn is_under_cap(&self) -> bool {
-        match self.borrowed_bytes() {
-            0 => self.under_cap() > 0,
-            _ => self.under_cap() >= self.writing_bytes(),
-        }
-    }
-
-    /// Nobody reserves room for padding, so it counts as free. That holds because compactions win it
-    /// back once the rest of the room is no larger.
-    pub fn is_squeezed(&self) -> bool {
-        let padded = self.meters.padded_bytes.load(Relaxed);
-        padded > 0 && self.room() < padded + self.squeezing_bytes()
-    }
-
-    /// Whether writes must leave what is under the cap to those compactions.
-    pub fn awaits_squeeze(&self) -> bool {
-        self.meters.padded_bytes.load(Relaxed) > 0 && self.under_cap() < self.squeezing_bytes()
-    }
-
-    /// What one of them needs, with the writes that are under way.
-    fn squeezing_bytes(&self) -> u64 {
-        let segment = u64::from(self.options.segment_bytes) + BUFFER_BYTES as u64;
-        segment + self.writing_bytes()
-    }
-
-    /// What compactions hold twice, and are about to give back.
-    pub fn borrowed_bytes(&self) -> u64 {
-        self.moving_bytes() + self.meters.moved_bytes.load(Relaxed)
-    }
-
-    /// What a volume's file system may be promised.
-    pub fn offer_of(&self, volume: VolumeId) -> u64 {
-        let own = &self.volumes[volume];
-        let sharing = (0..self.volumes.len()).filter(|&other| self.share_space(volume, other));
-        let held = sharing.map(|other| self.volumes[other].held_bytes.load(Relaxed));
-        own.offer(&self.options, own.available_bytes.load(Relaxed), held.sum())
-    }
-
-    fn share_space(&self, a: VolumeId, b: VolumeId) -> bool {
-        let [first, second] = [a, b].map(|v| self.volumes[v].file_system.load(Relaxed));
-        a == b || (first == second && first != UNSHARED)
-    }
-
-    /// Sums `offer` over the file systems of the volumes that `count`.
-    fn sum(&self, count: impl Fn(VolumeId) -> bool, offer: impl Fn(VolumeId) -> u64) -> u64 {
-        let counted = (0..self.volumes.len()).filter(|&volume| count(volume));
-        let is_first = |&v: &VolumeId| counted.clone().find(|&o| self.share_space(v, o)) == Some(v);
-        let offers = counted.clone().filter(is_first).map(offer);
-        offers.fold(0, u64::saturating_add)
-    }
-
-    fn is_leaving(&self, volume: VolumeId) -> bool {
-        self.volumes[volume].leaving.load(Relaxed)
-    }
-
-    /// What the file systems of the working volumes that stay may be promised, and what they must
-    /// first take over from those that `leave`.
-    fn offers_and_debts(&self, leave: impl Fn(VolumeId) -> bool) -> (u64, u64) {
-        // With no volume left, the failure may pass. The owner knows when to give up on that.
-        let any_up = self.volumes.iter().any(Volume::is_up);
-        let counts = |number: VolumeId| {
-            let volume = &self.volumes[number];
-            !leave(number) && !volume.full.load(Relaxed) && (volume.is_up() || !any_up)
-        };
-        let all = 0..self.volumes.len();
-        let owes = |&it: &VolumeId| {
-            leave(it)
-                && !self.volumes[it].watch.is_hung()
-                && !(all.clone()).any(|other| counts(other) && self.share_space(it, other))
-        };
-        let debts = (all.clone().filter(owes)).map(|it| self.volumes[it].held_bytes.load(Relaxed));
-        (self.sum(counts, |it| self.offer_of(it)), debts.sum())
-    }
-
-    /// How many of a volume's bytes would not fit the others beside what is `promised`.
-    pub fn lack_of_room_without(&self, volume: VolumeId, promised: u64) -> u64 {
-        let (offers, debts) = self.offers_and_debts(|it| it == volume || self.is_leaving(it));
-        let debts = debts.saturating_sub(self.meters.moved_bytes.load(Relaxed));
-        // A volume that has nothing to move takes no room from anyone.
-        let promised = if debts == 0 { 0 } else { promised };
-        (debts.saturating_add(promised)).saturating_sub(less_overhead(offers))
-    }
-
-    pub fn free_bytes(&self) -> u64 {
-        let (room, padded) = (self.room(), self.meters.padded_bytes.load(Relaxed));
-        let room = room + self.borrowed_bytes();
-        room + room.min(padded - padded / OVERHEAD_SHARE)
-    }
-
-    /// What could be written now.
-    fn room(&self) -> u64 {
-        let (offers, debts) = self.offers_and_debts(|it| self.is_leaving(it));
-        let (under_cap, kept) = (self.under_cap(), self.options.compaction_bytes());
-        let room = less_overhead(offers.saturating_sub(debts).min(under_cap));
-        room.min(under_cap.saturating_sub(kept))
-    }
-
-    /// What would be free if the file systems were empty.
-    pub fn capacity_bytes(&self) -> u64 {
-        let offer = |volume: VolumeId| {
-            let volume = &self.volumes[volume];
-            let total = Some(volume.total_bytes.load(Relaxed)).filter(|&total| total > 0);
-            volume.offer(&self.options, total.unwrap_or(u64::MAX), 0)
-        };
-        let total = self.sum(|it| !self.is_leaving(it), offer);
-        less_overhead(total.min(self.options.capacity_bytes.unwrap_or(u64::MAX)))
-    }
-
     /// Leaves `events` for the owner, who hears of them at the next [`Storage::announce`].
     pub fn post(&self, events: Vec<Event>) {
         let saved = events.iter().map(|event| match event {
@@ -269,8 +134,14 @@ impl Storage {
     /// Notifies the owner of what was posted, and of the free space if that has changed much. Call
     /// it with no lock held.
     pub fn announce(&self) {
-        let (free, mut outbox) = (self.free_bytes(), self.outbox.lock());
-        if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / REPORTED_SHARE {
+        let (free, reserve) = (self.free_bytes(), self.reserve_bytes());
+        let mut outbox = self.outbox.lock();
+        let differs = |new: u64, old: u64, share| new.abs_diff(old) > new.min(old) / share;
+        if differs(reserve, outbox.reserve_bytes, REPORTED_RESERVE_SHARE) {
+            outbox.reserve_bytes = reserve;
+            outbox.events.push(Event::Reserve(reserve));
+        }
+        if differs(free, outbox.free_bytes, REPORTED_SHARE) {
             outbox.free_bytes = free;
             outbox.events.push(Event::FreeSpace(free));
         }

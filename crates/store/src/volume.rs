@@ -18,6 +18,9 @@ pub type VolumeId = usize;
 /// Flow data leaves this much of the file system for the journal to grow into.
 const JOURNAL_HEADROOM: u64 = 8 << 20;
 
+/// Padding may take this much of what a file system is to keep free. It is never promised.
+pub const PADDING_RESERVE: u64 = 1 << 20;
+
 /// By default, other programs are left this fraction of what the store could have taken, and at
 /// least the lesser of a fraction of the file system and a fixed amount.
 const KEPT_SHARE: u64 = 10;
@@ -37,6 +40,8 @@ pub struct Volume {
     /// What compactions onto it are writing, and what its other writes under way will add.
     pub moving_bytes: AtomicU64,
     pub writing_bytes: AtomicU64,
+    /// The part of `moving_bytes` that has left the file system's free space.
+    pub copied_bytes: AtomicU64,
     /// Its last write was refused for lack of space.
     pub full: AtomicBool,
     /// Its segments cannot be written.
@@ -74,6 +79,7 @@ impl Volume {
             bytes_written: 0.into(),
             moving_bytes: 0.into(),
             writing_bytes: 0.into(),
+            copied_bytes: 0.into(),
             full: false.into(),
             down: false.into(),
             unread: false.into(),
@@ -123,7 +129,13 @@ impl Volume {
     /// Writes that were promised room may go on into the space that is kept free, since to stop
     /// them would free nothing.
     pub fn can_grow(&self) -> bool {
-        self.available_bytes.load(Relaxed) > JOURNAL_HEADROOM
+        self.available_bytes.load(Relaxed) > JOURNAL_HEADROOM - PADDING_RESERVE
+    }
+
+    /// A move of so many bytes onto it has ended, and the ledger counts them.
+    pub fn end_move(&self, bytes: u64) {
+        self.moving_bytes.fetch_sub(bytes, Relaxed);
+        self.copied_bytes.store(0, Relaxed);
     }
 
     /// What may be promised of `available` bytes, when the store has `held` more there.

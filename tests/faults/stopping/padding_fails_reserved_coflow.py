@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Declared bytes are reserved at admission, and nothing else takes that space.
 
 A receiver has `max_bytes` of 64 MiB. A coflow of 50 kB, and 40 of 100 bytes, are admitted with declared sizes and

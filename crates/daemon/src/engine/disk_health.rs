@@ -69,6 +69,7 @@ impl DiskHealth {
         self.next_look = now + LOOK_PERIOD;
         let stats = store.stats();
         plane.handle_disk_capacity(now, store.capacity_bytes());
+        plane.handle_disk_reserve(now, stats.reserve_bytes);
         plane.handle_free_space(now, stats.free_bytes);
 
         let waiting = (stats.unsaved || stats.fault.is_some()) && !stats.full;

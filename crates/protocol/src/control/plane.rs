@@ -94,6 +94,11 @@ impl Plane {
         self.control(now, |control, net| control.handle_free_space(net, bytes));
     }
 
+    /// What the disk can take beyond its free space, of bytes that have been promised room.
+    pub fn handle_disk_reserve(&mut self, now: Nanos, bytes: u64) {
+        self.control(now, |control, net| control.handle_disk_reserve(net, bytes));
+    }
+
     /// The most flow data that the disk could take if it were empty.
     pub fn handle_disk_capacity(&mut self, now: Nanos, bytes: u64) {
         self.control(now, |control, net| control.handle_disk_capacity(net, bytes));

@@ -668,7 +668,6 @@ fn a_right_flow_of_a_changed_source_is_not_reported_lost_for_want_of_room() {
 }
 
 #[test]
-#[should_panic(expected = "the disk is not overfilled")] // Expected to fail
 fn a_declared_flow_is_not_fetched_again_without_room() {
     let mut cluster = with_disk(1);
     let id = cluster.submit(0, declaring(&[3], Some(FLOW_BYTES)));
@@ -678,6 +677,36 @@ fn a_declared_flow_is_not_fetched_again_without_room() {
     cluster.boot(2);
     assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Unavailable);
     assert_eq!(cluster.stored_bytes(2), 0);
+}
+
+#[test]
+fn of_lost_flows_that_do_not_all_fit_a_reader_gets_its_own() {
+    for (declared, wanted) in [(None, 0), (None, 2), (Some(3 * FLOW_BYTES), 1)] {
+        let mut cluster = with_disk(4);
+        let id = cluster.submit(0, declaring(&[3, 4, 5], declared));
+        assert_eq!(failure(&mut cluster, id), None);
+        let newer = reserve(&mut cluster, FLOW_BYTES);
+        cluster.sleep(SECOND);
+        cluster.disks.get_mut(&2).unwrap().flows.clear();
+        cluster.capacities.insert(2, 3 * FLOW_BYTES / 2);
+        cluster.boot(2);
+        cluster.sleep(5 * SECOND);
+        assert_eq!(cluster.total(|stats| stats.bytes_reserved), FLOW_BYTES);
+        assert_eq!(cluster.stored_bytes(2), 0);
+
+        let reading = cluster.start(2, id, locate(0, wanted));
+        cluster.sleep(SECOND);
+        cluster.call(0, newer, Call::Cancel);
+        let found = cluster.finish(reading);
+        assert!(matches!(found, Response::Located { .. }), "{found:?}");
+        let other = locate(0, (wanted + 1) % 3);
+        assert_eq!(cluster.refusal(2, id, other).code, Code::Unavailable);
+
+        cluster.capacities.insert(2, 4 * FLOW_BYTES);
+        cluster.report_space(2);
+        cluster.sleep(120 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), 3 * FLOW_BYTES);
+    }
 }
 
 #[test]

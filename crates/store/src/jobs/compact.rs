@@ -68,7 +68,7 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     // If it could do nothing, the next tidying has it try again.
     let more = is_done && bytes > 0 && (space.is_worth_compacting() || storage.is_squeezed());
     let mut queue = storage.settle(ledger);
-    onto.moving_bytes.fetch_sub(bytes, Relaxed);
+    onto.end_move(bytes);
     queue.seats[volume].end_write();
     queue.compacting.take_if(|onto| *onto == volume);
     queue.compaction_wanted = more;

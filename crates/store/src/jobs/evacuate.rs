@@ -30,7 +30,7 @@ pub fn evacuate(storage: &Arc<Storage>, onto: VolumeId) {
         }
     }
     let mut queue = storage.settle(storage.ledger.lock());
-    heir.moving_bytes.fetch_sub(bytes, Relaxed);
+    heir.end_move(bytes);
     queue.seats[onto].end_write();
     queue.compacting.take_if(|it| *it == onto);
     // If it could not go on, the next tidying has it try again.

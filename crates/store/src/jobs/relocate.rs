@@ -134,7 +134,10 @@ fn copy(
         let entries = Vec::from_iter(starts.iter().map(|(entry, ..)| *entry));
         let (segment, start) = (writer.id, writer.end);
         let frame = moved::seal(&mut buffer, segment, found.count, &entries);
-        writer.append(disk, [frame].into_iter())?;
+        let written = writer.append(disk, [frame].into_iter())?.bytes as u64;
+        let onto = &storage.volumes[volume];
+        onto.measure_free();
+        onto.copied_bytes.fetch_add(written, Relaxed);
         moves.extend(starts.into_iter().map(|(entry, from, at)| Change::Move {
             key: entry.key,
             from,

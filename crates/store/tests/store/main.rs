@@ -146,6 +146,7 @@ impl Host {
                 Event::Whole(key, sums) => self.whole.push((key, sums)),
                 Event::Persisted(token) => self.tokens.push(token),
                 Event::FreeSpace(bytes) => self.free_space.push(bytes),
+                Event::Reserve(_) => {}
                 Event::Lost(keys) => self.lost.extend(keys),
                 Event::Found(flows) => self.found.flows.extend(flows),
                 Event::Records(records) => self.found.records.extend(records),

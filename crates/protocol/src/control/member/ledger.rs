@@ -133,7 +133,10 @@ struct Usage {
 /// What the driver last said of the disk.
 #[derive(Default)]
 pub struct Disk {
+    /// What may be promised.
     pub free: Option<u64>,
+    /// What may not, and keeps promises good when padding has taken some of their room.
+    pub reserve: u64,
     /// The most that could ever be free.
     pub capacity: Option<u64>,
     /// Why it cannot be written.
@@ -164,6 +167,18 @@ impl Ledger {
             Some(_) => 0,
             None => self.disk.free.unwrap_or(u64::MAX),
         }
+    }
+
+    /// What coflows that have their room can still write.
+    pub fn writable(&self) -> u64 {
+        match self.disk.fault {
+            Some(_) => 0,
+            None => self.free().saturating_add(self.disk.reserve),
+        }
+    }
+
+    pub fn unpromised(&self) -> u64 {
+        self.free().saturating_sub(self.reserved())
     }
 
     pub fn account(&self, accounts: &mut Accounts) {
@@ -389,7 +404,7 @@ impl Ledger {
                 return Err(refusal(cx, Code::OverQuota, reason, Lasts::ForNow));
             }
         }
-        let room = self.free().saturating_sub(self.reserved());
+        let room = self.unpromised();
         if self.free() == 0 {
             Err(self.no_space(cx, 0))
         } else if let room = room.saturating_sub(tables)

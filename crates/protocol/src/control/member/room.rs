@@ -40,6 +40,8 @@ pub struct Room {
     pub offered: u64,
     /// The lengths of the flows that wait for room and that their senders doubt.
     pub doubted: Sparse<BTreeMap<FlowId, u64>>,
+    /// The lengths of all the flows that wait for room after the verdict.
+    pub waiting: Sparse<BTreeMap<FlowId, u64>>,
     /// What flows would add to the verdict's sum, as their senders last said. `None` if a
     /// sender's last word was that it has no source for the flow.
     pub terms: Sparse<BTreeMap<FlowId, Option<Digest>>>,

@@ -11,9 +11,9 @@ use crate::transport::Port;
 impl Members {
     /// Takes in news of the disk.
     pub fn on_disk(&mut self, cx: &mut Context, net: &mut Port, news: impl FnOnce(&mut Disk)) {
-        let was_full = self.all.ledger.free() == 0;
+        let was_full = self.all.ledger.writable() == 0;
         news(&mut self.all.ledger.disk);
-        let free = self.all.ledger.free();
+        let free = self.all.ledger.writable();
         // The news comes often, and most coflows in a backlog have written nothing since the last.
         let concerned = |ticket: &&Ticket| {
             self.members.get(ticket).is_some_and(|member| {
@@ -36,7 +36,7 @@ impl Members {
         }
         let ledger = &self.all.ledger;
         let shortfall =
-            (ledger.reserved()).saturating_sub(ledger.free().saturating_add(MOST_IN_FLIGHT));
+            (ledger.reserved()).saturating_sub(ledger.writable().saturating_add(MOST_IN_FLIGHT));
         if shortfall == 0 {
             self.short_since = None;
         } else if *self.short_since.get_or_insert(cx.now()) + SHORTFALL_GRACE <= cx.now() {

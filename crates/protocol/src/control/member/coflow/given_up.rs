@@ -1,7 +1,7 @@
 //! Gives up on fetching a complete coflow's flow again, at both ends, until it is worth another try.
 //!
-//! That is when its sender has no source for it, or offers bytes that it cannot vouch for and that
-//! have no room. Such a flow must cost the others nothing.
+//! That is when its sender has no source for it, or it has no room and is doubted or in the way of one
+//! that fits. Such a flow must cost the others nothing.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,8 @@
 //! Room on a receiver. No flow gets credit before its whole length has room, so a coflow never
 //! stores more than it was given, and never takes what another was promised.
 //!
-//! Declared bytes get theirs at admission, and the rest when their flows are offered.
+//! Declared bytes get theirs at admission, and the rest when their flows are offered. A reservation ends
+//! with the verdict, so a flow that is fetched again asks for its room like an undeclared one.
 //!
 //! `journal/room.md` has the measurements behind its numbers.
 
@@ -91,6 +92,12 @@ impl Member {
                     true => all.insert(offered.flow, offered.bytes.unsigned_abs()),
                     false => all.remove(&offered.flow),
                 });
+            if self.is_complete() {
+                (self.room.waiting).edit(|all| match u64::try_from(offered.bytes) {
+                    Ok(length) => all.insert(offered.flow, length),
+                    Err(_) => all.remove(&offered.flow),
+                });
+            }
         }
         self.room.offered = net.offered(self.ticket).1;
     }
@@ -116,7 +123,9 @@ impl Member {
         self.note_offers(net);
         let (flows, offered) = net.offered(self.ticket);
         let doomed = self.is_doomed();
-        if doomed {
+        if self.is_complete() {
+            self.room.reserves.give_up();
+        } else if doomed {
             self.room.reserves.set_lapsed(true);
         } else if let Some(demand) = self.room.with_lapsed() {
             // Others may have taken the room, and then its flows ask for theirs as they come.
@@ -135,6 +144,10 @@ impl Member {
             true => 0,
             false => self.incoming.len() as u64 - u64::from(self.saved.flows),
         };
+        if self.is_complete() {
+            // A lost copy's room may have gone with its disk. One that can be read again needs none.
+            charge.allowed = charge.allowed.max(charge.written).min(uncovered);
+        }
         // A stand-in's flow has the room of the copy that it replaces, until it is saved.
         if self.has_given_up_flows() || (self.has_inherited() && !self.lacks_flows()) {
             charge.allowed = charge.allowed.min(uncovered);
@@ -150,15 +163,17 @@ impl Member {
         }
         self.set_charge(all, charge);
 
-        let unwritable = all.ledger.free() == 0 && offered > charge.written;
+        let unwritable = all.ledger.writable() == 0 && offered > charge.written;
         if doomed || !(wants_more || unwritable) {
             self.room.retry_at = None;
             self.room.doubted.clear();
+            self.room.waiting.clear();
         } else if self.fit_doubted(cx, all, 0).is_err() {
             self.room.retry_at = Some(cx.now() + MILLISECOND);
         } else if let Err(error) = self.find_room(cx, all, uncovered) {
             // Flows that the transport has yet to drop still count as offered.
-            let may_pass = error.retry_after_ms.is_some() || net.reopens();
+            let some_fit = self.keep_those_that_fit(cx, all, net);
+            let may_pass = some_fit || error.retry_after_ms.is_some() || net.reopens();
             self.wait_for_room(cx, all, error, may_pass);
         }
         self.store_promise(cx);
@@ -168,7 +183,7 @@ impl Member {
         if self.room.in_doubt && !self.is_doomed() {
             (self.room.waiting_since, self.room.retry_at) = (cx.now(), Some(cx.now() + RETRY));
         }
-        let allowance = match all.ledger.free() == 0 || self.room.in_doubt {
+        let allowance = match all.ledger.writable() == 0 || self.room.in_doubt {
             true => 0,
             false => self.room.charge.bytes(),
         };
@@ -227,6 +242,33 @@ impl Member {
         }
     }
 
+    /// The transport gives credit to all of a coflow's waiting flows or to none. So after the verdict, if only
+    /// some fit, this gives up on the others. While a reader waits for any, only such flows count. Returns whether some fit.
+    fn keep_those_that_fit(&mut self, cx: &Context, all: &Resources, net: &mut Port) -> bool {
+        let is_wanted = |flow| all.readers.wait_for(self.key_of(flow));
+        let waiting =
+            (self.room.waiting.iter()).filter(|it| self.incoming.get(it.0) == Some(&None));
+        let mut order =
+            Vec::from_iter(waiting.map(|(&flow, &length)| (!is_wanted(flow), length, flow)));
+        order.sort_unstable();
+        let (mut room, mut fitting) = (all.ledger.unpromised(), 0);
+        for &(is_unwanted, length, _) in &order {
+            if is_unwanted != order[0].0 || length > room || room == 0 {
+                break;
+            }
+            (room, fitting) = (room - length, fitting + 1);
+        }
+        if fitting == 0 {
+            return false;
+        }
+        for &(_, _, flow) in &order[fitting..] {
+            self.room.waiting.edit(|all| all.remove(&flow));
+            self.room.waiting_since = cx.now();
+            self.give_up_on(cx, net, flow);
+        }
+        true
+    }
+
     fn find_room(
         &mut self,
         cx: &Context,
@@ -238,7 +280,10 @@ impl Member {
         charge.allowed += more;
         // A complete coflow that is fetched again has been within its quota already.
         let tenant = Some(&*self.tenant).filter(|_| !self.is_complete());
-        all.ledger.check_size(cx, tenant, self.room.offered)?;
+        // Its flows are also of use one at a time.
+        let least = self.room.waiting.values().copied().min();
+        all.ledger
+            .check_size(cx, tenant, least.unwrap_or(self.room.offered))?;
         all.ledger
             .check_room(cx, tenant, (more, 0), Some(self.ticket))?;
         if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
@@ -248,6 +293,7 @@ impl Member {
         self.set_charge(all, charge);
         self.room.overran |= more > 0;
         self.room.doubted.clear();
+        self.room.waiting.clear();
         self.room.in_doubt |= more > 0 && !all.unowned.is_empty();
         self.room.retry_at = None;
         Ok(())
@@ -282,7 +328,7 @@ impl Member {
     pub fn check_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         self.recharge(cx, all, net);
         self.turn_away_doubted(cx, all, net);
-        let (needed, free) = (self.room.charge.reserved(), all.ledger.free());
+        let (needed, free) = (self.room.charge.reserved(), all.ledger.writable());
         let hopeless = free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT);
         let grace = || cx.now() + SHORTFALL_GRACE;
         self.room.give_up_at = (hopeless && self.lacks_flows() && !self.is_decided())
