@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its disk, and refuses to receive. Its log says why."
       - alert: TagflowDiskNearlyFull
-        expr: tagflow_disk_free_bytes < 0.1 * (tagflow_disk_free_bytes + tagflow_disk_used_bytes)
+        expr: tagflow_disk_free_bytes <= 0.1 * (tagflow_disk_free_bytes + tagflow_disk_used_bytes)
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} will soon refuse coflows for lack of space."

@@ -19,6 +19,8 @@ pub struct Options {
     pub capacity_bytes: Option<u64>,
     /// The space to leave to each file system's other users. `None` is about a tenth.
     pub keep_free_bytes: Option<u64>,
+    /// The most that flow data may take of file systems that are memory, whatever size those claim.
+    pub memory_bytes: Option<u64>,
     /// The host whose directories they must be.
     pub host: HostId,
     /// Its public keys, present and former, in a form that can be part of a file's name.
@@ -67,6 +69,7 @@ impl Default for Options {
         Self {
             capacity_bytes: None,
             keep_free_bytes: None,
+            memory_bytes: None,
             host: 0,
             keys: Vec::new(),
             remembered_keys: Vec::new(),

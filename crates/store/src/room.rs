@@ -79,12 +79,17 @@ impl Storage {
     fn offer_with(&self, volume: VolumeId, more: u64) -> u64 {
         let own = &self.volumes[volume];
         let sharing = (0..self.volumes.len()).filter(|&other| self.share_space(volume, other));
-        let held = sharing.map(|other| self.volumes[other].held_bytes.load(Relaxed));
-        own.offer(
-            &self.options,
-            own.available_bytes.load(Relaxed).saturating_add(more),
-            held.sum(),
-        )
+        let held: u64 = (sharing.map(|it| self.volumes[it].held_bytes.load(Relaxed))).sum();
+        let available = own.available_bytes.load(Relaxed).saturating_add(more);
+        let allowed = self.memory_share(volume).saturating_add(more);
+        (own.offer(&self.options, available, held)).min(allowed.saturating_sub(held))
+    }
+
+    /// The most that a volume's file system may hold. Those that are memory divide it evenly.
+    fn memory_share(&self, volume: VolumeId) -> u64 {
+        let is_memory = |it: VolumeId| self.volumes[it].in_memory.load(Relaxed);
+        let bytes = self.options.memory_bytes.filter(|_| is_memory(volume));
+        bytes.map_or(u64::MAX, |bytes| bytes / self.sum(is_memory, |_| 1).max(1))
     }
 
     fn share_space(&self, a: VolumeId, b: VolumeId) -> bool {
@@ -171,10 +176,11 @@ impl Storage {
 
     /// What would be free if the file systems were empty.
     pub fn capacity_bytes(&self) -> u64 {
-        let offer = |volume: VolumeId| {
-            let volume = &self.volumes[volume];
+        let offer = |number: VolumeId| {
+            let volume = &self.volumes[number];
             let total = Some(volume.total_bytes.load(Relaxed)).filter(|&total| total > 0);
-            volume.offer(&self.options, total.unwrap_or(u64::MAX), 0)
+            (volume.offer(&self.options, total.unwrap_or(u64::MAX), 0))
+                .min(self.memory_share(number))
         };
         let total = self.sum(|it| !self.is_leaving(it), offer);
         less_overhead(total.min(self.options.capacity_bytes.unwrap_or(u64::MAX)))

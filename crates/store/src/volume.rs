@@ -35,6 +35,7 @@ pub struct Volume {
     pub total_bytes: AtomicU64,
     /// Equal for volumes that share their space, unless it is [`UNSHARED`].
     pub file_system: AtomicU64,
+    pub in_memory: AtomicBool,
     pub held_bytes: AtomicU64,
     pub bytes_written: AtomicU64,
     /// What compactions onto it are writing, and what its other writes under way will add.
@@ -75,6 +76,7 @@ impl Volume {
             available_bytes: 0.into(),
             total_bytes: 0.into(),
             file_system: UNSHARED.into(),
+            in_memory: false.into(),
             held_bytes: 0.into(),
             bytes_written: 0.into(),
             moving_bytes: 0.into(),
@@ -118,6 +120,7 @@ impl Volume {
         }
         let file_system = self.disk.file_system().unwrap_or(UNSHARED);
         self.file_system.store(file_system, Relaxed);
+        self.in_memory.store(self.disk.is_memory(), Relaxed);
     }
 
     pub fn measure_free(&self) {

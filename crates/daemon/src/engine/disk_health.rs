@@ -3,6 +3,7 @@
 //! The store tries a failed write again for as long as it takes. A host that only did that would be
 //! neither silent nor of any use, so its coflows would never end.
 
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tagflow_protocol::control::Plane;
 use tagflow_protocol::request::{Code, Error, Response};
 use tagflow_protocol::{HostId, Nanos, SECOND};
@@ -11,6 +12,9 @@ use tagflow_store::{Doubt, Store};
 use super::RETRY_MS;
 
 const LOOK_PERIOD: Nanos = SECOND;
+
+/// What the daemon itself takes at its default limits.
+const OWN_MEMORY_BYTES: u64 = 1_280 << 20;
 
 #[derive(Default)]
 pub struct DiskHealth {
@@ -113,4 +117,13 @@ pub fn doubt_loss(
         return Response::Error(error.retry_after(RETRY_MS));
     }
     response
+}
+
+/// What a store on tmpfs may hold. Its pages count against the daemon's control group, and cannot be evicted.
+pub fn memory_for_flows() -> Option<u64> {
+    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    let nothing = ProcessRefreshKind::nothing().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);
+    let limit = system.process(pid)?.cgroup_limits()?.total_memory;
+    Some(limit - OWN_MEMORY_BYTES.min(limit / 2))
 }
