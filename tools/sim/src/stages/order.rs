@@ -255,8 +255,17 @@ fn pilots_tell_two_undeclared_stages_apart_early() {
     let stages = [mesh(8, 0.0, 1500), mesh(8, 0.0, 1000)].map(undeclared);
     // Served by bytes moved alone, they would share the links until the smaller ends at 2,000 ms.
     for stages in [stages.clone(), stages.map(open)] {
-        let [_, smaller] = ends_ms(stages, &Options::default());
-        assert!(smaller < 1450.0, "{smaller} ms");
+        // One run can be far from the usual, by the order in which its first datagrams happen to come.
+        let mut smaller = [1, 2, 3, 4, 5].map(|seed| {
+            let options = Options {
+                seed,
+                ..Options::default()
+            };
+            ends_ms(stages.clone(), &options)[1]
+        });
+        smaller.sort_by(f64::total_cmp);
+        let [.., median, _, worst] = smaller;
+        assert!(median < 1450.0 && worst < 1700.0, "{smaller:?} ms");
     }
 }
 

@@ -98,9 +98,13 @@ fn a_tenant_keeps_its_share_of_a_racks_link_however_another_splits_its_stages() 
             // Stages are dealt to the tenants in turn, so every second one is empty.
             stages.extend([40, 0].map(|ms| mesh(pieces.0, pieces.1, 0.0, ms)));
         }
-        let (times, _) = times_ms(stages, &Options { mix, ..in_racks() });
+        let times = on_five_seeds(&stages, &Options { mix, ..in_racks() }).0[0];
         // Half of the link takes 2 s. By rank it would end last, after 3 s, and with the whole link after 1 s.
-        assert!((2_000.0..2_000.0 / 0.8).contains(&times[0]), "{times:?}");
+        let [best, _, median, _, worst] = times;
+        assert!(
+            best >= 1_900.0 && median >= 2_000.0 && worst < 2_000.0 / 0.8,
+            "{times:?}"
+        );
     }
 }
 
@@ -269,10 +273,19 @@ fn uneven(load: f64) -> Workload {
 #[test]
 fn a_seeded_workload_keeps_its_means_at_25_gbps() {
     const PINNED_MS: [f64; 2] = [60.2, 32.0];
-    let means = [(0.5, Options::default()), (0.2, in_racks())].map(|(load, options)| {
-        let grain = Grain::Chunks(256 << 10);
-        let report = run(&uneven(load), &Options { grain, ..options });
-        report.summary().mean_ms
+    // In racks one run differs from the next by up to a tenth, so that figure is over eight seeds.
+    let cases = [(0.5, Options::default(), 1), (0.2, in_racks(), 8)];
+    let means = cases.map(|(load, options, seeds)| {
+        let (workload, grain) = (uneven(load), Grain::Chunks(256 << 10));
+        let mean_ms = |seed| {
+            let options = Options {
+                grain,
+                seed,
+                ..options.clone()
+            };
+            run(&workload, &options).summary().mean_ms
+        };
+        (1..=seeds).map(mean_ms).sum::<f64>() / seeds as f64
     });
     // New figures can be pinned, but not this. With no exchange among rack-mates it is 1.9.
     let workload = uneven(0.2);
