@@ -15,4 +15,4 @@ To walk each segment's headers would have been exact, but could add minutes to a
 A search for headers could find the other frames, but would let a flow's own bytes pass for one, and so for another tenant's flow.
 To wait or to refuse the start would not help either: no disk can return with those names, the bytes are kept already, and the host's other flows could not be read meanwhile. This is from reading the code, and nothing was built.
 
-**Tests.** `old_holes_hide_flows.py`, and `what_lies_behind_an_old_hole_is_moved_at_the_upgrade_and_then_needs_no_journal`. `old_holes_hide_flows_at_upgrade.py` is expected to fail.
+**Tests.** `old_holes_hide_flows.py`, and `what_lies_behind_an_old_hole_is_moved_at_the_upgrade_and_then_needs_no_journal`. `old_holes_hide_flows_at_upgrade.py` has the [safe default](../old-disks.md) for a journal that is lost first.
