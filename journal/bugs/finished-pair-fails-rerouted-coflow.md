@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The new steward can get the dead sender's tally of stamps only from its receivers, and a receipt has none by sender. `stamps_agree` excuses a silent sender only if no source was opened twice or moved.
 
-**Still open.** With one tally missing, the sums cannot show that the other sender's receivers all have one version. To widen the excuse could give a wrong `complete`. A fix needs tallies by sender in the receipts, or each sender's in the log.
+**Why it stayed open.** With one tally missing, the sums cannot show that the other sender's receivers all have one version. To widen the excuse could give a wrong `complete`. A fix needs tallies by sender in the receipts, or each sender's in the log.
 
-**Test.** `finished_pair_fails_rerouted_coflow.py`, which is expected to fail.
+**Fix.** The verdict [compares digests](../digests-not-openings.md), and no tallies.
+
+**Test.** `finished_pair_fails_rerouted_coflow.py`.

@@ -37,3 +37,5 @@ not used if its receivers have spoken for another opening, and the tallies and s
 `another_receiver_may_restart_beside_it` passes, and `another_receiver_may_lose_a_flow_beside_it` is expected to fail.
 
 **Tests.** `finished_receiver_fails_coflow_after_takeover.py`, and `receipts.rs` in the protocol's tests, where `a_sender_may_restart_beside_it` is expected to fail.
+
+**Later.** [Comparing digests](../digests-not-openings.md) ended the first and the last case that were left, and their tests pass.

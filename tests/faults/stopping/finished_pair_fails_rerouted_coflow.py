@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A host that has no work left fails nothing.
 
 An open coflow has two flows, 0 to 1 and 2 to 3. The second is rerouted to sender 4, or with --restart its
 sender is restarted. Both are saved, and the register has had 4 s to note that. Then hosts 0, the steward, and 1
-die, and the coflow is sealed. It fails with `host_lost`. With --control the second flow is left alone, and it completes.
+die, and the coflow is sealed. It must complete. With --control the second flow is left alone.
 """
 
 import os

@@ -1,50 +1,50 @@
-//! What a finished member has told its steward, as the log keeps it for the next one.
+//! What members have told their steward, as the log keeps it for the next one.
 
 use minicbor::{Decode, Encode};
 
-use super::sums::Summands;
-use super::tally::Tally;
-use crate::{Digest, FlowId, HostId};
+use super::sums::{SourceSum, Summands};
+use crate::{Digest, HostId};
 
-pub type Row = (FlowId, Digest);
-
-/// The part of a report that a verdict needs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+/// What a verdict needs to know of a receiver that has saved all its flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Finish {
+    /// The position in the log just past the last reroute that gave it flows or took some. With
+    /// `flows`, that says which flows these are.
     #[n(0)]
-    pub routed: u32,
+    pub moved: u32,
     #[n(1)]
-    pub saved: Tally,
+    pub flows: u32,
     #[n(2)]
-    pub opened: Tally,
-    #[n(3)]
     pub content: Digest,
-    #[n(4)]
-    pub reopened: bool,
-    #[n(5)]
+    /// See [`Report::revised`](super::message::Report::revised).
+    #[n(3)]
     pub revised: bool,
-    #[n(6)]
+    #[n(4)]
     pub bytes: u64,
 }
 
-impl Finish {
-    /// Its sum, if the host had had each flow in one version.
-    pub fn unrevised(&self) -> Option<Digest> {
-        (!self.revised).then_some(self.content)
-    }
-}
-
 #[derive(Clone, Debug, Encode, Decode)]
-pub struct Receipt {
+#[cbor(flat)]
+pub enum Receipt {
+    /// A receiver has finished. Its summands are those of all the `Summands` receipts before this one.
     #[n(0)]
-    pub host: HostId,
-    /// With no flows, it only takes back the host's last.
+    Finished(#[n(0)] HostId, #[n(1)] Finish),
+    /// Its last `Finished` no longer holds, and its list of summands goes on with these.
     #[n(1)]
-    pub finish: Finish,
-    /// Those since its last receipt, or else from the first.
+    Summands(#[n(0)] HostId, #[n(1)] Summands),
+    /// Its last `Finished` no longer holds.
     #[n(2)]
-    pub summands: Summands,
+    TakenBack(#[n(0)] HostId),
+    /// The sums of wide sources at their first openings.
+    #[n(3)]
+    Firsts(#[n(0)] Vec<SourceSum>),
 }
 
-/// How many rows a receipt counts for beside its summands, in the pacing of notes.
-pub const HEAD_ROWS: usize = 4;
+/// The sum that a sender found when it opened a source again, or in another's place.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Reopening {
+    #[n(0)]
+    pub sender: HostId,
+    #[n(1)]
+    pub sum: SourceSum,
+}

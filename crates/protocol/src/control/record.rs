@@ -13,9 +13,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::config::MAX_BATCH_BYTES;
 use super::packed::Packed;
 use super::positional;
-use super::receipt::Receipt;
-use super::sums::{SourceSum, SourceSums};
-use super::tally::{ContentSum, Tally};
+use super::receipt::{Receipt, Reopening};
+use super::sums::{ContentSum, SourceSum, SourceSums};
 use crate::codec::{self, LaterFields, Owned};
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
@@ -28,7 +27,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 24;
+const RECORD_FIELDS: usize = 25;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -135,6 +134,10 @@ pub struct Record {
     /// In order, the senders that must check files which several of their sources name before it completes.
     #[n(23)]
     pub debtors: Vec<HostId>,
+    /// The batches before this position are from a release that did not note [reopenings](Reopening),
+    /// so any of their sources may have been sent in several versions.
+    #[n(24)]
+    pub unnoted_below: u32,
     #[cbor(skip)]
     pub later: LaterFields,
 }
@@ -292,12 +295,12 @@ impl Tip {
 const REROUTE: u64 = 1 << 32;
 /// The same for a page of [`SourceSums`].
 const SUMS: u64 = 2 << 32;
-/// The same for the kinds of notes: readings, senders' tallies and [receipts](super::receipt).
+/// The same for the kinds of notes: readings, reopenings and [receipts](super::receipt).
 const READINGS: u64 = 3 << 32;
-const TALLIES: u64 = 4 << 32;
+const REOPENINGS: u64 = 4 << 32;
 const RECEIPTS: u64 = 5 << 32;
 
-/// A flow that was read before the verdict, with its [`content_term`](super::tally::content_term).
+/// A flow that was read before the verdict, with its [`content_term`](super::sums::content_term).
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
 
@@ -331,8 +334,8 @@ impl Entry {
         Self::of_page(READINGS, number, &page)
     }
 
-    pub fn pack_tallies(number: u32, tallies: &[(HostId, Tally)]) -> Self {
-        Self::of_page(TALLIES, number, &tallies)
+    pub fn pack_reopenings(number: u32, page: &[Reopening]) -> Self {
+        Self::of_page(REOPENINGS, number, &page)
     }
 
     pub fn pack_receipts(number: u32, receipts: &[Receipt]) -> Self {
@@ -343,8 +346,8 @@ impl Entry {
         self.page(READINGS)
     }
 
-    pub fn unpack_tallies(&self) -> Option<Vec<(HostId, Tally)>> {
-        self.page(TALLIES)
+    pub fn unpack_reopenings(&self) -> Option<Vec<Reopening>> {
+        self.page(REOPENINGS)
     }
 
     pub fn unpack_receipts(&self) -> Option<Vec<Receipt>> {
@@ -406,7 +409,7 @@ impl Entry {
     }
 
     pub fn is_readings(&self) -> bool {
-        (READINGS..TALLIES).contains(&self.key)
+        (READINGS..REOPENINGS).contains(&self.key)
     }
 
     /// Whether it only records something, and gives no member work.
@@ -490,7 +493,7 @@ impl Log {
     }
 
     pub fn has_pages_of_readings(&self, count: usize) -> bool {
-        self.later.range(READINGS..TALLIES).take(count).count() == count
+        self.later.range(READINGS..REOPENINGS).take(count).count() == count
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {

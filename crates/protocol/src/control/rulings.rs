@@ -43,7 +43,6 @@ impl Record {
             verdict: self.verdict.clone()?,
             content: at.ok().map(|at| self.contents[at].1),
             revised: self.revised.map(|any| any && concerns_host()),
-            firsts_stand: false,
         })
     }
 }

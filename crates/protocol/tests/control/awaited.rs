@@ -291,17 +291,19 @@ fn a_receiver_whose_fault_a_reroute_explains_has_its_reservation_again() {
     cluster.ok(0, id, Call::Add { number: 1, batch });
     let reserved = |cluster: &Cluster| cluster.hosts[&3].stats().bytes_reserved;
     assert_eq!(reserved(&cluster), FLOW_BYTES);
-    // Its sender comes back with other bytes, and nobody hears it say so.
-    cluster.files.insert("data-1".into(), Some(9));
+    // A stand-in has other bytes than were read there, and nobody hears it say so.
+    cluster.call(3, id, locate(0, 0));
+    cluster.files.insert("rerun".into(), Some(9));
     let others = (0..8).filter(|&to| to != 3).map(|to| (3, to));
-    cluster.network.cuts.extend(others.chain([(1, 4)]));
-    cluster.replace(1);
+    cluster.network.cuts.extend(others.chain([(6, 4)]));
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
     cluster.sleep(10 * SECOND);
     for capacity in [0, 1 << 30] {
         cluster.on(3, |host, now| host.handle_free_space(now, capacity));
     }
     assert_eq!(reserved(&cluster), 0);
-    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.files.insert("rerun".into(), Some(0));
+    cluster.ok(5, id, rerun(1, 0, 6, 2));
     cluster.network.cuts.clear();
     cluster.sleep(10 * SECOND);
     assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);

@@ -157,8 +157,8 @@ fn a_later_batch_that_finds_a_file_changed_has_the_delivered_flows_checked() {
 }
 
 #[test]
-fn a_check_that_a_receiver_forgot_is_made_again() {
-    for (has_old_disk, checks) in [(false, 1), (true, 2)] {
+fn a_check_that_a_receiver_forgot_is_not_made_again() {
+    for has_old_disk in [false, true] {
         let (mut cluster, id) = half_sent();
         let backup = cluster.disks[&2].clone();
         cluster.boot(1);
@@ -168,10 +168,7 @@ fn a_check_that_a_receiver_forgot_is_made_again() {
         }
         cluster.boot(2);
         cluster.sleep(10 * SECOND);
-        assert_eq!(
-            (outcome(&mut cluster, id), cluster.checks),
-            (Ok(()), checks)
-        );
+        assert_eq!((outcome(&mut cluster, id), cluster.checks), (Ok(()), 1));
     }
 }
 
@@ -285,29 +282,24 @@ fn so_does_one_that_has_just_started_and_is_sent_its_share_twice() {
     }
 }
 
-/// The sender's offers are held up, so the pauses between checks grow. Then the receiver forgets one.
+/// The stand-in's offers are held up, so the pauses between checks grow. Then the receiver forgets one.
 #[test]
 fn a_restart_ends_the_long_pause_between_checks() {
-    let mut cluster = Cluster::new(6);
+    let mut cluster = Cluster::new(8);
     let id = crate::reroutes::saved_and_open(&mut cluster);
-    cluster.network.cuts.insert((1, 3));
-    cluster.boot(1);
+    let backup = cluster.disks[&3].clone();
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.network.cuts.insert((6, 4));
+    cluster.ok(0, id, crate::reroutes::rerun(0, 0, 1, 6));
     cluster.sleep(6 * SECOND);
     cluster.ok(0, id, Call::Seal);
     cluster.sleep(34 * SECOND);
     cluster.network.cuts.clear();
-    let fingerprint = |cluster: &Cluster| {
-        let mut records = cluster.disks[&1].records.iter();
-        records.find(|it| it.0[1] == 7).map(|it| it.1.clone())
-    };
-    // The sender stores it anew when its offers have been acknowledged.
-    let (before, until) = (fingerprint(&cluster), cluster.now + 10 * SECOND);
-    while fingerprint(&cluster) == before {
-        assert!(cluster.step(until));
-    }
+    cluster.disks.insert(3, backup);
     cluster.boot(3);
     let (start, checks) = (cluster.now, cluster.checks);
     assert_eq!(outcome(&mut cluster, id), Ok(()));
     assert!(cluster.checks > checks);
     assert!(cluster.now - start < 8 * SECOND, "{}", cluster.now - start);
+    assert_eq!(crate::readings::read(&mut cluster, 3, id), Ok(9));
 }

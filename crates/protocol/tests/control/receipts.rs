@@ -80,59 +80,96 @@ fn it_is_taken_back_when_the_host_loses_its_flows() {
     assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
 }
 
-/// The receiver takes a second version of flow 0, and all who know of that go before the next receipt.
+/// Host 3's receipt has version 0 of a source with so many flows, and of one flow from host 2. It then
+/// saves a stand-in's version 9, and all who know of that go before the next receipt.
+fn with_stale_receipt(width: usize, reads_early: bool) -> (Cluster, CoflowId) {
+    let mut cluster = Cluster::new(10);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, &[1], &vec![3; width]);
+    add(&mut cluster, id, 1, &[2], &[3]);
+    cluster.sleep(5 * SECOND);
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.sleep(100 * MILLISECOND);
+    if reads_early {
+        assert_eq!(read(&mut cluster, 3, id), Ok(9));
+    }
+    assert!(copies(&cluster).contains(&(0, 3, 9)));
+    cut_off(&mut cluster, 3);
+    cluster.boot(0);
+    (cluster, id)
+}
+
+#[test]
+fn it_does_not_stand_for_another_version_than_the_last_opening_had() {
+    for (width, stand_in_dies) in [(1, false), (1, true), (40, false), (40, true)] {
+        let (mut cluster, id) = with_stale_receipt(width, false);
+        stand_in_dies.then(|| cluster.kill(6));
+        assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
+    }
+}
+
+/// A second stand-in has version 0 again, so the sums agree with the receipt.
 #[test]
 fn no_reader_gets_other_bytes_than_a_verdict_that_rests_on_one() {
-    for reads_early in [true, false] {
-        let mut cluster = Cluster::new(10);
-        let id = cluster.id();
-        cluster.ok(0, id, open());
-        add(&mut cluster, id, 0, &[3], &[3]);
-        cluster.sleep(5 * SECOND);
-        cluster.files.insert("data-3".into(), Some(9));
-        cluster.replace(3);
-        cluster.ok(3, id, Call::Status);
-        let early = reads_early.then(|| read(&mut cluster, 3, id));
-        cluster.sleep(100 * MILLISECOND);
-        assert_eq!(copies(&cluster), [(0, 3, 9)]);
-        cut_off(&mut cluster, 3);
-        cluster.boot(0);
+    for (width, reads_early) in [(1, true), (1, false), (40, true), (40, false)] {
+        let (mut cluster, id) = with_stale_receipt(width, reads_early);
+        cluster.files.insert("rerun".into(), Some(0));
+        cluster.ok(5, id, rerun(1, 0, 6, 7));
         let verdict = seal(&mut cluster, id);
+        cluster.files.insert("rerun".into(), None);
         cluster.network.cuts.clear();
         cluster.sleep(20 * SECOND);
         let expected = match reads_early {
-            true => (Some(Ok(9)), Err(Code::HostLost), Ok(9)),
-            false => (None, Ok(()), Err(Code::DataLost)),
+            true => (Err(Code::HostLost), Ok(9)),
+            false => (Ok(()), Err(Code::DataLost)),
         };
-        assert_eq!((early, verdict, read(&mut cluster, 3, id)), expected);
+        assert_eq!((verdict, read(&mut cluster, 3, id)), expected);
     }
 }
 
 /// It lacks another flow, so it cannot compare its sum with the verdict's.
 #[test]
-fn nor_does_one_at_a_host_that_was_only_cut_off() {
-    let mut cluster = Cluster::new(10);
-    let id = cluster.id();
-    cluster.ok(0, id, open());
-    add(&mut cluster, id, 0, &[3, 2], &[3]);
-    cluster.sleep(5 * SECOND);
-    cluster.files.insert("data-3".into(), Some(9));
-    cluster.kill(2);
-    cluster.replace(3);
-    while copies(&cluster).is_empty() {
-        cluster.sleep(MILLISECOND);
+fn nor_does_one_at_a_host_that_returns_with_only_some_flows() {
+    for width in [1, 40] {
+        let (mut cluster, id) = with_stale_receipt(width, false);
+        cluster.files.insert("rerun".into(), Some(0));
+        cluster.ok(5, id, rerun(1, 0, 6, 7));
+        assert_eq!(seal(&mut cluster, id), Ok(()));
+        cluster.files.insert("rerun".into(), None);
+        cluster.kill(2);
+        let flows = &mut cluster.disks.get_mut(&3).unwrap().flows;
+        flows.retain(|key, _| key.with_copy(0).flow.batch == 0);
+        cluster.network.cuts.clear();
+        cluster.boot(3);
+        assert!(read(&mut cluster, 3, id).is_err());
     }
-    assert_eq!(copies(&cluster), [(0, 3, 9)]);
-    cut_off(&mut cluster, 3);
-    cluster.boot(0);
-    assert_eq!(seal(&mut cluster, id), Ok(()));
-    cluster.network.cuts.clear();
-    cluster.sleep(20 * SECOND);
-    assert_eq!(read(&mut cluster, 3, id), Err(Code::HostLost));
 }
 
 #[test]
-fn it_also_stands_for_summands_that_are_asked_for_again() {
+fn it_tells_a_sender_that_has_lost_its_disk_what_its_source_was() {
+    for (width, version) in [(1, 0), (1, 9), (40, 0), (40, 9)] {
+        let mut cluster = Cluster::new(10);
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        add(&mut cluster, id, 0, &[3], &vec![3; width]);
+        cluster.sleep(5 * SECOND);
+        cluster.files.insert("data-3".into(), Some(version));
+        if version == 0 {
+            // With no sum, it would wait for this writer.
+            cluster.written.insert("data-3".into(), MILLISECOND);
+        }
+        cluster.boot(0);
+        cluster.replace(3);
+        let expected = (version == 0).then_some(()).ok_or(Code::SourceChanged);
+        assert_eq!(seal(&mut cluster, id), expected);
+        assert!(copies(&cluster).iter().all(|copy| copy.2 == 0));
+    }
+}
+
+#[test]
+fn it_outlasts_a_reroute_of_other_flows() {
     for steward_restarts in [false, true] {
         let mut cluster = Cluster::new(8);
         let id = cluster.id();
@@ -190,7 +227,7 @@ fn it_is_looked_at_while_batches_keep_coming() {
 }
 
 #[test]
-fn summands_that_a_restart_has_put_out_of_step_are_mended_before_the_others_finish() {
+fn a_receiver_that_has_restarted_may_finish_and_die_before_the_others() {
     for is_sealed in [false, true] {
         let mut cluster = Cluster::new(9);
         let id = saved_and_open(&mut cluster);
@@ -260,31 +297,29 @@ fn so_it_does_if_a_source_was_checked_and_the_disk_is_from_before() {
     assert_eq!(read(&mut cluster, 3, id), Ok(0));
 }
 
-/// The receipt has one version, and the disk that returns has most flows of the other.
+/// The receipt has the second version, and the disk that returns has most flows of the first.
 #[test]
 fn a_wide_shuffles_other_version_is_not_served() {
-    for receipt_has_second in [false, true] {
-        let mut cluster = Cluster::new(10);
-        let id = cluster.id();
-        cluster.ok(0, id, open());
-        add(&mut cluster, id, 0, &[3], &[3; 40]);
-        cluster.sleep(5 * SECOND);
-        let first = cluster.disks[&3].clone();
-        cluster.files.insert("data-3".into(), Some(9));
-        cluster.replace(3);
-        while copies(&cluster).len() < 40 {
-            cluster.sleep(MILLISECOND);
-        }
-        cluster.sleep(if receipt_has_second { 20_000 } else { 100 } * MILLISECOND);
-        cluster.kill(3);
-        cluster.boot(0);
-        assert_eq!(seal(&mut cluster, id), Ok(()));
-        cluster.files.insert("data-3".into(), None);
-        receipt_has_second.then(|| cluster.disks.insert(3, first));
-        cluster.disks.get_mut(&3).unwrap().flows.pop_last();
-        cluster.boot(3);
-        assert_eq!(read(&mut cluster, 3, id), Err(Code::DataLost));
-    }
+    let mut cluster = Cluster::new(10);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, &[3], &[3; 40]);
+    // No receipt has the first yet.
+    cluster.sleep(SECOND / 2);
+    let first = cluster.disks[&3].clone();
+    cluster.files.insert("data-3".into(), Some(9));
+    cluster.boot(0);
+    cluster.replace(3);
+    cluster.sleep(20 * SECOND);
+    assert_eq!(copies(&cluster)[0], (0, 3, 9));
+    cluster.kill(3);
+    cluster.boot(0);
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+    cluster.files.insert("data-3".into(), None);
+    cluster.disks.insert(3, first);
+    cluster.disks.get_mut(&3).unwrap().flows.pop_last();
+    cluster.boot(3);
+    assert_eq!(read(&mut cluster, 3, id), Err(Code::DataLost));
 }
 
 #[test]
@@ -297,7 +332,6 @@ fn a_wide_shuffles_sender_may_die_beside_it() {
 }
 
 #[test]
-#[should_panic(expected = "HostLost")] // Expected to fail
 fn a_wide_shuffle_may_have_been_read_there() {
     let (mut cluster, id) =
         after_a_wide_shuffle(|cluster, id| assert!(read(cluster, 3, id).is_ok()));
@@ -305,7 +339,6 @@ fn a_wide_shuffle_may_have_been_read_there() {
 }
 
 #[test]
-#[should_panic(expected = "HostLost")] // Expected to fail
 fn a_sender_may_restart_beside_it() {
     let mut cluster = Cluster::new(8);
     let id = saved_and_open(&mut cluster);
@@ -326,12 +359,11 @@ fn a_senders_receipt_does_not_stand_for_another_version() {
     add(&mut cluster, id, 0, &[1], &receivers);
     cluster.sleep(5 * SECOND);
     cluster.kill(3);
-    cluster.files.insert("data-1".into(), Some(9));
-    [1, 4].into_iter().for_each(|host| cluster.replace(host));
-    while !copies(&cluster).contains(&(0, 4, 9)) {
-        cluster.sleep(MILLISECOND);
-    }
-    cluster.kill(1);
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.sleep(100 * MILLISECOND);
+    assert!(copies(&cluster).contains(&(0, 4, 9)));
+    cluster.kill(6);
     cluster.boot(0);
     assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
 }
@@ -354,7 +386,52 @@ fn another_receiver_may_restart_beside_it() {
 }
 
 #[test]
-#[should_panic(expected = "HostLost")] // Expected to fail
 fn another_receiver_may_lose_a_flow_beside_it() {
     assert_eq!(restart_beside_it(true), Ok(()));
+}
+
+/// Whatever opens host 1's source again, and whichever other finished hosts die.
+#[test]
+fn a_finished_receiver_fails_nothing_however_long_the_coflow_stays_open() {
+    let reopenings: [fn(&mut Cluster, CoflowId); 4] = [
+        |cluster, _| cluster.boot(1),
+        |cluster, _| cluster.replace(4),
+        |cluster, id| _ = cluster.ok(5, id, reroute(0, &[], &[(4, 6)])),
+        |cluster, id| _ = cluster.ok(5, id, rerun(0, 0, 1, 6)),
+    ];
+    for (kind, reopen) in reopenings.into_iter().enumerate() {
+        for (width, others_die) in [(2, false), (2, true), (40, false), (40, true)] {
+            let mut cluster = Cluster::new(10);
+            let id = cluster.id();
+            cluster.ok(0, id, open());
+            add(&mut cluster, id, 0, &[1], &[3, 4].repeat(width / 2));
+            add(&mut cluster, id, 1, &[2], &[3]);
+            cluster.sleep(5 * SECOND);
+            cluster.kill(3);
+            reopen(&mut cluster, id);
+            cluster.sleep(20 * SECOND);
+            if others_die {
+                cluster.kill(2);
+                cluster.boot(0);
+            }
+            cluster.sleep(200 * SECOND);
+            let case = format!("reopening {kind}, {width} flows, {others_die}");
+            assert_eq!(cluster.ok(5, id, Call::Status).holdups, [], "{case}");
+            assert_eq!(seal(&mut cluster, id), Ok(()), "{case}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_if_nobody_has_had_its_wide_sources_sum() {
+    let mut cluster = Cluster::new(8);
+    let id = cluster.id();
+    cluster.digests_need_a_read = true;
+    cluster.ok(0, id, open());
+    add(&mut cluster, id, 0, &[1], &[3, 4].repeat(20));
+    cluster.sleep(5 * SECOND);
+    cluster.kill(3);
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+    cluster.replace(3);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
 }

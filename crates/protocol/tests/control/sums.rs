@@ -28,8 +28,8 @@ fn after_the_verdict_a_source_is_served_only_if_its_bytes_are_the_same() {
     }
 }
 
-/// Both ends lose their disks before the verdict, and the flow is then saved in version 1. Also
-/// gives their disks from the time of version 0.
+/// Both ends lose their disks, and the steward restarts before there is a receipt. The flow is then saved
+/// in version 1. Also gives their disks from the time of version 0.
 fn sent_in_two_versions() -> (Cluster, CoflowId, [Disk; 2]) {
     let mut cluster = Cluster::new(8);
     let id = cluster.id();
@@ -42,11 +42,12 @@ fn sent_in_two_versions() -> (Cluster, CoflowId, [Disk; 2]) {
             batch: shuffle(&[1], &[2]),
         },
     );
-    cluster.sleep(SECOND);
+    cluster.sleep(SECOND / 2);
     let disks = [1, 2].map(|host| cluster.disks[&host].clone());
     rewrite(&mut cluster, 1, 1);
     cluster.kill(1);
     cluster.kill(2);
+    cluster.boot(0);
     cluster.replace(1);
     cluster.replace(2);
     assert!(matches!(
@@ -128,9 +129,9 @@ fn a_source_that_changes_after_it_was_proven_is_not_fetched_for_ever() {
     );
 }
 
-/// With host 2 silent, the new steward cannot compare host 1's new tally with the receiver's.
+/// The receiver never hears host 1's new offer, and host 2 is silent.
 #[test]
-fn a_source_that_changed_just_before_a_verdict_without_one_sender_proves_nothing() {
+fn a_source_that_changed_just_before_a_verdict_without_one_sender_fails_the_coflow() {
     let mut cluster = Cluster::new(8);
     let (id, batch) = (cluster.id(), shuffle(&[1, 2], &[3]));
     cluster.ok(0, id, open());
@@ -142,12 +143,10 @@ fn a_source_that_changed_just_before_a_verdict_without_one_sender_proves_nothing
     cluster.replace(1);
     cluster.boot(0);
     cluster.ok(5, id, Call::Seal);
-    let verdict = cluster.ok(5, id, Call::Wait).verdict;
-    assert_eq!(verdict, Some(Verdict::Complete));
-    cluster.network.cuts.clear();
-    cluster.boot(2);
-    cluster.replace(3);
-    assert_eq!(cluster.refusal(3, id, locate(0, 0)).code, Code::DataLost);
+    assert_eq!(
+        crate::reroutes::fails(&mut cluster, id),
+        Code::SourceChanged
+    );
 }
 
 #[test]

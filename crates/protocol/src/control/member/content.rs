@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::control::message::Decision;
-use crate::control::tally::{ContentSum, content_term};
+use crate::control::sums::{ContentSum, content_term};
 use crate::io::FlowCopy;
 use crate::request::Error;
 use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Nanos, Stamp};
@@ -26,8 +26,6 @@ pub struct Content {
     pub reopened: bool,
     /// Whether any receiver may have had a flow in two versions, if the verdict says.
     pub revised: Option<bool>,
-    /// If so, that is true of no copy from its source's first opening.
-    firsts_stand: bool,
     /// Few coflows ever have any.
     pub doubts: Option<Box<Doubts>>,
 }
@@ -102,7 +100,6 @@ impl Content {
     /// Takes what a complete coflow's verdict says of this host's flows.
     pub fn hear(&mut self, decision: &Decision) {
         (self.recorded, self.revised) = (decision.content, decision.revised);
-        self.firsts_stand = decision.firsts_stand;
     }
 
     pub fn add(&mut self, flow: FlowId, copy: FlowCopy) {
@@ -128,8 +125,8 @@ impl Content {
     }
 
     /// Whether a copy that is found on a disk may be of another version than the verdict's.
-    pub fn may_differ(&self, copy: FlowCopy) -> bool {
-        self.revised == Some(true) && !(self.firsts_stand && copy.meta.stamp.is_first())
+    pub fn may_differ(&self) -> bool {
+        self.revised == Some(true)
     }
 
     pub fn withholds(&self, flow: FlowId) -> bool {

@@ -245,7 +245,7 @@ impl Members {
         member.store_proofs(cx, &mut self.all);
         member.tell_digesting(cx);
         member.tell_debt(cx);
-        member.tell_summands(cx);
+        member.tell_sums(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
@@ -555,9 +555,15 @@ impl Members {
     }
 
     /// Returns the coflow's ID, if it has readings to record.
-    pub fn start_readings(&mut self, cx: &Context, ticket: Ticket) -> Option<(CoflowId, Readings)> {
-        let member = self.members.get_mut(&ticket)?;
-        Some((member.id, member.start_readings(cx, &self.all)?))
+    pub fn start_readings(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        ticket: Ticket,
+    ) -> Option<(CoflowId, Readings)> {
+        self.with(cx, net, ticket, |member, cx, all, _| {
+            Some((member.id, member.start_readings(cx, all)?))
+        })?
     }
 
     pub fn end_readings(

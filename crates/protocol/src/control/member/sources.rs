@@ -13,7 +13,6 @@ use crate::control::disk::{self, Key};
 use crate::control::message::{Debt, Digesting};
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
-use crate::control::tally::Tally;
 use crate::io::{FileState, Footing, SourceInfo};
 use crate::on_demand::{Blank, OnDemand};
 use crate::request::{Code, Error};
@@ -43,6 +42,8 @@ struct Own {
     /// Fingerprints and footings found on disk, of sources that the steward has yet to name.
     stored: Sparse<BTreeMap<FlowId, Fingerprint>>,
     footings: Sparse<BTreeMap<FlowId, Footing>>,
+    /// The sums in the share that is being taken on.
+    expected: Sparse<BTreeMap<FlowId, Digest>>,
     /// Sources being checked, each after the length of log that came before it.
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
@@ -50,12 +51,10 @@ struct Own {
     witness: Option<Box<Witness>>,
     intake: Intake,
     flows: u32,
-    opened: Tally,
+    opened: u32,
     /// How many have flows to send, and how many the driver is opening for a second time.
     busy: u32,
     reopening: u32,
-    /// How many owe the steward a sum that they do not know yet.
-    unsummed: u32,
     /// Until the verdict.
     shared: SharedFiles,
     /// Sources that may have been written to, and when to open them again.
@@ -94,10 +93,46 @@ impl Sources {
         cx.store(key, &footing);
     }
 
-    pub fn complete(&mut self) {
+    pub fn complete(&mut self, cx: &mut Context, (net, tokens): Links) {
         self.phase = Phase::Complete;
         if let Some(own) = self.own.made() {
             own.shared = SharedFiles::default();
+        }
+        // The log takes no more sums, and a receiver that lacks a flow will ask for it.
+        for (first, _) in self.unnoted_sums() {
+            self.with(first, |source| source.close(cx, tokens, net));
+        }
+    }
+
+    /// Takes the sums that the steward knows, for the sources that are added next.
+    pub fn expect(&mut self, sums: Vec<SourceSum>) {
+        if !sums.is_empty() || !self.own.expected.is_empty() {
+            (self.own.expected).edit(|all| *all = sums.into_iter().collect());
+        }
+    }
+
+    fn unnoted_sums(&self) -> Vec<SourceSum> {
+        let sources = self.own.sources.iter();
+        Vec::from_iter(sources.filter_map(|(&first, it)| Some((first, it.unnoted_sum()?))))
+    }
+
+    /// Offers the flows of the later openings whose sums the log now has.
+    pub fn offer_noted(&mut self, cx: &Context, net: &mut Port, sums: Vec<SourceSum>) {
+        for (first, sum) in sums {
+            let noted = self.with(first, |it| it.on_noted(sum).then(|| it.parts()));
+            if let Some(parts) = noted.flatten() {
+                self.own.intake.push(first, parts);
+            }
+        }
+        self.offer_opened(cx, net);
+    }
+
+    /// Takes the flows on offer to these receivers as delivered.
+    pub fn spare(&mut self, cx: &mut Context, (net, tokens): Links, receivers: &[HostId]) {
+        let (ticket, sources) = (self.ticket, self.own.sources.values());
+        for flow in Vec::from_iter(sources.flat_map(|it| it.offered_to_any(receivers))) {
+            net.cancel(FlowKey { ticket, flow });
+            self.on_delivered(cx, (net, tokens), flow, None);
         }
     }
 
@@ -108,16 +143,12 @@ impl Sources {
         }
     }
 
-    /// Whether it knows all the sums that it speaks for.
-    pub fn has_wide_sums(&self) -> bool {
-        self.own.unsummed == 0 || self.untold.receivers_only
-    }
-
     /// Lists again the sums that this host speaks for.
     pub fn retell(&mut self) {
-        for (&first, source) in &self.own.sources {
-            (source.wide_sum()).inspect(|&sum| self.untold.add_sent(first, sum));
-        }
+        let (sources, unnoted) = (self.own.sources.iter(), self.unnoted_sums());
+        let firsts = sources.filter_map(|(&first, it)| Some((first, it.wide_sum()?)));
+        self.untold.firsts.edit(|all| all.extend(firsts));
+        self.untold.reopened.edit(|all| all.extend(unnoted));
     }
 
     /// Runs an event on one source, and keeps the totals.
@@ -126,15 +157,13 @@ impl Sources {
         let (before, old_sum) = (shares(source), source.wide_sum());
         let result = event(source);
         let (after, new_sum) = (shares(source), source.wide_sum());
-        self.own.unsummed =
-            self.own.unsummed + u32::from(old_sum.is_some()) - u32::from(new_sum.is_some());
-        if new_sum != old_sum && self.phase == Phase::Undecided {
-            let change = (new_sum.unwrap_or_default()).minus(old_sum.unwrap_or_default());
-            self.untold.add_sent(first, change);
+        if let Some(sum) = new_sum.filter(|_| new_sum != old_sum && self.phase == Phase::Undecided)
+        {
+            self.untold.firsts.edit(|all| all.push((first, sum)));
         }
         self.own.busy = self.own.busy + after.0 - before.0;
         self.own.reopening = self.own.reopening + after.1 - before.1;
-        self.own.opened = self.own.opened.minus(before.2).plus(after.2);
+        self.own.opened = self.own.opened + after.2 - before.2;
         Some(result)
     }
 
@@ -147,21 +176,21 @@ impl Sources {
         first.is_some_and(|first| self.own.sources.contains_key(&first))
     }
 
-    /// What the steward may count on. That is nothing while a source is being checked, or is about to be.
-    pub fn opened(&self) -> Tally {
+    /// How many flows the steward may count on: none while a source is being checked, or is about to be.
+    pub fn opened(&self) -> u32 {
         let owes_check = self.own.shaken.is_some() && self.phase == Phase::Undecided;
         match self.own.reopening {
             0 if !owes_check => self.own.opened,
-            _ => Tally::default(),
+            _ => 0,
         }
     }
 
     pub fn is_vouched_for(&self) -> bool {
-        self.opened().flows == self.own.flows
+        self.opened() == self.own.flows
     }
 
     fn has_opened_all(&self) -> bool {
-        self.own.opened.flows == self.own.flows
+        self.own.opened == self.own.flows
     }
 
     pub fn open_count(&self) -> usize {
@@ -175,8 +204,8 @@ impl Sources {
     /// Returns how many things it looked at.
     pub fn audit(&self) -> usize {
         let sources = || self.own.sources.values();
-        let add = |(a, b, c): (u32, u32, Tally), more: (_, _, _)| {
-            (a + more.0, b + more.1, c.plus(more.2))
+        let add = |(a, b, c): (u32, u32, u32), more: (u32, u32, u32)| {
+            (a + more.0, b + more.1, c + more.2)
         };
         let totals = sources()
             .map(|source| shares(source))
@@ -256,7 +285,6 @@ impl Sources {
                 };
                 let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.own.flows += source.parts() as u32;
-                self.own.unsummed += u32::from(source.is_wide());
                 if let Some(before) = start {
                     match source.late {
                         true => self.own.absent.edit(|all| all.insert(flow)),
@@ -266,7 +294,9 @@ impl Sources {
                 self.own.sources.insert(flow, Box::new(source));
                 let stored = self.own.stored.edit(|all| all.remove(&flow));
                 let footing = self.own.footings.edit(|all| all.remove(&flow));
+                let expected = self.own.expected.get(&flow).copied();
                 self.with(flow, |source| {
+                    source.expected = expected;
                     source.history.footing = footing;
                     source.history.heard_at = is_current.then_some(cx.now());
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
@@ -362,9 +392,11 @@ impl Sources {
         if let Some(files) = files {
             self.note_files(cx, tokens, first, files, is_free);
         }
-        match self.own.sources[&first].is_wanted() {
-            true => self.own.intake.push(first, parts),
-            false => {
+        let source = &self.own.sources[&first];
+        match source.unnoted_sum() {
+            Some(sum) => self.untold.reopened.edit(|all| all.push((first, sum))),
+            None if source.is_wanted() => self.own.intake.push(first, parts),
+            None => {
                 self.with(first, |source| source.close(cx, tokens, net));
                 self.close_if_delivered(cx, (net, tokens), first);
             }
@@ -619,7 +651,6 @@ impl Sources {
         });
         if let Some(source) = self.own.sources.remove(&first) {
             self.own.flows -= source.parts() as u32;
-            self.own.unsummed -= u32::from(source.is_wide());
             self.own
                 .checking
                 .edit(|all| all.remove(&(source.before, first)));
@@ -745,12 +776,11 @@ impl Sources {
 }
 
 /// What a source adds to `busy`, `reopening` and `opened`.
-fn shares(source: &Source) -> (u32, u32, Tally) {
+fn shares(source: &Source) -> (u32, u32, u32) {
     let reopening = source.is_opening() && source.fingerprint.is_some();
-    let tally = source.fingerprint.map(|fingerprint| fingerprint.tally);
     (
         (source.is_open() && source.is_wanted()).into(),
         reopening.into(),
-        tally.unwrap_or_default(),
+        source.fingerprint.map_or(0, |_| source.parts() as u32),
     )
 }

@@ -1,9 +1,9 @@
-//! What a member has yet to tell the steward of its flows' digests, for the sums of their sources.
+//! What a member has yet to tell the steward of its flows' terms, and of its sources' sums.
 
 use std::collections::BTreeMap;
 
 use crate::control::shares::Part;
-use crate::control::sums::{MOST_NARROW_FLOWS, Summands};
+use crate::control::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Summands, Sums};
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId};
 
@@ -12,13 +12,16 @@ const MOST_HELD: usize = 4_096;
 
 #[derive(Default)]
 pub struct Untold {
-    parts: Sparse<Vec<(FlowId, Digest)>>,
-    /// See [`Summands::before`].
+    parts: Sparse<Vec<Summand>>,
+    /// How many summands came before those.
     told: u32,
     /// Incoming flows that their senders speak for: the last index of each run, under its first flow.
     wide: Sparse<BTreeMap<FlowId, u32>>,
-    /// The steward has asked the receivers to speak for all flows.
-    pub receivers_only: bool,
+    /// The steward has asked for the terms of those flows too.
+    pub tells_all: bool,
+    /// See [`Sums`].
+    pub firsts: Sparse<Vec<SourceSum>>,
+    pub reopened: Sparse<Vec<SourceSum>>,
 }
 
 impl Untold {
@@ -30,40 +33,40 @@ impl Untold {
         }
     }
 
-    /// An incoming flow's part in the sum of its source has changed by so much.
+    /// An incoming flow's term has changed by so much.
     pub fn add_received(&mut self, flow: FlowId, change: Digest) {
         let run = self.wide.range(..=flow).next_back();
         let wide =
             run.is_some_and(|(first, &last)| first.batch == flow.batch && flow.index <= last);
-        if change != Digest::default() && (self.receivers_only || !wide) {
+        if change != Digest::default() && (self.tells_all || !wide) {
             self.parts.edit(|all| all.push((flow, change)));
         }
-    }
-
-    pub fn add_sent(&mut self, first: FlowId, sum: Digest) {
-        if !self.receivers_only {
-            self.parts.edit(|all| all.push((first, sum)));
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.parts.is_empty()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.parts.len() >= MOST_HELD
     }
 
     /// Forgets what has been told, and what was to be.
     pub fn clear(&mut self) {
         self.parts.clear();
+        self.firsts.clear();
+        self.reopened.clear();
         self.told = 0;
     }
 
-    pub fn take(&mut self) -> Option<Summands> {
-        let (before, parts) = (self.told, self.parts.take());
-        let summands = Summands { before, parts };
-        self.told = summands.after();
-        (!summands.parts.is_empty()).then_some(summands)
+    /// What to tell now. Summands wait until the host `has_all_terms`, so that they share a message.
+    pub fn take(&mut self, routed: u32, has_all_terms: bool) -> Option<Sums> {
+        let is_due = self.parts.len() >= if has_all_terms { 1 } else { MOST_HELD };
+        if !is_due && self.firsts.is_empty() && self.reopened.is_empty() {
+            return None;
+        }
+        let received = is_due.then(|| {
+            let (start, parts) = (self.told, self.parts.take());
+            self.told += parts.len() as u32;
+            Summands { start, parts }
+        });
+        Some(Sums {
+            routed,
+            received,
+            firsts: self.firsts.take(),
+            reopened: self.reopened.take(),
+        })
     }
 }

@@ -27,13 +27,12 @@ impl Steward {
     /// Runs at each tick of the link while a member is suspect.
     pub fn on_silence(&mut self, cx: &mut Context) {
         let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
-        let Some(crew) = self.crew.as_mut().filter(|_| undecided) else {
+        let Some(crew) = &mut self.crew else { return };
+        crew.spare_finished_receivers(cx);
+        if !undecided {
             return;
-        };
-        if let Some(record) = &self.term.value
-            && crew.silent_for(cx, nearly_lost(cx)).is_some()
-        {
-            crew.recall_receipts(cx, &self.term.log, record);
+        } else if crew.silent_for(cx, nearly_lost(cx)).is_some() {
+            crew.recall_receipts(cx, &self.term.log);
         }
         let silent = crew.silent_for(cx, nearly_lost(cx)).is_some();
         let begins = self.vigil.is_none() && silent && self.term.hears_quorum(cx);

@@ -88,12 +88,14 @@ impl Steward {
             return false;
         };
         let (calls, mut flows) = (self.next_readings(turn.room).0, Vec::new());
+        let mut receivers = Vec::new();
         self.held.edit(|all| {
             let queued = (all.iter_mut()).filter(|it| matches!(it.hold, Hold::Readings(_)));
             for held in queued.take(calls) {
                 held.hold = match &mut held.hold {
                     Hold::Readings(readings) if crew.has_briefed(held.from, readings.brief) => {
                         flows.append(&mut readings.flows);
+                        receivers.push(held.from);
                         held.write = self.term.touch();
                         Hold::Confirm
                     }
@@ -102,6 +104,11 @@ impl Steward {
                 };
             }
         });
+        let untrue = |host| self.crew.as_mut()?.take_back_receipt(host);
+        let untrue = Vec::from_iter(receivers.into_iter().filter_map(untrue));
+        if !untrue.is_empty() {
+            self.note(|number| Entry::pack_receipts(number, &untrue));
+        }
         let written = if flows.is_empty() {
             0
         } else {

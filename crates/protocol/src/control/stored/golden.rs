@@ -8,11 +8,10 @@ use minicbor::Encode;
 use super::*;
 use crate::codec::LaterFields;
 use crate::control::member::Reservation;
-use crate::control::receipt::{Finish, Receipt};
+use crate::control::receipt::{Finish, Receipt, Reopening};
 use crate::control::record::{Leases, Record, Saved, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
-use crate::control::sums::{SourceSums, Summands};
-use crate::control::tally::{ContentSum, Tally};
+use crate::control::sums::{ContentSum, SourceSums, Summands};
 use crate::control::{Lists, Roster, positional};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
@@ -55,9 +54,7 @@ pub const BASIS: Basis = Basis {
     weight: std::num::NonZeroU16::new(43),
     priority: -2,
 };
-pub const TALLY: Tally = Tally::of_format_2(16, 17);
 const FINGERPRINT: Fingerprint = Fingerprint {
-    tally: TALLY,
     content: Some(crate::Digest([18; 16])),
 };
 
@@ -67,7 +64,7 @@ pub fn error() -> Error {
 
 pub fn record() -> SharedRecord {
     SharedRecord::from(Record {
-        debtors: vec![9],
+        debtors: Vec::new(),
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],
@@ -97,6 +94,7 @@ pub fn record() -> SharedRecord {
         fits_readings: true,
         unpaged: vec![(FLOW, 131.into())],
         is_limited: true,
+        unnoted_below: TIP.len,
         later: LaterFields::default(),
     })
 }
@@ -186,23 +184,29 @@ pub fn entry() -> Entry {
     Entry::pack(38, &Batch { groups: Vec::new() }).unwrap()
 }
 
-fn receipt() -> Receipt {
-    Receipt {
-        host: 96,
-        finish: Finish {
-            routed: 97,
-            saved: TALLY,
-            opened: Tally::default(),
-            content: 98.into(),
-            reopened: true,
-            revised: false,
-            bytes: 99,
-        },
-        summands: Summands {
-            before: 100,
-            parts: vec![(FLOW, 101.into())],
-        },
-    }
+const REOPENING: Reopening = Reopening {
+    sender: 110,
+    sum: (FLOW, crate::Digest([19; 16])),
+};
+
+fn receipts() -> [Receipt; 4] {
+    let finish = Finish {
+        moved: 97,
+        flows: 16,
+        content: 98.into(),
+        revised: true,
+        bytes: 99,
+    };
+    let summands = Summands {
+        start: 100,
+        parts: vec![(FLOW, 101.into())],
+    };
+    [
+        Receipt::Finished(96, finish),
+        Receipt::Summands(96, summands),
+        Receipt::TakenBack(96),
+        Receipt::Firsts(vec![(FLOW, 102.into())]),
+    ]
 }
 
 pub fn hex_of(bytes: &[u8]) -> String {
@@ -249,7 +253,10 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
     };
     let logged =
         |name, chain, entry: Entry| (name, Key::Batch(ID, chain), encode(&(chain + 1, entry)));
-    let proofs: ProofPage = vec![(FLOW, (102.into(), true))];
+    // No earlier release has any, and its records are compared with the others.
+    let mut in_debt = last();
+    in_debt.record.debtors = vec![9];
+    let proofs: ProofPage = vec![(FLOW, 102.into())];
     vec![
         ("hosts", Key::Hosts, encode(&hosts)),
         ("draining", Key::Draining, encode(&())),
@@ -269,9 +276,10 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
             105,
             Entry::pack_readings(106, &[(FLOW, 107.into())]),
         ),
-        logged("tallies", 108, Entry::pack_tallies(109, &[(110, TALLY)])),
-        logged("receipts", 111, Entry::pack_receipts(112, &[receipt()])),
+        logged("reopenings", 108, Entry::pack_reopenings(109, &[REOPENING])),
+        logged("receipts", 111, Entry::pack_receipts(112, &receipts())),
         ("final", Key::Final(ID), encode_since(&last(), 113)),
+        ("debtors", Key::Final(ID), encode_since(&in_debt, 113)),
         ("member", Key::Member(TICKET), encode_since(&ID, 114)),
         (
             "footing",

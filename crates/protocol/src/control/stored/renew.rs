@@ -12,12 +12,10 @@ use crate::control::member::{Fingerprint, Reservation};
 use crate::control::message::{Final, Mark};
 use crate::control::packed::Packed;
 use crate::control::placement::Lists;
-use crate::control::receipt::{Finish, Receipt};
 use crate::control::record::{Entry, Leases, Record, Saved, SharedRecord, Tip};
 use crate::control::register::{Ballot, Slot, Version};
 use crate::control::roster::Roster;
-use crate::control::sums::{SourceSums, Summands};
-use crate::control::tally::{ContentSum, Tally};
+use crate::control::sums::{ContentSum, SourceSums};
 use crate::request::{Code, Error, Estimate, Verdict};
 use crate::transport::Basis;
 
@@ -95,14 +93,13 @@ pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
         }
         Stored::Member(ticket, id, since) => (Key::Member(ticket), encode_since(&id, since)),
         Stored::Admitted(ticket, id, since) => (Key::Admitted(ticket), encode_since(&id, since)),
-        Stored::Stamp(ticket, flow, (tally, content)) => {
-            let tally = tally.into();
-            (
-                Key::Stamp(ticket, flow),
-                encode(&Fingerprint { tally, content }),
-            )
+        Stored::Stamp(ticket, flow, (_, content)) => {
+            (Key::Stamp(ticket, flow), encode(&Fingerprint { content }))
         }
-        Stored::Proofs(ticket, number, page) => (Key::Proofs(ticket, number), encode(&page)),
+        Stored::Proofs(ticket, number, page) => {
+            let page = Vec::from_iter(page.into_iter().map(|(flow, (term, _))| (flow, term)));
+            (Key::Proofs(ticket, number), encode(&page))
+        }
         Stored::Charge(ticket, (tenant, declared, flows, source_bytes), is_weighed) => {
             let tenant = tenant.into();
             let promise = Reservation {
@@ -199,6 +196,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         fits_readings: added.fits_readings,
         unpaged: added.unpaged,
         is_limited: added.is_limited,
+        unnoted_below: len,
         later: LaterFields::default(),
     };
     Some(record.into())
@@ -229,30 +227,8 @@ fn entry(old: v3::Entry) -> Option<Entry> {
     let page = match old.body()? {
         Body::Manifest => return Some(Entry::renewed(old.key, old.digest, Packed(old.packed))),
         Body::Sums(rows) | Body::Readings(rows) => codec::encode(&rows),
-        Body::Tallies(all) => {
-            let all = all.into_iter().map(|(host, it)| (host, Tally::from(it)));
-            codec::encode(&Vec::from_iter(all))
-        }
-        Body::Receipts(all) => codec::encode(&Vec::from_iter(all.into_iter().map(receipt))),
+        // Those compared openings, where sums are compared now. The hosts tell all again as they start.
+        Body::TalliesOrReceipts => codec::encode(&Vec::<()>::new()),
     };
     Some(Entry::renewed(old.key, old.digest, Packed::new(&page)))
-}
-
-fn receipt(old: v3::Receipt) -> Receipt {
-    Receipt {
-        host: old.host,
-        finish: Finish {
-            routed: old.routed,
-            saved: old.saved.into(),
-            opened: old.opened.into(),
-            content: old.content,
-            reopened: old.reopened,
-            revised: old.revised,
-            bytes: old.bytes,
-        },
-        summands: Summands {
-            before: old.before,
-            parts: old.summands,
-        },
-    }
 }

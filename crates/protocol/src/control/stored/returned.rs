@@ -53,11 +53,11 @@ impl Records {
         held.is_some_and(|record| record.ticket != ticket)
     }
 
-    /// The log without any tallies at its end, which a steward notes unasked and tells no client.
-    fn before_tallies(&self, id: CoflowId, mut tip: Tip) -> Tip {
+    /// The log without any reopenings at its end, which a steward notes unasked and tells no client.
+    fn before_reopenings(&self, id: CoflowId, mut tip: Tip) -> Tip {
         while tip.len > 0
             && let Some((chain, entry)) = self.get::<(u64, Entry)>(Key::Batch(id, tip.chain))
-            && entry.unpack_tallies().is_some()
+            && entry.unpack_reopenings().is_some()
         {
             (tip.len, tip.chain) = (tip.len - 1, chain);
         }
@@ -67,7 +67,7 @@ impl Records {
     /// Whether `record`, which is its own, has all the batches of `other`, which is `theirs`, and keeps any seal.
     fn extends(&self, theirs: &Self, id: CoflowId, record: &Record, other: &Record) -> bool {
         let mut other = other.clone();
-        other.tip = theirs.before_tallies(id, other.tip);
+        other.tip = theirs.before_reopenings(id, other.tip);
         let has_log = other.tip.len == 0 || self.0.contains_key(&Key::Batch(id, other.tip.chain));
         has_log && record.builds_on(&other)
     }
@@ -165,7 +165,7 @@ fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> 
         let is_released = value.as_ref().is_some_and(|it| it.released);
         let is_sealed = value.as_ref().is_some_and(|it| it.sealed);
         let tip = Tip::of(value);
-        let log = (records.before_tallies(id, tip).len, is_sealed, tip.len);
+        let log = (records.before_reopenings(id, tip).len, is_sealed, tip.len);
         let progress = (is_decided, is_released, value.is_some(), log);
         Some((is_alone.then_some(progress), *version))
     };

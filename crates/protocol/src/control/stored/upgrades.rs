@@ -26,6 +26,17 @@ fn every_record_of_release_0_4_0_becomes_the_same_record_of_today() {
     for name in names {
         let (key, value) = old(3, &format!("0.4.0-{name}"));
         let (key, mut value) = upgrade(&key, &value).unwrap();
+        count += 1;
+        if ["tallies", "receipts"].contains(&name) {
+            // Only its place in the log is kept.
+            let (_, entry): (u64, Entry) = disk::decode(&value).unwrap();
+            let rows = (entry.unpack_reopenings().map(|it| it.len()))
+                .or(entry.unpack_receipts().map(|it| it.len()));
+            let stored = old(3, &format!("0.4.0-{name}")).1;
+            let digest = positional::decode::<v3::Entry>(&stored).unwrap().digest;
+            assert_eq!((entry.digest, rows), (digest, Some(0)), "{name}");
+            continue;
+        }
         let (_, expected_key, expected) = today.iter().find(|it| it.0 == name).unwrap();
         if let Key::Batch(..) = key {
             // A page keeps the digest of its first encoding, since the log is named by that.
@@ -41,7 +52,6 @@ fn every_record_of_release_0_4_0_becomes_the_same_record_of_today() {
             value = disk::encode(&(before, entry));
         }
         assert_eq!((key, &value), (*expected_key, expected), "{name}");
-        count += 1;
     }
     assert_eq!(count, 19);
 }
@@ -152,7 +162,7 @@ fn a_register_of_format_2_keeps_every_field() {
     assert_eq!((r.flows, r.bytes), (22, Some(23)));
     assert_eq!((r.saved.flows, r.saved.bytes), (24, 25));
     assert_eq!(r.verdict, Some(Verdict::Failed(error().into())));
-    let crcs = crate::control::tally::ContentSum::Crcs(127);
+    let crcs = crate::control::sums::ContentSum::Crcs(127);
     assert_eq!((r.contents[0], r.revised), ((126, crcs), None));
     assert!(r.sealed && !r.released && !slot.blank);
 

@@ -162,64 +162,21 @@ pub enum Body {
     Manifest,
     Sums(Vec<Row>),
     Readings(Vec<Row>),
-    Tallies(Vec<(HostId, Tally)>),
-    Receipts(Vec<Receipt>),
-}
-
-pub struct Receipt {
-    pub host: HostId,
-    pub routed: u32,
-    pub saved: Tally,
-    pub opened: Tally,
-    pub content: Digest,
-    pub reopened: bool,
-    pub revised: bool,
-    pub bytes: u64,
-    pub before: u32,
-    pub summands: Vec<Row>,
+    TalliesOrReceipts,
 }
 
 impl Entry {
     /// Every kind of page was stored as rows of a flow and a digest.
     pub fn body(&self) -> Option<Body> {
         let rows = || decode::<Vec<Row>>(&Packed(self.packed.clone()).unpack()?);
-        let of_host = |row: &Row| Some((row.0.batch.try_into().ok()?, tally(row)));
         Some(match self.key >> 32 {
             0 | 1 => Body::Manifest,
             2 => Body::Sums(rows()?),
             3 => Body::Readings(rows()?),
-            4 => Body::Tallies(rows()?.iter().map(of_host).collect::<Option<_>>()?),
-            5 => Body::Receipts(receipts(&rows()?)?),
+            4 | 5 => Body::TalliesOrReceipts,
             _ => return None,
         })
     }
-}
-
-fn tally(row: &Row) -> Tally {
-    (row.0.index, row.1.into())
-}
-
-/// Each receipt is four rows, and then its summands.
-fn receipts(mut rows: &[Row]) -> Option<Vec<Receipt>> {
-    let mut receipts = Vec::new();
-    while !rows.is_empty() {
-        let ([first, saved, opened, last], rest) = rows.split_first_chunk()?;
-        let (summands, rest) = rest.split_at_checked(first.0.index as usize)?;
-        rows = rest;
-        receipts.push(Receipt {
-            host: first.0.batch.try_into().ok()?,
-            routed: saved.0.batch,
-            saved: tally(saved),
-            opened: tally(opened),
-            content: first.1,
-            reopened: last.0.batch != 0,
-            revised: last.0.batch != 0 && last.0.index == 0,
-            bytes: u128::from(last.1) as u64,
-            before: opened.0.batch,
-            summands: summands.to_vec(),
-        });
-    }
-    Some(receipts)
 }
 
 /// Reads a record of format 3.

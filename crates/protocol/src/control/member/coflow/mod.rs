@@ -40,7 +40,7 @@ use crate::control::link::Watch;
 use crate::control::message::{Brief, Decision, Order, Share};
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Receives};
-use crate::control::tally::{ContentSum, Tally};
+use crate::control::sums::ContentSum;
 use crate::io::{FlowCopy, Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
@@ -64,7 +64,7 @@ pub struct Member {
     pub lease: Lease,
     /// The flows that this host receives, with what it has saved of each.
     pub incoming: SmallMap<FlowId, Option<FlowCopy>>,
-    saved: Tally,
+    saved: u32,
     /// By batch, the entries whose declared sizes have yet to be compared with what came.
     declared: Sparse<Vec<(u32, Receives)>>,
     /// Those that have been, until the verdict. Shorter copies may yet take the place of theirs.
@@ -82,6 +82,7 @@ pub struct Member {
     upto: u32,
     /// What the last report said of `checked`, unless one is owed.
     reported: Option<u32>,
+    reported_sum: Option<Digest>,
     report_at: Option<Nanos>,
     /// A client wants the next report, so it is worth looking at every flow for a holdup.
     pub polled: bool,
@@ -115,7 +116,7 @@ impl Member {
             label: Box::default(),
             lease: Lease::default(),
             incoming: SmallMap::default(),
-            saved: Tally::default(),
+            saved: 0,
             declared: Sparse::default(),
             met: Sparse::default(),
             content: Content::default(),
@@ -129,6 +130,7 @@ impl Member {
             orders: Orders::Whole,
             upto: 0,
             reported: None,
+            reported_sum: None,
             report_at: None,
             polled: false,
             fetch_at: None,
@@ -156,10 +158,7 @@ impl Member {
                 .iter()
                 .filter_map(|(&flow, &copy)| Some((flow, copy?.meta)))
         };
-        assert_eq!(
-            self.saved,
-            saved().map(|(flow, meta)| Tally::of(flow, meta)).sum()
-        );
+        assert_eq!(self.saved as usize, saved().count());
         assert_eq!(
             self.room.saved,
             saved().map(|(_, meta)| meta.length).sum::<u64>()
@@ -188,7 +187,7 @@ impl Member {
     }
 
     pub fn lacks_flows(&self) -> bool {
-        (self.saved.flows as usize) < self.incoming.len()
+        (self.saved as usize) < self.incoming.len()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -241,7 +240,9 @@ impl Member {
         self.content.replayed_draft = fresh && !brief.again && !restarted && brief.key.is_none();
         self.content.restarted |= restarted;
         (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
+        self.sources.expect(brief.sums);
         self.take_on(cx, all, net, share, undecided.then_some(again));
+        self.sources.expect(Vec::new());
         self.sources.review_debt(brief.is_in_debt && undecided);
         if brief.sealed {
             self.sources.seal(cx, (net, &mut all.tokens));
@@ -317,8 +318,15 @@ impl Member {
                 (self.sources).check_again(cx, (net, &mut all.tokens), |_, _| true);
             }
             Order::Resend(..) | Order::Recheck => {}
+            Order::Offer(sums) => self.sources.offer_noted(cx, net, sums),
+            Order::Spare(hosts) => {
+                self.sources.spare(cx, (net, &mut all.tokens), &hosts);
+                if !self.sources.is_busy() {
+                    self.report_at = Some(cx.now());
+                }
+            }
             Order::Retell => {
-                self.sources.untold.receivers_only = true;
+                self.sources.untold.tells_all = true;
                 self.retell();
                 self.report_at = Some(cx.now());
             }
@@ -437,7 +445,7 @@ impl Member {
             net.close_and_count(self.ticket);
             self.sources.close_all(cx, (net, &mut all.tokens));
         } else {
-            self.sources.complete();
+            self.sources.complete(cx, (net, &mut all.tokens));
             self.content.hear(&decision);
             if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));

@@ -7,7 +7,7 @@ use super::Member;
 use super::rivals::choice_that_makes;
 use crate::control::context::Context;
 use crate::control::member::content::term;
-use crate::control::tally::ContentSum;
+use crate::control::sums::ContentSum;
 use crate::{Digest, FlowId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -3,9 +3,6 @@
 //! The verdict's sum proves a receiver's flows only all together, so one lost flow would cost all
 //! their proof. A receiver therefore stores the terms of that sum before it reports it, and they can be
 //! checked against it whatever else is lost. A flow that was read before the verdict has its reading.
-//!
-//! With each term goes whether a later opening of the source had the same bytes. The copy itself
-//! keeps its first stamp, and the sender may not live to say so again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -16,25 +13,24 @@ use crate::control::disk::{self, Key};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::record::Reading;
-use crate::control::tally::ContentSum;
+use crate::control::sums::ContentSum;
 use crate::io::FlowCopy;
-use crate::{Digest, FlowId, Nanos, Stamp};
+use crate::{Digest, FlowId, Nanos};
 
 const PAGE_TERMS: usize = 4_096;
 
-/// The terms that have changed since the page before, and whether each was counted under [`Stamp::Again`].
-pub type ProofPage = Vec<(FlowId, (Digest, bool))>;
+/// The terms that have changed since the page before.
+pub type ProofPage = Vec<(FlowId, Digest)>;
 
 #[derive(Default)]
 pub struct Proofs {
     /// What the pages on the disk come to, and how many there are.
-    stored: BTreeMap<FlowId, (Digest, bool)>,
+    stored: BTreeMap<FlowId, Digest>,
     pages: u32,
     /// Those terms make the verdict's sum.
     are_sound: bool,
-    /// The flows whose copies may have other terms, and when to store those at the latest.
+    /// The flows whose copies may have other terms.
     changed: BTreeSet<FlowId>,
-    store_at: Option<Nanos>,
     /// The token of the last page until it is synced, and for how long a report waits for that.
     unsynced: Option<(u64, Nanos)>,
     read: BTreeMap<FlowId, Digest>,
@@ -58,24 +54,11 @@ impl Member {
         })
     }
 
-    /// A copy is about to be counted. One from the disk gets the stamp that it was last counted under.
-    pub(super) fn note_copy(&mut self, flow: FlowId, mut copy: FlowCopy) -> FlowCopy {
-        let Some(proofs) = self.proofs.as_mut().filter(|it| !it.are_sound) else {
-            return copy;
-        };
-        proofs.changed.insert(flow);
-        if let (None, Stamp::Quiet(_) | Stamp::First(_)) = (copy.sender, copy.meta.stamp)
-            && let Some((term, digest)) = term(flow, copy).zip(copy.digest())
-            && proofs.stored.get(&flow) == Some(&(term, true))
-        {
-            copy.meta.stamp = Stamp::Again(digest);
+    /// Another copy of the flow is about to count.
+    pub(super) fn note_change(&mut self, flow: FlowId) {
+        if let Some(proofs) = self.proofs.as_mut().filter(|it| !it.are_sound) {
+            proofs.changed.insert(flow);
         }
-        copy
-    }
-
-    /// A copy has been counted under a later opening's stamp. Such claims come in crowds.
-    pub(super) fn store_proofs_soon(&mut self, cx: &Context) {
-        (self.proofs().store_at).get_or_insert(cx.now() + cx.link().patience() / 10);
     }
 
     /// The coflow is complete. [`Member::settle`] must follow.
@@ -88,7 +71,7 @@ impl Member {
         let Some(proofs) = &mut self.proofs else {
             return;
         };
-        let add = |sum: Digest, (flow, _)| Some(sum.plus(proofs.stored.get(flow)?.0));
+        let add = |sum: Digest, (flow, _)| Some(sum.plus(*proofs.stored.get(flow)?));
         let sum = self.incoming.iter().try_fold(Digest::default(), add);
         proofs.are_sound = sum.is_some() && sum.map(ContentSum::Digests) == self.content.recorded;
         let has_more = (proofs.read.len(), proofs.are_sound) != before;
@@ -110,7 +93,7 @@ impl Member {
     fn proof(&self, flow: FlowId) -> Option<Digest> {
         let proofs = (self.proofs.as_ref()).filter(|_| self.content.is_unproven(flow))?;
         let stored = proofs.stored.get(&flow).filter(|_| proofs.are_sound);
-        (stored.map(|it| it.0)).or(proofs.read.get(&flow).copied())
+        stored.or(proofs.read.get(&flow)).copied()
     }
 
     /// Stores the terms that have changed: before a report that a verdict may rest on, and after
@@ -123,23 +106,18 @@ impl Member {
         if (self.proofs().unsynced.take_if(|it| it.1 <= now)).is_some() {
             self.report_at = Some(now);
         }
-        let is_late = self.proofs().store_at.take_if(|at| *at <= now).is_some();
         let sum = self.content_sum().map(ContentSum::Digests);
         let is_due = match self.is_decided() {
             true => sum.is_some() && sum == self.content.recorded,
-            false => is_late || (sum.is_some() && self.is_report_due(now)),
+            false => sum.is_some() && self.is_report_due(now),
         };
         let (ticket, is_decided) = (self.ticket, self.is_decided());
         let Some(proofs) = self.proofs.as_mut().filter(|it| is_due && !it.are_sound) else {
             return;
         };
         let row = |flow| {
-            let copy = (*self.incoming.get(&flow)?)?;
-            let row = (
-                term(flow, copy)?,
-                matches!(copy.meta.stamp, Stamp::Again(_)),
-            );
-            (proofs.stored.insert(flow, row) != Some(row)).then_some((flow, row))
+            let term = term(flow, (*self.incoming.get(&flow)?)?)?;
+            (proofs.stored.insert(flow, term) != Some(term)).then_some((flow, term))
         };
         let rows = ProofPage::from_iter(take(&mut proofs.changed).into_iter().filter_map(row));
         for page in rows.chunks(PAGE_TERMS) {
@@ -167,8 +145,7 @@ impl Member {
     }
 
     pub(super) fn proofs_deadline(&self) -> Option<Nanos> {
-        let proofs = self.proofs.as_ref()?;
-        crate::control::earlier(proofs.store_at, proofs.unsynced.map(|it| it.1))
+        Some(self.proofs.as_ref()?.unsynced?.1)
     }
 
     pub(super) fn erase_proofs(&self, cx: &mut Context) {

@@ -110,16 +110,15 @@ impl Member {
         read.waiting = waiting;
         read.terms
             .extend(flows.iter().map(|&(flow, term)| (flow, (term, false))));
-        let ticket = self.ticket;
-        Some(
-            read.asked
-                .insert(Readings {
-                    ticket,
-                    brief,
-                    flows,
-                })
-                .clone(),
-        )
+        read.asked = Some(Readings {
+            ticket: self.ticket,
+            brief,
+            flows,
+        });
+        let asked = read.asked.clone();
+        // The steward must not go by an earlier sum once these bytes have been read.
+        self.report_sum(cx);
+        asked
     }
 
     fn brief(&self) -> Option<(Ballot, u32)> {

@@ -10,7 +10,7 @@ use super::shelf::each;
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::{Aside, term};
 use crate::control::member::resources::Resources;
-use crate::control::tally::ContentSum;
+use crate::control::sums::ContentSum;
 use crate::io::Output;
 use crate::transport::Port;
 use crate::{Digest, FlowId};

@@ -16,7 +16,7 @@ use crate::control::member::resources::Resources;
 use crate::control::member::room::{MOST_IN_FLIGHT, Reservation, SHORTFALL_GRACE};
 use crate::control::message::Share;
 use crate::control::shares::Part;
-use crate::control::tally::ContentSum;
+use crate::control::sums::ContentSum;
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{FlowId, MILLISECOND, Nanos, SECOND};
@@ -142,7 +142,7 @@ impl Member {
         charge.written = net.saved_bytes(self.ticket);
         charge.unsaved = match doomed {
             true => 0,
-            false => self.incoming.len() as u64 - u64::from(self.saved.flows),
+            false => self.incoming.len() as u64 - u64::from(self.saved),
         };
         if self.is_complete() {
             // A lost copy's room may have gone with its disk. One that can be read again needs none.

@@ -105,7 +105,7 @@ impl Member {
             return;
         };
         let (Aside { copy, unproven, .. }, old) = (shelf.remove(at), self.content.aside(flow));
-        let may_differ = self.content.may_differ(copy) || self.is_inherited(flow);
+        let may_differ = self.content.may_differ() || self.is_inherited(flow);
         let unproven = unproven
             || matches!(copy.meta.stamp, Stamp::Doubted(_))
             || (self.is_complete() && may_differ && !copy.meta.stamp.is_vouched_for());

@@ -1,18 +1,17 @@
-//! Finds out from its receivers whether a silent sender has work left.
+//! Finds out whether a silent member's peers still need anything of it.
 //!
-//! What a sender has reported is lost in a takeover or a reroute, and it may die before it reports.
-//! What its receivers hold is not. Only a sender knows which stamps belong to one opening of a source,
-//! so the log keeps its tally if there may have been two.
+//! What a sender has reported is lost in a takeover or a reroute, and it may die before it reports. So
+//! its receivers are asked whether they have its flows. In turn, a sender cannot tell that a silent
+//! receiver has all its flows, so it is told.
 
 use std::collections::BTreeMap;
 
 use super::{Crew, MemberView};
 use crate::control::context::Context;
-use crate::control::message::{Delivery, Order};
+use crate::control::message::Order;
 use crate::control::record::Log;
 use crate::control::shares::routes::{Plans, Routed};
 use crate::control::sizes;
-use crate::control::tally::Tally;
 use crate::{FlowId, HostId, Nanos, Run, Ticket};
 
 /// Each pause between two rounds is this many times the last.
@@ -23,8 +22,8 @@ pub struct Round {
     again_at: Nanos,
     pause: Nanos,
     /// The receivers that have yet to say that they have its flows, with the serials of their orders.
-    awaited: BTreeMap<HostId, u32>,
-    found: Delivery,
+    /// A silent one is not asked.
+    awaited: BTreeMap<HostId, Option<u32>>,
 }
 
 /// By receiver, and then by sender.
@@ -43,64 +42,60 @@ impl Crew {
         if senders.is_empty() {
             return;
         }
+        let Some(flows) = self.flows_of(log, &senders) else {
+            return;
+        };
         let (ticket, mut rounds) = (self.ticket(), self.rounds.take());
         for &sender in &senders {
             let pause = rounds.get(&sender).map(|last| last.pause * BACKOFF);
             let pause = pause
                 .unwrap_or(cx.link().patience())
                 .min(cx.config().host_timeout);
-            let (again_at, awaited, found) =
-                (cx.now() + pause, BTreeMap::new(), Delivery::default());
-            rounds.insert(
-                sender,
-                Round {
-                    again_at,
-                    pause,
-                    awaited,
-                    found,
-                },
-            );
+            let round = Round {
+                again_at: cx.now() + pause,
+                pause,
+                awaited: BTreeMap::new(),
+            };
+            rounds.insert(sender, round);
         }
-        for (receiver, flows) in self.flows_of(log, &senders).unwrap_or_default() {
+        for (receiver, flows) in flows {
             let Some(member) = self.find(receiver).map(|at| &mut self.members[at]) else {
                 continue;
             };
-            if cx.link().is_suspect(receiver) {
+            let answers = !cx.link().is_suspect(receiver);
+            if !answers && member.seems_finished() {
                 continue;
             }
-            for &sender in flows.keys() {
-                let await_answer =
-                    |it: &mut Round| _ = it.awaited.insert(receiver, member.serial + 1);
-                rounds.entry(sender).and_modify(await_answer);
+            for sender in flows.keys() {
+                if let Some(round) = rounds.get_mut(sender) {
+                    (round.awaited).insert(receiver, answers.then_some(member.serial + 1));
+                }
             }
-            let runs = flows
-                .into_iter()
-                .map(|(sender, flows)| (sender, Run::cover(flows)));
-            member.order(cx, ticket, Order::Poll(runs.collect()));
+            if answers {
+                let runs = (flows.into_iter()).map(|(sender, flows)| (sender, Run::cover(flows)));
+                member.order(cx, ticket, Order::Poll(runs.collect()));
+            }
         }
         self.rounds.edit(|all| *all = rounds);
-    }
-
-    /// The tallies that the log lacks, if it is time to note them.
-    pub fn take_unnoted(&mut self, cx: &Context) -> Vec<(HostId, Tally)> {
-        if self.note_at.take_if(|at| *at <= cx.now()).is_none() {
-            return Vec::new();
+        for sender in senders {
+            self.credit_if_delivered(sender);
         }
-        let note = |member: &mut MemberView| {
-            member.noted = member.opened;
-            (member.host, member.opened)
-        };
-        let unnoted = self.members.iter_mut().filter(|it| it.is_unnoted());
-        unnoted.map(note).collect()
     }
 
-    pub(super) fn recall_tallies(&mut self, log: &Log) {
-        let pages = (0..self.shared).filter_map(|at| log.get(at).unpack_tallies());
-        for (host, tally) in pages.flatten() {
-            if let Some(at) = self.find(host) {
-                self.members[at].noted = tally;
+    /// Has senders withdraw their offers to the silent receivers that have all their flows.
+    pub fn spare_finished_receivers(&mut self, cx: &mut Context) {
+        let is_spared = |it: &&MemberView| cx.link().is_suspect(it.host) && it.seems_finished();
+        let hosts = Vec::from_iter(self.members.iter().filter(is_spared).map(|it| it.host));
+        let has_more = (hosts.iter()).any(|host| self.spared.binary_search(host).is_err());
+        let ticket = self.ticket();
+        for member in &mut self.members {
+            member.is_spared &= !has_more;
+            let may_offer = member.sending && !cx.link().is_suspect(member.host);
+            if may_offer && !hosts.is_empty() && !std::mem::replace(&mut member.is_spared, true) {
+                member.order(cx, ticket, Order::Spare(hosts.clone()));
             }
         }
+        self.spared.edit(|all| *all = hosts);
     }
 
     /// `senders` must be in order.
@@ -131,44 +126,27 @@ impl Crew {
         Some(flows)
     }
 
-    pub fn on_delivered(
-        &mut self,
-        from: HostId,
-        ticket: Ticket,
-        serial: u32,
-        senders: &[(HostId, Delivery)],
-    ) {
-        for &(sender, more) in senders {
-            let add = |all: &mut BTreeMap<_, Round>| {
-                let round = all
-                    .get_mut(&sender)
-                    .filter(|it| it.awaited.get(&from) == Some(&serial))?;
-                round.awaited.remove(&from);
-                round.found.tally = round.found.tally.plus(more.tally);
-                round.found.reopened |= more.reopened;
-                Some(round.found)
-            };
-            let at = self.find(sender).filter(|_| ticket == self.ticket());
-            if let Some(at) = at
-                && let Some(found) = self.rounds.edit(add)
-            {
-                self.members[at].credit(found);
-            }
+    pub fn on_delivered(&mut self, from: HostId, ticket: Ticket, serial: u32, senders: &[HostId]) {
+        if ticket != self.ticket() {
+            return;
+        }
+        for &sender in senders {
+            self.rounds.edit(|all| {
+                if let Some(round) = all.get_mut(&sender)
+                    && round.awaited.get(&from) == Some(&Some(serial))
+                {
+                    round.awaited.remove(&from);
+                }
+            });
+            self.credit_if_delivered(sender);
         }
     }
-}
 
-impl MemberView {
-    pub(super) fn is_unnoted(&self) -> bool {
-        self.reopens && self.sends > 0 && self.has_opened() && self.opened != self.noted
-    }
-
-    /// Takes what its receivers have for all that it sent, if that must be one version of each source.
-    fn credit(&mut self, found: Delivery) {
-        let is_one_version =
-            [self.opened, self.noted].contains(&found.tally) || !(found.reopened || self.stands_in);
-        if found.tally.flows == self.sends && is_one_version {
-            (self.opened, self.sending) = (found.tally, false);
+    fn credit_if_delivered(&mut self, sender: HostId) {
+        let is_delivered = (self.rounds.get(&sender)).is_some_and(|it| it.awaited.is_empty());
+        if let Some(at) = self.find(sender).filter(|_| is_delivered) {
+            let member = &mut self.members[at];
+            (member.opened, member.sending) = (member.sends, false);
         }
     }
 }

@@ -1,103 +1,153 @@
-//! Has the log keep the last word of each finished receiver and wide sender, for when it cannot be asked again.
+//! Has the log keep the last word of each finished receiver, and the sums of wide sources, for when
+//! their hosts cannot be asked again.
 //!
-//! A term takes a receipt for a report only where it would otherwise blame the host. The tallies
-//! and sums must then agree as ever, and the verdict has that host prove its copies.
+//! A term takes a receipt for a report only where it would otherwise blame the host. The sums are then
+//! [compared](super::sums) as ever. A receipt that stands fits every reading: a receiver reports
+//! before it asks for one, and the reading's write takes back a receipt that differs from that report.
 
 use std::collections::BTreeMap;
 
-use super::{Crew, MemberView, of_flows};
+use super::{Crew, MemberView};
 use crate::control::context::{Context, Stewardship};
-use crate::control::receipt::{Finish, HEAD_ROWS, Receipt, Row};
-use crate::control::record::{Log, Reading, Record, Saved};
-use crate::control::shares::Part;
-use crate::control::sums::Summands;
-use crate::control::tally::ContentSum;
+use crate::control::receipt::{Finish, Receipt};
+use crate::control::record::{Log, Saved};
+use crate::control::sums::{SourceSum, Summand, Summands};
 use crate::control::turns::most_readings;
 use crate::sparse::Sparse;
-use crate::{Digest, FlowId, HostId, Nanos};
+use crate::{HostId, Nanos};
 
-/// Summands that wait for the log. A receiver whose own are dropped is awaited by the next term.
-const MOST_UNWRITTEN: usize = 1 << 16;
+/// How many summands a receiver's receipt counts for beside its own, in the pacing of notes.
+const HEAD_ROWS: usize = 4;
 
 #[derive(Default)]
 pub struct Receipts {
-    /// What the log last has of each host.
-    written: Sparse<BTreeMap<HostId, Finish>>,
-    /// The summands that it lacks, in the order heard.
-    unwritten: Vec<(HostId, Row)>,
+    /// The sums of wide sources that the log lacks.
+    firsts: Sparse<Vec<SourceSum>>,
     /// When to look for members to write of, and for how many rows a turn is booked then.
     next: Option<(Nanos, usize)>,
 }
 
 impl Receipts {
-    pub fn hear(&mut self, from: HostId, parts: &[Row]) {
-        if self.unwritten.len() + parts.len() <= MOST_UNWRITTEN {
-            self.unwritten.extend(parts.iter().map(|&row| (from, row)));
-        }
-    }
-
-    /// All summands will come again.
-    pub fn start_again(&mut self) {
-        self.unwritten = Vec::new();
-    }
-
-    /// Who may speak for a member that is about to be asked for them.
-    pub(super) fn witness_of(&self, member: &MemberView) -> Witness {
-        let written = self.written.get(&member.host);
-        match written.is_some() && member.finish().as_ref() == written {
-            true => Witness::Unheard,
-            false => Witness::Own,
-        }
+    pub fn hear_first(&mut self, cx: &Context, sum: SourceSum) {
+        self.firsts.edit(|all| all.push(sum));
+        self.look_soon(cx);
     }
 
     /// A member may have finished, or have work again. Most coflows are decided before the look.
-    pub fn look_soon(&mut self, cx: &Context) {
+    fn look_soon(&mut self, cx: &Context) {
         self.next
             .get_or_insert((cx.now() + cx.link().patience(), 0));
     }
 }
 
-/// Who speaks for a member.
+/// What a receiver has told this term since its last share, and what the log has of that.
+#[derive(Default)]
+pub struct Told {
+    summands: Vec<Summand>,
+    written: usize,
+    receipt: Option<Finish>,
+}
+
+impl Told {
+    pub fn hear(&mut self, summands: Summands) {
+        self.written = self.written.min(summands.start as usize);
+        summands.add_to(&mut self.summands);
+    }
+
+    /// Its share has been sent again, so it will tell them all again.
+    pub fn start_again(&mut self) {
+        (self.summands, self.written) = Default::default();
+    }
+}
+
+/// Who speaks for a receiver.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Witness {
-    /// The member speaks for itself.
+pub enum Speaker {
     #[default]
-    Own,
-    /// The log has a receipt of it, and it has yet to answer a request to say that again.
+    Itself,
+    /// It has not answered its last share, and its receipt would stand in for the answer.
     Unheard,
-    /// That has been taken for its report.
-    Recalled,
+    /// That receipt has been taken for its report.
+    Receipt,
 }
 
 impl MemberView {
+    pub(super) fn summands(&self) -> &[Summand] {
+        self.told.as_ref().map_or(&[], |it| &it.summands)
+    }
+
     fn finish(&self) -> Option<Finish> {
-        // One that only sends needs a receipt for the sums of its wide sources.
-        let content = match self.receives {
-            0 => (self.sends > 0 && self.told != 0).then(Digest::default),
-            _ => self.content,
-        };
         Some(Finish {
-            routed: self.routed,
-            saved: self.saved,
-            opened: self.opened,
-            content: content.filter(|_| self.is_done())?,
-            reopened: self.reopened,
+            moved: self.moved,
+            flows: self.receives,
+            content: (self.content).filter(|_| self.receives > 0 && self.is_saved())?,
             revised: self.revised,
             bytes: self.progress.bytes,
         })
     }
 
-    /// Whether that is about all the work that it has.
-    fn fits(&self, finish: &Finish) -> bool {
-        (finish.routed, finish.saved.flows, finish.opened.flows)
-            == (self.routed, self.receives, self.sends)
+    /// Its last receipt, if that is about the flows that it has now.
+    fn receipt(&self) -> Option<Finish> {
+        let receipt = self.told.as_ref()?.receipt;
+        receipt.filter(|it| (it.moved, it.flows) == (self.moved, self.receives))
+    }
+
+    fn has_untrue_receipt(&self) -> bool {
+        self.speaker == Speaker::Itself
+            && self.receipt().is_some_and(|it| Some(it) != self.finish())
+    }
+
+    /// Who speaks for it once it has been sent its share again.
+    pub(super) fn next_speaker(&self) -> Speaker {
+        match self.receipt().is_some() && !self.has_untrue_receipt() {
+            true => Speaker::Unheard,
+            false => Speaker::Itself,
+        }
+    }
+
+    /// Whether it has saved all its flows, as far as anyone has heard.
+    pub(super) fn seems_finished(&self) -> bool {
+        self.finish().is_some() || (self.speaker == Speaker::Unheard && self.receipt().is_some())
     }
 
     /// It is back, or has more to do, so nothing rests on its receipt any more.
     pub(super) fn hear_from(&mut self) {
-        if std::mem::take(&mut self.witness) == Witness::Recalled {
-            self.saved = Default::default();
+        if std::mem::take(&mut self.speaker) == Speaker::Receipt {
+            self.saved = 0;
         }
+    }
+
+    fn take_back_receipt(&mut self) -> Option<Receipt> {
+        let is_untrue = self.has_untrue_receipt();
+        self.told.as_mut().filter(|_| is_untrue)?.receipt = None;
+        Some(Receipt::TakenBack(self.host))
+    }
+
+    /// How many rows it would take to bring its receipt up to date.
+    fn unwritten_rows(&self) -> usize {
+        let written = self.told.as_ref().map_or(0, |it| it.written);
+        match self.finish() {
+            Some(finish) if self.receipt() != Some(finish) => {
+                HEAD_ROWS + self.summands().len() - written
+            }
+            _ => HEAD_ROWS * usize::from(self.has_untrue_receipt()),
+        }
+    }
+
+    /// Adds as much of that to the page as has room for so many summands.
+    fn write_receipt(&mut self, page: &mut Vec<Receipt>, room: usize) {
+        let Some(finish) = self.finish() else {
+            return page.extend(self.take_back_receipt());
+        };
+        let told = self.told.get_or_insert_default();
+        let (start, end) = (told.written, told.summands.len().min(told.written + room));
+        let summands = Summands {
+            start: start as u32,
+            parts: told.summands[start..end].to_vec(),
+        };
+        page.push(Receipt::Summands(self.host, summands));
+        (told.written, told.receipt) = (end, (end == told.summands.len()).then_some(finish));
+        page.extend(told.receipt.map(|it| Receipt::Finished(self.host, it)));
     }
 }
 
@@ -107,180 +157,116 @@ impl Crew {
     }
 
     pub(super) fn look_for_receipts(&mut self, cx: &Context) {
-        (self.gathering.iter_mut()).for_each(|it| it.receipts.look_soon(cx));
+        if let Some(gathering) = &mut self.gathering {
+            gathering.receipts.look_soon(cx);
+        }
     }
 
     /// The next page for the log, if it is time for one.
     pub fn take_receipts(&mut self, cx: &mut Context) -> Option<Vec<Receipt>> {
         let receipts = &mut self.gathering.as_mut()?.receipts;
-        let (now, (_, room)) = (cx.now(), receipts.next.take_if(|next| next.0 <= cx.now())?);
-        let news = |member: &MemberView| {
-            let (finish, written) = (member.finish(), receipts.written.get(&member.host));
-            let is_untrue =
-                written.is_some_and(|it| member.fits(it) && member.witness == Witness::Own);
-            (finish.as_ref() != written && (finish.is_some() || is_untrue)).then_some(finish)
-        };
-        let news = self.members.iter().filter_map(|it| Some((it, news(it)?)));
-        let news = Vec::from_iter(news.filter(|_| self.faults.is_empty()));
-        if news.is_empty() {
+        let now = cx.now();
+        let (_, mut room) = receipts.next.take_if(|next| next.0 <= now)?;
+        let rows = self.members.iter().map(MemberView::unwritten_rows);
+        let rows = rows.sum::<usize>() + receipts.firsts.len();
+        if rows == 0 || !self.faults.is_empty() {
             return None;
-        }
-        let mut parts = BTreeMap::from_iter(news.iter().map(|it| (it.0.host, Vec::new())));
-        for (host, row) in &receipts.unwritten {
-            parts.entry(*host).and_modify(|all| all.push(*row));
-        }
-        if room == 0 {
+        } else if room == 0 {
             let longest = cx.config().host_timeout;
             let (turns, pace) = cx.turns();
-            let rows = parts.values().map(|it| HEAD_ROWS + it.len());
-            let room = rows.sum::<usize>().min(most_readings(pace));
+            let room = rows.min(most_readings(pace));
             let at = turns.book_receipts(now, now + longest, pace, room);
             receipts.next = Some(at.map_or((now + longest, 0), |at| (at + 1, room)));
             return None;
         }
-        let (mut page, mut rows, mut taken) = (Vec::new(), 0, BTreeMap::new());
-        for ((member, finish), (host, parts)) in news.into_iter().zip(parts) {
-            let Some(room) = room.checked_sub(rows + HEAD_ROWS) else {
-                break;
-            };
-            let mut summands = Summands { before: 0, parts };
-            summands.before = member.told.wrapping_sub(summands.after());
-            let finish = finish.filter(|_| summands.parts.len() <= room);
-            summands.parts.truncate(room);
-            taken.insert(host, summands.parts.len());
-            receipts.written.edit(|all| match finish {
-                Some(finish) => all.insert(host, finish),
-                None => all.remove(&host),
-            });
-            let finish = finish.unwrap_or_default();
-            rows += HEAD_ROWS + summands.parts.len();
-            page.push(Receipt {
-                host,
-                finish,
-                summands,
-            });
+        let mut page = Vec::new();
+        let firsts = (receipts.firsts).edit(|all| all.split_off(all.len().saturating_sub(room)));
+        room -= firsts.len();
+        page.extend((!firsts.is_empty()).then_some(Receipt::Firsts(firsts)));
+        for member in &mut self.members {
+            let rows = member.unwritten_rows();
+            if rows > 0 && room >= HEAD_ROWS {
+                member.write_receipt(&mut page, room - HEAD_ROWS);
+                room = room.saturating_sub(rows);
+            }
         }
-        receipts.unwritten.retain(|(host, _)| {
-            let left = taken.get_mut(host).filter(|left| **left > 0);
-            left.map(|left| *left -= 1).is_none()
-        });
-        receipts.unwritten.shrink_to_fit();
         receipts.next = Some((now + 1, 0));
-        Some(page)
+        Some(page).filter(|page| !page.is_empty())
     }
 
-    /// Finds the members that earlier terms have written of.
-    pub(super) fn find_receipts(&mut self, log: &Log) {
-        for (host, Receipt { finish, .. }) in receipts_in(log, self.shared) {
-            if let (Some(at), Some(gathering)) = (self.find(host), &mut self.gathering) {
-                self.members[at].witness = Witness::Unheard;
-                (gathering.receipts.written).edit(|all| all.insert(host, finish));
+    /// For the write of a host's readings.
+    pub fn take_back_receipt(&mut self, host: HostId) -> Option<Receipt> {
+        let at = self.find(host)?;
+        self.members[at].hear_from();
+        self.members[at].take_back_receipt()
+    }
+
+    /// Finds the receivers that earlier terms have written of.
+    pub(super) fn find_receipts(&mut self, written: Written) {
+        for (host, (_, receipt)) in written.receivers {
+            if let Some(member) = self.find(host).map(|at| &mut self.members[at]) {
+                member.told.get_or_insert_default().receipt = receipt;
+                member.speaker = Speaker::Unheard;
             }
         }
     }
 
-    /// Takes the receipts of the silent members that have had no more work since.
-    pub fn recall_receipts(&mut self, cx: &Context, log: &Log, record: &Record) {
-        let is_due =
-            |it: &&MemberView| it.witness == Witness::Unheard && cx.link().is_suspect(it.host);
-        let hosts = Vec::from_iter(self.members.iter().filter(is_due).map(|it| it.host));
-        if hosts.is_empty() {
+    /// Takes the receipts of the silent receivers that have had no more flows since.
+    pub fn recall_receipts(&mut self, cx: &Context, log: &Log) {
+        let is_due = |it: &MemberView| {
+            it.speaker == Speaker::Unheard
+                && it.receipt().is_some()
+                && cx.link().is_suspect(it.host)
+        };
+        if !self.members.iter().any(is_due) {
             return;
         }
         // A busy log always has entries that are yet to be chosen, and a verdict would follow them.
-        let mut receipts = receipts_in(log, log.len());
-        let read = self.readings(log, log.len(), record);
-        let retold = self.gathering.as_ref().is_some_and(|it| it.restarted);
-        for (host, (parts, ..)) in self.deal(log, record, |host| hosts.binary_search(&host).is_ok())
-        {
-            let (Some(at), Some(receipt)) = (self.find(host), receipts.remove(&host)) else {
+        let mut written = Written::of(log, log.len());
+        for member in self.members.iter_mut().filter(|it| is_due(it)) {
+            let Some((summands, Some(finish))) = written.receivers.remove(&member.host) else {
                 continue;
             };
-            let (member, finish) = (&mut self.members[at], receipt.finish);
-            member.witness = Witness::Own;
-            // Its receivers may have spoken for a later opening.
-            let is_outdated =
-                member.receives == 0 && member.has_opened() && member.opened != finish.opened;
-            if member.fits(&finish)
-                && !is_outdated
-                && has_readings(&receipt, &of_flows(&parts, &read))
-                && (!retold || has_all_flows(&receipt))
-            {
-                (member.saved, member.opened) = (finish.saved, finish.opened);
-                let receives = member.receives > 0;
-                (member.content, member.reopened) =
-                    (receives.then_some(finish.content), finish.reopened);
-                (member.revised, member.unrevised) = (finish.revised, finish.unrevised());
-                (member.witness, member.may_have_changed) = (Witness::Recalled, receives);
-                (member.sending, member.checked) = (false, member.shared);
-                let (flows, bytes) = (finish.saved.flows.into(), finish.bytes);
-                member.progress = Saved { flows, bytes };
-                self.on_summands(host, record.ticket, receipt.summands);
+            member.told = Some(Box::new(Told {
+                written: summands.len(),
+                summands,
+                receipt: Some(finish),
+            }));
+            (member.saved, member.content) = (finish.flows, Some(finish.content));
+            (member.revised, member.speaker) = (finish.revised, Speaker::Receipt);
+            let (flows, bytes) = (finish.flows.into(), finish.bytes);
+            member.progress = Saved { flows, bytes };
+        }
+        self.compare_again();
+    }
+}
+
+/// What the receipts in a log come to.
+#[derive(Default)]
+pub struct Written {
+    /// Each receiver's summands, and its `Finished` if that stands.
+    pub receivers: BTreeMap<HostId, (Vec<Summand>, Option<Finish>)>,
+    pub firsts: Vec<SourceSum>,
+}
+
+impl Written {
+    pub fn of(log: &Log, len: u32) -> Self {
+        let mut this = Self::default();
+        let pages = (0..len).filter_map(|at| log.get(at).unpack_receipts());
+        for receipt in pages.flatten() {
+            match receipt {
+                Receipt::Finished(host, finish) => {
+                    this.receivers.entry(host).or_default().1 = Some(finish)
+                }
+                Receipt::Summands(host, summands) => {
+                    let (list, finish) = this.receivers.entry(host).or_default();
+                    summands.add_to(list);
+                    *finish = None;
+                }
+                Receipt::TakenBack(host) => this.receivers.entry(host).or_default().1 = None,
+                Receipt::Firsts(sums) => this.firsts.extend(sums),
             }
         }
+        this
     }
-}
-
-/// Each host's last receipt among so many entries, with all its summands, unless it was taken back.
-fn receipts_in(log: &Log, len: u32) -> BTreeMap<HostId, Receipt> {
-    let mut all = BTreeMap::<HostId, (u32, Receipt)>::new();
-    for page in (0..len).filter_map(|at| log.get(at).unpack_receipts()) {
-        for mut next in page {
-            let (last, after) = (all.remove(&next.host), next.summands.after());
-            if let Some((_, mut last)) = last.filter(|last| last.0 == next.summands.before) {
-                last.summands.parts.append(&mut next.summands.parts);
-                next.summands = last.summands;
-            }
-            all.insert(next.host, (after, next));
-        }
-    }
-    let stands = |it: &Receipt| it.finish != Finish::default() && it.summands.before == 0;
-    let receipts = all.into_values().map(|it| it.1).filter(stands);
-    receipts.map(|it| (it.host, it)).collect()
-}
-
-/// The receipts of a complete coflow, as proofs for the receivers that it has prove their copies.
-pub(super) struct Proofs(BTreeMap<HostId, Receipt>);
-
-impl Proofs {
-    pub fn of(log: &Log, record: &Record) -> Self {
-        let len = match record.revised {
-            Some(true) => record.tip.len.min(log.len()),
-            _ => 0,
-        };
-        Self(receipts_in(log, len))
-    }
-
-    pub fn unrevised(&self, host: HostId) -> Option<Digest> {
-        self.0.get(&host)?.finish.unrevised()
-    }
-
-    /// The terms of a host's flows, if they make the verdict's sum.
-    pub fn terms(&self, record: &Record, host: HostId, parts: &[Part]) -> Option<Vec<Reading>> {
-        let (receipt, decision) = (self.0.get(&host)?, record.decision_for(host)?);
-        let terms = (decision.revised?).then(|| of_flows(parts, &terms_of(receipt)))?;
-        let sum = (terms.iter().map(|it| it.1)).fold(Digest::default(), Digest::plus);
-        (decision.content? == ContentSum::Digests(sum)).then_some(terms)
-    }
-}
-
-/// Whether its summands are those of all its flows, and no others.
-fn has_all_flows(receipt: &Receipt) -> bool {
-    let parts = receipt.summands.parts.iter().map(|part| part.1);
-    parts.fold(Digest::default(), Digest::plus) == receipt.finish.content
-}
-
-/// Whether it shows the bytes that readers have had. It has no digest of a wide source's flow.
-fn has_readings(receipt: &Receipt, read: &[Reading]) -> bool {
-    let terms = terms_of(receipt);
-    (read.iter()).all(|(flow, term)| terms.get(flow) == Some(term))
-}
-
-fn terms_of(receipt: &Receipt) -> BTreeMap<FlowId, Digest> {
-    let mut terms = BTreeMap::<FlowId, Digest>::new();
-    for &(flow, part) in &receipt.summands.parts {
-        let term = terms.entry(flow).or_default();
-        *term = term.plus(part);
-    }
-    terms
 }

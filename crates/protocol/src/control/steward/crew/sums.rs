@@ -1,32 +1,33 @@
-//! Adds up what members say of their flows' digests, into a sum for each source.
+//! Works out each source's sum, and whether the receivers have saved one version of each.
 //!
-//! Members restart and flows move, so a part may be missed or counted twice. One check finds that:
-//! the sources' sums must make the same total as the receivers'. If they do not, the receivers are
-//! asked for everything again.
+//! A narrow source's sum comes from its receivers' summands, and a wide one's from its sender. A source
+//! that was [opened again](super::reopenings) must have the sum that the log gives it. One check covers
+//! all three: the sources' sums must make the same total as the receivers'.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::receipts::Receipts;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::sizes;
-use crate::control::sums::{MOST_NARROW_FLOWS, SourceSum, Summands};
+use crate::control::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Sums};
 use crate::manifest::Batch;
-use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, HostId, Nanos, Ticket};
+
+/// The pause before senders are asked to check doubles so many times, since their offers may wait
+/// behind other coflows.
+const MOST_DOUBLINGS: u8 = 6;
 
 #[derive(Default)]
 pub struct Gathering {
     /// The groups with several receivers, in order. In any other, each flow has its own source.
     fans: Sparse<Vec<Fan>>,
-    sums: SmallMap<FlowId, Digest>,
-    total: Digest,
-    /// Receivers have been asked for all flows, so no sender is awaited.
-    pub restarted: bool,
-    /// A share has been sent again or moved since the totals last agreed.
-    is_in_doubt: bool,
-    /// When to give up waiting for what senders have yet to say.
-    until: Option<Nanos>,
+    /// The sums of wide sources at their first openings.
+    pub firsts: Sparse<BTreeMap<FlowId, Digest>>,
+    /// From a comparison that gave no verdict, until anything that it rested on changes.
+    impasse: Option<Box<Impasse>>,
     pub receipts: Receipts,
 }
 
@@ -35,6 +36,20 @@ struct Fan {
     first: FlowId,
     flows: u32,
     receivers: u32,
+}
+
+enum Comparison {
+    Agrees(Vec<SourceSum>),
+    /// These are right, and nobody has told the sums of the other sources, which have one version.
+    Lacks(Vec<SourceSum>),
+    /// Some receiver may have another version than one of these senders has.
+    Differs(BTreeSet<HostId>),
+}
+
+struct Impasse {
+    comparison: Comparison,
+    ask_at: Nanos,
+    asks: u8,
 }
 
 impl Gathering {
@@ -56,110 +71,217 @@ impl Gathering {
         self.fans.edit(|all| drop(all.splice(at..at, fans)));
     }
 
-    fn source_of(&self, mut flow: FlowId) -> FlowId {
+    /// The first flow of a flow's source, and how many flows that has.
+    fn source_of(&self, mut flow: FlowId) -> (FlowId, usize) {
         let before = &self.fans[..self.fans.partition_point(|fan| fan.first <= flow)];
         if let Some(fan) = before.last().filter(|fan| fan.first.batch == flow.batch)
             && let at = flow.index - fan.first.index
             && at < fan.flows
         {
             flow.index -= at % fan.receivers;
+            return (flow, fan.receivers as usize);
         }
-        flow
+        (flow, 1)
     }
 
-    fn awaits_senders(&self) -> bool {
-        let is_wide = |fan: &Fan| fan.receivers as usize > MOST_NARROW_FLOWS;
-        !self.restarted && self.fans.iter().any(is_wide)
+    fn wide_sources(&self) -> impl Iterator<Item = FlowId> {
+        let wide = (self.fans.iter()).filter(|fan| fan.receivers as usize > MOST_NARROW_FLOWS);
+        wide.flat_map(|fan| {
+            let (batch, end) = (fan.first.batch, fan.first.index + fan.flows);
+            let indexes = (fan.first.index..end).step_by(fan.receivers as usize);
+            indexes.map(move |index| FlowId { batch, index })
+        })
     }
+
+    /// The sums, in order, of the sources whose flows all have terms in these receivers' lists.
+    pub fn received<'a>(&self, lists: impl Iterator<Item = &'a [Summand]>) -> Vec<SourceSum> {
+        let mut terms = Vec::new();
+        for list in lists {
+            let mut list = list.to_vec();
+            list.sort_unstable_by_key(|it| it.0);
+            let flows = list.chunk_by(|a, b| a.0 == b.0);
+            let flows = flows.map(|parts| (parts[0].0, total(parts)));
+            terms.extend(flows.filter(|it| it.1 != Digest::default()));
+        }
+        terms.sort_by_key(|it| it.0);
+        // A receipt may have a flow that has moved since.
+        terms.dedup_by_key(|it| it.0);
+        let (mut sums, mut rest) = (Vec::new(), &terms[..]);
+        while let Some(&(flow, _)) = rest.first() {
+            let (first, width) = self.source_of(flow);
+            let is_its = |it: &&Summand| {
+                it.0.batch == first.batch && ((it.0.index - first.index) as usize) < width
+            };
+            let count = rest.iter().take_while(is_its).count();
+            if count == width {
+                sums.push((first, total(&rest[..count])));
+            }
+            rest = &rest[count..];
+        }
+        sums
+    }
+}
+
+fn total(parts: &[(FlowId, Digest)]) -> Digest {
+    (parts.iter().map(|it| it.1)).fold(Digest::default(), Digest::plus)
+}
+
+pub fn sum_of(sums: &[SourceSum], first: FlowId) -> Option<Digest> {
+    let at = sums.binary_search_by_key(&first, |it| it.0).ok()?;
+    Some(sums[at].1)
 }
 
 impl Crew {
     pub(super) fn note_sources(&mut self, number: u32, batch: &Batch) {
-        (self.gathering.iter_mut()).for_each(|gathering| gathering.survey(number, batch));
-    }
-
-    pub(super) fn doubt_sums(&mut self) {
-        (self.gathering.iter_mut()).for_each(|gathering| gathering.is_in_doubt = true);
-    }
-
-    /// Mends the sums while the receivers answer, as they may not live to the verdict.
-    pub fn mend_sums(&mut self, cx: &mut Context, is_sealed: bool) {
-        if !self.gathering.as_ref().is_some_and(|it| it.is_in_doubt) {
-            return;
-        }
-        let answers = |it: &MemberView| it.receives == 0 || !cx.link().is_doubtful(it.host);
-        let all_answer = self.members.iter().all(answers);
-        let can_tell = !is_sealed && all_answer && self.has_all_contents();
-        let is_mended = can_tell && self.sums_agree();
-        // That much is known before the others have finished.
-        let is_missed = |it: &MemberView| it.is_out_of_step && it.receives > 0 && it.has_content();
-        if !is_mended && (can_tell || (all_answer && self.members.iter().any(is_missed))) {
-            self.retell_if_due(cx);
-        } else if let Some(gathering) = &mut self.gathering {
-            (gathering.is_in_doubt, gathering.until) = (!is_mended, None);
+        if let Some(gathering) = &mut self.gathering {
+            gathering.survey(number, batch);
         }
     }
 
-    fn sums_agree(&self) -> bool {
-        let contents = self.members.iter().filter_map(|member| member.content);
-        let total = contents.fold(Digest::default(), Digest::plus);
-        self.gathering.as_ref().is_some_and(|it| it.total == total)
-    }
-
-    pub fn summands_deadline(&self) -> Option<Nanos> {
-        self.gathering.as_ref()?.until
-    }
-
-    pub fn on_summands(&mut self, from: HostId, ticket: Ticket, summands: Summands) {
+    pub fn on_sums(&mut self, cx: &Context, from: HostId, ticket: Ticket, sums: Sums) {
         let at = self.find(from).filter(|_| ticket == self.ticket());
-        let (Some(at), Some(gathering)) = (at, &mut self.gathering) else {
+        let Some(at) = at.filter(|&at| self.members[at].routed == sums.routed) else {
             return;
         };
-        let (member, after) = (&mut self.members[at], summands.after());
-        member.is_out_of_step = member.told != summands.before && member.told != after;
-        if member.told != summands.before {
+        self.on_reopened(from, sums.reopened);
+        let Some(gathering) = &mut self.gathering else {
             return;
+        };
+        let mut is_news = sums.received.is_some();
+        if let Some(summands) = sums.received {
+            self.members[at].hear_from();
+            self.members[at].told.get_or_insert_default().hear(summands);
         }
-        member.told = after;
-        gathering.receipts.hear(from, &summands.parts);
-        for (flow, part) in summands.parts {
-            let source = gathering.source_of(flow);
-            let sum = gathering.sums.get_or_insert(source, Digest::default());
-            (*sum, gathering.total) = (sum.plus(part), gathering.total.plus(part));
+        for (first, sum) in sums.firsts {
+            if gathering.firsts.edit(|all| all.insert(first, sum)) != Some(sum) {
+                gathering.receipts.hear_first(cx, (first, sum));
+                is_news = true;
+            }
+        }
+        if is_news {
+            self.compare_again();
         }
     }
 
-    /// Once every receiver has given its own sum, the sources' in order. If those are not to hand
-    /// yet, it sees that they come.
-    pub fn take_sums(&mut self, cx: &mut Context) -> Option<Vec<SourceSum>> {
-        if self.sums_agree() {
-            let sums = self.gathering.take()?.sums;
-            let mut sums = Vec::from_iter(sums.iter().map(|(&first, &sum)| (first, sum)));
-            sums.sort_unstable_by_key(|sum| sum.0);
-            return Some(sums);
+    /// Something that the last comparison rested on has changed.
+    pub(super) fn compare_again(&mut self) {
+        if (self.gathering.as_mut()).is_some_and(|it| it.impasse.take().is_some()) {
+            for member in &mut self.members {
+                member.is_questioned = false;
+            }
         }
-        self.retell_if_due(cx);
+    }
+
+    pub fn comparison_deadline(&self) -> Option<Nanos> {
+        Some(self.gathering.as_ref()?.impasse.as_ref()?.ask_at)
+    }
+
+    /// Once every receiver has given its own sum, the sources' in order. If those are not to hand,
+    /// or show two versions of a source, it asks for what would settle that.
+    pub fn take_sums(&mut self, cx: &mut Context) -> Option<Vec<SourceSum>> {
+        let known = self.gathering.as_mut()?.impasse.take();
+        let mut impasse = known.unwrap_or_else(|| {
+            let comparison = self.compare(self.gathering.as_ref().expect("it was just seen"));
+            // A sender's sum, or its offers of other bytes, may be on their way.
+            let pause = match &comparison {
+                Comparison::Differs(senders) if !senders.is_empty() => cx.link().patience(),
+                _ => cx.link().patience() / 4,
+            };
+            Box::new(Impasse {
+                comparison,
+                ask_at: cx.now() + pause,
+                asks: 0,
+            })
+        });
+        let has_no_more = |it: &MemberView| {
+            let has_answered = it.retell_serial.is_some_and(|at| it.heard_serial >= at);
+            it.receives == 0 || has_answered || cx.is_lost(it.host)
+        };
+        match impasse.comparison {
+            // The receivers' sums still prove the flows of those sources.
+            Comparison::Lacks(sums) if self.members.iter().all(has_no_more) => {
+                return self.end_gathering(sums);
+            }
+            Comparison::Agrees(sums) => return self.end_gathering(sums),
+            _ if impasse.ask_at <= cx.now() => {
+                self.ask_about(cx, &impasse.comparison);
+                impasse.asks = MOST_DOUBLINGS.min(impasse.asks + 1);
+                impasse.ask_at = cx.now() + (cx.link().patience() << impasse.asks);
+            }
+            _ => {}
+        }
+        self.gathering.as_mut()?.impasse = Some(impasse);
         None
     }
 
-    fn retell_if_due(&mut self, cx: &mut Context) {
-        let (ticket, Some(gathering)) = (self.ticket(), &mut self.gathering) else {
-            return;
-        };
-        let patience = gathering.awaits_senders().then(|| cx.link().patience());
-        let until = cx.now() + patience.unwrap_or(0) / 4;
-        if *gathering.until.get_or_insert(until) <= cx.now() {
-            (gathering.sums, gathering.total, gathering.until) = Default::default();
-            (gathering.restarted, gathering.is_in_doubt) = (true, false);
-            gathering.receipts.start_again();
-            for member in &mut self.members {
-                let witness = gathering.receipts.witness_of(member);
-                member.rouse_to_answer(cx);
-                member.witness = witness;
+    fn end_gathering(&mut self, sums: Vec<SourceSum>) -> Option<Vec<SourceSum>> {
+        self.gathering = None;
+        for member in &mut self.members {
+            (member.told, member.is_questioned) = (None, false);
+        }
+        Some(sums)
+    }
+
+    fn compare(&self, gathering: &Gathering) -> Comparison {
+        let mut sums = gathering.received(self.members.iter().map(MemberView::summands));
+        let noted = self.reopenings.iter().flat_map(|it| &it.noted);
+        let differing = noted.filter(|(first, noted)| {
+            sum_of(&sums, **first).is_some_and(|received| received != noted.sum)
+        });
+        let differing = BTreeSet::from_iter(differing.map(|it| it.1.sender));
+        if !differing.is_empty() {
+            return Comparison::Differs(differing);
+        }
+        // Only the total can show that the receivers have these senders' versions.
+        let (mut unproved, mut wide, mut lacks) = (BTreeSet::new(), Vec::new(), false);
+        for first in (gathering.wide_sources()).filter(|&it| sum_of(&sums, it).is_none()) {
+            match (self.noted(first), gathering.firsts.get(&first)) {
+                (Some(noted), _) => {
+                    unproved.insert(noted.sender);
+                    wide.push((first, noted.sum));
+                }
+                (None, Some(&sum)) => wide.push((first, sum)),
+                (None, None) => lacks = true,
+            }
+        }
+        sums.append(&mut wide);
+        sums.sort_by_key(|it| it.0);
+        let contents = self.members.iter().filter_map(|member| member.content);
+        if !lacks && total(&sums) == contents.fold(Digest::default(), Digest::plus) {
+            Comparison::Agrees(sums)
+        } else if lacks && unproved.is_empty() && self.has_narrow_sums(gathering, &sums) {
+            Comparison::Lacks(sums)
+        } else {
+            Comparison::Differs(unproved)
+        }
+    }
+
+    /// Whether only wide sources are missing from `sums`.
+    fn has_narrow_sums(&self, gathering: &Gathering, sums: &[SourceSum]) -> bool {
+        let missing = (gathering.wide_sources()).filter(|&it| sum_of(sums, it).is_none());
+        let sources = sums.iter().map(|it| it.0).chain(missing);
+        let flows: usize = sources.map(|first| gathering.source_of(first).1).sum();
+        flows == self.members.iter().map(|it| it.receives as usize).sum()
+    }
+
+    /// Has receivers tell the terms of all their flows, and those senders offer their versions again.
+    /// A receiver that has other bytes then takes the stand-in's, or fails the coflow.
+    fn ask_about(&mut self, cx: &mut Context, comparison: &Comparison) {
+        let ticket = self.ticket();
+        for member in &mut self.members {
+            if let Comparison::Differs(senders) = comparison {
+                let is_sender = senders.contains(&member.host);
+                if is_sender || member.receives > 0 {
+                    member.rouse_to_answer(cx);
+                    member.is_questioned = true;
+                }
+                if is_sender {
+                    member.order(cx, ticket, Order::Recheck);
+                }
+            }
+            if member.receives > 0 && member.retell_serial.is_none() {
                 member.order(cx, ticket, Order::Retell);
-                // A receiver has work left until it has answered.
-                (member.told, member.saved, member.is_out_of_step) = Default::default();
-                member.retell_serial = member.serial;
+                member.retell_serial = Some(member.serial);
             }
         }
     }
