@@ -26,3 +26,5 @@ and once they say that the ID is released it passes that on. That is the proof o
 Saved data wins, so the bytes stay. `tagflow list` shows them, and a release on that host frees them.
 
 **Tests.** `damaged_journal_keeps_draft_for_ever.py`. `draft_stays_if_its_sender_restarts_too.py` is expected to fail.
+
+**Since then** each frame has its coflow's ID, which [replaced this fix](../unclaimed-flows.md) and ended that case.

@@ -1,6 +1,7 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::manifest::Source;
@@ -32,6 +33,8 @@ pub enum Output {
         value: Option<Vec<u8>>,
         token: Option<u64>,
     },
+    /// Store this ID with every later piece of the ticket, until that is discarded. See [`Boot::names`].
+    Name(Ticket, CoflowId),
     /// Append an empty flow's only piece.
     AppendEmpty(Piece),
     /// Delete one copy of a flow.
@@ -175,6 +178,8 @@ pub struct Boot {
     pub seed: u64,
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
     pub flows: Vec<StoredFlow>,
+    /// The IDs that were stored with pieces. Those can reach the disk before any record, or outlast them all.
+    pub names: BTreeMap<Ticket, CoflowId>,
     /// Every host starts now, for the first time, so no keeper has anything to recall. Only a
     /// simulator can know that.
     pub founding: bool,

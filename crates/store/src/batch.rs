@@ -18,8 +18,10 @@ use crate::frame::HEADER_BYTES;
 use crate::index::{STEP_ITEMS, STRIDE};
 use crate::volume::VolumeId;
 
-/// Room for the count that leads an encoded table.
+/// Room for the counts that lead an encoded table's two lists.
 const TABLE_LEAD_BYTES: usize = 8;
+/// The most that a coflow's ticket and ID take when encoded.
+const NAME_BYTES: usize = 34;
 
 /// A batch is due once its frame has the least of these sizes, and grows up to the most.
 #[derive(Clone, Copy)]
@@ -141,7 +143,8 @@ impl Batch {
 
     /// The memory in use, with the table at its largest.
     pub fn bytes(&self) -> usize {
-        HEADER_BYTES + self.data_bytes + TABLE_LEAD_BYTES + self.pieces.len() * Entry::BYTES
+        let lists = self.pieces.len() * Entry::BYTES + self.tickets.len() * NAME_BYTES;
+        HEADER_BYTES + self.data_bytes + TABLE_LEAD_BYTES + lists
     }
 
     /// Flow bytes that another piece could bring. A write's pieces are indexed in one step.
@@ -149,7 +152,7 @@ impl Batch {
         if self.pieces.len() >= STEP_ITEMS {
             return 0;
         }
-        (self.shape.most_bytes).saturating_sub(self.bytes() + Entry::BYTES)
+        (self.shape.most_bytes).saturating_sub(self.bytes() + Entry::BYTES + NAME_BYTES)
     }
 
     /// Makes room for as much of the piece's start as fits in one extent.

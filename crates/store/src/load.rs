@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tagflow_protocol::io::Piece;
+use tagflow_protocol::{CoflowId, Ticket};
 
 use crate::batch::{Batch, Table};
 use crate::buffer::{Buffer, Pool};
@@ -22,7 +23,8 @@ pub enum Cargo {
 
 /// Batches as they leave the backlog.
 pub struct Taken {
-    pub batches: Vec<Batch>,
+    /// Each with the IDs of its coflows.
+    pub batches: Vec<(Batch, Vec<(Ticket, CoflowId)>)>,
     pub first_piece: u64,
     /// Later discards cover its pieces by their numbers.
     pub era: u64,
@@ -57,14 +59,14 @@ impl Load {
     pub fn new(taken: Taken) -> Self {
         let (mut images, mut tables, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
         let (mut number, mut memory_bytes) = (taken.first_piece, 0);
-        for mut batch in taken.batches {
+        for (mut batch, names) in taken.batches {
             memory_bytes += batch.bytes();
             let (table, data_bytes) = batch.finish(taken.era);
             let (mut buffer, count) = (batch.buffer, batch.pieces.len() as u64);
             pieces.append(&mut batch.pieces);
             if !table.entries.is_empty() {
                 let place = &mut buffer[HEADER_BYTES + data_bytes..];
-                let encoded = postcard::to_slice(&table.entries, place);
+                let encoded = postcard::to_slice(&(&table.entries, names), place);
                 let table_bytes = encoded.expect("a batch leaves room for its table").len();
                 let header = frame::lay_out(&mut buffer, number, data_bytes, table_bytes);
                 images.push(Image { buffer, header });

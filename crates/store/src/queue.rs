@@ -6,6 +6,9 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
+use tagflow_protocol::{CoflowId, Ticket};
+
 use crate::backlog::Backlog;
 use crate::batch::{Batch, Shape};
 use crate::buffer::BUFFER_BYTES;
@@ -81,6 +84,8 @@ pub struct Queue {
     pub next_piece: u64,
     pub era: u64,
     pub changes: Changes,
+    /// The IDs that frames give their coflows.
+    pub names: FxHashMap<Ticket, CoflowId>,
     pub seats: Vec<Seat>,
     /// The volume whose journal is written first.
     lead: VolumeId,
@@ -104,6 +109,7 @@ impl Queue {
             next_piece,
             era: 0,
             changes: Changes::default(),
+            names: FxHashMap::default(),
             seats,
             lead,
             commit_due: None,
@@ -393,8 +399,13 @@ impl Queue {
         if small {
             self.seats[volume].writing_part = Some(now);
         }
+        let named = |batch: Batch| {
+            let name = |ticket: &Ticket| Some((*ticket, *self.names.get(ticket)?));
+            let names = batch.tickets.iter().filter_map(name).collect();
+            (batch, names)
+        };
         Some(Cargo::Fresh(Taken {
-            batches,
+            batches: batches.into_iter().map(named).collect(),
             first_piece,
             era: self.era,
             awaits,

@@ -3,6 +3,8 @@
 //! It only ever goes from one header to the next, which [punches](crate::punch) leave in place. To
 //! search for a header would let a flow's own bytes pass for one.
 
+use tagflow_protocol::{CoflowId, Ticket};
+
 use crate::buffer::Pool;
 use crate::catalog::{Entry, Frame};
 use crate::disk::File;
@@ -15,6 +17,8 @@ use crate::{moved, segment};
 #[derive(Default)]
 pub struct Tail {
     pub frames: Vec<Frame>,
+    /// The IDs that those frames give their coflows.
+    pub names: Vec<(Ticket, CoflowId)>,
     /// What a compaction wrote, each with the count of the version that it took them from.
     pub moved: Vec<(u64, Frame)>,
     /// From here on some bytes are of no flow that the file names. A write was torn, or they are
@@ -58,10 +62,11 @@ impl Tail {
             return Ok(false);
         };
         // The table passed its checksum, so this is not a torn write, and may hold acknowledged bytes.
-        let Ok((entries, [])) = postcard::take_from_bytes::<Vec<Entry>>(table) else {
+        let Some((entries, names)) = decode_table(table) else {
             return Err(Error::Undecodable(segment::name(frame.segment)));
         };
         if !entries.is_empty() {
+            self.names.extend(names);
             (frame.first_piece, frame.entries) = (header.sequence.get(), entries);
             self.frames.extend(sound_runs(&frame, data));
         } else if let Some((count, entries)) = moved::read_list(header, data) {
@@ -72,6 +77,19 @@ impl Tail {
             return Ok(false);
         }
         Ok(true)
+    }
+}
+
+type Table = (Vec<Entry>, Vec<(Ticket, CoflowId)>);
+
+/// A frame of moved bytes, or of a format before 4, has no list of names.
+fn decode_table(table: &[u8]) -> Option<Table> {
+    match postcard::take_from_bytes(table).ok()? {
+        (entries, []) => Some((entries, Vec::new())),
+        (entries, rest) => match postcard::take_from_bytes(rest).ok()? {
+            (names, []) => Some((entries, names)),
+            _ => None,
+        },
     }
 }
 

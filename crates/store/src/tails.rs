@@ -5,10 +5,6 @@
 //! the index does not take as it is goes to [spares](crate::spare), and nothing is freed for being
 //! unknown (`journal/bugs/damaged-journal-deletes-flows.md`).
 
-use std::collections::BTreeMap;
-
-use tagflow_protocol::FlowMeta;
-
 use crate::catalog::{Change, Entry};
 use crate::index::Extent;
 use crate::ledger::Ledger;
@@ -69,19 +65,11 @@ fn follow(ledger: &mut Ledger, &Entry { key, meta, .. }: &Entry, to: Extent) -> 
 }
 
 fn keep(ledger: &mut Ledger, parts: Parts) {
-    let mut coflows = BTreeMap::new();
     for (key, parts) in parts {
         for part in parts {
-            coflows.insert(key.ticket, (key, part.meta));
             if !(ledger.catalog.index.get(key)).is_some_and(|flow| part.makes(flow)) {
                 spare::keep(ledger, key, &part);
             }
         }
-    }
-    // A spare, even with no bytes, tells the owner at every start that it may have lost that coflow's
-    // records, and so must not take their absence for proof.
-    for (key, meta) in coflows.into_values() {
-        let length = meta.length.max(1);
-        spare::keep(ledger, key, &Part::new(FlowMeta { length, ..meta }, &[]));
     }
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As damaged_journal_keeps_draft_for_ever.py, where the draft's sender restarts too."""
 
 import os

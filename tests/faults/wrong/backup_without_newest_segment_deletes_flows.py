@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of backup_just_before_crash_deletes_flows.py in which the backup lacks the newest segment."""
 
 import runpy

@@ -8,7 +8,12 @@ use crate::request::{Caller, Code, Error};
 impl Record {
     /// Refuses a call that can never succeed on this coflow.
     pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
-        if self.is_void() {
+        if matches!(op, Op::Rejoin(ticket) if *ticket != self.ticket)
+            && (self.is_void() || !self.released)
+        {
+            let message = "this ID has been admitted under another ticket, or released";
+            return Err(Error::new(Code::Conflict, message));
+        } else if self.is_void() {
             let submits = matches!(op, Op::Submit { .. });
             let message = "this ID was released before it was admitted, and cannot be used";
             return Err(if submits {
@@ -27,7 +32,6 @@ impl Record {
             {
                 Err(released())
             }
-            Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
             Op::Locate(_, _, Some(readings)) if readings.ticket != self.ticket => Err(not_found()),
             _ => Ok(()),
         }

@@ -37,6 +37,7 @@ impl From<(HostId, Packet)> for Input {
 pub struct Disk {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub flows: BTreeMap<FlowKey, StoredFlow>,
+    pub names: BTreeMap<Ticket, CoflowId>,
 }
 
 pub struct Cluster {
@@ -179,6 +180,7 @@ impl Cluster {
             seed: self.rng.u64(..),
             records: disk.records.into_iter().collect(),
             flows: disk.flows.into_values().collect(),
+            names: disk.names,
             founding: false,
             missing_disk: self.missing_disk.clone(),
             moved_journal: self.moved_journal.clone(),
@@ -469,6 +471,7 @@ impl Cluster {
             }
             Output::Unknown { peer, sent } => _ = self.unknown.insert((host, peer, sent)),
             Output::Disputed(id) => _ = self.disputed.insert(id),
+            Output::Name(ticket, id) => _ = disk.names.insert(ticket, id),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
             Output::Reread(key) => {
@@ -476,6 +479,7 @@ impl Cluster {
             }
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
+                disk.names.remove(&ticket);
                 self.after_sync(host, Input::Freed);
             }
             Output::Reply { id, response } => assert!(self.replies.insert(id, response).is_none()),

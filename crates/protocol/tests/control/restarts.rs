@@ -1,6 +1,6 @@
 //! What a member keeps, refuses and proves after it restarts, or its steward does.
 
-use tagflow_protocol::request::{Call, Response};
+use tagflow_protocol::request::{Call, Response, Selection};
 use tagflow_protocol::{CoflowId, HostId, SECOND};
 
 use crate::cluster::*;
@@ -15,8 +15,8 @@ fn complete(senders: &[HostId]) -> (Cluster, CoflowId) {
 }
 
 #[test]
-fn orphans_go_and_a_coflow_that_has_no_quorum_stays() {
-    let (mut cluster, _) = complete(&[1]);
+fn flows_that_no_host_knows_stay_until_an_operator_releases_them() {
+    let (mut cluster, id) = complete(&[1]);
     let flows = &mut cluster.disks.get_mut(&2).unwrap().flows;
     let (&key, &(mut orphan)) = flows.first_key_value().unwrap();
     orphan.key.ticket.salt ^= 1;
@@ -28,6 +28,17 @@ fn orphans_go_and_a_coflow_that_has_no_quorum_stays() {
     // Only now can every host say that it has never heard of the ticket.
     (3..6).for_each(|host| cluster.boot(host));
     cluster.sleep(200 * SECOND);
+    assert_eq!(cluster.disks[&2].flows.len(), 2);
+    cluster.caller.operator = true;
+    let all = Selection::Page {
+        after: None,
+        limit: 10,
+    };
+    let Response::Listed(listed) = cluster.call(2, id, Call::List(all)) else {
+        panic!("an operator may list");
+    };
+    let made_up = listed.iter().find(|it| it.ticket == orphan.key.ticket);
+    cluster.call(2, made_up.unwrap().id, Call::Release);
     assert!(cluster.disks[&2].flows.keys().eq([&key]));
 }
 

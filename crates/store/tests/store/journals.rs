@@ -374,7 +374,7 @@ fn a_start_syncs_the_segments_that_an_operator_has_copied() {
 }
 
 #[test]
-fn a_start_without_the_journal_keeps_each_version_and_marks_the_coflow() {
+fn a_start_without_the_journal_keeps_each_version_and_finds_the_coflows_id() {
     let disks = [MemoryDisk::default()];
     let (mut host, old) = (start(&disks), Flow::new(1, 0, 1_000));
     let new = Flow {
@@ -382,12 +382,13 @@ fn a_start_without_the_journal_keeps_each_version_and_marks_the_coflow() {
         ..old
     };
     let other = Flow::new(2, 0, 1_000);
+    let name = (other.key.ticket, tagflow_protocol::CoflowId([7; 16]));
+    host.store.name(name.0, name.1);
     [other, old, new].into_iter().for_each(|it| host.save(it));
     drop(host);
     JOURNALS.iter().for_each(|it| disks[0].remove(it).unwrap());
+    assert_eq!(start(&disks).found.names, [name].into());
     assert_starts_with(&disks, &[other, old, new]);
-    let found = start(&disks).found.flows;
-    assert!((found.iter()).any(|it| it.key.ticket == other.key.ticket && it.key.is_spare()));
 }
 
 #[test]
@@ -423,12 +424,14 @@ fn a_backup_that_is_copied_over_the_directory_does_not_pass_for_a_crash() {
             state.files[file].durable = bytes;
         }
         drop_caches(disk);
-        assert_starts_with(&disks, &[early, late]);
-        let found = start(&disks).found;
+        let damage = start(&disks).found.damage;
         assert!(
-            (found.flows.iter()).any(|it| it.key.ticket == late.key.ticket && it.key.is_spare())
+            damage
+                .iter()
+                .any(|it| it.contains("older than it has been"))
         );
-        assert_eq!(found.damage, [""; 0]);
+        assert_starts_with(&disks, &[early, late]);
+        assert_eq!(start(&disks).found.damage, [""; 0]);
     }
 }
 

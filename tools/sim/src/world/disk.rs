@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Concern, Piece, StoredFlow};
 use tagflow_protocol::transport::Ranges;
 use tagflow_protocol::{
-    Checksums, Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket,
+    Checksums, CoflowId, Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket,
 };
 
 use super::{NEVER, Origin};
@@ -34,6 +34,8 @@ pub struct DiskSpeed {
 pub struct Image {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub flows: FxHashMap<Ticket, FxHashMap<FlowId, Replica>>,
+    /// The IDs that were written with the flows.
+    pub names: BTreeMap<Ticket, CoflowId>,
 }
 
 /// A receiver's copy of one flow.
@@ -186,6 +188,10 @@ impl Disk {
         }
     }
 
+    pub fn name(&mut self, ticket: Ticket, id: CoflowId) {
+        self.image.names.insert(ticket, id);
+    }
+
     /// Queues a piece whose first bytes came at `since`, and whose last came `now`.
     pub fn append(&mut self, now: Nanos, since: Nanos, append: Append) {
         self.begin_writes(now);
@@ -232,6 +238,8 @@ impl Disk {
         self.enter(now, Concern::Coflow(ticket), Entry::Discard(gone.collect()));
         if !flows.is_empty() {
             self.image.flows.insert(ticket, flows);
+        } else if only.is_none() {
+            self.image.names.remove(&ticket);
         }
     }
 

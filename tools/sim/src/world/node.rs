@@ -207,6 +207,7 @@ impl World {
             seed: node.rng.u64(..),
             records: node.disk.image.records.clone().into_iter().collect(),
             flows,
+            names: node.disk.image.names.clone(),
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
             missing_disk: None,
             moved_journal: None,
@@ -423,6 +424,7 @@ impl World {
             Output::Persist { key, value, token } => {
                 return node.disk.persist(now, key, value, token);
             }
+            Output::Name(ticket, id) => return node.disk.name(ticket, id),
             Output::AppendEmpty(piece) => {
                 return node.disk.append(
                     now,

@@ -44,12 +44,14 @@ pub fn hand_over(
 }
 
 fn precedes_bytes(work: &Output) -> bool {
-    matches!(work, Output::Persist { key, value: Some(_), .. } if Concern::of(key) != Concern::Nothing)
+    matches!(work, Output::Name(..))
+        || matches!(work, Output::Persist { key, value: Some(_), .. } if Concern::of(key) != Concern::Nothing)
 }
 
 pub fn queue(store: &Store, work: Output) -> Option<Fill<'static>> {
     match work {
         Output::Persist { key, value, token } => store.persist(key, value, token),
+        Output::Name(ticket, id) => store.name(ticket, id),
         Output::AppendEmpty(piece) => return Some(store.append(piece, &[])),
         Output::DiscardFlow(key) => store.discard_flow(key),
         Output::Discard(ticket) => store.discard(ticket),

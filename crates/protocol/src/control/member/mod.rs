@@ -39,7 +39,7 @@ pub use self::room::Reservation;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::state::{Admission, Tie};
-use self::unclaimed::{Refused, Unclaimed};
+use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key, StoredCharge};
 use super::footprint::Weights;
@@ -59,7 +59,6 @@ pub struct Members {
     tickets: BTreeMap<CoflowId, SmallVec<[Ticket; 1]>>,
     all: Resources,
     unclaimed: Unclaimed,
-    refused: Refused,
     /// Since when the disk has had less free than is promised.
     short_since: Option<Nanos>,
 }
@@ -124,15 +123,6 @@ impl Members {
                 .push(flow);
         }
         this.restore_charges();
-        if this
-            .all
-            .stored
-            .keys()
-            .any(|ticket| !this.members.contains_key(ticket))
-        {
-            // A steward that still wants them notices the restart well before then.
-            cx.set_timer(Timer::Inquiry, cx.now() + cx.config().host_timeout);
-        }
         this
     }
 
@@ -319,8 +309,13 @@ impl Members {
             Some(_) => {}
             None => {
                 let demand = Room::default().with(share.parts.iter(), |_| false);
-                let ledger = &self.all.ledger;
-                let admitted = ledger.admit(cx, &brief.tenant, None, demand);
+                let admit = |this: &Self, cx: &Context| {
+                    (this.all.ledger).admit(cx, &brief.tenant, None, demand)
+                };
+                let admitted = admit(self, cx).or_else(|_| {
+                    self.drop_refused_drafts(cx, net, brief.id);
+                    admit(self, cx)
+                });
                 if let Err(error) = admitted
                     && !brief.again
                 {
@@ -335,12 +330,16 @@ impl Members {
                     );
                     return cx.tell_steward(brief.ballot.host, brief.id, refusal);
                 }
+                self.ask_again(cx, brief.id);
                 let since_ms = cx.start_ageing();
                 cx.store_since(Key::Member(ticket), &brief.id, since_ms);
                 self.enrol(cx, brief.id, ticket).since_ms = since_ms;
             }
         }
         self.with(cx, net, ticket, |member, cx, all, net| {
+            if member.term().is_none() {
+                cx.output(Output::Name(ticket, brief.id));
+            }
             member.join(cx, all, net, brief, share)
         });
     }

@@ -8,6 +8,7 @@ mod lease;
 mod outgrown;
 mod proofs;
 mod readings;
+mod refused;
 mod repair;
 mod replace;
 mod report;

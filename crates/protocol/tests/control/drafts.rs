@@ -1,0 +1,106 @@
+//! The flows of a submission that was never admitted look like those of a coflow whose records are
+//! lost. They stay until the client submits their ID again, or releases it.
+
+use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::{CoflowId, SECOND};
+
+use crate::cluster::*;
+use crate::proof::brisk;
+
+#[derive(Clone, Copy, Debug)]
+enum Receiver {
+    Runs,
+    Restarts,
+    LosesItsRecords,
+}
+
+const RECEIVERS: [Receiver; 3] = [
+    Receiver::Runs,
+    Receiver::Restarts,
+    Receiver::LosesItsRecords,
+];
+
+/// Host 0 dies with no quorum for a draft of two flows, of which host 1 has saved one. That has room for both.
+fn interrupted(receiver: Receiver) -> (Cluster, CoflowId) {
+    let mut cluster = brisk(6);
+    cluster.capacities.insert(1, 5 * FLOW_BYTES / 2);
+    cluster.report_space(1);
+    cluster.sleep(SECOND);
+    (3..6).for_each(|host| cluster.kill(host));
+    let id = cluster.id();
+    cluster.start(0, id, whole(shuffle(&[2, 3], &[1])));
+    cluster.sleep(SECOND / 2);
+    assert_eq!(cluster.stored_bytes(1), FLOW_BYTES);
+    cluster.kill(0);
+    match receiver {
+        Receiver::Runs => {}
+        Receiver::Restarts => cluster.boot(1),
+        Receiver::LosesItsRecords => {
+            cluster.disks.get_mut(&1).unwrap().records.clear();
+            cluster.boot(1);
+        }
+    }
+    [0, 2, 3, 4, 5]
+        .into_iter()
+        .for_each(|host| cluster.boot(host));
+    cluster.sleep(15 * SECOND);
+    (cluster, id)
+}
+
+#[test]
+fn a_draft_keeps_its_saved_flows_and_no_other_room() {
+    for receiver in RECEIVERS {
+        let (mut cluster, _) = interrupted(receiver);
+        assert_eq!(
+            cluster.total(|stats| stats.bytes_reserved),
+            0,
+            "{receiver:?}"
+        );
+        cluster.sleep(500 * SECOND);
+        assert_eq!(cluster.stored_bytes(1), FLOW_BYTES, "{receiver:?}");
+        assert_eq!(cluster.total(|stats| stats.coflows_joined), 1);
+    }
+}
+
+#[test]
+fn the_clients_release_frees_a_draft_at_any_host() {
+    for receiver in RECEIVERS {
+        let (mut cluster, id) = interrupted(receiver);
+        assert_eq!(cluster.refusal(4, id, Call::Release).code, Code::NotFound);
+        cluster.sleep(18 * SECOND);
+        assert_eq!(cluster.stored_bytes(1), 0, "{receiver:?}");
+        assert_eq!(cluster.total(|stats| stats.coflows_joined), 0);
+    }
+}
+
+#[test]
+fn the_clients_repeat_frees_a_draft_at_once() {
+    for receiver in RECEIVERS {
+        let (mut cluster, id) = interrupted(receiver);
+        cluster.ok(4, id, whole(shuffle(&[2], &[1])));
+        assert_eq!(
+            cluster.ok(4, id, Call::Wait).verdict,
+            Some(Verdict::Complete)
+        );
+        cluster.sleep(2 * SECOND);
+        assert_eq!(cluster.stored_bytes(1), FLOW_BYTES, "{receiver:?}");
+    }
+}
+
+#[test]
+fn a_draft_makes_way_for_its_own_repeat_and_for_no_other() {
+    for receiver in RECEIVERS {
+        let (mut cluster, id) = interrupted(receiver);
+        let (other, both) = (cluster.id(), || whole(shuffle(&[2, 3], &[1])));
+        assert_eq!(cluster.refusal(4, other, both()).code, Code::NoSpace);
+        assert_eq!(cluster.stored_bytes(1), FLOW_BYTES, "{receiver:?}");
+        // Deleted bytes take time to show as free, so this call may be told to repeat.
+        cluster.call(4, id, both());
+        cluster.sleep(SECOND);
+        cluster.ok(4, id, both());
+        assert_eq!(
+            cluster.ok(4, id, Call::Wait).verdict,
+            Some(Verdict::Complete)
+        );
+    }
+}
