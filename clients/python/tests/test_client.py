@@ -253,21 +253,3 @@ def test_read_many_gets_past_a_flow_that_no_connection_lasts_for(
             assert list(flows) == [data, data]
         finally:
             proxy.shutdown()
-
-
-def test_suspended_reads_share_one_thread_which_ends_with_them(
-    cluster: Cluster,
-) -> None:
-    (path, data), coflow, client = source(cluster, 1_000), new_id(), cluster.client(1)
-    client.submit(coflow, [Flow(0, 1, path)] * 2)
-    before = set(threading.enumerate())
-    reads = [client.read_many(coflow, FlowRange(0, 2)) for _ in range(3)]
-    assert [next(read) for read in reads] == [data] * 3
-    [renewal] = set(threading.enumerate()) - before
-    assert next(reads[0]) == data
-    del reads[2]
-    renewal.join(0.2)
-    assert renewal.is_alive()
-    assert list(reads[1]) == [data]
-    renewal.join(30)
-    assert not renewal.is_alive()

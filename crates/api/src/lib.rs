@@ -48,6 +48,10 @@ pub const SKIPPED_CRC32C_HEADER: &str = "tagflow-skipped-crc32c";
 /// The header of a read that has the [`Digest`] of the whole flow.
 pub const DIGEST_HEADER: &str = "tagflow-digest";
 
+/// The header of a read that says what the end of the coflow's lease would do: it `deletes` the flows, or
+/// `fails` the coflow, or there is `none`.
+pub const LEASE_HEADER: &str = "tagflow-lease";
+
 /// The path of a source that every host has and any tenant may send, to try the network with. It
 /// holds the big-endian 64-bit numbers from 0 up.
 pub const FILLER_PATH: &str = "tagflow:filler";

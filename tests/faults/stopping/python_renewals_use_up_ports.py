@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A reader may stall for as long as it likes. Python's renewals over TCP must not each keep a port for a minute, which
+"""A reader may stall for as long as it likes. Python's hold over TCP must not make calls that each keep a port for a minute, which
 locks every client on the machine out, nor count as errors. One coflow has a lease and one has none."""
 
 import os
@@ -57,12 +57,12 @@ with Cluster(2) as c:
         client.status(client.new_id())
     refused = errors()
     firsts = [next(read) for read in reads]
-    ports, enough = kept_ports(), len(calls) + 100
-    while len(calls) < enough:
-        time.sleep(0.1)
+    ports, before = kept_ports(), len(calls)
+    time.sleep(4)
+    made = len(calls) - before
     ports, refused = kept_ports() - ports, errors() - refused
     assert [a + b"".join(b) for a, b in zip(firsts, reads)] == [data, data * 2]
 finish(
-    ports < 10 and not refused,
-    f"100 renewals kept {ports} ports, and counted as {refused} errors",
+    ports < 10 and made < 10 and not refused,
+    f"4 s of stalling made {made} calls, kept {ports} ports, and counted as {refused} errors",
 )

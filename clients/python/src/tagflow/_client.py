@@ -1,5 +1,6 @@
 """The client."""
 
+import functools
 import json
 import math
 import os
@@ -8,7 +9,7 @@ import struct
 import time
 import uuid
 from collections.abc import Callable, Generator, Iterator, Sequence
-from contextlib import AbstractContextManager, closing
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPResponse
 from typing import Any
 
@@ -21,7 +22,7 @@ from ._errors import (
     TagflowError,
     UnreachableError,
 )
-from ._lease import Hold
+from ._hold import ConnectedHold, Piece, drained
 from ._types import (
     Estimate,
     Flow,
@@ -51,10 +52,10 @@ _LONGEST_WAIT_SECONDS = 600.0
 _GRACE_SECONDS = 1.0
 # An attempt that lasted this long, at a daemon that had just answered, was waiting there.
 _WORKING_SECONDS = 1.0
-_RENEWAL_SECONDS = 10.0
+# How often a read that cannot be taken whole yet asks whether its coflow has a verdict.
+_VERDICT_SECONDS = 1.0
 
-# Each piece of a read, and whether more are to come.
-_Pieces = Generator[tuple[bytes, bool], None, None]
+_Pieces = Generator[Piece, None, None]
 
 
 def new_id() -> str:
@@ -66,7 +67,7 @@ def new_id() -> str:
 class Client:
     """A client of one daemon. Threads may share it.
 
-    `socket` is a path or `http://host:port`. It, `key` and `token` default to
+    `socket` is a path, or a URL of `http` or `https`. It, `key` and `token` default to
     `TAGFLOW_SOCKET`, `TAGFLOW_KEY` and `TAGFLOW_TOKEN`. A call whose outcome is unknown
     is repeated for `patience` seconds, which rides out a restart of the daemon.
     """
@@ -80,14 +81,13 @@ class Client:
         patience: float = 30.0,
     ) -> None:
         default = os.environ.get("TAGFLOW_SOCKET", _DEFAULT_SOCKET)
-        self._endpoint = os.fspath(socket or default)
-        self._patience = patience
-        self._headers: dict[str, str | bytes] = {"Content-Type": "application/json"}
+        headers: dict[str, str | bytes] = {"Content-Type": "application/json"}
         if key := key or os.environ.get("TAGFLOW_KEY"):
             # As UTF-8, like the other clients. The HTTP library would use Latin-1.
-            self._headers["Tagflow-Key"] = key.encode(errors="surrogateescape")
+            headers["Tagflow-Key"] = key.encode(errors="surrogateescape")
         if token := token or os.environ.get("TAGFLOW_TOKEN"):
-            self._headers["Authorization"] = f"Bearer {token}"
+            headers["Authorization"] = f"Bearer {token}"
+        self._daemon = _http.Daemon(os.fspath(socket or default), headers, patience)
 
     def new_id(self) -> str:
         """Has the daemon issue the ID for a new coflow. It rests on no clock."""
@@ -235,47 +235,76 @@ class Client:
 
     def read(self, coflow: str, index: int, *, batch: int = 0) -> bytes:
         """A flow that this host receives, once it is saved."""
-        return b"".join(chunk for chunk, _ in self._chunks(coflow, index, batch))
+        return b"".join(piece.data for piece in self._chunks(coflow, index, batch))
 
     def stream(self, coflow: str, index: int, *, batch: int = 0) -> Iterator[bytes]:
         """The same in chunks. If the connection breaks, it resumes where it was.
 
         Should the flow have other bytes by then, it is refused with `source_changed`.
         """
-        yield from self._leased(
-            coflow, index, batch, self._chunks(coflow, index, batch)
-        )
+        pieces = self._chunks(coflow, index, batch)
+        yield from self._leased(coflow, pieces, is_saved=lambda: True)
 
     def read_many(self, coflow: str, *ranges: FlowRange) -> Iterator[bytes]:
         """Many flows that this host receives, each whole, in order and in one call."""
-        if first := next(_after(ranges, 0), None):
-            flows = self._flows(coflow, ranges)
-            yield from self._leased(coflow, first.index, first.batch, flows)
+        ask_at = 0.0
+
+        def is_saved() -> bool:
+            nonlocal ask_at
+            if time.monotonic() < ask_at:
+                return False
+            ask_at = time.monotonic() + _VERDICT_SECONDS
+            with suppress(RefusedError):
+                return self.status(coflow).state in ("complete", "failed")
+            return False
+
+        yield from self._leased(coflow, self._flows(coflow, ranges), is_saved)
 
     def _leased(
-        self, coflow: str, index: int, batch: int, pieces: _Pieces
+        self, coflow: str, pieces: _Pieces, is_saved: Callable[[], bool]
     ) -> Iterator[bytes]:
-        """Holds the lease from the first piece, which is of this flow, to the last."""
+        """Holds the lease from the first piece to the last.
 
-        def renew() -> None:
-            # A read past the end is refused once it has renewed the lease.
-            # Unlike a status, it seldom leaves the host, and counts for an operator too.
-            path = _path(coflow, f"/flows/{batch}/{index}?offset={2**64 - 1}")
-            _http.touch(self._endpoint, self._headers, path, _RENEWAL_SECONDS)
+        Where the hold could break while the consumer is busy, and that could delete the flows,
+        the rest is taken at once, as soon as it `is_saved` and so keeps no piece waiting.
+        """
+        with closing(pieces), ExitStack() as files, ExitStack() as hold:
+            rest: Iterator[Piece] = pieces
+            is_firm = None
+            while piece := next(rest, None):
+                if piece.is_last:
+                    hold.close()
+                elif is_firm is None and piece.lease != "none":
+                    is_firm = self._hold(coflow, hold)
+                is_at_risk = not (is_firm or piece.is_last) and piece.lease == "deletes"
+                if is_at_risk and rest is pieces and is_saved():
+                    rest = drained(pieces, files)
+                yield piece.data
 
-        key = (self._endpoint, *self._headers.values(), coflow)
-        with closing(pieces), closing(Hold(key, renew)) as hold:
-            for piece, more in pieces:
-                hold.keep(more)
-                yield piece
+    def _hold(self, coflow: str, until: ExitStack) -> bool:
+        """Holds the lease. Returns whether that outlasts a restart of the daemon by itself."""
+        path = _path(coflow, f"/holds/{secrets.randbits(63)}")
+        if not self._daemon.is_tcp:
+            with suppress(RefusedError):
+                if json.loads(self._call("PUT", f"{path}?pid={os.getpid()}"))["held"]:
+                    until.callback(self._end_hold, path)
+                    return True
+        call = functools.partial(self._daemon.begin, _path(coflow, "/hold"))
+        until.enter_context(closing(ConnectedHold(call)))
+        return False
+
+    def _end_hold(self, path: str) -> None:
+        # A hold that is not ended here ends with this process.
+        with suppress(TagflowError):
+            self._call("DELETE", path)
 
     def _chunks(self, coflow: str, index: int, batch: int) -> _Pieces:
         offset, so_far, version = 0, 0, ""
-        retry = _Retry(self._patience, self._probe)
+        retry = _Retry(self._daemon)
         while True:
             path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}{version}")
             try:
-                with self._exchange("GET", path) as response:
+                with self._daemon.exchange("GET", path) as response:
                     end = offset + int(response.headers["Content-Length"])
                     expected = response.headers.get("Tagflow-Crc32c", "")
                     digest = response.headers["Tagflow-Digest"]
@@ -289,23 +318,25 @@ class Client:
                         so_far = self._sum(
                             chunk, so_far, None if offset < end else expected
                         )
-                        yield chunk, offset < end
+                        yield Piece(chunk, offset == end, _lease(response))
                         retry.reset()
                 return
             except TagflowError as error:
                 retry.pause_or_raise(error)
 
     def _flows(self, coflow: str, ranges: Sequence[FlowRange]) -> _Pieces:
-        done, retry = 0, _Retry(self._patience, self._probe)
+        done, retry = 0, _Retry(self._daemon)
         total = sum(flows.count for flows in ranges)
         while done < total:
             body = _encode({"flows": list(_after(ranges, done)), "checksums": True})
             try:
-                with self._exchange("POST", _path(coflow, "/read"), body) as response:
+                with self._daemon.exchange(
+                    "POST", _path(coflow, "/read"), body
+                ) as response:
                     for name in _names(list(_after(ranges, done))):
                         data, expected = _frame(response, name)
                         self._sum(data, 0, str(expected))
-                        yield data, done + 1 < total
+                        yield Piece(data, done + 1 == total, _lease(response))
                         done += 1
                         retry.reset()
             except TagflowError as error:
@@ -313,8 +344,10 @@ class Client:
                 if isinstance(error, UnreachableError) and done < total:
                     # Only a read of one flow resumes inside it, and each try may break.
                     flow = next(_after(ranges, done))
-                    data = self.read(coflow, flow.index, batch=flow.batch)
-                    yield data, done + 1 < total
+                    parts = list(self._chunks(coflow, flow.index, flow.batch))
+                    data = b"".join(part.data for part in parts)
+                    lease = parts[-1].lease if parts else "deletes"
+                    yield Piece(data, done + 1 == total, lease)
                     done += 1
                     retry.reset()
 
@@ -323,7 +356,7 @@ class Client:
 
         Over a Unix socket the kernel copies bytes that the daemon has just checked.
         """
-        if not _http.is_tcp(self._endpoint):
+        if not self._daemon.is_tcp:
             return before
         found = crc32c(data, before)
         if expected not in (None, str(found)):
@@ -343,35 +376,21 @@ class Client:
         body: bytes | None = None,
         deadline: float = math.inf,
     ) -> bytes:
-        retry = _Retry(self._patience, self._probe)
-        while (left := deadline - time.monotonic()) > 0:
+        retry = _Retry(self._daemon)
+        while time.monotonic() < deadline:
             try:
-                with self._exchange(method, path, body, left) as response:
+                with self._daemon.exchange(method, path, body, deadline) as response:
                     return response.read()
             except TagflowError as error:
                 if time.monotonic() < deadline:
                     retry.pause_or_raise(error, deadline)
-        raise TimeoutError(f"the daemon at {self._endpoint} did not answer in time")
-
-    def _probe(self, timeout: float) -> None:
-        with self._exchange("GET", "/healthz", None, timeout):
-            pass
-
-    def _exchange(
-        self,
-        method: str,
-        path: str,
-        body: bytes | None = None,
-        timeout: float = math.inf,
-    ) -> AbstractContextManager[HTTPResponse]:
-        connection = _http.connection(self._endpoint, timeout)
-        return _http.exchange(connection, self._headers, method, path, body)
+        endpoint = self._daemon.endpoint
+        raise TimeoutError(f"the daemon at {endpoint} did not answer in time")
 
 
 class _Retry:
-    def __init__(self, patience: float, probe: Callable[[float], None]) -> None:
-        self._patience = patience
-        self._probe = probe
+    def __init__(self, daemon: _http.Daemon) -> None:
+        self._daemon = daemon
         self._first_failure: float | None = None
         self._attempt_began = time.monotonic()
         self._was_held_in_vain = False
@@ -381,6 +400,8 @@ class _Retry:
 
     def pause_or_raise(self, error: TagflowError, deadline: float = math.inf) -> None:
         """Returns once the call is worth repeating, or at the deadline."""
+        if isinstance(error, _http.SilentError):
+            raise error
         # This is a new outage, unless the daemon has twice held the call only to refuse it.
         held = time.monotonic() - self._attempt_began > _WORKING_SECONDS
         in_vain = held and isinstance(error, RefusedError)
@@ -390,9 +411,9 @@ class _Retry:
         self._pause(error)
         # Only an answer shows that it is back: a proxy can hold a call for a dead daemon.
         absent = isinstance(error, UnreachableError)
-        while absent and (left := deadline - time.monotonic()) > 0:
+        while absent and time.monotonic() < deadline:
             try:
-                self._probe(left)
+                self._daemon.probe(deadline)
                 absent = False
             except UnreachableError as again:
                 if time.monotonic() < deadline:
@@ -407,7 +428,7 @@ class _Retry:
         )
         self._first_failure = self._first_failure or time.monotonic()
         waited = time.monotonic() - self._first_failure
-        if not unknown or waited >= self._patience:
+        if not unknown or waited >= self._daemon.patience:
             raise error
         time.sleep(min(max(waited, 0.005), 0.2))
 
@@ -442,6 +463,10 @@ def _names(ranges: Sequence[FlowRange]) -> Iterator[tuple[int, int]]:
     for flows in ranges:
         for step in range(flows.count):
             yield flows.batch, flows.index + step * flows.stride
+
+
+def _lease(response: HTTPResponse) -> str:
+    return response.headers.get("Tagflow-Lease", "deletes")
 
 
 def _frame(response: HTTPResponse, name: tuple[int, int]) -> tuple[bytes, int]:

@@ -1,5 +1,6 @@
 //! Keeps a coflow's lease alive while a call's body is parsed, and until a reader has taken its bytes.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use tagflow_api::CoflowId;
@@ -13,6 +14,7 @@ use super::connections::Connection;
 use super::stream::drained;
 use super::threads::rationed;
 use super::upload::Upload;
+use crate::Engine;
 
 /// Most reads end sooner than this, and cost the engine nothing. It is a fifth of the least lease.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -32,6 +34,14 @@ fn request(id: CoflowId, caller: &Caller, call: Call) -> Request {
 /// Has a call with a long body count for the lease from now, until the result is dropped.
 pub fn announce(app: &App, id: CoflowId, caller: &Caller, body: &Upload) -> impl Send + use<> {
     (body.may_wait()).then(|| app.engine.request(request(id, caller, Call::Announce)))
+}
+
+/// The coflow counts as being read while this is awaited, whenever this host has a part in it.
+pub async fn hold_for_good(engine: &Engine, id: CoflowId, caller: &Caller) -> Infallible {
+    loop {
+        engine.request(request(id, caller, Call::Hold)).await;
+        sleep(PAUSE).await;
+    }
 }
 
 /// The coflow counts as being read until this is dropped, and then until the client has emptied

@@ -14,6 +14,16 @@ pub enum Origin {
     Tcp(IpAddr),
 }
 
+impl Origin {
+    /// As the daemon sees it. That is 0 for a process that it cannot see.
+    pub fn pid(self) -> Option<i32> {
+        match self {
+            Self::Socket { pid, .. } => pid,
+            Self::Tcp(_) => None,
+        }
+    }
+}
+
 #[cfg(test)]
 impl Origin {
     pub fn process(uid: u32, pid: i32) -> Self {
