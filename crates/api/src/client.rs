@@ -18,6 +18,9 @@ const POLL: Duration = Duration::from_secs(5);
 /// An attempt that lasted this long, at a daemon that had just answered, was waiting there.
 const WORKING_ATTEMPT: Duration = Duration::from_secs(1);
 
+/// What a proxy answers for a daemon that it cannot reach.
+const GATEWAY_STATUSES: [u16; 3] = [502, 503, 504];
+
 /// Making a client opens nothing, and clones share their connections, so one process can hold
 /// thousands. Calls need a Tokio runtime with I/O and time enabled.
 #[derive(Clone)]
@@ -489,6 +492,10 @@ impl Client {
             .map_err(|error| self.endpoint.unreachable(&error))?;
         Err(match serde_json::from_slice::<Problem>(&body) {
             Ok(problem) => problem.into(),
+            Err(_) if GATEWAY_STATUSES.contains(&status.as_u16()) => Error::Unreachable {
+                endpoint: self.endpoint.to_string(),
+                cause: format!("a proxy answers for it, with {status}"),
+            },
             Err(_) => Error::Garbled(format!("HTTP status {status} from {}", self.endpoint)),
         })
     }

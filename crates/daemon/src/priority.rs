@@ -5,9 +5,9 @@
 
 use std::io;
 use std::marker::PhantomData;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 
 use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND};
@@ -161,6 +161,16 @@ pub(crate) fn cpu_time() -> Nanos {
     time.tv_sec as Nanos * SECOND + time.tv_nsec as Nanos
 }
 
+/// Whether a CPU quota leaves the process under two cores. No quota binds real-time threads, so it then
+/// has none. A larger quota sets the number of threads, as so many cores would.
+pub fn is_under_small_quota() -> bool {
+    static IS_SMALL: LazyLock<bool> = LazyLock::new(|| {
+        let allowed = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
+        allowed > 1 && std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1)
+    });
+    *IS_SMALL
+}
+
 /// Gives the calling thread a real-time priority, or with `None` an ordinary one with a short
 /// slice. With `alone`, the threads that it starts do not inherit that. Only a privileged thread
 /// may take `alone` back.
@@ -170,6 +180,9 @@ pub fn schedule(priority: Option<u32>, alone: bool) -> io::Result<()> {
 
 /// The same, with this `slice` for an ordinary thread.
 pub fn schedule_with(priority: Option<u32>, alone: bool, slice: Nanos) -> io::Result<()> {
+    if priority.is_some() && is_under_small_quota() {
+        return Err(io::ErrorKind::QuotaExceeded.into());
+    }
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: priority.map_or(libc::SCHED_OTHER, |_| libc::SCHED_RR) as u32,

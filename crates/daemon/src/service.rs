@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,6 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tagflow_protocol::request::{Code, Error};
 use tokio::io::Interest;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
 
 use crate::http::{Server, pool, watch_for};
 use crate::tuning;
@@ -59,16 +61,30 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
 
 async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     let hangup = signal(SignalKind::hangup())?;
-    // A start can wait long for disk space, so until it is over these two simply end the process.
-    let engine = Engine::start_with(config_path, fault_switches)?;
+    // Process 1 of a container gets only the signals that have a handler, so these come first.
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut stop = pin!(async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    });
+    let (path, (report, start)) = (config_path.to_owned(), oneshot::channel());
+    let work = move || drop(report.send(Engine::start_with(&path, fault_switches)));
+    std::thread::Builder::new()
+        .name("start".into())
+        .spawn(work)?;
+    // A start can wait long for a disk, and may be cut short as by a crash.
+    let engine = tokio::select! {
+        started = start => started??,
+        () = &mut stop => return Ok(()),
+    };
     let mut server = Server::start(engine.clone())?;
     tokio::spawn(follow_mounts(engine.clone()));
     tokio::select! {
         never = tend(hangup, &mut server) => match never {},
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        () = stop => {}
     }
     engine.shutdown();
     Ok(())

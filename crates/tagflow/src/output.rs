@@ -5,7 +5,10 @@
 //! its true status. One whose job is its output ends at once, by way of [`failed`].
 
 use std::fmt;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
+
+use rustix::event::{PollFd, PollFlags, poll};
 
 macro_rules! print {
     ($($text:tt)*) => { $crate::output::to_stdout(format_args!($($text)*)) };
@@ -20,7 +23,7 @@ macro_rules! eprintln {
 }
 
 pub fn to_stdout(text: fmt::Arguments) {
-    if let Err(error) = io::stdout().write_fmt(text).map_err(failed)
+    if let Err(error) = Blocking(io::stdout()).write_fmt(text).map_err(failed)
         && !error.is::<Unread>()
     {
         // A script must not go on with half of an answer, as from a full disk.
@@ -30,7 +33,32 @@ pub fn to_stdout(text: fmt::Arguments) {
 }
 
 pub fn to_stderr(line: fmt::Arguments) {
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = writeln!(Blocking(io::stderr()), "{line}");
+}
+
+/// Waits for room also in a pipe that does not block. That flag is shared with the parent that set it.
+pub struct Blocking<W>(pub W);
+
+impl<W: AsFd> Blocking<W> {
+    fn patiently<T>(&mut self, step: impl Fn(&mut W) -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match step(&mut self.0) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                outcome => return outcome,
+            }
+            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&self.0, PollFlags::OUT)], None))?;
+        }
+    }
+}
+
+impl<W: AsFd + Write> Write for Blocking<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.patiently(|output| output.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.patiently(W::flush)
+    }
 }
 
 /// The output's reader has left. That needs no message.
@@ -46,7 +74,7 @@ impl Unread {
 /// Tells a failed write of the output from a broken connection, which has the same codes.
 pub fn failed(error: io::Error) -> anyhow::Error {
     match error.kind() {
-        io::ErrorKind::BrokenPipe => Unread.into(),
+        ErrorKind::BrokenPipe => Unread.into(),
         _ => anyhow::Error::from(error).context("cannot write the output"),
     }
 }

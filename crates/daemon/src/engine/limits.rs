@@ -86,7 +86,13 @@ impl Limits {
                  at least {needed}"
             ));
         }
-        if self.realtime_refused {
+        if self.realtime_refused && crate::priority::is_under_small_quota() {
+            met.push(
+                "real-time priority is not used, because its threads would pass the CPU quota: \
+                 raise that to two cores, or set link.realtime = false"
+                    .into(),
+            );
+        } else if self.realtime_refused {
             met.push(
                 "real-time priority was refused, so other programs that keep the cores busy will \
                  slow the link: raise RLIMIT_RTPRIO to 2 (systemd: LimitRTPRIO=2)"

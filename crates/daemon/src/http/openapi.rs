@@ -1,5 +1,6 @@
 //! The OpenAPI description, generated from the routes and the API's types.
 
+use serde_json::Value;
 use tagflow_api::KEY_HEADER;
 use utoipa::OpenApi;
 use utoipa::openapi::path::Parameter;
@@ -17,6 +18,31 @@ const VERSION_7_UUID: &str =
     security((), ("token" = []), ("key" = []), ("token" = [], "key" = []))
 )]
 struct Frame;
+
+/// The description as it is served.
+pub fn document() -> Value {
+    let mut document = serde_json::to_value(description()).expect("a description is plain JSON");
+    widen_integers(&mut document);
+    document
+}
+
+/// Generators of clients know two formats of integer, both signed, and take any other for 32 bits.
+fn widen_integers(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(widen_integers),
+        Value::Object(fields) => {
+            if let Some(Value::String(format)) = fields.get_mut("format") {
+                match format.as_str() {
+                    "u-int32" | "u-int64" => *format = "int64".into(),
+                    "int8" | "int16" | "u-int8" | "u-int16" => *format = "int32".into(),
+                    _ => {}
+                }
+            }
+            fields.values_mut().for_each(widen_integers);
+        }
+        _ => {}
+    }
+}
 
 pub fn description() -> openapi::OpenApi {
     let mut api = Frame::openapi().merge_from(super::routes().into_openapi());
@@ -66,5 +92,18 @@ fn describe_id(parameter: &mut RefOr<Parameter>) {
         parameter.schema = Some(text.pattern(Some(VERSION_7_UUID)).into());
         parameter.description =
             Some("A version 7 UUID, from POST /v1/ids or made by the client".into());
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn every_format_is_one_that_generators_know() {
+    let text = document().to_string();
+    for rest in text.split(r#""format":""#).skip(1) {
+        let format = rest.split('"').next().unwrap();
+        assert!(
+            ["int32", "int64", "double", "uuid", "binary"].contains(&format),
+            "{format}"
+        );
     }
 }

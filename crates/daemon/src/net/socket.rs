@@ -26,6 +26,8 @@ use crate::seal::way::MESSAGE_PORTS;
 use crate::seal::{Kind, STRIPES, Session};
 use crate::source::Wait;
 
+/// Once the ports have been renewed, one stripe in so many asks for no ECN marks.
+const PLAIN_STRIPE_STEP: usize = 4;
 /// The most that one send may carry: an IP packet, less its headers.
 pub const SEND_BYTES: usize = 65_000;
 /// The kernel copies faster between places that are alike within their cache lines, so buffers and
@@ -273,18 +275,25 @@ impl Sockets {
 
     /// Gives up all ports but the listed one for new ones, unless it has lately. An address translator keeps
     /// sending a port's datagrams to where a peer was, for as long as they come.
+    ///
+    /// Or the path may drop what asks for ECN marks. So some of the new stripes ask for none, and the
+    /// others are then left out for that peer like any dead ones.
     pub fn renew_ports(&self, now: Nanos, hosts: &HostList) -> io::Result<()> {
         if self.messaging.is_empty() || !self.ports.may_renew(now) {
             return Ok(());
         }
-        for (sockets, class) in [&self.messaging, &self.sending]
-            .into_iter()
-            .zip(self.classes)
-        {
-            for old in sockets {
-                Socket::outward(old.io.local_addr()?, hosts, self.buffer_bytes, class)?
-                    .replace(old)?;
+        let [plain, marked] = self.classes;
+        let messaging = self.messaging.iter().map(|old| (old, plain));
+        let class_of = |stripe: usize| {
+            if stripe.is_multiple_of(PLAIN_STRIPE_STEP) {
+                plain
+            } else {
+                marked
             }
+        };
+        let sending = self.sending.iter().zip((0..).map(class_of));
+        for (old, class) in messaging.chain(sending) {
+            Socket::outward(old.io.local_addr()?, hosts, self.buffer_bytes, class)?.replace(old)?;
         }
         Ok(())
     }

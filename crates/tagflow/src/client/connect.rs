@@ -20,7 +20,7 @@ pub const STALLED: &str =
 #[command(next_help_heading = "Connection")]
 pub struct Connect {
     /// The daemon's socket, or http://HOST:PORT [default: /run/tagflow/api.sock, or else the local cluster]
-    #[arg(long, env = "TAGFLOW_SOCKET", value_name = "PATH")]
+    #[arg(long, env = "TAGFLOW_SOCKET", value_name = "PATH", value_parser = endpoint)]
     socket: Option<Endpoint>,
     /// Talk to this host of the local cluster
     #[arg(long, value_name = "N")]
@@ -34,6 +34,16 @@ pub struct Connect {
     /// A tenant's token, which TCP needs
     #[arg(long, env = "TAGFLOW_TOKEN", hide_env_values = true)]
     token: Option<String>,
+}
+
+fn endpoint(text: &str) -> Result<Endpoint, &'static str> {
+    let Ok(endpoint) = text.parse();
+    match text.starts_with("https://") {
+        true => {
+            Err("the command speaks no TLS: name the near end of a tunnel, as http://HOST:PORT")
+        }
+        false => Ok(endpoint),
+    }
 }
 
 /// A daemon that has answered.

@@ -3,12 +3,12 @@
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rustix::fs::{PROC_SUPER_MAGIC, statfs};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, PROC_SUPER_MAGIC, linkat, statfs};
 use rustix::io::Errno;
 use tagflow_daemon::config::copy_acl;
 use tempfile::NamedTempFile;
@@ -19,7 +19,9 @@ const LINKS_MAX: usize = 40;
 pub enum Destination {
     /// A device, a pipe, or a file that some process has open, as /dev/stdout names one.
     InPlace(File),
-    /// It takes the name only once it is whole and synced.
+    /// It has no name until it is whole and synced, so nothing is left however the command ends.
+    Unnamed(File, PathBuf),
+    /// It has a hidden name until then, on a file system that needs one.
     Staged(NamedTempFile, PathBuf),
 }
 
@@ -32,19 +34,25 @@ impl Destination {
         };
         // It is private until it has the old file's owners.
         let mode = if found.is_some() { 0o600 } else { 0o666 };
-        let staged = tempfile::Builder::new()
-            .suffix(".partial")
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(parent(&name))?;
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let this = match rustix::fs::open(parent(&name), flags, Mode::from_raw_mode(mode)) {
+            Ok(file) => Self::Unnamed(file.into(), name.clone()),
+            Err(Errno::OPNOTSUPP) => {
+                let mut staged = hidden();
+                let staged = staged.permissions(Permissions::from_mode(mode));
+                Self::Staged(staged.tempfile_in(parent(&name))?, name.clone())
+            }
+            Err(errno) => return Err(errno.into()),
+        };
         if let Some(old) = found {
-            take_rights(staged.as_file(), &name, &old);
+            take_rights(this.file(), &name, &old);
         }
-        Ok(Self::Staged(staged, name))
+        Ok(this)
     }
 
     pub fn file(&self) -> &File {
         match self {
-            Self::InPlace(file) => file,
+            Self::InPlace(file) | Self::Unnamed(file, _) => file,
             Self::Staged(staged, _) => staged.as_file(),
         }
     }
@@ -54,12 +62,26 @@ impl Destination {
         if self.file().metadata()?.is_file() {
             self.file().sync_all()?;
         }
-        let Self::Staged(staged, name) = self else {
-            return Ok(None);
+        let (staged, name) = match self {
+            Self::InPlace(_) => return Ok(None),
+            Self::Staged(staged, name) => (staged.into_temp_path(), name),
+            // A link cannot replace a file, as a rename does.
+            Self::Unnamed(file, name) => {
+                let open = format!("/proc/self/fd/{}", file.as_raw_fd());
+                let link = |new: &Path| Ok(linkat(CWD, &open, CWD, new, AtFlags::SYMLINK_FOLLOW)?);
+                let staged = hidden().make_in(parent(&name), link)?;
+                (staged.into_temp_path(), name)
+            }
         };
         staged.persist(&name)?;
         Ok(Some(parent(&name).into()))
     }
+}
+
+fn hidden() -> tempfile::Builder<'static, 'static> {
+    let mut builder = tempfile::Builder::new();
+    builder.suffix(".partial");
+    builder
 }
 
 /// Where the links from `path` end, even if nothing is there yet. A link in /proc leads to an open

@@ -111,7 +111,7 @@ async fn copy(
     wanted: impl IntoIterator<Item = Span>,
     file: &File,
 ) -> Result<()> {
-    let mut output = BufWriter::new(file);
+    let mut output = BufWriter::new(crate::output::Blocking(file));
     for span in wanted {
         let copied = source.copy(span.flow(), span.last, &mut output).await;
         copied.with_context(|| format!("flow {}/{}", span.batch, span.first))?;
