@@ -37,4 +37,10 @@ That made the draft's other members needless as witnesses, so their memory of 4,
 A draft that this boot has had from its start, with no whole flow, goes at once: nothing of it can have been confirmed.
 Any other whose client never comes back stays until an operator releases it. That cannot be helped, as its disk is the same as that of a complete coflow whose records are all lost.
 
+## What the soak found
+
+With no other change, 160 of seeds 0 to 1,499 ended with a kept draft. Among them were drafts that had been refused while their receiver was down, whose clients have no reason to come back.
+So a steward's host remembers the last 16,384 drafts that it gave up, and tells an inquiry. How many seeds that mends alone was not measured. For the rest the soak's operator releases, once and at the end, the flows
+whose ticket no status has named. It then found a draft that kept its reservation after `expired`, and in seed 1819 one that was kept with no bytes at all.
+
 **Tests.** `drafts.rs` among the control plane's tests, `backup_without_newest_segment_deletes_flows.py` and `draft_stays_if_its_sender_restarts_too.py`.

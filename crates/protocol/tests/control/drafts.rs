@@ -1,7 +1,7 @@
 //! The flows of a submission that was never admitted look like those of a coflow whose records are
 //! lost. They stay until the client submits their ID again, or releases it.
 
-use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, SECOND};
 
 use crate::cluster::*;
@@ -103,4 +103,26 @@ fn a_draft_makes_way_for_its_own_repeat_and_for_no_other() {
             Some(Verdict::Complete)
         );
     }
+}
+
+#[test]
+fn a_refused_draft_goes_though_its_receiver_missed_the_refusal() {
+    let mut cluster = brisk(6);
+    cluster.sleep(SECOND);
+    let id = cluster.id();
+    cluster.files.insert("data-3".into(), None);
+    cluster
+        .network
+        .cuts
+        .extend((0..6).flat_map(|host| [(host, 3), (3, host)]));
+    let call = cluster.start(0, id, whole(shuffle(&[2, 3], &[1])));
+    cluster.sleep(SECOND / 10);
+    assert_eq!(cluster.stored_bytes(1), FLOW_BYTES);
+    cluster.kill(1);
+    cluster.network.cuts.clear();
+    assert!(matches!(cluster.finish(call), Response::Error(it) if it.code == Code::SourceMissing));
+    cluster.sleep(100 * SECOND);
+    cluster.boot(1);
+    cluster.sleep(5 * SECOND);
+    assert_eq!(cluster.stored_bytes(1), 0);
 }

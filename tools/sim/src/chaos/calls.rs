@@ -235,6 +235,9 @@ impl Chaos<'_> {
     }
 
     pub(super) fn reply(&mut self, world: &mut World, id: RequestId, response: Response) {
+        if let Response::Status(status) = &response {
+            self.admitted.insert(status.ticket);
+        }
         let Some(call) = self.calls.remove(&id) else {
             return;
         };

@@ -6,6 +6,7 @@
 mod ageing;
 mod blackout;
 mod calls;
+mod drafts;
 mod faults;
 mod job;
 mod operator;
@@ -14,7 +15,7 @@ mod reroutes;
 mod soak;
 mod waits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use fastrand::Rng;
@@ -24,7 +25,7 @@ use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::io::Writers;
 use tagflow_protocol::request::{Code, Error, RequestId, Verdict};
-use tagflow_protocol::{FlowKey, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, control};
+use tagflow_protocol::{FlowKey, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket, control};
 
 use crate::alarms::Alarms;
 use crate::world::{
@@ -96,6 +97,9 @@ struct Chaos<'a> {
     latest_progress: Nanos,
     times_saved: BTreeMap<FlowKey, u32>,
     unswept: bool,
+    /// The tickets that some status has had.
+    admitted: BTreeSet<Ticket>,
+    has_freed_drafts: bool,
     /// Some clock has been wrong by a day or more.
     wild_clocks: bool,
     ids: Ids,
@@ -152,6 +156,8 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         latest_progress: 0,
         times_saved: BTreeMap::new(),
         unswept: setup.control.complete_lease.is_none(),
+        admitted: BTreeSet::new(),
+        has_freed_drafts: false,
         wild_clocks: false,
         ids,
         ended: false,
@@ -283,6 +289,9 @@ impl<'a> Chaos<'a> {
             Alarm::Operator(task) => self.operate(world, task),
             Alarm::Audit => self.audit(world),
             Alarm::Sweep => self.sweep(world),
+            Alarm::End if !self.has_freed_drafts && !self.kept_drafts(world).is_empty() => {
+                self.free_drafts(world)
+            }
             Alarm::End => {
                 for node in &world.nodes[..self.operator.list.len()] {
                     for what in faults::leftovers(node) {

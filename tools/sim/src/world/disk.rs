@@ -101,8 +101,8 @@ pub enum Done {
 
 enum Entry {
     Record(Vec<u8>, Option<Vec<u8>>),
-    /// Copies are hidden at once, and come back if a crash loses the entry.
-    Discard(Vec<(FlowKey, Replica)>),
+    /// Copies and their ID are hidden at once, and come back if a crash loses the entry.
+    Discard(Vec<(FlowKey, Replica)>, Option<(Ticket, CoflowId)>),
 }
 
 struct Pending {
@@ -235,11 +235,16 @@ impl Disk {
         let mut flows = self.image.flows.remove(&ticket).unwrap_or_default();
         let gone = flows.extract_if(|&flow, _| only.is_none_or(|only| only == flow));
         let gone = gone.map(|(flow, replica)| (FlowKey { ticket, flow }, replica));
-        self.enter(now, Concern::Coflow(ticket), Entry::Discard(gone.collect()));
+        let name = only
+            .is_none()
+            .then(|| self.image.names.remove_entry(&ticket));
+        self.enter(
+            now,
+            Concern::Coflow(ticket),
+            Entry::Discard(gone.collect(), name.flatten()),
+        );
         if !flows.is_empty() {
             self.image.flows.insert(ticket, flows);
-        } else if only.is_none() {
-            self.image.names.remove(&ticket);
         }
     }
 
@@ -297,7 +302,8 @@ impl Disk {
             .map(|pending| self.image.write(pending.append, false))
             .collect();
         for (_, entry) in self.journal.drain(..).rev() {
-            if let Entry::Discard(gone) = entry {
+            if let Entry::Discard(gone, name) = entry {
+                self.image.names.extend(name);
                 for (key, replica) in gone {
                     let flows = self.image.flows.entry(key.ticket).or_default();
                     flows.insert(key.flow, replica);

@@ -8,11 +8,12 @@ use crate::control::record;
 use crate::transport::Port;
 
 impl Member {
-    /// Whether any flow of it can have been reported saved. It knows that only of a share that it has
-    /// had from its start, in this boot.
+    /// Whether it can have bytes of a flow that was reported saved. A flow that is unfinished now may
+    /// have been whole in an earlier boot.
     pub fn may_have_saved(&self) -> bool {
-        let knows_all = self.content.first_hand && !self.admission.is_stored();
-        self.saved.flows > 0 || (!self.incoming.is_empty() && !knows_all)
+        let has_older_bytes = !self.content.first_hand && self.room.charge.written > 0;
+        let is_receiver = self.admission.is_stored() && !self.incoming.is_empty();
+        self.saved > 0 || has_older_bytes || is_receiver
     }
 
     /// Stops a draft that cannot be admitted any more, and gives back all room that holds no bytes.

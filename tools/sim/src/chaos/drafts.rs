@@ -1,0 +1,43 @@
+//! An operator frees the flows of submissions that were never admitted. Their hosts must keep those
+//! unless a client comes back for them, and a client may have vanished, or come while a host was away.
+
+use tagflow_protocol::request::{Call, Caller, Request};
+use tagflow_protocol::{CoflowId, HostId};
+
+use super::{Alarm, Chaos};
+use crate::world::{Input, World};
+
+impl Chaos<'_> {
+    /// The flows on disk whose ticket no status has had. Any other leftover breaks a promise.
+    pub(super) fn kept_drafts(&self, world: &World) -> Vec<(HostId, CoflowId)> {
+        let mut drafts = Vec::new();
+        for node in &world.nodes[..self.operator.list.len()] {
+            let image = &node.disk.image;
+            for (ticket, &id) in &image.names {
+                if image.flows.contains_key(ticket) && !self.admitted.contains(ticket) {
+                    drafts.push((node.id, id));
+                }
+            }
+        }
+        drafts
+    }
+
+    pub(super) fn free_drafts(&mut self, world: &mut World) {
+        self.has_freed_drafts = true;
+        for (host, coflow) in self.kept_drafts(world) {
+            let caller = Caller {
+                operator: true,
+                ..Caller::default()
+            };
+            let call = Call::Release;
+            self.calls_made += 1;
+            let request = Box::new(Request {
+                coflow,
+                caller,
+                call,
+            });
+            world.input(host, Input::Request(self.calls_made, request));
+        }
+        self.later(world, 0, Alarm::Audit);
+    }
+}
