@@ -185,8 +185,10 @@ pub struct Boot {
     pub founding: bool,
     /// One of its disks that could not be read, and so may have later records than these.
     pub missing_disk: Option<String>,
-    /// These records were copied away, and may have gone on elsewhere. To remove this file gives that up.
+    /// The files of a journal that has left its directory, and may have gone on elsewhere.
     pub moved_journal: Option<String>,
+    /// Its directories are copies, so the cluster may have had later host lists than they know.
+    pub is_copy: bool,
 }
 
 /// No later piece of what a record concerns is reported saved until the record is synced.

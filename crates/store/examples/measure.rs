@@ -85,6 +85,7 @@ impl Host {
                     | Event::Found(_)
                     | Event::Records(_)
                     | Event::AllRead
+                    | Event::Accepted
                     | Event::Salvaged(..)
                     | Event::Notice(_)) => {
                         panic!("{news:?}")

@@ -3,7 +3,6 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 
 use bytes::Bytes;
@@ -12,28 +11,20 @@ use serde::{Deserialize, Serialize};
 use tagflow_protocol::{Checksums, Digest, FlowKey, FlowMeta};
 
 use crate::digest::Partial;
+use crate::format_3;
 use crate::frame::HEADER_BYTES;
+use crate::history::{Header, State, Version, random};
 use crate::index::{Extent, Flow, Index, STEP_ITEMS, SegmentId, Target};
 use crate::recent::Place;
 use crate::records::Records;
 use crate::removal::Departure;
 use crate::space::Space;
 
-/// A new life skips up to this fraction of the segments' numbers that are left (`journal/several-disks.md`).
+/// Each start skips up to this fraction of the segments' numbers that are left (`journal/several-disks.md`).
 const SKIPPED_SHARE: SegmentId = 1 << 18;
-
-/// More than the changes of any one boot, so a copy that missed a start is the older.
-pub const LEAP: u64 = 1 << 40;
 
 /// More segments than a store begins before its journal knows of any.
 const UNJOURNALED_SEGMENTS: SegmentId = 1 << 16;
-
-/// Each start skips at least this many numbers. So the latest so many were given since the last start.
-const BOOT_SEGMENTS: SegmentId = 1 << 24;
-
-pub fn random() -> u64 {
-    RandomState::new().hash_one(())
-}
 
 /// A piece in a frame's table. The pieces' bytes lie end to end, in the table's order.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -124,8 +115,7 @@ pub enum Change<'a> {
         crc32c: u32,
         digest: Digest,
     },
-    /// Starts each frame of the journal, with the state that the frame leads to.
-    Version(Version),
+    Format3Version(format_3::Version),
     /// A copy of an extent takes its place. One of no bytes is an [anchor](Flow::anchor), which a flow
     /// with none takes too. 0.3.0 ignores those.
     Move {
@@ -134,40 +124,14 @@ pub enum Change<'a> {
         segment: SegmentId,
         position: u32,
     },
+    /// Starts each frame of the journal, with the state that the frame leads to.
+    Version(Version),
+    Header(Cow<'a, Header>),
     /// Begins, advances or ends the [removal](crate::removal) of the disk with this name.
     Departure {
         disk: String,
         departure: Option<Departure>,
     },
-}
-
-/// Tells which of the journal's copies is the latest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Version {
-    /// Chosen at random when a store is made. It is 0 if a disk was missing then, which may have one.
-    pub lineage: u64,
-    /// Grows by one with each change, and by far more at each start.
-    pub count: u64,
-    /// Chosen at random whenever a start lacks a disk, or another joins. The copies of one life have
-    /// one history, so the latest knows what the others do. Any other has [its own](crate::returned).
-    pub life: u64,
-    /// The least number for a new segment. See [`Catalog::begin_life`].
-    pub first_segment: SegmentId,
-    /// How many disks the last start was given.
-    pub disks: u32,
-}
-
-impl Version {
-    /// The most that its change takes when encoded.
-    pub const BYTES: usize = 48;
-
-    /// Returns false if `other` belongs to another store.
-    pub fn share_lineage(&mut self, other: Self) -> bool {
-        if self.lineage == 0 {
-            self.lineage = other.lineage;
-        }
-        other.lineage == 0 || other.lineage == self.lineage
-    }
 }
 
 impl Change<'_> {
@@ -216,13 +180,15 @@ pub struct Catalog {
     tombstones: FxHashMap<Target, u64>,
     /// Every piece with a lower number is indexed, or never will be.
     pub next_piece: u64,
+    /// Past the numbers of this start's segments.
     pub next_segment: SegmentId,
-    /// Emptied segments that would be [strangers](Self::is_stranger) if a crash undid their removal.
-    /// Snapshots name them until that is synced.
-    pub removing: BTreeSet<SegmentId>,
+    /// The segments of other starts, each with its end, until its removal is synced. Snapshots name them
+    /// that long, or a crash that undid the removal would make news of their frames.
+    pub inherited: BTreeMap<SegmentId, u32>,
     /// Past the numbers of all the pieces and discards that it has seen.
     pub unused_piece: u64,
     pub version: Version,
+    pub header: Header,
 }
 
 impl Catalog {
@@ -247,7 +213,7 @@ impl Catalog {
                 crc32c,
                 digest,
             } => self.index.set_sums(key, crc32c, digest),
-            Change::Segment { id, end } => self.extend_segment(id, end),
+            Change::Segment { id, end } => self.space.extend(id, end),
             Change::Departure { disk, departure } => match departure {
                 Some(departure) => _ = self.departures.insert(disk, departure),
                 None => _ = self.departures.remove(&disk),
@@ -261,7 +227,8 @@ impl Catalog {
                 self.tombstones.retain(|_, before| *before > next_piece);
                 self.tombstones.shrink_to(2 * self.tombstones.len());
             }
-            Change::Version(version) => self.version = version,
+            // A journal's reader takes these for itself.
+            Change::Format3Version(_) | Change::Version(_) | Change::Header(_) => {}
             Change::Move {
                 key,
                 from,
@@ -287,6 +254,7 @@ impl Catalog {
 
     /// The first of the changes that build this catalog from an empty one.
     pub fn begin_snapshot(&self, mut out: impl Write) -> Step {
+        Change::Header(Cow::Borrowed(&self.header)).encode(&mut out);
         Change::Counters {
             next_piece: self.next_piece,
             next_segment: self.next_segment,
@@ -295,7 +263,8 @@ impl Catalog {
         for (&target, &before) in &self.tombstones {
             Change::Discard { target, before }.encode(&mut out);
         }
-        for (id, end) in (self.space.ends()).chain(self.removing.iter().map(|&id| (id, 0))) {
+        let removed = (self.inherited.iter()).filter(|(id, _)| !self.space.knows(**id));
+        for (id, end) in (self.space.ends()).chain(removed.map(|(id, end)| (*id, *end))) {
             Change::Segment { id, end }.encode(&mut out);
         }
         for (disk, &departure) in &self.departures {
@@ -357,11 +326,12 @@ impl Catalog {
     /// The most that a snapshot could take, with every integer at its longest.
     pub fn snapshot_bytes(&self) -> u64 {
         let small = 1 + self.records.iter().len() as u64 + self.space.segment_count();
-        let small = small + self.removing.len() as u64;
+        let small = small + self.inherited.len() as u64;
         let large = self.index.flow_count() + self.tombstones.len() as u64;
         let names: usize = self.departures.keys().map(|disk| disk.len() + 16).sum();
         self.records.bytes
             + names as u64
+            + self.header.most_bytes()
             + 16 * small
             + 64 * large
             + 32 * self.index.extent_count
@@ -369,37 +339,28 @@ impl Catalog {
             + 96 * self.index.anchor_count
     }
 
-    /// A number far from those of any segment that this catalog does not know.
-    fn distant_segment(&self) -> SegmentId {
-        let least = self.next_segment.max(self.version.first_segment);
+    pub fn state(&self) -> State {
+        let (version, header) = (self.version, self.header.clone());
+        State { version, header }
+    }
+
+    /// A number far from those of all other starts' segments, wherever they are.
+    pub fn distant_segment(&self) -> SegmentId {
+        let known = self.space.ends().map(|(id, _)| id);
+        let least = known.fold(self.next_segment, SegmentId::max);
         let most = (SegmentId::MAX - least) / SKIPPED_SHARE;
-        (least + random() % most.max(1)).saturating_add(BOOT_SEGMENTS)
+        (least + random() % most.max(1)).saturating_add(2 * UNJOURNALED_SEGMENTS)
     }
 
-    /// Its segments are numbered far from those that any other life may have.
-    pub fn begin_life(&mut self) {
-        self.version.life = random();
-        self.version.first_segment = self.distant_segment();
+    /// Whether the start that wrote this journal began that segment. Only then do the numbers in its frames
+    /// say anything of this catalog's discards.
+    pub fn began(&self, id: SegmentId) -> bool {
+        let first = self.header.first_segment;
+        let end = (self.next_segment.max(first)).saturating_add(UNJOURNALED_SEGMENTS);
+        (first..end).contains(&id)
     }
 
-    /// Any number that would come next may name a file elsewhere: one that was moved away after a
-    /// crash, or that goes with those that were moved here.
-    pub fn skip_segments(&mut self) {
-        self.next_segment = self.distant_segment();
-    }
-
-    /// Whether a segment is unknown and was not begun since the last start, so that it may have been
-    /// moved here without its journal.
-    pub fn is_stranger(&self, id: SegmentId) -> bool {
-        let first =
-            (self.next_segment.saturating_sub(BOOT_SEGMENTS)).max(self.version.first_segment);
-        let end = self
-            .next_segment
-            .max(first)
-            .saturating_add(UNJOURNALED_SEGMENTS);
-        !self.space.knows(id) && !(first..end).contains(&id)
-    }
-
+    /// Of a segment that this start [began](Self::began).
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {
         self.space.extend(id, end);
         self.next_segment = self.next_segment.max(id.saturating_add(1));

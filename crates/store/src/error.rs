@@ -29,13 +29,12 @@ pub enum Error {
     },
     #[error(
         "{0} and the other directories were not written as parts of one store: take it off \
-         the list. It may hold flows that are still wanted, and to empty it destroys them. If this \
-         host's files were moved there, start once on it alone"
+         the list. It may hold flows that are still wanted, and to empty it destroys them"
     )]
     Unrelated(String),
     #[error(
         "{0} was written by a host with another key, and so as part of another store: take it off \
-         the list, or if it is this host's, remove its key-* files"
+         the list, or if it is this host's, start once on it alone"
     )]
     OtherKey(String),
     #[error("cannot read {0}: it has a sound table that this version cannot decode")]

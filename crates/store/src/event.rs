@@ -28,10 +28,12 @@ pub enum Event {
     /// A disk that was missing at the start has returned with bytes that no other had heard of. These
     /// [spares](FlowKey::is_spare) are new, or have more than they had.
     Found(Vec<StoredFlow>),
-    /// It has also brought these records. Those whose keys the store had are the owner's to write.
+    /// It has also brought these records. The store has written them, perhaps under a later write of the owner's.
     Records(Vec<(Vec<u8>, Vec<u8>)>),
     /// No disk that was [missing](crate::Recovered::missing_disk) has any more records to bring.
     AllRead,
+    /// An operator has [accepted](crate::Restore::Accepted) the store as it is, since the start.
+    Accepted,
     /// For the log: a disk has failed, or works again.
     Notice(String),
 }

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 
 use crate::Error;
 use crate::disk::{Access, Disk, File};
+use crate::journal;
 use crate::latch::Latch;
 
 const FOLDER: &str = "faults";
@@ -91,6 +92,7 @@ impl Switches {
     /// Whether a switch that holds a prefix applies to a file.
     fn names(&self, switch: &str, name: &str) -> bool {
         let prefix = fs::read_to_string(self.folder.join(switch));
+        let name = journal::stem_of(name).map_or(name, |_| "journal");
         prefix.is_ok_and(|prefix| name.starts_with(prefix.trim()))
     }
 
@@ -171,10 +173,6 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.disk.is_replaced()
     }
 
-    fn leave(&self) {
-        self.disk.leave();
-    }
-
     fn file_system(&self) -> Option<u64> {
         self.disk.file_system()
     }
@@ -197,6 +195,14 @@ impl<D: Disk> Disk for FaultyDisk<D> {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn born(&self, name: &str) -> io::Result<Option<u64>> {
+        self.disk.born(name)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -5,12 +5,14 @@ use std::borrow::Cow;
 
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 
-use crate::catalog::{Change, Entry, Frame, Version};
+use crate::catalog::{Change, Entry, Frame};
 use crate::disk::BLOCK;
 use crate::frame::{self, HEADER_BYTES};
+use crate::history::{Header, Name, Version};
 use crate::index::{Extent, Target};
+use crate::owner::Owner;
 use crate::removal::Departure;
-use crate::{Options, Store};
+use crate::{Options, Store, format_3};
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
@@ -71,14 +73,37 @@ fn changes_keep_their_bytes() {
         crc32c: 25,
         digest: 26.into(),
     };
-    let version = Version {
+    let version = format_3::Version {
         lineage: 27,
         count: 28,
         life: 29,
         first_segment: 30,
         disks: 31,
     };
+    let (start, count) = (32, 33);
+    let header = Header {
+        owner: Owner {
+            host: Some(34),
+            keys: ["k".into()].into(),
+            origins: [35].into(),
+        },
+        depth: 36,
+        ancestors: vec![Version { start, count }],
+        first_segment: 37,
+        disks: [38].into(),
+        taken: vec![Name { disk: 39, start }],
+        awaited: vec![Name { disk: 40, start }],
+        is_copy: true,
+    };
     for (change, golden) in [
+        (
+            Change::Version(Version { start, count }),
+            "0920000000000000002100000000000000",
+        ),
+        (
+            Change::Header(Cow::Owned(header)),
+            "0a012201016b012324012000000000000000210000000000000025012601272001282001",
+        ),
         (record, "00016b010176"),
         (discard(Target::Coflow(ticket)), "010001020308"),
         (discard(Target::Flow(key)), "0101010203040508"),
@@ -93,10 +118,10 @@ fn changes_keep_their_bytes() {
                 disk: "a".into(),
                 departure: Some(Departure::Gone),
             },
-            "0901610102",
+            "0b01610102",
         ),
         (counters, "051718"),
-        (Change::Version(version), "071b1c1d1e1f"),
+        (Change::Format3Version(version), "071b1c1d1e1f"),
         (sums, "060102030405190000000000000000000000000000001a"),
     ] {
         let mut bytes = Vec::new();

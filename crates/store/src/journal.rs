@@ -5,20 +5,25 @@
 //! deletions can be recorded on a full disk. A large snapshot is first written as a *draft*, while
 //! frames go on in the current file.
 //!
+//! Each start gives the files new names, once they hold its first snapshot. So no backup of an earlier
+//! start, and no other disk's copy, can take their place.
+//!
 //! `journal/store-threads.md` has the measurements behind its numbers.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use crate::buffer::Pool;
-use crate::catalog::{Catalog, Change, Version, random};
-use crate::disk::{Access, BLOCK, Disk, File};
+use crate::catalog::Catalog;
+use crate::disk::{Access, Disk, File};
 use crate::error::{Context, Error, is_full};
-use crate::frame::{self, Scanner};
-use crate::reached::Reached;
+use crate::history::{Name, Version, random};
+use crate::reached::{Reached, parse_fields};
 use crate::update::Update;
+use crate::{Options, format_3, frame};
 
-pub const NAMES: [&str; 2] = ["journal-0", "journal-1"];
+/// It matches `segment-*`, so that a journal goes along wherever the segments are moved.
+const PREFIX: &str = "segment-journal-";
 
 /// The size of each file on an idle host.
 const LEAST_CAPACITY: u64 = 128 << 10;
@@ -29,15 +34,43 @@ const SNAPSHOTS_PER_FILE: u64 = 3;
 /// Up to this size a journal starts again within a commit, in about a millisecond.
 const MOST_SMALL_CAPACITY: u64 = 1 << 20;
 
-/// What a copy was found to hold.
-#[derive(Default)]
-pub struct Found {
-    /// `None` if it has never been written.
-    pub version: Option<Version>,
-    /// A later state was lost.
-    pub corrupt: bool,
-    /// Its last frame is unsound, which a crash explains as well as damage does.
-    pub torn: bool,
+/// What the names of a journal's two files start with.
+pub fn stem(Name { disk, start }: Name) -> String {
+    format!("{PREFIX}{disk:016x}-{start:016x}")
+}
+
+pub fn parse_stem(stem: &str) -> Option<Name> {
+    let [disk, start] = parse_fields(stem.strip_prefix(PREFIX)?)?;
+    Some(Name { disk, start })
+}
+
+/// Matches the names of a journal's files, for an operator who looks for them.
+pub fn pattern(name: Name) -> String {
+    format_3::pattern(name).unwrap_or_else(|| stem(name) + "-*")
+}
+
+pub fn file_name(stem: &str, file: usize) -> String {
+    format!("{stem}-{file}")
+}
+
+/// If the file is one of a journal's, in any format.
+pub fn stem_of(file: &str) -> Option<&str> {
+    let stem = file.strip_suffix("-0").or(file.strip_suffix("-1"))?;
+    (stem.starts_with(PREFIX) || format_3::is_journal(stem)).then_some(stem)
+}
+
+/// Where a directory's copy is to be written, as [planned](crate::plan).
+pub struct Home {
+    pub name: Name,
+    /// Of the files that it takes over, or creates.
+    pub stem: String,
+    /// The one that has their latest state, and a stream that the next must be later than.
+    pub current: usize,
+    pub stream: u64,
+    /// The [mark](crate::reached) that it takes over.
+    pub mark: Option<String>,
+    /// The files that say nothing more, once it has its first snapshot.
+    pub spent: Vec<String>,
 }
 
 /// The file that is not the current one.
@@ -92,131 +125,67 @@ pub struct Journal {
     sequence: u64,
     offset: u64,
     capacity: u64,
+    name: Name,
+    /// The files' present names.
+    names: [String; 2],
+    /// Until they have been removed.
+    spent: Option<Vec<String>>,
     pub reached: Reached,
 }
 
 impl Journal {
-    /// Replays the newest sound generation up to its first unsound frame. That always gives a
-    /// state that the store once had. With no `catalog` it only finds the version.
-    pub fn recover(
-        disk: &dyn Disk,
-        access: Access,
-        pool: &Pool,
-        catalog: Option<&mut Catalog>,
-    ) -> Result<(Self, Found), Error> {
-        Self::recover_from(disk, NAMES, access, pool, catalog)
-    }
-
-    /// The same for a copy whose files have these names.
-    pub fn recover_from(
-        disk: &dyn Disk,
-        names: [&str; 2],
-        access: Access,
-        pool: &Pool,
-        mut catalog: Option<&mut Catalog>,
-    ) -> Result<(Self, Found), Error> {
-        let [first, second] = names.map(|name| open(disk, name, access));
+    /// Changes nothing that the files hold. The first write must be a snapshot.
+    pub fn open(disk: &dyn Disk, home: Home) -> Result<Self, Error> {
+        let names = [0, 1].map(|file| file_name(&home.stem, file));
+        let [first, second] = names.each_ref().map(|name| open(disk, name));
         let files: [Arc<dyn File>; 2] = [first?.into(), second?.into()];
+        disk.sync().to("sync", &disk.name())?;
         let spare = Spare {
-            file: files[0].clone(),
+            file: files[1 - home.current].clone(),
             size: LEAST_CAPACITY,
             failed: false,
         };
-        let mut journal = Self {
+        Ok(Self {
             files,
-            current: 1,
+            current: home.current,
             spare: Arc::new(Mutex::new(spare)),
-            stream: 0,
+            stream: home.stream,
             sequence: 0,
             offset: 0,
             capacity: 0,
-            reached: Reached::default(),
-        };
-        let mut found = Found::default();
-        let [first, second] = [0, 1].map(|file| {
-            let header = Scanner::new(&*journal.files[file], pool).header(0);
-            header
-                .map(|header| (header.map(|h| h.stream.get()), file))
-                .to("read", NAMES[file])
-        });
-        let (first, second) = (first?, second?);
-        for (stream, file) in [first.max(second), first.min(second)] {
-            if let Some(stream) = stream
-                && found.version.is_none()
-            {
-                found.version = journal.replay(file, stream, pool, catalog.as_deref_mut())?;
-            }
-        }
-        let lost = journal.newest_lost_stream(pool, &mut found.torn);
-        if let Some(stream) = lost.to("read", "the journal")? {
-            (found.corrupt, found.torn) = (true, false);
-            // Appending here could join up with the frames beyond the damage.
-            (journal.stream, journal.capacity) = (stream, 0);
-        }
-        journal.spare().file = journal.files[1 - journal.current].clone();
-        Ok((journal, found))
+            name: home.name,
+            names,
+            spent: Some(home.spent),
+            reached: Reached::new(home.mark),
+        })
     }
 
-    fn replay(
-        &mut self,
-        file: usize,
-        stream: u64,
-        pool: &Pool,
-        mut catalog: Option<&mut Catalog>,
-    ) -> Result<Option<Version>, Error> {
-        let (name, mut scanner) = (NAMES[file], Scanner::new(&*self.files[file], pool));
-        // Formats 1 and 2 had one copy, and no version.
-        let mut version = Version {
-            lineage: stream,
-            ..Version::default()
-        };
-        while let Some(header) = scanner.header(self.offset).to("read", name)?
-            && (header.stream.get(), header.sequence.get()) == (stream, self.sequence)
-            && let frame = scanner.bytes(self.offset, header.frame_bytes())
-            && let Some((_, mut table)) = header.split(frame.to("read", name)?)
+    /// Brings the directory's names up to date with what has been synced: first the files' own, then the
+    /// mark, and only then does it remove what is spent. A disk that takes no new name can still keep
+    /// its journal, and is tried again with the next note.
+    pub fn note(&mut self, disk: &dyn Disk, options: &Options) {
+        let is_named = self.spent.is_none() || self.take_name(disk).is_ok();
+        if (self.reached).note(disk, is_named.then_some(self.name), options)
+            && let Some(spent) = self.spent.take_if(|_| disk.sync().is_ok())
+            && !spent.is_empty()
         {
-            while !table.is_empty() {
-                let decoded = postcard::take_from_bytes(table);
-                let (change, rest) = decoded.map_err(|_| Error::Undecodable(name.into()))?;
-                if let Change::Version(found) = change {
-                    version = found;
-                }
-                let Some(catalog) = &mut catalog else { break };
-                catalog.apply(change);
-                table = rest;
+            for file in spent {
+                // One that stays is covered, and the next start removes it.
+                let _ = disk.remove(&file);
             }
-            self.sequence += 1;
-            self.offset += header.frame_bytes() as u64;
+            let _ = disk.sync();
         }
-        if self.sequence > 0 {
-            (self.current, self.stream) = (file, stream);
-            self.capacity = self.files[file].size().to("measure", name)?;
-        }
-        Ok((self.sequence > 0).then_some(version))
     }
 
-    /// A crash tears only the last frame. One that follows an unsound frame proves corruption.
-    fn newest_lost_stream(&self, pool: &Pool, is_torn: &mut bool) -> io::Result<Option<u64>> {
-        let mut newest = None;
-        for file in &self.files {
-            let mut scanner = Scanner::new(&**file, pool);
-            for offset in (0..file.size()?).step_by(BLOCK) {
-                let Some(header) = scanner.header(offset)? else {
-                    continue;
-                };
-                let (stream, sequence) = (header.stream.get(), header.sequence.get());
-                let torn = if stream == self.stream {
-                    self.sequence
-                } else {
-                    0
-                };
-                *is_torn |= stream >= self.stream && sequence == torn;
-                if stream >= self.stream && sequence > torn {
-                    newest = newest.max(Some(stream));
-                }
+    fn take_name(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        for file in [self.current, 1 - self.current] {
+            let name = file_name(&stem(self.name), file);
+            if self.names[file] != name {
+                disk.rename(&self.names[file], &name)?;
+                self.names[file] = name;
             }
         }
-        Ok(newest)
+        disk.sync()
     }
 
     pub fn has_room(&self, change_bytes: usize) -> bool {
@@ -250,10 +219,6 @@ impl Journal {
     pub fn renewal(&self, drafts: bool) -> Renewal {
         let spare = self.spare.clone();
         Renewal { spare, drafts }
-    }
-
-    fn spare(&self) -> MutexGuard<'_, Spare> {
-        self.spare.lock().expect("no holder panics")
     }
 
     /// Writes and syncs. It can be repeated after it fails for lack of space. A snapshot calls
@@ -291,7 +256,7 @@ impl Journal {
             spare.size = capacity_for(snapshot);
         }
         for &file in resized {
-            reserve(&*self.files[file], spare.size).to("grow", NAMES[file])?;
+            reserve(&*self.files[file], spare.size).to("grow", &self.names[file])?;
         }
         let salt = random() >> 32;
         let stream = ((self.stream >> 32) + 1) << 32 | salt;
@@ -300,9 +265,9 @@ impl Journal {
         (self.current, self.stream, self.sequence) = (next, stream, 1);
         self.offset = snapshot.frame_bytes();
         for &file in resized {
-            resize(&*self.files[file], spare.size).to("shrink", NAMES[file])?;
+            resize(&*self.files[file], spare.size).to("shrink", &self.names[file])?;
         }
-        self.capacity = self.files[next].size().to("measure", NAMES[next])?;
+        self.capacity = self.files[next].size().to("measure", &self.names[next])?;
         Ok(())
     }
 
@@ -313,10 +278,11 @@ impl Journal {
         sequence: u64,
         update: &mut Update,
     ) -> Result<(), Error> {
-        (update.write(&*self.files[file], offset, stream, sequence)).to("write", NAMES[file])?;
+        (update.write(&*self.files[file], offset, stream, sequence))
+            .to("write", &self.names[file])?;
         self.files[file]
             .sync()
-            .map_err(|cause| Error::sync(NAMES[file], cause))
+            .map_err(|cause| Error::sync(&self.names[file], cause))
     }
 }
 
@@ -332,13 +298,10 @@ fn resize(file: &dyn File, size: u64) -> io::Result<()> {
     }
 }
 
-/// The sync comes first because a killed process leaves writes that only the cache holds.
-fn open(disk: &dyn Disk, name: &str, access: Access) -> Result<Box<dyn File>, Error> {
-    let file = disk.open(name, access).to("open", name)?;
-    if access != Access::Read {
-        reserve(&*file, LEAST_CAPACITY).to("grow", name)?;
-        file.sync().to("sync", name)?;
-    }
+fn open(disk: &dyn Disk, name: &str) -> Result<Box<dyn File>, Error> {
+    let file = disk.open(name, Access::Create).to("open", name)?;
+    reserve(&*file, LEAST_CAPACITY).to("grow", name)?;
+    file.sync().to("sync", name)?;
     Ok(file)
 }
 

@@ -7,8 +7,9 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::Ticket;
 
 use crate::Event;
-use crate::catalog::{Catalog, Change, Frame, Version};
+use crate::catalog::{Catalog, Change, Frame};
 use crate::disk::BLOCK;
+use crate::history::{DiskId, Header};
 use crate::index::SegmentId;
 use crate::index::{STEP_ITEMS, Target};
 use crate::space::Reclaim;
@@ -49,16 +50,16 @@ pub struct Ledger {
     /// The coflows with changes that no frame shows and later pieces count on, each with the count of
     /// the last. A start from a copy that lacked one would mix two versions, or leave a gap.
     unshared: FxHashMap<Ticket, u64>,
-    /// The count at which this life began, until every working copy has it.
-    unshared_life: Option<u64>,
+    /// The count at which the header last changed, until every working copy has it.
+    unshared_header: Option<u64>,
     /// Space to free, each once every working copy has the version with this count.
     pub reclaims: VecDeque<(u64, VolumeId, Reclaim)>,
     /// Bytes that are [kept](crate::segment::hold_name), where the disk had no room for the file that says so.
     pub unmarked_holds: Vec<(VolumeId, SegmentId, u32)>,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
-    /// For each volume that was [read](crate::returned) and not written since, its copy's version, if any.
-    pub heard: Vec<Option<Option<Version>>>,
+    /// For each volume, the ID that its directory gets if it needs a new one. No journal's name has it.
+    pub unused_ids: Vec<DiskId>,
 }
 
 impl Ledger {
@@ -79,13 +80,20 @@ impl Ledger {
         self.catalog.apply(change);
     }
 
-    /// No piece is reported until every working copy knows. A start would take one that did not
-    /// for a disk that has returned.
-    pub fn begin_life(&mut self) {
-        self.catalog.begin_life();
-        // A version is written only with a change.
-        self.count_pieces(self.catalog.next_piece);
-        self.unshared_life = Some(self.catalog.version.count);
+    /// Changes the header, and so has every copy start again from a snapshot. No piece is reported until
+    /// every working copy has that, since a start from one that did not could miss a disk unawares.
+    pub fn amend(&mut self, change: impl FnOnce(&mut Header)) {
+        let before = self.catalog.header.clone();
+        change(&mut self.catalog.header);
+        if self.catalog.header != before {
+            self.unjournaled.fill(None);
+            for draft in &mut self.drafts {
+                draft.since = None;
+            }
+            // A new header is a new version.
+            self.count_pieces(self.catalog.next_piece);
+            self.unshared_header = Some(self.catalog.version.count);
+        }
     }
 
     /// Notes that every piece with a lower number is indexed, or never will be.
@@ -150,7 +158,7 @@ impl Ledger {
         });
         let unshared = unshared
             .copied()
-            .chain(self.unshared_life)
+            .chain(self.unshared_header)
             .max()
             .unwrap_or(0);
         if awaits <= self.changes_synced && unshared == 0 {
@@ -173,7 +181,7 @@ impl Ledger {
     /// The pieces that can be reported now that every working copy has the version with `count`.
     pub fn shared(&mut self, count: u64) -> Vec<Event> {
         self.unshared.retain(|_, unshared| *unshared > count);
-        self.unshared_life.take_if(|unshared| *unshared <= count);
+        self.unshared_header.take_if(|unshared| *unshared <= count);
         let synced = self.changes_synced;
         let is_due = |held: &mut (u64, u64, _)| held.0 <= synced && held.1 <= count;
         let due = self.held_back.extract_if(.., is_due);
@@ -183,7 +191,7 @@ impl Ledger {
     /// The count of the version that something waits for every working copy to have.
     pub fn awaited_of_all(&self) -> Option<u64> {
         let freed = self.reclaims.back().map(|(count, ..)| count);
-        let unshared = self.unshared.values().chain(&self.unshared_life);
+        let unshared = self.unshared.values().chain(&self.unshared_header);
         unshared.chain(freed).copied().max()
     }
 }

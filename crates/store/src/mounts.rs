@@ -277,7 +277,7 @@ mod tests {
             assert_eq!(awaited(&directory, other), None);
         }
         fs::create_dir(&directory).unwrap();
-        fs::write(directory.join("format-3"), "").unwrap();
+        fs::write(directory.join("format-4"), "").unwrap();
         assert_eq!(awaited(&directory, line), None);
     }
 

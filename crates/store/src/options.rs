@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tagflow_protocol::HostId;
+use tagflow_protocol::{HostId, control};
 
 use crate::buffer::BUFFER_BYTES;
 
@@ -11,6 +11,12 @@ const COMPACTION_SHARE: u64 = 64;
 /// Positions in a segment have 32 bits.
 const MOST_SEGMENT_BYTES: u64 = 1 << 30;
 const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
+
+/// A key and a value.
+pub type Record<T> = (T, T);
+
+/// See [`Options::missed_records`].
+type MissedRecords = fn(&[Record<&[u8]>], &[Record<&[u8]>]) -> Vec<Record<Vec<u8>>>;
 
 /// How a store may use its disks and memory.
 #[derive(Clone, Debug)]
@@ -44,6 +50,8 @@ pub struct Options {
     pub first_segment: u64,
     /// No peer can tell this host that its journal has gone back. So it always syncs the file that does.
     pub is_alone: bool,
+    /// Merges two histories: the records to write over the first's, for it to have what only the second has.
+    pub missed_records: MissedRecords,
     /// Called first by each of the store's threads, which would else inherit the priority of
     /// whichever thread happened to start it.
     pub on_thread_start: fn(),
@@ -81,6 +89,9 @@ impl Default for Options {
             segment_bytes: 128 << 20,
             first_segment: 0,
             is_alone: false,
+            missed_records: |ours, theirs| {
+                control::missed_records(ours.iter().copied(), theirs.iter().copied())
+            },
             on_thread_start: || {},
         }
     }

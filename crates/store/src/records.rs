@@ -72,10 +72,6 @@ impl Records {
         }
     }
 
-    pub fn has(&self, key: &[u8]) -> bool {
-        self.all.contains(key)
-    }
-
     /// From the start, or after a key.
     pub fn after(&self, key: Option<&[u8]>) -> impl Iterator<Item = (&[u8], &[u8])> {
         let later = self

@@ -1,119 +1,129 @@
-//! Reads a disk that has missed a start by its own copy of the journal.
+//! Gathers what other histories hold and the store's own lacks: the journals that it does not cover, and
+//! the frames of other starts that no journal has indexed.
 //!
-//! That copy and the ends of the disk's segments tell all that it holds, however long it was away and
-//! whatever it did meanwhile. The bytes that the store has not heard of go to [spares](crate::spare).
-//! Only then is the copy overwritten, or any of the disk's space freed (`journal/several-disks.md`).
+//! Their bytes go to [spares](crate::spare), since nothing says which came first, and their records are
+//! merged by the owner's rule. The owner finds out which flows were released (`journal/several-disks.md`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tagflow_protocol::control::missed_records;
+use tagflow_protocol::FlowKey;
 use tagflow_protocol::io::StoredFlow;
 
-use crate::buffer::Pool;
 use crate::catalog::{Catalog, Change};
-use crate::disk::Disk;
-use crate::error::Error;
 use crate::index::{Extent, SegmentId};
 use crate::ledger::Ledger;
-use crate::opening::{Files, Opened};
+use crate::opening::Listed;
 use crate::scan::Tail;
 use crate::spare::{self, Part, Parts};
+use crate::{Error, Options, Record};
 
-/// What a disk's own journal says, and where its segments' frames end.
-pub struct Returned {
-    theirs: Catalog,
-    tails: Parts,
-    ends: Vec<(SegmentId, u32)>,
+/// A flow of another journal.
+struct Theirs {
+    key: FlowKey,
+    part: Part,
+    /// The segments in which it has bytes that the store has not heard of.
+    unheard: BTreeSet<SegmentId>,
 }
 
-impl Returned {
-    /// `heard` is as for [`Opened::list`].
-    pub fn read(
-        disk: &dyn Disk,
-        pool: &Pool,
-        opened: &mut Opened,
-        heard: impl Fn(SegmentId) -> Option<u32>,
-    ) -> Result<(Self, Files), Error> {
-        let theirs = opened.replay(disk, pool)?;
-        let known = |id| Some(heard(id)?.max(theirs.space.end(id)));
-        let mut files = opened.list(disk, pool, known)?;
-        Ok((Self::of(theirs, disk, opened, &mut files)?, files))
+pub struct News {
+    /// The positions from which segments count as unheard, whatever the catalog says.
+    doubts: BTreeMap<SegmentId, u32>,
+    flows: Vec<Theirs>,
+    tails: Parts,
+    /// How far the other journals have indexed each segment.
+    ends: BTreeMap<SegmentId, u32>,
+}
+
+impl News {
+    pub fn new(doubts: BTreeMap<SegmentId, u32>) -> Self {
+        Self {
+            doubts,
+            flows: Vec::new(),
+            tails: Parts::new(),
+            ends: BTreeMap::new(),
+        }
     }
 
-    /// Takes the tails from `files`.
-    pub fn of(
-        mut theirs: Catalog,
-        disk: &dyn Disk,
-        opened: &Opened,
-        files: &mut Files,
-    ) -> Result<Self, Error> {
-        let mut tails = Parts::new();
-        for (&id, file) in files.iter_mut() {
-            opened.hold(disk, id, file)?;
-            let Tail { frames, moved, .. } = std::mem::take(&mut file.tail);
-            let ends = frames
-                .iter()
-                .map(|it| it.first_piece + it.entries.len() as u64);
-            theirs.unused_piece = ends.fold(theirs.unused_piece, u64::max);
-            for frame in frames.iter().chain(moved.iter().map(|(_, frame)| frame)) {
-                for (_, entry, extent) in frame.pieces() {
-                    Part::gather(&mut tails, entry, extent);
-                }
-                theirs.extend_segment(id, frame.end);
+    /// Notes the flows of a journal from this `directory`. Writes the records that the store gains by it,
+    /// and returns them.
+    pub fn merge(
+        &mut self,
+        ledger: &mut Ledger,
+        theirs: &Catalog,
+        directory: &str,
+        options: &Options,
+    ) -> Result<Vec<Record<Vec<u8>>>, Error> {
+        let ours = &ledger.catalog;
+        // Every store of 0.3.0 numbered its segments from 0.
+        if ours.header.owner.began_apart(&theirs.header.owner)
+            && theirs.space.uses_any(|id, _| ours.space.knows(id))
+        {
+            return Err(Error::Unrelated(directory.into()));
+        }
+        let is_unheard = |extent: &&Extent| {
+            let doubt = self.doubts.get(&extent.segment).copied();
+            extent.position >= (ours.space.end(extent.segment)).min(doubt.unwrap_or(u32::MAX))
+        };
+        for (key, flow) in theirs.index.flows() {
+            let unheard = flow.extents.iter().filter(is_unheard);
+            let unheard = BTreeSet::from_iter(unheard.map(|extent| extent.segment));
+            let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
+            if is_new_and_empty || !unheard.is_empty() || !flow.is_whole() {
+                let part = Part::of(flow);
+                self.flows.push(Theirs { key, part, unheard });
             }
         }
-        let ends = Vec::from_iter(files.keys().map(|&id| (id, theirs.space.end(id))));
-        Ok(Self {
-            theirs,
-            tails,
-            ends,
-        })
+        for (id, end) in theirs.space.ends() {
+            let known = self.ends.entry(id).or_default();
+            *known = end.max(*known);
+        }
+        let [ours, theirs] = [ours, theirs].map(|it| Vec::from_iter(it.records.iter()));
+        let records = (options.missed_records)(&ours, &theirs);
+        for (key, value) in &records {
+            ledger.record(Change::record(key.clone(), value.clone()));
+        }
+        Ok(records)
     }
 
-    pub fn count(&self) -> u64 {
-        self.theirs.version.count
+    /// Where the frames of a segment end that any of the journals has indexed.
+    pub fn end(&self, ours: &Catalog, id: SegmentId) -> u32 {
+        (ours.space.end(id)).max(self.ends.get(&id).copied().unwrap_or(0))
     }
 
-    /// The records that `ours` should gain from it.
-    pub fn missed_records(&self, ours: &Catalog) -> Vec<(Vec<u8>, Vec<u8>)> {
-        match self.theirs.records.bytes {
-            0 => Vec::new(),
-            _ => missed_records(ours.records.iter(), self.theirs.records.iter()),
+    pub fn add_tail(&mut self, tail: &Tail) {
+        let moved = tail.moved.iter().map(|(_, frame)| frame);
+        for frame in tail.frames.iter().chain(moved) {
+            for (_, entry, extent) in frame.pieces() {
+                Part::gather(&mut self.tails, entry, extent);
+            }
         }
     }
 
-    /// Keeps each flow with unheard bytes in a segment that `may_exist`, and returns its spares. The
-    /// owner finds out which were released: this copy may be too old to know. Nothing in a `restored`
-    /// segment counts as heard.
-    pub fn hear(
-        self,
+    /// Keeps each flow with unheard bytes in a segment that `may_exist`, and returns its spares.
+    pub fn keep(
+        &self,
         ledger: &mut Ledger,
-        restored: &BTreeSet<SegmentId>,
         may_exist: impl Fn(SegmentId) -> bool,
     ) -> Vec<StoredFlow> {
-        let (mut parts, ours) = (self.tails, &ledger.catalog);
-        let is_heard = |e: &Extent| ours.space.has_heard(e) && !restored.contains(&e.segment);
-        let is_unheard = |e: &Extent| !is_heard(e) && may_exist(e.segment);
-        for (key, flow) in self.theirs.index.flows() {
-            let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
-            if is_new_and_empty || flow.extents.iter().any(is_unheard) || parts.contains_key(&key) {
-                parts.entry(key).or_default().insert(0, Part::of(flow));
+        let mut spares = Vec::new();
+        for Theirs { key, part, unheard } in &self.flows {
+            let has_news = unheard.iter().any(|&id| may_exist(id)) || self.tails.contains_key(key);
+            if has_news || part.meta.length == 0 {
+                spares.extend(spare::keep(ledger, *key, part));
             }
         }
-        let mut spares = Vec::new();
-        for (key, parts) in parts {
-            spares.extend(
-                parts
-                    .iter()
-                    .filter_map(|part| spare::keep(ledger, key, part)),
-            );
+        for (&key, parts) in &self.tails {
+            for part in parts {
+                spares.extend(spare::keep(ledger, key, part));
+            }
         }
-        for (id, end) in self.ends {
-            ledger.record(Change::Segment { id, end });
-        }
-        // Were a removal undone by a crash, its frames must not pass for this life's latest.
-        let catalog = &mut ledger.catalog;
-        catalog.unused_piece = catalog.unused_piece.max(self.theirs.unused_piece);
         spares
+    }
+
+    /// Notes that the store has heard of all that was read of a segment. Call it after [`News::keep`].
+    pub fn note_end(&self, ledger: &mut Ledger, id: SegmentId, file: &Listed) {
+        let removed = ledger.catalog.inherited.get(&id).copied().unwrap_or(0);
+        let end = (self.end(&ledger.catalog, id).max(file.tail.end)).max(removed);
+        ledger.record(Change::Segment { id, end });
     }
 }

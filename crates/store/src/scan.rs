@@ -21,6 +21,8 @@ pub struct Tail {
     pub names: Vec<(Ticket, CoflowId)>,
     /// What a compaction wrote, each with the count of the version that it took them from.
     pub moved: Vec<(u64, Frame)>,
+    /// Where the last of them ends.
+    pub end: u32,
     /// From here on some bytes are of no flow that the file names. A write was torn, or they are
     /// flows that only a journal could find.
     pub unknown_from: Option<u32>,
@@ -76,6 +78,7 @@ impl Tail {
         } else {
             return Ok(false);
         }
+        self.end = frame.end;
         Ok(true)
     }
 }

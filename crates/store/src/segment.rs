@@ -1,5 +1,6 @@
 //! Segment files: appending frames of flow data.
 
+use std::ffi::OsStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -15,6 +16,11 @@ const HOLD_INFIX: &str = ".kept-from-";
 
 pub fn name(id: SegmentId) -> String {
     format!("{PREFIX}{id:08}")
+}
+
+/// Whether a file of a store's directory is one that holds flows' bytes.
+pub fn is_segment(file: &OsStr) -> bool {
+    file.to_str().and_then(parse_name).is_some()
 }
 
 pub fn parse_name(text: &str) -> Option<SegmentId> {

@@ -175,12 +175,6 @@ impl Space {
         self.has_file_of(extent) && !has_hole(&self.segments[&extent.segment])
     }
 
-    /// Whether the index has had the extent's frame, and so would have the extent if it were needed.
-    pub fn has_heard(&self, extent: &Extent) -> bool {
-        let segment = self.segments.get(&extent.segment);
-        segment.is_some_and(|it| extent.position < it.end.min(it.kept_from.unwrap_or(u32::MAX)))
-    }
-
     /// Whether it is an empty flow that no disk names, as when 0.3.0 has freed its frame.
     pub fn is_adrift(&self, flow: &Flow) -> bool {
         let anchor = flow.anchor.as_ref();

@@ -11,7 +11,6 @@ use crate::buffer::Pool;
 use crate::era::Era;
 use crate::errand::Errands;
 use crate::index::Target;
-use crate::kin::Keys;
 use crate::latch::{Held, Latch};
 use crate::ledger::Ledger;
 use crate::queue::{Queue, TIDY_PERIOD};
@@ -66,7 +65,6 @@ pub struct Outbox {
 /// their fields.
 pub struct Storage {
     pub options: Options,
-    pub keys: Latch<Keys>,
     pub volumes: Vec<Volume>,
     pub ledger: Latch<Ledger>,
     pub queue: Latch<Queue>,

@@ -1,4 +1,4 @@
-//! Gives the catalog what a start has found in the segments beyond the journal's knowledge.
+//! Gives the catalog the frames that its own start wrote and did not live to index.
 //!
 //! After a crash that is the last second's frames. But a journal that is damaged, absent or behind
 //! may lack any number of them, and the discards between them. So where it is *doubted*, whatever
@@ -13,9 +13,9 @@ use crate::spare::{self, Part, Parts};
 
 /// The journal's version has this `count`. Returns whether the journal is to be doubted, which the
 /// tails may show too.
-pub fn index(ledger: &mut Ledger, tails: Vec<Tail>, count: u64, doubted: bool) -> bool {
+pub fn index(ledger: &mut Ledger, tails: Vec<&mut Tail>, count: u64, doubted: bool) -> bool {
     let (mut frames, mut moved, mut parts) = (Vec::new(), Vec::new(), Parts::new());
-    for mut tail in tails {
+    for tail in tails {
         frames.append(&mut tail.frames);
         moved.append(&mut tail.moved);
     }
@@ -41,10 +41,6 @@ pub fn index(ledger: &mut Ledger, tails: Vec<Tail>, count: u64, doubted: bool) -
                 Part::gather(&mut parts, entry, extent);
             }
         }
-    }
-    for (_, frame) in moved {
-        let (id, end) = (frame.segment, frame.end);
-        ledger.record(Change::Segment { id, end });
     }
     let doubted = doubted || !parts.is_empty();
     keep(ledger, parts);

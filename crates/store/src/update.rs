@@ -5,10 +5,11 @@ use std::io::{self, Write};
 use zerocopy::IntoBytes;
 
 use crate::buffer::{Buffer, Pool};
-use crate::catalog::{Change, Version};
+use crate::catalog::Change;
 use crate::crc;
 use crate::disk::{BLOCK, File};
 use crate::frame::{self, HEADER_BYTES, Header};
+use crate::history::Version;
 
 /// A draft is written in parts of this size, so that other writes can pass.
 const PART_BYTES: usize = 1 << 20;
@@ -18,8 +19,6 @@ pub struct Update {
     buffer: Buffer,
     table_bytes: usize,
     pub is_snapshot: bool,
-    /// Of the change that starts the table.
-    version_bytes: usize,
     /// The length and checksum of the blocks after the first that a draft has written and left out.
     written: Option<(usize, u32)>,
 }
@@ -39,11 +38,9 @@ impl Update {
             buffer: pool.take(frame::frame_bytes(0, Version::BYTES + bytes), false),
             table_bytes: 0,
             is_snapshot: true,
-            version_bytes: 0,
             written: None,
         };
         Change::Version(version).encode(update.writer(pool));
-        update.version_bytes = update.table_bytes;
         update
     }
 
@@ -112,16 +109,11 @@ impl Update {
         Ok(())
     }
 
-    /// Brings a draft to `version` with the changes `since` it was taken. It fails only if the
-    /// version has grown by a byte.
-    pub fn finish(mut self, pool: &Pool, version: Version, since: &[u8]) -> Option<Self> {
-        let lead = Self::snapshot(pool, version, 0);
-        let place = HEADER_BYTES..HEADER_BYTES + lead.table_bytes;
-        (lead.table_bytes == self.version_bytes).then(|| {
-            self.buffer[place.clone()].copy_from_slice(&lead.buffer[place]);
-            self.add(pool, since);
-            self
-        })
+    /// Brings a draft to `version` with the changes `since` it was taken.
+    pub fn finish(mut self, pool: &Pool, version: Version, since: &[u8]) -> Self {
+        Change::Version(version).encode(&mut self.buffer[HEADER_BYTES..][..Version::BYTES]);
+        self.add(pool, since);
+        self
     }
 
     /// Writes what is left of the frame, which starts at `offset`.

@@ -294,10 +294,6 @@ impl Disk for Watched<dyn Disk> {
         self.inner().is_replaced()
     }
 
-    fn leave(&self) {
-        self.watch.note(Kind::Other, || self.inner().leave());
-    }
-
     fn list(&self) -> io::Result<Vec<String>> {
         self.call(Kind::Other, |disk| disk.list())
     }
@@ -317,6 +313,16 @@ impl Disk for Watched<dyn Disk> {
     fn remove(&self, name: &str) -> io::Result<()> {
         let name = name.to_owned();
         self.call(Kind::Other, move |disk| disk.remove(&name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let (from, to) = (from.to_owned(), to.to_owned());
+        self.call(Kind::Other, move |disk| disk.rename(&from, &to))
+    }
+
+    fn born(&self, name: &str) -> io::Result<Option<u64>> {
+        let name = name.to_owned();
+        self.call(Kind::Other, move |disk| disk.born(&name))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -94,6 +94,8 @@ subcommands! {
     Disk => operator::disk,
     /// Have a host read its configuration and host list again
     Reload => operator::reload,
+    /// Accept a host's copied or moved directories as they are, or mark a restored snapshot
+    Restore => operator::restore,
     /// Run a workload on simulated hosts
     Sim => sim,
     /// Run a workload through a fluid model of fair sharing and of central schedulers

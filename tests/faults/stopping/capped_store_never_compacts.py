@@ -19,7 +19,7 @@ old = sys.argv[sys.argv.index("--old") + 1] if "--old" in sys.argv else None
 from_start = old or "--control" in sys.argv
 capped = lambda text: text.replace("[storage]", "[storage]\nmax_bytes = %d" % CAP)
 du = lambda: sum(
-    os.stat(p).st_blocks * 512 for p in glob.glob(c.home(1) + "/data/segment-*")
+    os.stat(p).st_blocks * 512 for p in glob.glob(c.home(1) + "/data/segment-[0-9]*")
 )
 
 

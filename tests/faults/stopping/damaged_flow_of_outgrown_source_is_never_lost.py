@@ -37,7 +37,7 @@ with Cluster(6) as c:
     assert status == 200, body
     assert c.outcome(2, url, 30) == "complete"
     c.kill(1)
-    for segment in map(pathlib.Path, glob.glob(c.home(1) + "/data/segment-*")):
+    for segment in map(pathlib.Path, glob.glob(c.home(1) + "/data/segment-[0-9]*")):
         with segment.open("r+b") as file:
             file.write(segment.read_bytes().replace(b"a" * 4096, b"a" * 4095 + b"z"))
     write(b"c", MIB if "--control" in sys.argv else 11 * MIB)

@@ -29,7 +29,7 @@ with rig.Cluster(6) as c:
     time.sleep(0.3)
     c.kill(1)
     if "--control" not in sys.argv:
-        for path in glob.glob(c.home(1) + "/**/journal-*", recursive=True):
+        for path in glob.glob(c.home(1) + "/**/segment-journal-*", recursive=True):
             with open(path, "r+b") as journal:
                 journal.seek(4096)
                 journal.write(b"\xff" * 8192)

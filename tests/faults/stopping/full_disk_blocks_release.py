@@ -59,7 +59,8 @@ with Cluster(4) as c:
         assert c.call(0, "DELETE", url)[0] == 200
         time.sleep(40)
         used = sum(
-            os.stat(path).st_blocks * 512 for path in glob.glob(disk + "/d/segment-*")
+            os.stat(path).st_blocks * 512
+            for path in glob.glob(disk + "/d/segment-[0-9]*")
         )
         health = c.call(1, "GET", "/healthz")[0]
     finally:

@@ -61,11 +61,11 @@ with Cluster(1) as c:
         if "--control" not in sys.argv:
             free = shutil.disk_usage(disk).free
             Path(disk, "other").write_bytes(bytes(free - 12 * MIB))
-        old = set(glob.glob(disk + "/d/segment-*"))
+        old = set(glob.glob(disk + "/d/segment-[0-9]*"))
         rig.BINARY = NEW
         c.start(0)
         good, left = await_(lambda: not waiting() or is_told()), waiting()
-        assert left or old - set(glob.glob(disk + "/d/segment-*")), "none was due"
+        assert left or old - set(glob.glob(disk + "/d/segment-[0-9]*")), "none was due"
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
 finish(good, f"{len(left)} segments wait" + ("" if good else ", and nothing says so"))

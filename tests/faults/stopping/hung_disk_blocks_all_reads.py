@@ -56,7 +56,7 @@ with Cluster(4) as c:
             ]
             held = b"".join(
                 open(path, "rb").read()
-                for path in glob.glob(bad.point + "/d/segment-*")
+                for path in glob.glob(bad.point + "/d/segment-[0-9]*")
             )
             on_bad, on_good = (
                 [f for f in flows if f[1] in held],

@@ -49,7 +49,8 @@ with Cluster(4) as c:
         run("mount", "-t", "tmpfs", "disk", bad.point)
         end = time.time() + 20
         while (
-            not (files := glob.glob(bad.point + "/d/journal-*")) and time.time() < end
+            not (files := glob.glob(bad.point + "/d/segment-journal-*"))
+            and time.time() < end
         ):
             save(os.urandom(2 * MIB), "later%f" % time.time())
             time.sleep(1)

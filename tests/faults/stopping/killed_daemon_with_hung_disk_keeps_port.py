@@ -51,10 +51,10 @@ def replace():
     run("umount", "--lazy", "--no-canonicalize", bad.point)
     run("mount", "-t", "tmpfs", "disk", bad.point)
     end = time.time() + 20
-    while not glob.glob(bad.point + "/d/journal-*") and time.time() < end:
+    while not glob.glob(bad.point + "/d/segment-journal-*") and time.time() < end:
         save("later")
         time.sleep(1)
-    return bool(glob.glob(bad.point + "/d/journal-*"))
+    return bool(glob.glob(bad.point + "/d/segment-journal-*"))
 
 
 run("ip", "link", "set", "lo", "up")

@@ -24,7 +24,7 @@ with Cluster(4) as c:
     if "--control" not in sys.argv:
         open(faults + "/full", "w").close()
     with open(faults + "/fail-reads", "w") as out:
-        out.write(os.path.basename(min(glob.glob(c.home(1) + "/data/segment-*"))))
+        out.write(os.path.basename(min(glob.glob(c.home(1) + "/data/segment-[0-9]*"))))
     status, body = c.call(1, "GET", url + "/flows/0/0", timeout=90)
 finish(
     status not in (0, 429),

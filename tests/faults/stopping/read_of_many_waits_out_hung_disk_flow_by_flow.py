@@ -50,7 +50,7 @@ with Cluster(4) as c:
         os.makedirs(c.home(1) + "/data", exist_ok=True)
         c.start(1)
         assert c.call(1, "GET", url + "/flows/0/0")[1] == parts[0]
-        files = glob.glob(bad.point + "/d/segment-*")
+        files = glob.glob(bad.point + "/d/segment-[0-9]*")
         time.sleep(3)
         for path in files:
             os.posix_fadvise(

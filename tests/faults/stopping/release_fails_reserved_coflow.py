@@ -33,7 +33,7 @@ def du():
     try:
         return sum(
             os.stat(path).st_blocks * 512
-            for path in glob.glob(c.home(1) + "/data/segment-*")
+            for path in glob.glob(c.home(1) + "/data/segment-[0-9]*")
         )
     except FileNotFoundError:
         return 0

@@ -6,6 +6,7 @@ be used. `--bind` mounts a directory of another disk instead. `--only` has one d
 `--control` mounts the top of the same Btrfs disk. Needs root and a loop device.
 """
 
+import glob
 import os
 import subprocess
 import sys
@@ -52,7 +53,10 @@ with Cluster(1) as c:
             run("mount", "-o", options, new + ".image", b)
         c.start(0)
         time.sleep(5)
-        used, running = os.path.exists(b + "/d/journal-0"), c.daemons[0].poll() is None
+        used, running = (
+            glob.glob(b + "/d/segment-journal-*"),
+            c.daemons[0].poll() is None,
+        )
         said = [line for line in open(c.home(0) + "/log") if "mount" in line][-1:]
         c.kill(0)
     finally:

@@ -74,7 +74,8 @@ with Cluster(4) as c:
         os.remove(disk + "/other")
         time.sleep(20)
         used = sum(
-            os.stat(path).st_blocks * 512 for path in glob.glob(disk + "/d/segment-*")
+            os.stat(path).st_blocks * 512
+            for path in glob.glob(disk + "/d/segment-[0-9]*")
         )
     finally:
         subprocess.run(["umount", "--lazy", disk], check=False)

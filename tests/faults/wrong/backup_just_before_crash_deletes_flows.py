@@ -52,7 +52,7 @@ for _ in range(20):
         if PARTIAL:
             c.save(0, 0, 1_000)
         time.sleep(3)
-        left_out = shutil.ignore_patterns("segment-*") if PARTIAL else None
+        left_out = shutil.ignore_patterns("segment-[0-9]*") if PARTIAL else None
         shutil.copytree(home, backup, ignore=left_out)
         began = time.time()
         url = c.submit(0, {"flows": [{"from": 0, "to": 0, "path": path}]})[0]

@@ -25,7 +25,8 @@ def run(*command):
 def is_kept():
     try:
         return any(
-            data[:64] in it.read_bytes() for it in Path(disks[1]).glob("d/segment-*")
+            data[:64] in it.read_bytes()
+            for it in Path(disks[1]).glob("d/segment-[0-9]*")
         )
     except FileNotFoundError:
         return is_kept()

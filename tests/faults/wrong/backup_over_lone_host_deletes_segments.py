@@ -32,7 +32,7 @@ def complete(data):
 
 def is_kept():
     try:
-        paths = glob.glob(home + "/segment-*")
+        paths = glob.glob(home + "/segment-[0-9]*")
         return any(DATA[:64] in Path(path).read_bytes() for path in paths)
     except FileNotFoundError:
         return is_kept()

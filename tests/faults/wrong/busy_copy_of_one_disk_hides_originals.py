@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of copy_of_one_disk_hides_originals.py in which the copies have recorded more than the originals."""
 
 import runpy

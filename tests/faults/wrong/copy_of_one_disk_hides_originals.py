@@ -15,7 +15,7 @@ with Cluster(1) as c:
     for name in "ab":
         shutil.copytree(f"{c.home(0)}/{name}", f"{c.home(0)}/{name}-copy")
     saved = [c.save(0, 0, 100_000) for _ in range(4)]
-    c.stop(0), c.start_on("a-copy", "b-copy")
+    c.stop(0), c.start_on("a-copy", "b-copy"), c.restore()
     for _ in range(12 * ("--busy" in sys.argv)):
         c.save(0, 0, 100_000)
     if "--control" not in sys.argv:

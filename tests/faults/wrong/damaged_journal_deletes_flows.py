@@ -31,7 +31,7 @@ def add(url, number, data):
 def flip_latest_snapshot():
     generation = lambda path: open(path, "rb").read(16)[12:16][::-1]
     with open(
-        max(glob.glob(c.home(1) + "/data/journal-*"), key=generation), "r+b"
+        max(glob.glob(c.home(1) + "/data/segment-journal-*"), key=generation), "r+b"
     ) as journal:
         journal.seek(50)
         byte = journal.read(1)[0]
@@ -66,7 +66,7 @@ with Cluster(4) as c:
         c.call(1, "GET", "%s/flows/%d/0" % (kept, number), timeout=25)[1]
         for number in range(count)
     ]
-    left = len(glob.glob(c.home(1) + "/data/segment-*"))
+    left = len(glob.glob(c.home(1) + "/data/segment-[0-9]*"))
 wrong = [answer["code"] for answer, data in zip(got, flows) if answer != data]
 finish(
     not wrong,

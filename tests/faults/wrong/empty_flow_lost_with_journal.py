@@ -48,9 +48,9 @@ with Cluster(4) as c:
     c.kill(1)
     generation = lambda path: open(path, "rb").read(16)[12:16][::-1]
     for path in (
-        glob.glob(c.home(1) + "/data/journal-*")
+        glob.glob(c.home(1) + "/data/segment-journal-*")
         if "--both" in sys.argv
-        else [max(glob.glob(c.home(1) + "/data/journal-*"), key=generation)]
+        else [max(glob.glob(c.home(1) + "/data/segment-journal-*"), key=generation)]
     ):
         with open(path, "r+b") as journal:
             byte = os.pread(journal.fileno(), 1, 50)[0]

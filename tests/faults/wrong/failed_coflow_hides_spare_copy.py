@@ -44,7 +44,7 @@ def add(url, number, data):
 
 
 def segments(disk):
-    return set(glob.glob(disk + "/d/segment-*"))
+    return set(glob.glob(disk + "/d/segment-[0-9]*"))
 
 
 def shares(data):

@@ -21,7 +21,7 @@ with Cluster(3) as c:
     c.boot(lambda host, text: text if host else text.replace('dir = "data"', dirs))
     early = Stage(c)
     time.sleep(2)
-    for segment in glob.glob(point + "/d/segment-*[0-9]"):
+    for segment in glob.glob(point + "/d/segment-[0-9]*"):
         with open(segment, "r+b") as out:
             out.write(os.urandom(os.path.getsize(segment)))
             os.fsync(out.fileno())

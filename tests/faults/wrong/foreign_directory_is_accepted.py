@@ -25,7 +25,7 @@ def move(c, data):
 def has(directory, data):
     return any(
         data[:500] in open(path, "rb").read()
-        for path in glob.glob(directory + "/segment-*")
+        for path in glob.glob(directory + "/segment-[0-9]*")
     )
 
 

@@ -80,7 +80,8 @@ with Cluster(6) as c:
     lost = [url for url in kept if got[url] != kept[url]]
     held = b"".join(
         open(path, "rb").read()
-        for path in glob.glob(disk + "/d/segment-*") + glob.glob(second + "/segment-*")
+        for path in glob.glob(disk + "/d/segment-[0-9]*")
+        + glob.glob(second + "/segment-[0-9]*")
     )
     c.kill(1)
     run("umount", first)

@@ -23,7 +23,7 @@ with Cluster(1) as c:
     c.daemons[0].terminate()
     assert c.daemons.pop(0).wait() == 0
     frames = []
-    for path in glob.glob(c.home(0) + "/data/journal-*"):
+    for path in glob.glob(c.home(0) + "/data/segment-journal-*"):
         data = open(path, "rb").read()
         frames += [
             (*struct.unpack_from("<QQ", data, at + 8), path, at)

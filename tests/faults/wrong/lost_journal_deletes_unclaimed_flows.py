@@ -16,7 +16,7 @@ DATA = os.urandom(300_000)
 
 
 def is_held():
-    paths = glob.glob(c.home(0) + "/data/segment-*")
+    paths = glob.glob(c.home(0) + "/data/segment-[0-9]*")
     return any(DATA[:2000] in open(path, "rb").read() for path in paths)
 
 
@@ -32,7 +32,7 @@ with Cluster(1) as c:
     assert c.outcome(0, url, 20) == "complete"
     c.kill(0)
     if "--control" not in sys.argv:
-        for path in glob.glob(c.home(0) + "/data/journal-*"):
+        for path in glob.glob(c.home(0) + "/data/segment-journal-*"):
             os.remove(path)
     # The first start ends before it has asked anyone.
     for seconds in 0, 10, 10:
@@ -40,6 +40,8 @@ with Cluster(1) as c:
         time.sleep(seconds)
         c.kill(0)
     kept = is_held()
+    # A lone host waits for its journal until that is given up.
+    c.restore()
     c.start(0)
     listed = c.call(0, "GET", "/v1/coflows")[1]
     time.sleep(2)

@@ -8,7 +8,6 @@ saves another flow, and has b's segments moved back. Both flows must be read, wi
 import glob
 import os
 import re
-import shutil
 import sys
 import time
 from pathlib import Path
@@ -67,15 +66,13 @@ with Cluster(3) as c:
     # It takes over a second, so no verdict brings the new segment into the journal.
     first = submit(4 * MIB)
     end = time.time() + 20
-    while not any(os.path.getsize(f"{home}/a/{name}") for name in segments("a")):
+    while not any(map(os.path.getsize, glob.glob(home + "/a/segment-[0-9]*"))):
         assert time.time() < end
         time.sleep(0.001)
     if "--control" in sys.argv:
         stop()
     else:
         c.kill(1)
-        for name in "journal-0", "journal-1":
-            shutil.copy(f"{home}/a/{name}", f"{home}/b/segment-with-old-{name}")
     move("a", "b"), start("b"), complete(*first)
     stop(), start("a")
     second = submit(100_000)

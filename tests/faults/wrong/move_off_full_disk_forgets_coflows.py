@@ -84,11 +84,6 @@ with Cluster(1) as c:
         )
         for path in glob.glob(disk + "/d/segment-*"):
             shutil.copy(path, new)
-        if (
-            "--read-only" in sys.argv
-        ):  # The manual's step for a disk that takes no new name.
-            for name in "journal-0", "journal-1":
-                shutil.copy(f"{disk}/d/{name}", f"{new}/segment-with-old-{name}")
         shell("sync -f " + new)
         path = Path(c.home(0) + "/tagflow.toml")
         path.write_text(use(path.read_text(), new))

@@ -17,7 +17,7 @@ with Cluster(1) as c:
     c.stop(0)
     subprocess.run(["cp", "-a", "a", "copy"], cwd=c.home(0), check=True)
     for disk in "a", "copy":
-        c.start_on(disk)
+        c.start_on(disk), c.restore()
         flows.append(c.save(0, 0, 100_000))
         c.stop(0)
     if "--control" in sys.argv:

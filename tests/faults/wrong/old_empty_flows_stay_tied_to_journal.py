@@ -58,7 +58,7 @@ with Cluster(4) as c:
     time.sleep(2)
     assert reads() == ["ok"] * 9
     c.kill(1)
-    list(map(os.unlink, files("journal-*")))
+    list(map(os.unlink, files("segment-journal-*")))
     c.start(1)
     got = reads()
 finish(

@@ -36,7 +36,7 @@ def read(url, number, host):
 
 
 def segments(host):
-    return set(glob.glob(c.home(host) + "/data/segment-*"))
+    return set(glob.glob(c.home(host) + "/data/segment-[0-9]*"))
 
 
 def is_upgraded(host):

@@ -53,7 +53,7 @@ with Cluster(4) as c:
             flows += [
                 (save(data), data) for data in (os.urandom(4000) for _ in range(40))
             ]
-            files = glob.glob(bad.point + "/d/segment-*")
+            files = glob.glob(bad.point + "/d/segment-[0-9]*")
             held = b"".join(open(path, "rb").read() for path in files)
             on_bad = [flow for flow in flows if flow[1] in held]
         first, others = on_bad[0], on_bad[-5:]

@@ -70,7 +70,7 @@ with Cluster(3) as c:
         c.start(0)
         assert reads() == []
         c.kill(0)
-        list(map(os.unlink, glob.glob(disk + "/d/journal-*")))
+        list(map(os.unlink, glob.glob(disk + "/d/segment-journal-*")))
         c.start(0)
         lost, marks = reads(), glob.glob("*.kept-from-*", root_dir=disk + "/d")
     finally:

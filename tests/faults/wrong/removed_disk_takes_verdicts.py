@@ -31,7 +31,7 @@ DATA, RECEIVER = os.urandom(300_000), HOSTS - 1
 def journaled(directory, text):
     return any(
         text.encode() in open(path, "rb").read()
-        for path in glob.glob(directory + "/journal-*")
+        for path in glob.glob(directory + "/segment-journal-*")
     )
 
 
@@ -87,7 +87,7 @@ def attempt():
         )
         kept = any(
             DATA[:2000] in open(path, "rb").read()
-            for path in glob.glob(c.home(RECEIVER) + "/?/segment-*")
+            for path in glob.glob(c.home(RECEIVER) + "/?/segment-[0-9]*")
         )
     return (
         verdict == "complete" and data == DATA,

@@ -58,7 +58,7 @@ with Cluster(4) as c:
         time.sleep(0.2)
     left = old & files("segment-[0-9]*")
     c.kill(1)
-    list(map(os.unlink, files("journal-*")))
+    list(map(os.unlink, files("segment-journal-*")))
     c.start(1)
     got = [
         (c.call(1, "GET", url + "/flows/0/0", timeout=25)[1], data)

@@ -18,7 +18,7 @@ with Cluster(1) as c:
     c.stop(0)
     more = []
     if "--control" not in sys.argv:
-        c.start_on("copy")
+        c.start_on("copy"), c.restore()
         more = [c.save(0, 0, 100_000) for _ in range(4)]
         c.stop(0)
     disks = ["a", "copy"] if "--after" in sys.argv else ["copy", "a"]

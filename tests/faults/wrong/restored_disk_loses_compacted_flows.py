@@ -48,7 +48,9 @@ with Cluster(1) as c:
         end = time.time() + 90
         while not (disk := compacted()):
             assert time.time() < end, "nothing was compacted"
-    held = b"".join(it.read_bytes() for it in (backup / disk.name).glob("segment-*"))
+    held = b"".join(
+        it.read_bytes() for it in (backup / disk.name).glob("segment-[0-9]*")
+    )
     kept = [flow for flow in kept if flow[1] in held]
     assert kept
     if {"--empty", "--added"} & set(sys.argv):

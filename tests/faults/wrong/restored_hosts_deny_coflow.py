@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Lost state "costs only time while any keeper remembers, up or down". An admitted coflow must not be denied.
 
 Trigger: six hosts are backed up, six more are added in two changes of the list, and coflows complete. Then the added hosts

@@ -5,6 +5,7 @@ A host's second disk is mounted on a subvolume of a Btrfs disk that is not the s
 bound to that mount point. It restarts with its disk unmounted. `--control` leaves the Btrfs disk in sight. Nothing may be written there. Needs root and a loop device.
 """
 
+import glob
 import os
 import subprocess
 import sys
@@ -37,7 +38,7 @@ def is_written_beneath():
             run("mount", "--mkdir", "--bind", point, volume)
             dirs = 'dir = ["data", "%s/d"]' % volume
             c.boot(lambda host, text: text.replace('dir = "data"', dirs))
-            assert os.path.exists(point + "/d/journal-0")
+            assert glob.glob(point + "/d/segment-journal-*")
             c.kill(0)
             run("umount", volume, point)
             run("mount", "--bind", point, volume)

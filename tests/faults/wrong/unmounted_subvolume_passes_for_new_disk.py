@@ -6,6 +6,7 @@ given the mount point itself, a volume that is bound to it, or such a volume wit
 container. Nothing may be written there. Needs root and a loop device.
 """
 
+import glob
 import os
 import subprocess
 import sys
@@ -38,7 +39,7 @@ def is_written_beneath(case):
             run("mount", "--mkdir", "--bind", point, volume)
             dirs = 'dir = ["data", "%s/d"]' % (point if case == "point" else volume)
             c.boot(lambda host, text: text.replace('dir = "data"', dirs))
-            assert os.path.exists(point + "/d/journal-0")
+            assert glob.glob(point + "/d/segment-journal-*")
             c.kill(0)
             run("umount", volume, point)
             run("mount", "--bind", point, volume)

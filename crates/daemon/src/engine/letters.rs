@@ -37,6 +37,7 @@ impl Node {
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
             Mail::Reload(config, hosts, keys, confined, caller) => {
                 hub.store.add_keys(&keys.names());
+                hub.store.look_for_acceptance();
                 drop(caller.send(self.reload(now, config, hosts, keys, confined)))
             }
             Mail::Drain(draining) => self.plane.set_draining(draining),

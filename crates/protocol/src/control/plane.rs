@@ -89,6 +89,16 @@ impl Plane {
         self.control.cx.missing_disk = None;
     }
 
+    /// An operator has said that no later state of this host's disks is to be expected.
+    pub fn handle_restore_accepted(&mut self) {
+        (self.control.cx.is_copy, self.control.cx.moved_journal) = (false, None);
+    }
+
+    /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.
+    pub fn is_copy(&self) -> bool {
+        self.control.cx.is_copy
+    }
+
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
     pub fn handle_free_space(&mut self, now: Nanos, bytes: u64) {
         self.control(now, |control, net| control.handle_free_space(net, bytes));

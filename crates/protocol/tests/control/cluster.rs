@@ -48,6 +48,8 @@ pub struct Cluster {
     /// What hosts start without.
     pub missing_disk: Option<String>,
     pub moved_journal: Option<String>,
+    /// The hosts that boot from copies of their directories.
+    pub copies: Vec<HostId>,
     pub limits: control::Config,
     pub transport: transport::Config,
     pub caller: Caller,
@@ -124,6 +126,7 @@ impl Cluster {
             first_list: None,
             missing_disk: None,
             moved_journal: None,
+            copies: Vec::new(),
             limits,
             transport,
             caller: Caller::default(),
@@ -184,6 +187,7 @@ impl Cluster {
             founding: false,
             missing_disk: self.missing_disk.clone(),
             moved_journal: self.moved_journal.clone(),
+            is_copy: self.copies.contains(&host),
         };
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);

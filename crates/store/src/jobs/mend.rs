@@ -8,19 +8,21 @@ use std::time::{Duration, Instant};
 
 use super::apply_queued;
 use crate::buffer::BUFFER_BYTES;
-use crate::catalog::{Catalog, Change};
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
+use crate::history::random;
 use crate::index::SegmentId;
-use crate::journal::Journal;
-use crate::opening::{Files, Opened, mark_hold};
+use crate::journal::{Home, Journal};
+use crate::opening::{self, Files, mark_hold};
 use crate::pace::Pace;
-use crate::returned::Returned;
+use crate::plan::{Purpose, plan};
+use crate::returned::News;
 use crate::seat::{Part, Seat};
 use crate::segment::{self, Writer};
 use crate::storage::Storage;
+use crate::survey::Survey;
 use crate::volume::VolumeId;
-use crate::{Error, Event, kin, snapshot, spare};
+use crate::{Error, Event, snapshot, spare};
 
 /// Not a segment's name, so recovery ignores it.
 const TRIAL_FILE: &str = "segment-trial";
@@ -42,11 +44,12 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
         own.doubts.note_return();
     }
     let mut has_any = survey(storage, volume, is_ours, works);
-    let journal = read.and_then(|(opened, files, returned)| {
-        has_any |= take_up(storage, volume, (files, returned), (&opened, works));
-        match opened.journal {
-            Some(journal) => renew_journal(storage, volume, journal),
-            None => Err(opened.fault.expect("it has a reason")),
+    let journal = read.and_then(|(found, files, news)| {
+        let home = take_up(storage, volume, (&found, &files, news))?;
+        has_any |= adopt(storage, volume, files, works);
+        match found.fault {
+            Some(fault) => Err(fault),
+            None => renew_journal(storage, volume, Journal::open(disk, home)?),
         }
     });
     if journal.as_ref().is_err_and(Error::is_full) {
@@ -90,83 +93,80 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     }
 }
 
-/// Opens the volume's copy of the journal, and lists the segments that have appeared. Says what they
-/// hold, and whether the copy is of another life.
-fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, (Returned, bool)), Error> {
+/// Surveys the volume, merges the records of its journals, and reads the segments that have appeared.
+fn read(storage: &Storage, volume: VolumeId) -> Result<(Survey, Files, News), Error> {
     let (disk, pool) = (&*storage.volumes[volume].disk, &storage.pool);
-    let mut opened = Opened::new(disk, pool, false)?;
-    if !opened.readable {
-        return Err(opened.fault.expect("it has a reason"));
+    let surveys = [Survey::take(disk, pool, &storage.options)?];
+    if !surveys[0].is_readable {
+        let [survey] = surveys;
+        return Err(survey.fault.expect("it has a reason"));
     }
-    let keys = storage.keys.lock().clone();
-    let mut ledger = storage.ledger.lock();
-    if let Some(found) = &mut opened.found.version {
-        let ours = (&mut ledger.catalog.version, &keys);
-        kin::admit(ours, (found, &opened.keys), disk)?;
-    }
-    let (ours, heard) = (ledger.catalog.version, ledger.heard[volume]);
-    drop(ledger);
-    let found = opened.found.version;
-    keys.mark(disk);
-    let end_if_new = |id| {
-        let space = &storage.ledger.lock().catalog.space;
-        space.volume_of(id).is_none().then(|| space.end(id))
-    };
-    if opened.life() == Some(ours.life) || (found.is_some() && heard == Some(found)) {
-        // One that the catalog does not know is left from a removal. Another has been put back, and
-        // may have frames that came after the journal's last. But while one in use is gone, the first
-        // may be from a backup, and have what a compaction moved there.
-        let names = disk.list().to("list", &disk.name())?;
-        let listed = BTreeSet::from_iter(names.iter().filter_map(|it| segment::parse_name(it)));
-        let is_gone = |id, of: Option<_>| of.is_none_or(|of| of == volume && !listed.contains(&id));
-        let lacks = storage.ledger.lock().catalog.space.uses_any(is_gone);
-        let is_read = |id| lacks || storage.ledger.lock().catalog.space.knows(id);
-        let start = |id| end_if_new(id).map(|end| if is_read(id) { end } else { u32::MAX });
-        let mut files = opened.list(disk, pool, start)?;
-        let returned = Returned::of(Catalog::default(), disk, &opened, &mut files)?;
-        return Ok((opened, files, (returned, false)));
-    }
-    let (returned, files) = Returned::read(disk, pool, &mut opened, end_if_new)?;
-    Ok((opened, files, (returned, true)))
-}
-
-/// Takes up the segments that have appeared, and returns whether there were any. One that nothing
-/// points at is removed after the next commit.
-fn take_up(
-    storage: &Storage,
-    volume: VolumeId,
-    (mut files, (returned, is_other_life)): (Files, (Returned, bool)),
-    (opened, works): (&Opened, bool),
-) -> bool {
-    let disk = &*storage.volumes[volume].disk;
-    let mut next_segment = files.keys().last().map_or(0, |last| last.saturating_add(1));
-    let mut spares = {
-        let is_down = |other: usize| other != volume && storage.volumes[other].down.load(Relaxed);
-        let misses = (0..storage.volumes.len()).any(is_down);
-        let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
-        let records = returned.missed_records(&ledger.catalog);
-        for (key, value) in &records {
-            if !ledger.catalog.records.has(key) {
-                ledger.record(Change::record(key.clone(), value.clone()));
-            }
-        }
+    let running = storage.ledger.lock().catalog.state();
+    let tips = plan(&surveys, &[0], Purpose::Mend(&running), &storage.options)?.tips;
+    let mut news = News::new(opening::holds(surveys[0].files.iter()));
+    for tip in tips {
+        let (theirs, mut ledger) = (tip.found.catalog(disk, pool)?, storage.ledger.lock());
+        let records = news.merge(&mut ledger, &theirs, &disk.name(), &storage.options)?;
         storage.post(Vec::from_iter(
             (!records.is_empty()).then_some(Event::Records(records)),
         ));
-        storage.note_read(volume);
-        let spares = returned.hear(&mut ledger, &BTreeSet::new(), |id| {
-            misses || files.contains_key(&id)
-        });
-        // The disk that it stands in for must not pass for one of this life, nor share its numbers.
-        if is_other_life && ledger.heard[volume].replace(found) != Some(found) {
-            ledger.begin_life();
-            next_segment = ledger.catalog.version.first_segment;
+    }
+    let [survey] = surveys;
+    // A segment of this start that the catalog does not know is left from a removal. But while one in
+    // use is gone, it may be from a backup, and have what a compaction moved there.
+    let listed = BTreeSet::from_iter(survey.files.iter().filter_map(|it| segment::parse_name(it)));
+    let is_gone = |id, of: Option<_>| of.is_none_or(|of| of == volume && !listed.contains(&id));
+    let lacks = storage.ledger.lock().catalog.space.uses_any(is_gone);
+    let heard = |id| {
+        let catalog = &storage.ledger.lock().catalog;
+        let was_removed = catalog.began(id) || catalog.inherited.contains_key(&id);
+        match catalog.space.knows(id) {
+            _ if catalog.space.volume_of(id).is_some() => None,
+            false if was_removed && !lacks => Some(u32::MAX),
+            _ => Some(news.end(catalog, id)),
         }
-        let next_piece = &mut storage.queue.lock().next_piece;
-        *next_piece = ledger.catalog.unused_piece.max(*next_piece);
-        spares
     };
-    storage.next_segment.fetch_max(next_segment, Relaxed);
+    let mut files = opening::list(disk, pool, &survey, heard)?;
+    for (&id, file) in &mut files {
+        opening::hold(disk, &survey, id, file)?;
+        news.add_tail(&file.tail);
+    }
+    Ok((survey, files, news))
+}
+
+/// Keeps what the volume has brought, and names its journals as ancestors in the same state. Returns
+/// where its own copy goes.
+fn take_up(
+    storage: &Storage,
+    volume: VolumeId,
+    (survey, files, news): (&Survey, &Files, News),
+) -> Result<Home, Error> {
+    let is_down = |other: usize| other != volume && storage.volumes[other].down.load(Relaxed);
+    let misses = (0..storage.volumes.len()).any(is_down);
+    let mut ledger = storage.ledger.lock();
+    let (running, unused) = (ledger.catalog.state(), [ledger.unused_ids[volume]]);
+    let surveys = std::slice::from_ref(survey);
+    let mut plan = plan(surveys, &unused, Purpose::Mend(&running), &storage.options)?;
+    let spares = news.keep(&mut ledger, |id| misses || files.contains_key(&id));
+    for (&id, file) in files {
+        news.note_end(&mut ledger, id, file);
+        if !ledger.catalog.began(id) {
+            let end = ledger.catalog.space.end(id);
+            ledger.catalog.inherited.insert(id, end);
+        }
+    }
+    ledger.amend(|header| *header = plan.header);
+    storage.post(Vec::from_iter(
+        (!spares.is_empty()).then_some(Event::Found(spares)),
+    ));
+    storage.note_read(volume);
+    Ok(plan.homes.remove(0).expect("it can be read"))
+}
+
+/// Takes the segments that have appeared into use, and returns whether there were any. One that nothing
+/// points at is removed after the next commit.
+fn adopt(storage: &Storage, volume: VolumeId, mut files: Files, works: bool) -> bool {
+    let disk = &*storage.volumes[volume].disk;
     files.retain(|&id, file| {
         let can_read =
             |at: &Range<u64>| segment::can_read(disk, &storage.pool, id, at.start as u32);
@@ -176,11 +176,11 @@ fn take_up(
         (storage.ledger.lock().catalog.space).adopt(id, volume, file);
     }
     if !files.is_empty() {
-        spares.extend(spare::assemble(&mut storage.ledger.lock()));
+        let spares = spare::assemble(&mut storage.ledger.lock());
+        storage.post(Vec::from_iter(
+            (!spares.is_empty()).then_some(Event::Found(spares)),
+        ));
     }
-    storage.post(Vec::from_iter(
-        (!spares.is_empty()).then_some(Event::Found(spares)),
-    ));
     !files.is_empty()
 }
 
@@ -204,11 +204,9 @@ fn renew_journal(
     let written = journal.write(&mut snapshot, void_draft);
     match written {
         Ok(()) => {
-            storage.ledger.lock().heard[volume] = None;
+            storage.ledger.lock().unused_ids[volume] = random();
             journal.reached.advance(count);
-            journal
-                .reached
-                .note(&*storage.volumes[volume].disk, &storage.options);
+            journal.note(&*storage.volumes[volume].disk, &storage.options);
         }
         Err(_) => storage.ledger.lock().unjournaled[volume] = None,
     }

@@ -60,10 +60,10 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
         storage.volumes[volume].measure_free();
         storage.announce();
     }
-    removed.retain(|id| storage.ledger.lock().catalog.removing.contains(id));
+    removed.retain(|id| storage.ledger.lock().catalog.inherited.contains_key(id));
     if !removed.is_empty() && disk.sync().is_ok() {
-        let removing = &mut storage.ledger.lock().catalog.removing;
-        removed.iter().for_each(|id| _ = removing.remove(id));
+        let inherited = &mut storage.ledger.lock().catalog.inherited;
+        removed.iter().for_each(|id| _ = inherited.remove(id));
     }
     storage.queue.lock().seats[volume].reclaiming = false;
 }

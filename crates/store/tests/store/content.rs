@@ -130,7 +130,7 @@ fn only_a_running_store_that_finds_bytes_gone_calls_them_damaged() {
     let names = std::fs::read_dir(&directory).unwrap().flatten();
     let mut paths = names.map(|entry| entry.path());
     let segment = paths
-        .find(|path| path.to_str().unwrap().contains("segment-"))
+        .find(|path| tagflow_store::is_segment(path.file_name().unwrap()))
         .unwrap();
     std::fs::remove_file(&segment).unwrap();
     assert!(matches!(read(), Err(ReadError::Damaged { .. })));

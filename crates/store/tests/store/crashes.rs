@@ -3,8 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::AtomicI32;
 
 use fastrand::Rng;
 use rangemap::RangeSet;
@@ -256,11 +254,7 @@ fn run(seed: u64, largest_record: usize) {
     for boot in 0..8 {
         // Recovery itself may be cut short.
         if rng.u8(..4) == 0 {
-            let fuse = Arc::new(AtomicI32::new(rng.i32(0..12 * disks.len() as i32)));
-            (disks.iter()).for_each(|disk| disk.state().shared_fuse = Some(fuse.clone()));
-            drop(Host::on_all(&disks, options.clone()));
-            (disks.iter()).for_each(|disk| disk.state().shared_fuse = None);
-            set_fuses(None);
+            Host::start_for(&disks, options.clone(), rng.i32(0..24 * disks.len() as i32));
         }
         let mut host = Host::on_all(&disks, options.clone()).unwrap();
         model = model.check(&host, rng);

@@ -99,7 +99,7 @@ fn a_corrupt_journal_gives_an_earlier_state_and_says_so() {
         host.set("count", Some(&[count]));
     }
     drop(host);
-    disk.edit("journal-0", |bytes| bytes[6 * BLOCK + 50] ^= 1);
+    disk.edit(&disk.journals()[0], |bytes| bytes[6 * BLOCK + 50] ^= 1);
     let mut host = Host::on(&disk, Options::default());
     assert_eq!(host.found.records, [(b"count".to_vec(), vec![4])]);
     assert!(host.found.damage[0].contains("journal"));
@@ -176,9 +176,7 @@ fn a_frame_torn_in_the_middle_is_not_recovered() {
     let flow = Flow::new(1, 0, 50_000);
     host.save(flow);
     drop(host);
-    for journal in ["journal-0", "journal-1"] {
-        disk.edit(journal, |bytes| bytes.fill(0));
-    }
+    disk.edit_journal(|bytes| bytes.fill(0));
     disk.edit(SEGMENT, |bytes| bytes[20_480..20_992].fill(0));
     assert_eq!(Host::on(&disk, Options::default()).found.flows, []);
 }
@@ -198,9 +196,7 @@ fn unindexed(flows: &[Flow]) -> MemoryDisk {
     }
     drop(host);
     disk.state().names.extend(segments);
-    for journal in ["journal-0", "journal-1"] {
-        disk.edit(journal, |bytes| bytes.fill(0));
-    }
+    disk.edit_journal(|bytes| bytes.fill(0));
     disk
 }
 

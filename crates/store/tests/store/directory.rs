@@ -2,11 +2,18 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use tagflow_store::faults::Switches;
-use tagflow_store::{Error, FORMAT_VERSION, Options, Store};
+use tagflow_store::{Error, FORMAT_VERSION, Options, Restore, Store};
 
-use crate::{Flow, Host, eventually};
+use crate::{Flow, Host, eventually, is_journal};
+
+fn journals(directory: &Path) -> Vec<PathBuf> {
+    let files = fs::read_dir(directory).unwrap().flatten();
+    let journals = files.filter(|file| is_journal(&file.file_name().to_string_lossy()));
+    journals.map(|file| file.path()).collect()
+}
 
 #[test]
 fn flows_and_records_outlast_a_restart_with_and_without_direct_io() {
@@ -92,7 +99,7 @@ fn nothing_is_acknowledged_in_a_deleted_segment() {
     let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
     host.save(Flow::new(1, 0, 9_000));
     for entry in fs::read_dir(directory.path()).unwrap().flatten() {
-        if entry.file_name().to_string_lossy().starts_with("segment") {
+        if entry.file_name().to_string_lossy().starts_with("segment-0") {
             fs::remove_file(entry.path()).unwrap();
         }
     }
@@ -251,8 +258,7 @@ fn a_start_leaves_an_empty_mount_point_alone_and_takes_the_disk_that_is_mounted_
     host.set("key", Some(b"value"));
     eventually("both journals have the index", || {
         let has = |path: &std::path::PathBuf| {
-            let journals = ["journal-0", "journal-1"].map(|name| fs::read(path.join(name)));
-            let mut journals = journals.into_iter().flatten();
+            let mut journals = journals(path).into_iter().flat_map(fs::read);
             journals.any(|bytes| bytes.windows(5).any(|bytes| bytes == b"value"))
         };
         paths.iter().all(has)
@@ -336,7 +342,7 @@ fn the_journal_goes_along_with_the_segments_after_a_clean_stop() {
     }
     let host = Host::in_directory(new.path(), Options::default()).unwrap();
     assert_eq!((host.found.records.len(), host.found.damage.len()), (1, 0));
-    assert_eq!(segments(new.path()).len(), 1);
+    assert_eq!(segments(new.path()).len(), 3);
     host.assert_holds(flow);
 }
 
@@ -347,6 +353,7 @@ fn so_it_is_read_if_a_store_has_begun_in_the_new_directory() {
     for (directory, flow, first_segment) in [(&old, flows[0], 0), (&new, flows[1], 7_000)] {
         let options = Options {
             first_segment,
+            keys: vec!["a".into()],
             ..Options::default()
         };
         let mut host = Host::in_directory(directory.path(), options).unwrap();
@@ -366,7 +373,7 @@ fn so_it_is_read_if_a_store_has_begun_in_the_new_directory() {
         let mut lengths = Vec::from_iter(host.found.flows.iter().map(|it| it.durable));
         lengths.sort_unstable();
         assert_eq!(lengths, [5_000, 6_000]);
-        assert!(names(new.path(), "segment-with-").is_empty());
+        assert_eq!(journals(new.path()).len(), 2);
     }
 }
 
@@ -394,10 +401,7 @@ fn it_outranks_the_one_that_an_earlier_move_has_left_and_is_never_shared() {
         }
         // A crash right after the start.
         drop(Host::in_directory(to.path(), Options::default()).unwrap());
-        let inode = |it: &tempfile::TempDir| {
-            std::os::unix::fs::MetadataExt::ino(&it.path().join("journal-0").metadata().unwrap())
-        };
-        assert_ne!(inode(from), inode(to));
+        assert_eq!([from, to].map(|it| journals(it.path()).len()), [0, 2]);
     }
 }
 
@@ -426,7 +430,8 @@ fn a_directory_knows_that_its_journal_is_away_until_one_returns_or_is_given_up()
     assert!(run(&a).is_some() && run(&a).is_some());
     carry(&b, &a);
     assert_eq!([run(&a), run(&a)], [None, None]);
-    fs::remove_file(run(&b).unwrap()).unwrap();
+    assert!(run(&b).is_some());
+    assert!(Restore::Accepted.leave_in(b.path()).unwrap());
     assert_eq!(run(&b), None);
 
     // A stale journal takes its wait along, which ends where the awaited one has gone on.
@@ -479,5 +484,5 @@ fn a_directory_whose_segments_were_moved_away_does_not_take_their_names() {
     let moved = segments();
     (moved.iter()).for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
     open().save(Flow::new(1, 0, 5_000));
-    assert!(matches!(&segments()[..], [new] if !moved.contains(new)));
+    assert!(segments().len() == 3 && segments().iter().all(|new| !moved.contains(new)));
 }

@@ -98,7 +98,7 @@ fn a_copy_on_a_disk_that_is_offline_is_to_be_fetched_again() {
 fn a_segment_that_is_put_back_is_read_and_in_time_freed() {
     let (host, disks, flows) = start();
     drop(host);
-    let is_segment = |name: &String, _: &mut usize| name.starts_with("segment");
+    let is_segment = |name: &String, _: &mut usize| name.starts_with("segment-0");
     let away = Vec::from_iter(disks[0].state().names.extract_if(.., is_segment));
     let mut host = Host::on_all(&disks, Options::default()).unwrap();
     assert!(is_damaged(&host, flows[0]));

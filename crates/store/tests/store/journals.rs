@@ -1,14 +1,12 @@
 //! Starts from a journal that is damaged, absent or behind the segments.
 
-use tagflow_store::disk::{Access, BLOCK, Disk};
+use tagflow_store::disk::{BLOCK, Disk};
 
 use super::memory::Image;
 use super::*;
 
 /// Less waste than this may stay.
 const LEAST_COMPACTED_BYTES: u64 = 256 << 10;
-
-const JOURNALS: [&str; 2] = ["journal-0", "journal-1"];
 
 /// A cap that makes the store punch at once.
 fn start(disks: &[MemoryDisk]) -> Host {
@@ -21,7 +19,7 @@ fn start(disks: &[MemoryDisk]) -> Host {
 
 fn segments(disk: &MemoryDisk) -> Vec<String> {
     let names = disk.list().unwrap().into_iter();
-    Vec::from_iter(names.filter(|name| name.starts_with("segment")))
+    Vec::from_iter(names.filter(|name| name.starts_with("segment") && !is_journal(name)))
 }
 
 /// Saves flows in turn with released ones, some in one frame, and waits until that space is free.
@@ -53,43 +51,27 @@ fn save_ballast(host: &mut Host, batch: u32) {
     (0..20).for_each(|index| host.save(Flow::new(2, 20 * batch + index, 20_000)));
 }
 
-/// Whether some whole copy of the flow can be read.
-fn serves(host: &Host, flow: Flow) -> bool {
-    let all = 0..flow.meta.length;
-    let mut copies = (host.found.flows.iter()).filter(|it| it.key.with_copy(0) == flow.key);
-    copies.any(|copy| {
-        let read = host.read(
-            Flow {
-                key: copy.key,
-                ..flow
-            },
-            all.clone(),
-        );
-        copy.whole().is_some() && read.is_ok_and(|bytes| bytes == flow.bytes(all.clone()))
-    })
-}
-
 /// Twice, and each time after the store has freed what it would.
 fn assert_starts_with(disks: &[MemoryDisk], flows: &[Flow]) {
     for _ in 0..2 {
         let mut host = start(disks);
         (0..3).for_each(|_| host.set("key", None));
         std::thread::sleep(Duration::from_millis(50));
-        assert_eq!(flows.iter().find(|flow| !serves(&host, **flow)), None);
+        assert_eq!(flows.iter().find(|flow| !host.serves(**flow)), None);
     }
 }
 
 fn put_back_journal(disk: &MemoryDisk, old: &Image) {
-    for name in JOURNALS {
-        disk.edit(name, |bytes| bytes.clone_from(&old[name].durable));
+    for name in disk.journals() {
+        disk.edit(&name, |bytes| bytes.clone_from(&old[&name].durable));
     }
 }
 
 #[test]
 fn flows_behind_holes_and_moved_flows_are_found_without_the_journal() {
     let losses: [fn(&MemoryDisk, &Image); 3] = [
-        |disk, _| JOURNALS.iter().for_each(|name| disk.remove(name).unwrap()),
-        |disk, _| (JOURNALS.iter()).for_each(|name| disk.edit(name, |bytes| bytes[50] ^= 1)),
+        |disk, _| disk.lose_journal(),
+        |disk, _| disk.edit_journal(|bytes| bytes[50] ^= 1),
         put_back_journal,
     ];
     std::thread::scope(|scope| {
@@ -140,7 +122,7 @@ fn what_lies_behind_an_old_hole_is_kept_until_the_operator_says() {
     let (segment, whole) = (segments(disk).remove(0), disk.state().image());
     // As 0.3.0 punches.
     disk.edit(&segment, |bytes| bytes[..20 * BLOCK].fill(0));
-    JOURNALS.iter().for_each(|name| disk.remove(name).unwrap());
+    disk.lose_journal();
     for _ in 0..2 {
         let mut host = start(&disks);
         (0..3).for_each(|_| host.set("key", None));
@@ -189,7 +171,7 @@ fn after_a_clean_stop_any_copy_has_every_record_and_damage_is_told() {
         host.set("verdict", Some(b"complete"));
         assert_eq!(host.store.close(), [""; 0]);
         // The last frame of all.
-        disks[left].edit(JOURNALS[0], |bytes| {
+        disks[left].edit(&disks[left].journals()[0], |bytes| {
             let mut blocks = bytes.chunks_mut(BLOCK);
             blocks.rfind(|it| it.starts_with(b"Tagflow")).unwrap()[50] ^= 1;
         });
@@ -271,7 +253,7 @@ fn another_stores_disk_is_refused_while_the_hosts_own_is_missing() {
     open(&[dead.clone(), own.clone()], "c", &["a"]).unwrap();
     let host = start(std::slice::from_ref(&own));
     host.store.add_keys(&["d".into()]);
-    eventually("it is marked", || own.state().names.contains_key("key-d"));
+    eventually("it is recorded", || own.holds(b"\x01c\x01d"));
     drop(host);
     open(&[dead, own], "d", &[]).unwrap();
 }
@@ -298,7 +280,7 @@ fn empty_flows_are_found_without_the_journal_and_freed_with_their_coflow() {
         });
         host.store.close();
         for _ in 0..2 {
-            JOURNALS.iter().for_each(|it| disks[0].remove(it).unwrap());
+            disks[0].lose_journal();
             assert_starts_with(&disks, &kept);
         }
         let host = start(&disks);
@@ -306,33 +288,6 @@ fn empty_flows_are_found_without_the_journal_and_freed_with_their_coflow() {
         host.store.commit();
         eventually("all is freed", || segments(&disks[0]).is_empty());
     }
-}
-
-#[test]
-fn what_lies_behind_an_old_hole_is_moved_at_the_upgrade_and_then_needs_no_journal() {
-    let disks = [MemoryDisk::default()];
-    let (disk, mut host) = (&disks[0], start(&disks));
-    let [released, kept] = [2, 1].map(|coflow| Flow::new(coflow, 0, 100_000));
-    disk.state().cannot_punch = true;
-    host.save(released);
-    host.save(kept);
-    host.store.discard(released.key.ticket);
-    host.store.close();
-    disk.state().cannot_punch = false;
-    let old = segments(disk).remove(0);
-    // As 0.3.0 punches.
-    let file = disk.open(&old, Access::Write).unwrap();
-    file.punch(0, 20 * BLOCK as u64).unwrap();
-    let options = Options {
-        keys: vec!["a".into()],
-        ..Options::default()
-    };
-    let host = Host::on(disk, options);
-    eventually("it is moved", || !segments(disk).contains(&old));
-    drop(host);
-    JOURNALS.iter().for_each(|name| disk.remove(name).unwrap());
-    let host = start(&disks);
-    assert!(serves(&host, kept));
 }
 
 /// Loses all that was not synced.
@@ -354,7 +309,7 @@ fn a_punch_leaves_a_way_past_it_after_a_power_cut_and_on_a_full_disk() {
         eventually("it is punched", || host.store.stats().disk_bytes < 1 << 20);
         drop(host);
         drop_caches(&disks[0]);
-        JOURNALS.iter().for_each(|it| disks[0].remove(it).unwrap());
+        disks[0].lose_journal();
         assert_starts_with(&disks, &[kept]);
     }
 }
@@ -386,7 +341,7 @@ fn a_start_without_the_journal_keeps_each_version_and_finds_the_coflows_id() {
     host.store.name(name.0, name.1);
     [other, old, new].into_iter().for_each(|it| host.save(it));
     drop(host);
-    JOURNALS.iter().for_each(|it| disks[0].remove(it).unwrap());
+    disks[0].lose_journal();
     assert_eq!(start(&disks).found.names, [name].into());
     assert_starts_with(&disks, &[other, old, new]);
 }
@@ -399,10 +354,7 @@ fn a_backup_that_is_copied_over_the_directory_does_not_pass_for_a_crash() {
         let [early, late] = [1, 2].map(|coflow| Flow::new(coflow, 0, 1_000));
         host.save(early);
         host.set("early", Some(b"complete"));
-        let backup = JOURNALS.map(|name| {
-            let state = disk.state();
-            (name, state.files[state.names[name]].durable.clone())
-        });
+        let backup = disk.state().image();
         let note = || {
             (disk.list().unwrap().into_iter())
                 .filter(|it| it.starts_with("reached-"))
@@ -415,14 +367,10 @@ fn a_backup_that_is_copied_over_the_directory_does_not_pass_for_a_crash() {
         if stops_cleanly {
             host.store.close();
         } else {
-            eventually("it is noted", || note() > before);
+            eventually("it is noted", || note() != before);
             drop(host);
         }
-        for (name, bytes) in backup {
-            let mut state = disk.state();
-            let file = state.names[name];
-            state.files[file].durable = bytes;
-        }
+        put_back_journal(disk, &backup);
         drop_caches(disk);
         let damage = start(&disks).found.damage;
         assert!(
@@ -446,16 +394,14 @@ fn a_start_with_no_room_to_mark_what_it_keeps_serves_and_marks_it_later() {
     let is_kept = || (disk.contents(&segment).windows(99)).any(|it| it == flows[2].bytes(0..99));
     // As 0.3.0 punches.
     disk.edit(&segment, |bytes| bytes[25 * BLOCK..45 * BLOCK].fill(0));
-    for name in JOURNALS {
-        disk.edit(name, |bytes| bytes.fill(0));
-    }
+    disk.edit_journal(|bytes| bytes.fill(0));
     disk.state().takes_no_file = true;
     for gains_room in [false, true] {
         let mut host = start(&disks);
-        assert!(serves(&host, flows[0]));
+        assert!(host.serves(flows[0]));
         std::thread::sleep(Duration::from_millis(100));
         assert!(
-            JOURNALS
+            disk.journals()
                 .iter()
                 .all(|it| disk.contents(it).iter().all(|&byte| byte == 0))
         );

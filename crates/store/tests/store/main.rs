@@ -1,10 +1,12 @@
 //! The store through its public interface, on real and on hostile disks.
 
 mod content;
+mod copies;
 mod crashes;
 mod damage;
 mod directory;
 mod hangs;
+mod histories;
 mod journals;
 mod memory;
 mod missing;
@@ -15,14 +17,17 @@ mod returns;
 mod several;
 mod space;
 mod threads;
+mod upgrades;
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use memory::MemoryDisk;
-use tagflow_protocol::io::Piece;
+use tagflow_protocol::io::{Piece, StoredFlow};
 use tagflow_protocol::{Checksums, FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 use tagflow_store::{Error, Event, Options, ReadError, Recovered, Span, Store};
 
@@ -130,6 +135,22 @@ impl Host {
         Self::start(|notify| Store::open_on(disks.collect(), options, notify))
     }
 
+    /// Starts, and is killed after so many changes to the disks. Returns whether the start had ended by then.
+    fn start_for(disks: &[MemoryDisk], options: Options, steps: i32) -> bool {
+        let fuse = Arc::new(AtomicI32::new(steps));
+        for disk in disks {
+            disk.state().shared_fuse = Some(fuse.clone());
+        }
+        let host = Self::on_all(disks, options);
+        let has_ended = fuse.swap(0, Relaxed) > 0;
+        drop(host);
+        for disk in disks {
+            let mut state = disk.state();
+            (state.fuse, state.shared_fuse) = (None, None);
+        }
+        has_ended
+    }
+
     fn in_directory(path: &Path, options: Options) -> Result<Self, Error> {
         Self::start(|notify| Store::open(&[path], options, notify))
     }
@@ -150,6 +171,7 @@ impl Host {
                 Event::Lost(keys) => self.lost.extend(keys),
                 Event::Found(flows) => self.found.flows.extend(flows),
                 Event::Records(records) => self.found.records.extend(records),
+                Event::Accepted => (self.found.is_copy, self.found.moved_journal) = (false, None),
                 Event::AllRead => self.found.missing_disk = None,
                 Event::Salvaged(_, ranges) => self.salvaged.extend(ranges),
                 Event::Notice(notice) => self.notices.push(notice),
@@ -207,12 +229,40 @@ impl Host {
         );
     }
 
+    /// Whether some whole copy of the flow can be read.
+    fn serves(&self, flow: Flow) -> bool {
+        let all = 0..flow.meta.length;
+        let mut copies = (self.found.flows.iter()).filter(|it| it.key.with_copy(0) == flow.key);
+        copies.any(|copy @ &StoredFlow { key, .. }| {
+            let read = self.read(Flow { key, ..flow }, all.clone());
+            copy.whole().is_some() && read.is_ok_and(|bytes| bytes == flow.bytes(all.clone()))
+        })
+    }
+
     fn durable_at_boot(&self, flow: Flow) -> Option<u64> {
         let mut found = self.found.flows.iter();
         found
             .find(|found| (found.key, found.meta) == (flow.key, flow.meta))
             .map(|f| f.durable)
     }
+}
+
+/// Of a host with a key, whose merges take each record that the store lacks.
+fn merging() -> Options {
+    Options {
+        keys: vec!["a".into()],
+        missed_records: |ours, theirs| {
+            let missed = theirs
+                .iter()
+                .filter(|it| ours.iter().all(|own| own.0 != it.0));
+            Vec::from_iter(missed.map(|(key, value)| (key.to_vec(), value.to_vec())))
+        },
+        ..Options::default()
+    }
+}
+
+fn is_journal(name: &str) -> bool {
+    name.starts_with("segment-journal-")
 }
 
 fn eventually(what: &str, mut done: impl FnMut() -> bool) {

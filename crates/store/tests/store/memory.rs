@@ -20,6 +20,30 @@ pub struct Contents {
     pub durable: Vec<u8>,
     /// Whether each block takes space.
     allocated: Vec<bool>,
+    /// Differs for a copy.
+    pub born: u64,
+}
+
+impl Contents {
+    /// A new file, which is synced.
+    pub fn of(bytes: Vec<u8>) -> Self {
+        Self {
+            allocated: vec![true; bytes.len().div_ceil(BLOCK)],
+            cached: bytes.clone(),
+            durable: bytes,
+            born: fastrand::u64(1..),
+        }
+    }
+}
+
+/// Whether a fault for this prefix hits a file. That of a journal is `journal`, and not `segment`.
+fn is_hit(name: &str, prefix: &str) -> bool {
+    let kind = if crate::is_journal(name) {
+        "journal"
+    } else {
+        name
+    };
+    kind.starts_with(prefix) || name == prefix
 }
 
 /// All of a disk's files, by name.
@@ -175,6 +199,30 @@ impl MemoryDisk {
         names
     }
 
+    /// The files of its journal, in order.
+    pub fn journals(&self) -> Vec<String> {
+        let names = self.state().names.keys().cloned().collect::<Vec<_>>();
+        Vec::from_iter(names.into_iter().filter(|name| crate::is_journal(name)))
+    }
+
+    pub fn mount(&self, image: Image) {
+        let mut state = self.state();
+        state.mounted = Some(image);
+        state.attach();
+    }
+
+    pub fn lose_journal(&self) {
+        for name in self.journals() {
+            self.remove(&name).unwrap();
+        }
+    }
+
+    pub fn edit_journal(&self, edit: impl Fn(&mut Vec<u8>)) {
+        for name in self.journals() {
+            self.edit(&name, &edit);
+        }
+    }
+
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.0.0.lock()
     }
@@ -192,6 +240,7 @@ impl MemoryDisk {
             cached,
             durable,
             allocated,
+            ..
         } in &mut state.files
         {
             let odds = [0.0, 0.5, 0.99, 1.0][rng.usize(..4)];
@@ -206,14 +255,12 @@ impl MemoryDisk {
             cached.clone_from(durable);
             allocated.resize(cached.len().div_ceil(BLOCK), true);
         }
-        state
-            .names
-            .retain(|name, _| state.durable_names.contains_key(name) || rng.bool());
-        for (name, file) in &state.durable_names {
-            if rng.bool() {
-                state.names.insert(name.clone(), *file);
-            }
-        }
+        // Each file has its synced name or its latest, or none if either is none.
+        let [latest, synced] = [&state.names, &state.durable_names].map(|names| {
+            BTreeMap::from_iter(names.iter().map(|(name, file)| (*file, name.clone())))
+        });
+        let name = |file| Some(([&latest, &synced][rng.usize(..2)].get(&file)?.clone(), file));
+        state.names = (0..state.files.len()).filter_map(name).collect();
         state.durable_names.clone_from(&state.names);
     }
 
@@ -276,7 +323,7 @@ impl Disk for MemoryDisk {
             }
             state.step()?;
             state.names.insert(name.into(), state.files.len());
-            state.files.push(Contents::default());
+            state.files.push(Contents::of(Vec::new()));
         }
         let number = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
         Ok(Box::new(MemoryFile {
@@ -294,6 +341,21 @@ impl Disk for MemoryDisk {
             .remove(name)
             .map(drop)
             .ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.state();
+        state.step()?;
+        let file = state.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        state.names.insert(to.into(), file);
+        Ok(())
+    }
+
+    fn born(&self, name: &str) -> io::Result<Option<u64>> {
+        let state = self.state();
+        state.answer()?;
+        let file = state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(Some(state.files[*file].born))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -346,11 +408,11 @@ impl File for MemoryFile {
         state.answer()?;
         let fails = state.failing_reads > 0;
         state.failing_reads -= u32::from(fails);
-        if fails || (state.unreadable).is_some_and(|prefix| self.name.starts_with(prefix)) {
+        if fails || (state.unreadable).is_some_and(|prefix| is_hit(&self.name, prefix)) {
             return Err(Errno::IO.into());
         }
         let covered = |at| (offset..offset + buffer.len() as u64).contains(&at);
-        if self.name.starts_with("segment") && state.bad_sector.is_some_and(covered) {
+        if is_hit(&self.name, "segment") && state.bad_sector.is_some_and(covered) {
             return Err(Errno::IO.into());
         }
         let rest = state.files[self.number]
@@ -366,17 +428,17 @@ impl File for MemoryFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert_aligned(bytes, offset);
         let (start, end) = (offset as usize, offset as usize + bytes.len());
-        if self.name.starts_with("segment") {
+        if is_hit(&self.name, "segment") {
             let block_time = self.disk.state().block_time;
             std::thread::sleep(block_time * (bytes.len() / BLOCK) as u32);
         }
         let mut state = self.disk.state();
         state.step()?;
-        if state.journal_is_full && self.name.starts_with("journal") {
+        if state.journal_is_full && is_hit(&self.name, "journal") {
             return Err(Errno::NOSPC.into());
         }
         let overwrites = start < state.files[self.number].cached.len();
-        if state.cannot_overwrite && overwrites && self.name.starts_with("segment") {
+        if state.cannot_overwrite && overwrites && is_hit(&self.name, "segment") {
             return Err(Errno::NOSPC.into());
         }
         state.allocate(self.number, start, end)?;
@@ -386,7 +448,7 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut state = self.disk.state();
-        let held = |state: &mut State| state.held.is_some_and(|held| self.name.starts_with(held));
+        let held = |state: &mut State| state.held.is_some_and(|held| is_hit(&self.name, held));
         if held(&mut state) && state.holds_left != Some(0) {
             state.holds_left = state.holds_left.map(|left| left - 1);
             state.holding += 1;
@@ -446,6 +508,7 @@ impl File for MemoryFile {
             cached,
             durable,
             allocated,
+            ..
         } = &mut state.files[self.number];
         let end = cached.len().min((offset + length) as usize);
         let start = end.min(offset as usize);

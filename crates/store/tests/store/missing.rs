@@ -50,12 +50,12 @@ fn await_journals(host: &mut Host, disks: &[MemoryDisk]) {
 fn crash_lagging(mut host: Host, disks: &[MemoryDisk], work: impl FnOnce(&mut Host)) {
     let files = disks
         .iter()
-        .flat_map(|disk| [(disk, "journal-0"), (disk, "journal-1")]);
-    let journals = Vec::from_iter(files.map(|(disk, name)| (disk, name, disk.contents(name))));
+        .flat_map(|disk| disk.journals().into_iter().map(move |name| (disk, name)));
+    let journals = Vec::from_iter(files.map(|(disk, name)| (disk, disk.contents(&name), name)));
     work(&mut host);
     drop(host);
-    for (disk, name, before) in journals {
-        disk.edit(name, |bytes| *bytes = before);
+    for (disk, before, name) in journals {
+        disk.edit(&name, |bytes| *bytes = before);
     }
 }
 
@@ -388,12 +388,10 @@ fn bytes_on_a_disk_that_is_gone_do_not_hide_those_that_were_sent_again() {
 
 #[test]
 fn a_release_that_only_a_returned_disk_knows_is_kept() {
-    // A page with one tombstone, as the control plane stores it.
-    let page = [&b"\x81\x81\x82\x50"[..], &[0x1d; 16], b"\x83\x01\x02\x03"].concat();
-    let key = b"\x40\n\0";
+    let (key, page) = ("release", b"a page of tombstones".to_vec());
     let has_it = |host: &Host| host.found.records.iter().any(|it| it.1 == page);
     let disks = [MemoryDisk::default(), MemoryDisk::default()];
-    let start = |disks: &[MemoryDisk]| Host::on_all(disks, Options::default()).unwrap();
+    let start = |disks: &[MemoryDisk]| Host::on_all(disks, merging()).unwrap();
     start(&disks).store.close();
     let host = start(&disks[..1]);
     host.store.persist(key.into(), Some(page.clone()), None);

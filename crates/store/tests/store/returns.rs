@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tagflow_protocol::io::StoredFlow;
 use tagflow_store::digest;
 
 use super::memory::{Image, has_frame_of};

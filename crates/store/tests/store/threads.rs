@@ -168,15 +168,16 @@ fn records_do_not_wait_for_a_large_snapshot_and_outlast_a_crash_before_or_after_
     for finishes in [false, true] {
         let disk = MemoryDisk::default();
         let mut host = Host::on(&disk, Options::default());
-        let generation = |name| disk.contents(name)[12];
+        let generation = |name: &str| disk.contents(name)[12];
         let spare = || {
-            ["journal-0", "journal-1"]
+            disk.journals()
                 .into_iter()
                 .min_by_key(|name| generation(name))
         };
         let large = Flow::new(1, 0, 0).bytes(0..400_000);
         host.set("large", Some(&large));
-        let (spare, before) = (spare().unwrap(), generation(spare().unwrap()));
+        let spare = &*spare().unwrap().leak();
+        let before = generation(spare);
         disk.hold_syncs(Some(spare));
         // More than the file has room for.
         (0..30).for_each(|round| host.set("small", Some(&[round; 100_000])));
@@ -205,7 +206,7 @@ fn a_snapshot_that_is_written_while_it_is_taken_has_every_record() {
     for number in 0..4_000u64 {
         (host.store).persist(number.to_be_bytes().into(), Some(value(number)), None);
     }
-    let generation = || ["journal-0", "journal-1"].map(|name| disk.contents(name)[12]);
+    let generation = || Vec::from_iter(disk.journals().iter().map(|name| disk.contents(name)[12]));
     host.set("churn", None);
     let before = generation();
     eventually("the journal has begun again", || {

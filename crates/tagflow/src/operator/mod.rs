@@ -8,4 +8,5 @@ pub mod init;
 pub mod list;
 pub mod rekey;
 pub mod reload;
+pub mod restore;
 pub mod top;

@@ -1,5 +1,6 @@
 //! A host with several disks, of which one dies or goes missing. It is host 1.
 
+use std::ffi::OsStr;
 use std::path::PathBuf;
 
 use tagflow_api::{Code, Flow, FlowId, State, Submission, new_id};
@@ -7,6 +8,10 @@ use tagflow_store::faults::Switches;
 
 use super::storage::until;
 use super::{assert_saved, client, flow, start, submit, verdict};
+
+fn is_journal(file: &OsStr) -> bool {
+    file.as_encoded_bytes().starts_with(b"segment-journal-")
+}
 
 const FLOWS: u32 = 24;
 const FLOW_BYTES: usize = 100_000;
@@ -81,13 +86,13 @@ async fn a_disk_that_returns_in_the_middle_of_a_refetch_gives_its_flow_with_the_
     let config = config.replace(&format!("{old:?}"), &format!("{:?}", [&old, &new]));
     std::fs::write(cluster.config_path(1), config).unwrap();
     cluster.restart(1).unwrap();
-    let files = |prefix: &'static str| {
+    let files = |is_wanted: fn(&OsStr) -> bool| {
         let all = std::fs::read_dir(&new).into_iter().flatten().flatten();
-        let named = all.filter(move |file| file.file_name().to_string_lossy().starts_with(prefix));
+        let named = all.filter(move |file| is_wanted(&file.file_name()));
         named.filter_map(|file| std::fs::read(file.path()).ok())
     };
     until("the new disk has the journal", async || {
-        files("journal").any(|bytes| bytes.iter().any(|byte| *byte > 0))
+        files(is_journal).any(|bytes| bytes.iter().any(|byte| *byte > 0))
     })
     .await;
 
@@ -98,7 +103,10 @@ async fn a_disk_that_returns_in_the_middle_of_a_refetch_gives_its_flow_with_the_
     switches.set_rate(Some(500_000)).unwrap();
     cluster.restart(1).unwrap();
     until("part of the flow is saved again", async || {
-        files("segment").map(|bytes| bytes.len()).sum::<usize>() > 1_500_000
+        files(tagflow_store::is_segment)
+            .map(|bytes| bytes.len())
+            .sum::<usize>()
+            > 1_500_000
     })
     .await;
 
@@ -129,8 +137,13 @@ async fn a_disk_returns_with_the_end_of_a_flow(restarts: bool, other: Option<u8>
     let source = flow.path.clone().unwrap();
     let id = submit(&driver, flow).await;
     until("most has come", async || received().await > 8_000_000).await;
-    let journals = ["journal-0", "journal-1"].map(|name| second.join(name));
-    let early = (journals.each_ref()).map(|path| std::fs::read(path).unwrap());
+    let files = std::fs::read_dir(&second).unwrap().flatten();
+    let journals = Vec::from_iter(
+        files
+            .filter(|file| is_journal(&file.file_name()))
+            .map(|file| file.path()),
+    );
+    let early = Vec::from_iter(journals.iter().map(|path| std::fs::read(path).unwrap()));
     assert_eq!(verdict(&driver, id).await.state, State::Complete);
 
     cluster.kill(1).unwrap();

@@ -19,8 +19,7 @@ const MEMORY_CAP: u64 = 256 << 20;
 
 fn segments(cluster: &Cluster, host: u16) -> Vec<PathBuf> {
     let entries = fs::read_dir(cluster.disk_path(host)).unwrap().flatten();
-    let is_segment =
-        |entry: &fs::DirEntry| entry.file_name().to_str().unwrap().starts_with("segment");
+    let is_segment = |entry: &fs::DirEntry| tagflow_store::is_segment(&entry.file_name());
     entries
         .filter(is_segment)
         .map(|entry| entry.path())

@@ -66,8 +66,7 @@ fn usage(site: &Site) -> Vec<Usage> {
         let files = fs::read_dir(site.path(&format!("host-{host}/data")))
             .unwrap()
             .flatten();
-        let segments =
-            files.filter(|file| file.file_name().to_string_lossy().starts_with("segment"));
+        let segments = files.filter(|file| tagflow_store::is_segment(&file.file_name()));
         Usage {
             descriptors: fs::read_dir(format!("{process}/fd")).unwrap().count(),
             memory_kib: memory.trim_end_matches("kB").trim().parse().unwrap(),

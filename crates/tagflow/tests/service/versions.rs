@@ -41,8 +41,7 @@ fn lose_disk(site: &mut Site, host: HostId, meanwhile: impl FnOnce()) {
 
 fn segments(site: &Site, host: HostId) -> impl Iterator<Item = PathBuf> {
     let files = fs::read_dir(site.path(&format!("host-{host}/data"))).unwrap();
-    let is_segment =
-        |file: &fs::DirEntry| file.file_name().to_string_lossy().starts_with("segment");
+    let is_segment = |file: &fs::DirEntry| tagflow_store::is_segment(&file.file_name());
     files.flatten().filter(is_segment).map(|file| file.path())
 }
 

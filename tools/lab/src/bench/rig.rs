@@ -187,8 +187,7 @@ impl Rig {
 
     fn segments(&self, host: HostId) -> Result<impl Iterator<Item = PathBuf>> {
         let entries = fs::read_dir(self.cluster.disk_path(host))?.flatten();
-        let segments =
-            entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"segment"));
+        let segments = entries.filter(|entry| tagflow_store::is_segment(&entry.file_name()));
         Ok(segments.map(|entry| entry.path()))
     }
 

@@ -211,6 +211,7 @@ impl World {
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
             missing_disk: None,
             moved_journal: None,
+            is_copy: false,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Keeper;
 use super::archive::old_until_ms;
 use super::lineage::Lineage;
+use super::returned;
 use super::supply::Question;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
@@ -137,6 +138,17 @@ impl CatchUp {
     }
 }
 
+/// Its answer only shows the lists that the peer counts.
+pub fn bare_hello(cx: &Context) -> Hello {
+    Hello {
+        want: Want::Receipt,
+        number: 0,
+        list: cx.placement().digests().current,
+        lacks_list: false,
+        old_until_ms: None,
+    }
+}
+
 impl Keeper {
     pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
         let hosts = cx.placement().current().clone();
@@ -169,6 +181,7 @@ impl Keeper {
         }
         self.on_new_lists(cx);
         self.start_recall(cx);
+        self.ask_to_confirm(cx);
     }
 
     pub(super) fn stop_asking_unlisted(&mut self, cx: &mut Context) {
@@ -302,15 +315,8 @@ impl Keeper {
 
     /// An answer to no question, from which the peer learns which lists this host counts.
     pub(super) fn show_lists(&self, cx: &mut Context, peer: HostId) {
-        let hello = Hello {
-            want: Want::Receipt,
-            number: 0,
-            list: cx.placement().digests().current,
-            lacks_list: false,
-            old_until_ms: None,
-        };
         let question = Question {
-            hello,
+            hello: bare_hello(cx),
             vouches: false,
             whole: false,
             held_back_ms: 0,
@@ -334,7 +340,8 @@ impl Keeper {
             number: hello.number,
             list: other.filter(|_| hello.lacks_list).cloned(),
             lists: cx.placement().digests(),
-            gap: self.has_gap(cx),
+            gap: self.has_gap(cx) || cx.is_copy,
+            is_copy: cx.is_copy,
             mark: self.archive.mark(),
             in_use: self.kept() > 0 || has_tombstones,
             accepts: self.catch_up.accepted || (has_past && !self.is_newcomer()),
@@ -358,6 +365,7 @@ impl Keeper {
             },
         );
         self.learn_lists(cx, from, &welcome);
+        returned::confirm(cx, &welcome);
         let had_heard_most = self.has_heard_most(cx);
         let question = (welcome.want, from);
         if self.catch_up.asked.get(&question) == Some(&welcome.number) {

@@ -17,7 +17,7 @@ use crate::{CoflowId, HostId, MILLISECOND};
 pub struct Lineage {
     /// It started with no list, or another than it had stored, and nobody has yet told it what came between.
     pub gap: bool,
-    /// A peer has a list that this host has no place for, so it cannot close a peer's gap.
+    /// A peer has a list that this host has no place for, or is a copy, so it cannot close a peer's gap.
     incomplete: bool,
     /// Once the previous list has had its time.
     leaving: Option<Leaving>,
@@ -150,7 +150,7 @@ impl Keeper {
             true => peers.previous == own.previous || (peers.previous == 0 && welcome.gap),
             false => peers.current == own.previous,
         };
-        self.catch_up.lineage.incomplete |= !known;
+        self.catch_up.lineage.incomplete |= !known || welcome.is_copy;
         if known && !welcome.gap {
             self.catch_up.lineage.set_gap(cx, false);
         }
