@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tagflow_api::{Code, Flow, FlowId, State, Submission, new_id};
 use tagflow_store::faults::Switches;
@@ -161,8 +162,12 @@ async fn a_disk_returns_with_the_end_of_a_flow(restarts: bool, other: Option<u8>
         None => std::fs::remove_file(source).unwrap(),
     }
     cluster.restart(0).unwrap();
-    let read = receiver.read(id, FlowId { batch: 0, index: 0 }).await;
-    assert_eq!(read.err().unwrap().code(), Some(Code::DataLost));
+    let impatient = cluster.client(1).with_patience(Duration::ZERO);
+    let read = impatient.read(id, FlowId { batch: 0, index: 0 }).await;
+    let refusal = read.err().unwrap();
+    assert_eq!(refusal.code(), Some(Code::Unavailable));
+    let advice = format!("tagflow disk remove --give-up {}", first.display());
+    assert!(refusal.to_string().contains(&advice), "{refusal}");
 
     if restarts {
         cluster.kill(1).unwrap();
