@@ -63,7 +63,8 @@ pub fn plan<'a>(
     let is_complete = surveys.iter().all(|survey| survey.latest().is_some());
     let running_owner = running.map(|it| &it.header.owner);
     header.owner = owner::admit(owners.collect(), running_owner, options, is_complete)?;
-    for tip in &tips {
+    // The deepest comes last, and so is the last to be forgotten.
+    for tip in tips.iter().rev() {
         header.absorb(tip.state);
     }
 
@@ -94,7 +95,7 @@ pub fn plan<'a>(
 
     if running.is_none() {
         let is_original = |it: &Tip| {
-            let is_latest = |tip: &Tip| tip.state.version.start == it.state.version.start;
+            let is_latest = |tip: &Tip| it.state.covers(tip.state.version);
             tips.iter().any(is_latest) && !is_copy(&surveys[it.at], it.found, it.state)
         };
         header.is_copy = !all.is_empty() && !all.iter().any(is_original);
