@@ -53,22 +53,28 @@ impl Records {
         held.is_some_and(|record| record.ticket != ticket)
     }
 
-    /// The log without any reopenings at its end, which a steward notes unasked and tells no client.
-    fn before_reopenings(&self, id: CoflowId, mut tip: Tip) -> Tip {
-        while tip.len > 0
-            && let Some((chain, entry)) = self.get::<(u64, Entry)>(Key::Batch(id, tip.chain))
-            && entry.unpack_reopenings().is_some()
-        {
-            (tip.len, tip.chain) = (tip.len - 1, chain);
+    /// The entries of a log that a client may know of, oldest first. A steward notes receipts and
+    /// reopenings unasked, so two turns may differ in those and be one history to every client.
+    fn told(&self, id: CoflowId, tip: Tip) -> Vec<Entry> {
+        let (mut told, mut chain) = (Vec::new(), tip.chain);
+        for _ in 0..tip.len {
+            let Some((before, entry)) = self.get::<(u64, Entry)>(Key::Batch(id, chain)) else {
+                break;
+            };
+            chain = before;
+            if !entry.is_note() || entry.is_readings() {
+                told.push(entry);
+            }
         }
-        tip
+        told.reverse();
+        told
     }
 
-    /// Whether `record`, which is its own, has all the batches of `other`, which is `theirs`, and keeps any seal.
+    /// Whether `record`, which is its own, has all that a client was told of `other`, which is `theirs`.
     fn extends(&self, theirs: &Self, id: CoflowId, record: &Record, other: &Record) -> bool {
+        let has_log = (self.told(id, record.tip)).starts_with(&theirs.told(id, other.tip));
         let mut other = other.clone();
-        other.tip = theirs.before_reopenings(id, other.tip);
-        let has_log = other.tip.len == 0 || self.0.contains_key(&Key::Batch(id, other.tip.chain));
+        other.tip = record.tip;
         has_log && record.builds_on(&other)
     }
 
@@ -165,7 +171,7 @@ fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> 
         let is_released = value.as_ref().is_some_and(|it| it.released);
         let is_sealed = value.as_ref().is_some_and(|it| it.sealed);
         let tip = Tip::of(value);
-        let log = (records.before_reopenings(id, tip).len, is_sealed, tip.len);
+        let log = (records.told(id, tip).len(), is_sealed, tip.len);
         let progress = (is_decided, is_released, value.is_some(), log);
         Some((is_alone.then_some(progress), *version))
     };
@@ -187,6 +193,7 @@ mod tests {
     use super::super::golden::{ID, TICKET, entry, last, roster, slot};
     use super::*;
     use crate::control::Lists;
+    use crate::manifest::Batch;
 
     fn hosts(hosts: &[crate::HostId]) -> (Key, Vec<u8>) {
         let (current, previous, under_repair) = (roster(hosts), None, false);
@@ -205,6 +212,13 @@ mod tests {
     }
 
     fn missed(ours: &[(Key, Vec<u8>)], theirs: &[(Key, Vec<u8>)]) -> Vec<Key> {
+        Vec::from_iter(missed_with_values(ours, theirs).into_iter().map(|it| it.0))
+    }
+
+    fn missed_with_values(
+        ours: &[(Key, Vec<u8>)],
+        theirs: &[(Key, Vec<u8>)],
+    ) -> Vec<(Key, Vec<u8>)> {
         let stored = |records: &[(Key, Vec<u8>)]| {
             Vec::from_iter(
                 records
@@ -215,7 +229,7 @@ mod tests {
         let [ours, theirs] = [ours, theirs].map(stored);
         let [ours, theirs] = [&ours, &theirs].map(|all| all.iter().map(|(k, v)| (&k[..], &v[..])));
         let keys = missed_records(ours, theirs).into_iter();
-        Vec::from_iter(keys.filter_map(|(key, _)| Key::from_bytes(&key)))
+        Vec::from_iter(keys.filter_map(|(key, value)| Some((Key::from_bytes(&key)?, value))))
     }
 
     #[test]
@@ -233,7 +247,7 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_host_takes_a_release_and_fails_a_coflow_whose_logs_have_forked() {
+    fn a_lone_host_takes_a_release() {
         let disk_with = |change: &dyn Fn(&mut Record)| {
             let mut slot = slot();
             let record = slot.accepted.as_mut().unwrap().1.as_mut().unwrap();
@@ -249,10 +263,54 @@ mod tests {
         let released = disk_with(&|it| (it.verdict, it.released) = (Some(Verdict::Complete), true));
         assert_eq!(missed(&complete, &released).last(), Some(&Key::Slot(ID)));
         assert_eq!(missed(&released, &complete), []);
+    }
 
-        let [ours, theirs] = [1, 2].map(|chain| disk_with(&|it| it.tip.chain = chain));
-        assert_eq!(missed(&ours, &ours), []);
-        assert_eq!(missed(&ours, &theirs), [Key::Batch(ID, 1), Key::Slot(ID)]);
+    /// A lone host's disk with an open coflow that has this log.
+    fn disk_with_log(log: &[&Entry]) -> Vec<(Key, Vec<u8>)> {
+        let (mut records, mut slot) = (vec![hosts(&[1])], slot());
+        let record = slot.accepted.as_mut().unwrap().1.as_mut().unwrap();
+        (record.verdict, record.released, record.sealed) = (None, false, false);
+        record.tip = Tip::default();
+        for &entry in log {
+            let before = record.tip.chain;
+            record.tip = record.tip.after(entry);
+            records.push((
+                Key::Batch(ID, record.tip.chain),
+                disk::encode(&(before, entry)),
+            ));
+        }
+        records.push((Key::Slot(ID), encode_slot(slot)));
+        records
+    }
+
+    #[test]
+    fn a_lone_host_fails_a_coflow_only_if_its_logs_have_forked_in_what_clients_know() {
+        let batch = |number| Entry::pack(number, &Batch { groups: Vec::new() }).unwrap();
+        let [first, second, other] = &[0, 1, 2].map(batch);
+        let (receipts, reopenings) = (
+            &Entry::pack_receipts(0, &[]),
+            &Entry::pack_reopenings(0, &[]),
+        );
+        let reading = &Entry::pack_readings(0, &[]);
+        let merge = |ours: &[&Entry], theirs: &[&Entry]| {
+            let mut records = disk_with_log(ours);
+            records.extend(missed_with_values(&records, &disk_with_log(theirs)));
+            let records = Records(records.into_iter().collect());
+            let record = records.slot(ID).unwrap().accepted.unwrap().1.unwrap();
+            (record.verdict.is_none()).then(|| records.told(ID, record.tip).len())
+        };
+        for (shorter, longer) in [
+            (&[first, receipts][..], &[first, second][..]),
+            (&[first, receipts, reopenings], &[first, reopenings, second]),
+            (&[receipts, first, receipts], &[first, second]),
+        ] {
+            assert_eq!(
+                [merge(shorter, longer), merge(longer, shorter)],
+                [Some(2); 2]
+            );
+        }
+        assert_eq!(merge(&[first, second], &[first, other]), None);
+        assert_eq!(merge(&[first, second], &[first, reading]), None);
     }
 
     #[test]
