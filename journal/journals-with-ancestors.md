@@ -43,7 +43,7 @@ Hosts that were restored with an old list answered `not_found` for complete cofl
 | The time of birth in the name of the `reached-` file, which is renamed as the journal goes on | Chosen. A new file has the wrong birth. A backup over the directory leaves the later name, which is ahead of the journal |
 
 A file that is left behind also shows a move, so this one file does the work of `stopped-` and `took-` as well. That the store is a copy is kept in the header until someone vouches for it, so that a restart or a move does not clear it.
-One original disk with the latest start's journal vouches for the rest. A move is not taken for a copy, or the manual of 0.4.0 would need a command after each.
+One original disk vouches for the rest, unless their journal is later than its own. A move is not taken for a copy, or the manual of 0.4.0 would need a command after each.
 
 A copy casts no promise, except on IDs that were issued since its start. Its answers count as those of a host that may have missed a list. A host with an empty disk would else have heard from all, closed its own gap, and confirmed the copies.
 

@@ -10,3 +10,5 @@
 **Why it stays.** No fix was tried. Before that commit any fresh copy ended the wait, and [complete coflows answered `not_found`](one-of-two-moved-disks-ends-wait.md), which is worse. The fix to try writes the travelling `took-` file when a journal is taken up, and not at the stop.
 
 **Test.** `files_moved_back_with_copied_journal_wait.py` is expected to fail.
+
+**Later.** Format 4 ended what this leaves open, and replaced the code that it names: [journals name their ancestors](../journals-with-ancestors.md).

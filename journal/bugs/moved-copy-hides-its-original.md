@@ -18,3 +18,5 @@ By reading, so are the records of a side that has no segment of its own in use.
 **Cost.** Such a start reads one more journal.
 
 **Tests.** `moved_copy_hides_its_original.py`, which gave `not_found` before the fix, and `copy_moved_beside_its_original_is_hidden.py`, expected to fail.
+
+**Later.** Format 4 ended what this leaves open, and replaced the code that it names: [journals name their ancestors](../journals-with-ancestors.md).

@@ -9,3 +9,5 @@
 **Still open.** A start on the new directory alone gives it the keys. To admit any carried journal would let a foreign one [oust the host's own](foreign-directory-ousts-own-disk.md). The keys could go along under names that match `segment-*`, which was not tried.
 
 **Test.** `new_directory_with_early_store_is_refused.py`, which is expected to fail.
+
+**Later.** Format 4 ended what this leaves open, and replaced the code that it names: [journals name their ancestors](../journals-with-ancestors.md).

@@ -21,3 +21,5 @@ A start adds `LEAP` to the count and keeps its remainder, so a journal that mere
 To tell them apart, each journal would have to name the starts that it descends from, and how far each had come. That adds to the format, and was not tried.
 
 **Tests.** `restored_directory_hides_its_original.py`, `copy_of_one_disk_hides_originals.py`, and `busy_copy_of_one_disk_hides_originals.py`, which is expected to fail.
+
+**Later.** Format 4 ended what this leaves open, and replaced the code that it names: [journals name their ancestors](../journals-with-ancestors.md).

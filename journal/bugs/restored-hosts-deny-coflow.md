@@ -31,4 +31,6 @@ that their list does not name. In the first they must admit new coflows and deny
 
 The same holds if no keeper remembers at all: every disk is then what a power cut at the time of the backups leaves, and the coflow goes back to that time. An operator who restores hosts must give them the present host list.
 
-**Tests.** `tests/faults/wrong/restored_hosts_deny_coflow.py`, which is expected to fail. In `lineage::`, `hosts_restored_with_an_old_list_deny_no_coflow_while_one_of_that_list_knows_better` fails without the three rules, and the two tests after it bound their cost.
+**Later.** The proof needs the same bits, and a restore of files does not give them. Such hosts [now wait](../journals-with-ancestors.md#noticing-a-copy). It still holds for block snapshots.
+
+**Tests.** `tests/faults/wrong/restored_hosts_deny_coflow.py`. In `lineage::`, `hosts_restored_with_an_old_list_deny_no_coflow_while_one_of_that_list_knows_better` fails without the three rules, and the two tests after it bound their cost.

@@ -432,11 +432,11 @@ fn a_lone_host_decides_no_older_coflow_while_its_journal_is_away() {
     cluster.ok(0, cancelled, Call::Cancel);
     let unknown = cluster.id();
     cluster.sleep(SECOND);
-    cluster.moved_journal = Some("/mnt/a/stopped-1".into());
+    cluster.moved_journal = Some("segment-journal-1-2-*".into());
     cluster.boot(0);
     assert_eq!(cluster.refusal(0, unknown, open()).code, Code::Unavailable);
     let error = cluster.refusal(0, undecided, Call::Cancel);
-    assert!(error.code == Code::Unavailable && error.message.contains("/mnt/a/stopped-1"));
+    assert!(error.code == Code::Unavailable && error.message.contains("segment-journal-1-2-*"));
     for id in [cancelled, cluster.id()] {
         assert_eq!(cluster.refusal(0, id, Call::Status).code, Code::Unavailable);
     }
@@ -580,6 +580,48 @@ fn assert_none_is_denied(cluster: &mut Cluster, ids: &[CoflowId]) {
             );
             assert!(is_right, "{answer:?}");
         }
+    }
+}
+
+#[test]
+fn copies_with_an_old_list_deny_no_coflow_even_beside_an_empty_disk() {
+    for copies in [6, 5] {
+        let mut cluster = brisk(6);
+        cluster.sleep(SECOND);
+        let backup = cluster.disks.clone();
+        for size in [12, 18] {
+            change_list(&mut cluster, 0..size);
+            await_handovers(&mut cluster);
+        }
+        let ids = complete(&mut cluster, 20);
+        (0..18).for_each(|host| cluster.kill(host));
+        (cluster.list, cluster.copies) = ((0..6).collect(), (0..copies).collect());
+        for host in 0..6 {
+            let disk = (host < copies).then(|| backup[&host].clone());
+            cluster.disks.insert(host, disk.unwrap_or_default());
+            cluster.boot(host);
+        }
+        cluster.sleep(10 * SECOND);
+        assert_none_is_denied(&mut cluster, &ids);
+    }
+}
+
+#[test]
+fn copies_vote_once_one_host_is_an_original_or_has_been_accepted() {
+    for copies in [2, 3] {
+        let mut cluster = brisk(3);
+        let ids = complete(&mut cluster, 3);
+        cluster.copies = (0..copies).collect();
+        (0..3).for_each(|host| cluster.boot(host));
+        if copies == 3 {
+            let error = cluster.refusal(0, ids[0], Call::Status);
+            assert!(error.code == Code::Unavailable && error.message.contains("restore accept"));
+            cluster.on(2, |host, _| host.handle_restore_accepted());
+        }
+        cluster.sleep(3 * SECOND);
+        let answers = ask(&mut cluster, 0, &ids, Call::Status);
+        assert_eq!(answers, vec![Ok(Some(Verdict::Complete)); 3]);
+        assert!((0..3).all(|host| cluster.on(host, |host, _| !host.is_copy())));
     }
 }
 
