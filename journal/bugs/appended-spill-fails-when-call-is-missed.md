@@ -12,4 +12,6 @@ has stopped half-way when the first pass gets there. `append_hides_unseen_writer
 
 **Why it stays.** A wrong byte is worse than a false failure, so that commit's code was undone. The changelog has the upgrade step: give the daemon `CAP_LEASE`, or declare the `crc32c`.
 
-**Tests.** `appended_spill_fails_when_call_is_missed.py` and `appended_spill_fails_in_upgrade.py` are expected to fail. `append_hides_unseen_writer.py` guards the other side.
+**Tests.** `appended_spill_fails_when_call_is_missed.py` and `appended_spill_fails_in_upgrade.py` showed it. `append_hides_unseen_writer.py` guards the other side.
+
+**Since then** a file is [sent only on proof](../proved-sources.md), which says what became of this.

@@ -8,4 +8,6 @@
 
 **Why it stays.** No fix was tried. If the hold ended early, a restart of the sender would fail a coflow whose disk was only slow, or full for a moment. To end it only for a disk that is known to be full, the member would have to hear of failed writes.
 
-**Test.** `full_sender_holds_every_call.py` is expected to fail.
+**Test.** `full_sender_holds_every_call.py` showed what was open.
+
+**Since then** a file is [sent only on proof](../proved-sources.md), which says what became of this.

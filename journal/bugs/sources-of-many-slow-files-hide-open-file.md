@@ -8,4 +8,6 @@
 
 **Still open.** No fix was tried.
 
-**Test.** `sources_of_many_slow_files_hide_open_file.py`, which is expected to fail.
+**Test.** `sources_of_many_slow_files_hide_open_file.py`.
+
+**Since then** a file is [sent only on proof](../proved-sources.md), which says what became of this.

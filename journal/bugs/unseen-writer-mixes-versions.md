@@ -39,4 +39,6 @@ during the pass forgets the first sight. Such a file looks just like a finished 
 and every coflow whose sender was down for its call, although nobody writes to them. Those work in 0.3.0, so I did not.
 
 **Tests.** The scripts `unseen_writer_overtakes_slow_digest.py`, `overlay_hides_mapped_writer.py` and `file_system_without_leases_hides_writer.py`, and
-`where_no_writer_can_be_seen_a_late_digest_counts_only_if_the_times_stood_still`. `unseen_writer_precedes_first_reading.py` is expected to fail.
+`where_no_writer_can_be_seen_a_late_digest_counts_only_if_the_times_stood_still`. `unseen_writer_precedes_first_reading.py` showed what was open.
+
+**Since then** a file is [sent only on proof](../proved-sources.md), which says what became of this.

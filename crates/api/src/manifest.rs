@@ -34,6 +34,10 @@ pub struct Submission {
     #[serde(skip_serializing_if = "is_default")]
     #[schema(minimum = -3, maximum = 3)]
     pub priority: Option<i32>,
+    /// The submission, each batch and each reroute wait for a sender that is silent, for up to the
+    /// host timeout. It is for sources that have a writer, or could hide one.
+    #[serde(skip_serializing_if = "is_default")]
+    pub await_senders: bool,
 }
 
 impl Submission {

@@ -85,10 +85,19 @@ pub enum Output {
 pub enum Writers {
     /// It fails at once, with `source_changed`. So it does where a writer could hide.
     Refuse,
-    /// It waits for the writer to go.
+    /// It waits for the writer to go. Where one could hide and no sum is known, it needs a call to `ready`.
     Await,
     /// It takes the file's digest. Something else must show that those are the right bytes.
     Allow,
+}
+
+/// What the driver says of a source that a call waits for, before it has opened it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceNews {
+    /// It takes long to open or to digest, and is being got through.
+    Working,
+    /// It is late, and is not there yet or has a writer. The driver goes on as for [`Writers::Await`].
+    Absent,
 }
 
 /// What is known of a source's past. The driver opens it only if that shows that no power cut can
@@ -122,16 +131,6 @@ pub struct SourceInfo {
     pub digests: Vec<Digest>,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
-    /// Set if a file of it could hide a writer, and showed none.
-    pub times: Option<Times>,
-}
-
-/// What became of such files' times and lengths while they were read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Times {
-    Still,
-    /// So there is a writer, and nothing will show when it has gone.
-    Moved,
 }
 
 /// A file as an opening found it.

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """By docs/sources.md, bytes outside the extents may change at any time, as in a spill file that is appended to. A pause may cost only time.
 
 The daemons are another user than the producer, with no CAP_LEASE. The producer adds a finished extent, and goes on appending. The sender is
-paused for the second that the call lasts. With --control there is no fault.
+paused for 3 s from before the call. A coflow with `await_senders` must complete. One without must fail at once, and name that remedy. With --control there is no fault.
 It needs root."""
 
 import os
@@ -28,22 +27,22 @@ with Unprivileged(3) as c:
     time.sleep(1.5)
     path, done = c.file("spill", DATA), threading.Event()
     threading.Thread(target=append, daemon=True).start()
-    url = c.submit(2, {"open": True})[0]
     extent = {"path": path, "offset": 0, "length": len(DATA)}
-    if PAUSES:
-        c.daemons[0].send_signal(signal.SIGSTOP)
-    c.call(
-        2,
-        "PUT",
-        url + "/batches/0",
-        {"flows": [{"from": 0, "to": 1, "extents": [extent]}]},
-    )
-    c.daemons[0].send_signal(signal.SIGCONT)
-    c.call(2, "POST", url + "/seal")
-    end = c.outcome(2, url, 90)
+    batch = {"flows": [{"from": 0, "to": 1, "extents": [extent]}]}
+    ends = []
+    for awaits in True, False:
+        url = c.submit(2, {"open": True, "await_senders": awaits})[0]
+        if PAUSES:
+            c.daemons[0].send_signal(signal.SIGSTOP)
+            threading.Timer(3, c.daemons[0].send_signal, [signal.SIGCONT]).start()
+        c.call(2, "PUT", url + "/batches/0", batch)
+        c.call(2, "POST", url + "/seal")
+        ends.append((c.outcome(2, url, 20), c.check(1, url, DATA)))
     done.set()
-    read = c.check(1, url, DATA)
+    message = c.call(2, "GET", url)[1].get("failure", {}).get("message", "")
+SENT = ("complete", "ok")
+is_refused = ends[1] == ("source_changed",) * 2 and "await_senders" in message
 finish(
-    (end, read) == ("complete", "ok"),
-    "the coflow is %s, and a read gives %s" % (end, read),
+    ends[0] == SENT and (is_refused if PAUSES else ends[1] == SENT),
+    "the coflows and their reads give %s: %s" % (ends, message),
 )

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A sender whose data disk is full can still send, and its calls should not take 10 s each.
 
 The daemons are another user than the producer, with no CAP_LEASE, and the source is closed. With --open they are root, and it stays open.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """By docs/sources.md, a call waits for a sender that is getting through many sources, and then for the digest of an open file.
 
 A call names 40 flows of five closed files, each of which takes 30 ms to open (fanotify), and then a finished file that stays open. The

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of overlay_hides_mapped_writer.py in which the sender misses the call, and first finds the file half-written. It needs root."""
 
 import runpy

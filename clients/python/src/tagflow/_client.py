@@ -103,6 +103,7 @@ class Client:
         label: str | None = None,
         lease_ms: int | None = None,
         priority: int | None = None,
+        await_senders: bool = False,
         wait: float = 0.0,
     ) -> Status:
         """Admits a whole coflow, as batch 0. `wait` is as for `status`."""
@@ -111,6 +112,7 @@ class Client:
             "label": label,
             "lease_ms": lease_ms,
             "priority": priority,
+            "await_senders": await_senders,
         }
         return self._status("PUT", coflow, _query(wait), body | _batch(flows, shuffles))
 
@@ -122,6 +124,7 @@ class Client:
         label: str | None = None,
         lease_ms: int | None = None,
         priority: int | None = None,
+        await_senders: bool = False,
     ) -> Status:
         """Admits a coflow whose flows come later, through `add` and then `seal`."""
         body = {
@@ -130,6 +133,7 @@ class Client:
             "label": label,
             "lease_ms": lease_ms,
             "priority": priority,
+            "await_senders": await_senders,
         }
         return self._status("PUT", coflow, "", body)
 

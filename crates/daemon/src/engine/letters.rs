@@ -32,7 +32,7 @@ impl Node {
                 let coflows = looks.lock().unwrap().take().unwrap_or_default();
                 let coflow_of = |ticket| self.plane.coflow_of(ticket);
                 self.sources
-                    .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
+                    .look(|ticket| coflows.get(&coflow_of(ticket)?).cloned());
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
             Mail::Reload(config, hosts, keys, confined, caller) => {
@@ -54,6 +54,7 @@ impl Node {
                 let settled = self.sources.settle(hub, token, result);
                 self.report_source(now, hub, token, settled);
             }
+            Mail::SourceNews(token, news) => self.plane.handle_source_news(now, token, news),
             Mail::Footing(token, footing) => self.plane.handle_footing(now, token, footing),
             Mail::Unreadable {
                 source,

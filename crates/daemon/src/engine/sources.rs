@@ -8,7 +8,7 @@ use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 
 use super::hub::Hub;
-use crate::source::{Opened, Opener, Syncer, Wanted};
+use crate::source::{Opened, Opener, Ready, Syncer, Wanted};
 
 const KEPT: usize = 64;
 
@@ -84,10 +84,12 @@ impl Sources {
         stands
     }
 
-    /// Looks now for the late sources of the coflows that `chosen` accepts.
-    pub fn look(&mut self, chosen: impl Fn(Ticket) -> bool) {
-        for &ticket in self.awaited.keys().filter(|&&ticket| chosen(ticket)) {
-            self.opener.look(ticket);
+    /// Looks now for the late sources of the coflows that have a `call`.
+    pub fn look(&mut self, call: impl Fn(Ticket) -> Option<Ready>) {
+        for &ticket in self.awaited.keys() {
+            if let Some(ready) = call(ticket) {
+                self.opener.look(ticket, ready);
+            }
         }
     }
 

@@ -23,6 +23,7 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
         lease_ms,
         label,
         priority: _,
+        await_senders: _,
     } = submission;
     let (label, most) = (label.unwrap_or_default(), api::limits::LABEL_BYTES);
     if label.len() > most || label.contains(char::is_control) {

@@ -18,7 +18,6 @@ mod private;
 mod quiet;
 mod rights;
 mod roots;
-mod sights;
 mod syncer;
 #[cfg(test)]
 mod tests;
@@ -28,7 +27,7 @@ mod writeback;
 
 use tagflow_protocol::request::{Code, Error};
 
-pub use backlog::{Wanted, unanswered};
+pub use backlog::{Ready, Wanted, unanswered};
 pub use confined::Confined;
 pub use cursor::Cursor;
 pub use links::resolve;

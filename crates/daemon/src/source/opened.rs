@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tagflow_protocol::Digest;
-use tagflow_protocol::io::{FileState, SourceInfo, Times};
+use tagflow_protocol::io::{FileState, SourceInfo};
 
 use super::Roots;
 use super::cuts::Index;
@@ -45,7 +45,6 @@ pub struct Opened {
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
-    pub(super) times: Option<Times>,
     /// Its files that a power cut could change, empty ones too, unless it has digests.
     pub(super) at_risk: Vec<Arc<Pinned>>,
     /// [`SourceInfo::files`], until they are taken.
@@ -152,7 +151,6 @@ impl Opened {
             opening: crate::random::random() >> 32,
             digests: digests.copied().collect(),
             files: Vec::new(),
-            times: self.times,
         }
     }
 }

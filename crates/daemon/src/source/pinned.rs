@@ -15,11 +15,10 @@ use rustix::fs::makedev;
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::SECOND;
 use tagflow_protocol::io::{Assurance, FileState};
-use tagflow_protocol::request::Code;
+use tagflow_protocol::request::{Code, Error};
 
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
-use super::sights::Sight;
 use super::visits::cached;
 use super::writeback::{Writeback, has_unwritten, take_error};
 use super::{Fault, Wait, error, unusable};
@@ -68,7 +67,6 @@ pub(super) struct Pinned {
     shows_writers: bool,
     /// It has no guard, and can have a writer that no lease shows.
     pub hides_writers: bool,
-    pub sight: Sight,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
@@ -118,7 +116,6 @@ impl Pinned {
             was_old: is_old(&meta),
             medium,
             hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
-            sight: Sight::of(&meta),
             guard,
             is_on_local_disk: disk,
             writeback,
@@ -159,14 +156,6 @@ impl Pinned {
             true => Ok(()),
             false => self.has_its_length(&file).map(drop),
         }
-    }
-
-    /// What has its name now, unless that is seen to have a writer.
-    pub fn look_again(&self, roots: &Roots) -> Result<Option<Sight>, Fault> {
-        let file = self.reopen(roots, Wait::AsNeeded)?;
-        let has_writer = self.shows_writers && lacks_writer(&file) == Err(Unrest::Writer);
-        let meta = (file.metadata()).map_err(|cause| io_fault(&self.path, cause))?;
-        Ok((!has_writer).then(|| Sight::of(&meta)))
     }
 
     /// Succeeds if `file` is this one, at its old length. Says whether its times are the same too.
@@ -315,6 +304,15 @@ impl Pinned {
     pub fn changed(&self) -> Fault {
         let cause = "changed while it was being read";
         Fault::Passing(error(Code::SourceChanged, &self.path, cause))
+    }
+
+    /// For a file that can hide a writer.
+    pub fn unproved(&self, cause: &str) -> Error {
+        let cause = format_args!(
+            "could have a writer that the daemon cannot see, and {cause}, or declare its `crc32c`, or \
+             keep it on ext4, XFS, Btrfs or tmpfs and give the daemon CAP_LEASE"
+        );
+        error(Code::SourceChanged, &self.path, cause)
     }
 
     pub fn unfinished(&self) -> Fault {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Control;
 use super::context::Pump;
 use crate::control;
-use crate::io::{Boot, Footing, Output, SourceInfo, StoredFlow};
+use crate::io::{Boot, Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
 use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -61,6 +61,12 @@ impl Plane {
     pub fn handle_source(&mut self, now: Nanos, token: u64, result: Result<SourceInfo, Error>) {
         self.control(now, |control, net| {
             control.handle_source(net, token, result)
+        });
+    }
+
+    pub fn handle_source_news(&mut self, now: Nanos, token: u64, news: SourceNews) {
+        self.control(now, |control, net| {
+            control.handle_source_news(net, token, news)
         });
     }
 

@@ -27,7 +27,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 25;
+const RECORD_FIELDS: usize = 26;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -138,6 +138,9 @@ pub struct Record {
     /// so any of their sources may have been sent in several versions.
     #[n(24)]
     pub unnoted_below: u32,
+    /// See [`Caller::awaits_senders`].
+    #[n(25)]
+    pub awaits_senders: bool,
     #[cbor(skip)]
     pub later: LaterFields,
 }

@@ -24,6 +24,7 @@ pub enum Input {
     Persisted(u64),
     Reread(FlowKey),
     Freed,
+    Working(u64),
     Opened(u64, Result<SourceInfo, Error>),
 }
 
@@ -61,8 +62,8 @@ pub struct Cluster {
     pub touched: BTreeSet<String>,
     /// Paths that have a writer for good, and how long their digests take.
     pub written: BTreeMap<String, Nanos>,
-    /// Those of them whose writers cannot be seen, and what their times show.
-    pub times: BTreeMap<String, io::Times>,
+    /// Those digests spend their time in one call to the disk.
+    pub hung_digests: bool,
     /// Paths whose openings take so long to begin.
     pub queued: BTreeMap<String, Nanos>,
     /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
@@ -135,8 +136,8 @@ impl Cluster {
             files: BTreeMap::new(),
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
+            hung_digests: false,
             queued: BTreeMap::new(),
-            times: BTreeMap::new(),
             record_times: BTreeMap::new(),
             partly_changed: BTreeSet::new(),
             last_changed: BTreeSet::new(),
@@ -362,6 +363,9 @@ impl Cluster {
             Input::Opened(token, result) => {
                 self.on(to, |host, now| host.handle_source(now, token, result))
             }
+            Input::Working(token) => self.on(to, |host, now| {
+                host.handle_source_news(now, token, io::SourceNews::Working)
+            }),
             Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
             Input::Saved(piece) => {
                 let stored = self.disks[&to].flows.get(&piece.key);
@@ -498,6 +502,7 @@ impl Cluster {
                 late,
                 check,
                 writers,
+                urgent,
                 ..
             } => {
                 let digest_time = self.written.get(&path).copied();
@@ -536,7 +541,6 @@ impl Cluster {
                             length: self.flow_bytes,
                         }],
                         digests,
-                        times: self.times.get(&path).copied(),
                     }
                 });
                 let wait = self.queued.get(&path).copied();
@@ -548,6 +552,11 @@ impl Cluster {
                         (_, Writers::Allow) => (digest_time, Ok(info)),
                     };
                     let at = self.now + time.unwrap_or(0);
+                    if writers == Writers::Allow && !self.hung_digests {
+                        for at in (self.now..at).step_by(SECOND as usize).skip(1) {
+                            self.network.schedule(at, host, Input::Working(token));
+                        }
+                    }
                     (self.network).schedule(at, host, Input::Opened(token, result));
                 } else if result.is_some() || !late {
                     let result = result.ok_or(Error::new(Code::SourceMissing, path));
@@ -555,6 +564,9 @@ impl Cluster {
                         .get_mut(&host)
                         .unwrap()
                         .handle_source(self.now, token, result);
+                } else if urgent {
+                    let host = self.hosts.get_mut(&host).unwrap();
+                    host.handle_source_news(self.now, token, io::SourceNews::Absent);
                 }
             }
             Output::OpenSource { .. } | Output::CloseSource { .. } | Output::Blame { .. } => {}

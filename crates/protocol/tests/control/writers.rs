@@ -1,7 +1,6 @@
 //! A file that has a writer is sent only if its digest was taken before its call was answered.
 
-use tagflow_protocol::io::Times;
-use tagflow_protocol::request::{Call, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
@@ -54,10 +53,12 @@ fn split_off(cluster: &mut Cluster, hosts: &[HostId]) {
 }
 
 #[test]
-fn a_call_waits_ten_seconds_for_the_digest_of_a_file_that_has_a_writer() {
+fn a_call_waits_ten_seconds_for_a_digest_that_hangs() {
     for is_batch in [false, true] {
         for ms in [1, 300, 5_000, 9_900, 10_100, 25_000] {
-            let (mut cluster, id, request) = begin(is_batch, ms * MILLISECOND);
+            let mut cluster = Cluster::new(6);
+            cluster.hung_digests = true;
+            let (mut cluster, id, request) = begin_in(cluster, is_batch, ms * MILLISECOND);
             let waited = await_answer(&mut cluster, request);
             assert!(waited.abs_diff(ms.min(10_000) * MILLISECOND) < 50 * MILLISECOND);
             assert_eq!(is_sent(&mut cluster, id), ms < 10_000, "{ms} ms");
@@ -157,6 +158,7 @@ fn a_source_that_hangs_holds_its_call_only_briefly() {
 fn a_blocked_source_does_not_hold_later_calls() {
     for (hangs, most) in [(false, 50 * MILLISECOND), (true, 1_100 * MILLISECOND)] {
         let mut cluster = Cluster::new(6);
+        cluster.hung_digests = true;
         match hangs {
             true => cluster.queued.insert("data-1".into(), 50 * SECOND),
             false => cluster.written.insert("data-1".into(), 11 * SECOND),
@@ -203,21 +205,33 @@ fn the_wait_for_a_sender_starts_when_the_keepers_have_chosen_its_work() {
 }
 
 #[test]
-fn a_call_is_not_answered_until_its_sender_has_synced_the_sum() {
+fn the_sum_outlasts_the_senders_disk_from_the_moment_of_the_answer() {
+    for (is_batch, steward_dies) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut cluster, id, request) = begin(is_batch, MILLISECOND);
+        cluster.network.cuts.insert((1, 2));
+        await_answer(&mut cluster, request);
+        cluster.replace(1);
+        if steward_dies {
+            cluster.kill(0);
+        }
+        cluster.network.cuts.clear();
+        assert!(is_sent(&mut cluster, id), "{is_batch}, {steward_dies}");
+    }
+}
+
+#[test]
+fn a_call_does_not_wait_for_its_senders_disk() {
     for is_batch in [false, true] {
         let (mut cluster, _, request) = begin(is_batch, MILLISECOND);
         cluster.record_times.insert(1, 4 * SECOND);
-        let waited = await_answer(&mut cluster, request);
-        assert!(
-            (4 * SECOND..4_100 * MILLISECOND).contains(&waited),
-            "{waited} ns"
-        );
+        assert!(await_answer(&mut cluster, request) < 50 * MILLISECOND);
     }
 }
 
 #[test]
 fn a_digest_that_is_in_time_counts_beside_one_that_is_not() {
     let mut cluster = Cluster::new(6);
+    cluster.hung_digests = true;
     let mut batch = shuffle(&[3, 1], &[2]);
     batch.groups[0].senders[0].host = 1;
     cluster.written.insert("data-3".into(), 15 * SECOND);
@@ -228,24 +242,36 @@ fn a_digest_that_is_in_time_counts_beside_one_that_is_not() {
 }
 
 #[test]
-fn where_no_writer_can_be_seen_a_late_digest_counts_only_if_the_times_stood_still() {
-    for is_batch in [false, true] {
-        for (seconds, times) in [(5, Times::Moved), (15, Times::Moved), (15, Times::Still)] {
-            let mut cluster = Cluster::new(6);
-            cluster.times.insert("data-1".into(), times);
-            let (mut cluster, id, request) = begin_in(cluster, is_batch, seconds * SECOND);
-            await_answer(&mut cluster, request);
-            let is_due = seconds < 10 || times == Times::Still;
-            assert_eq!(is_sent(&mut cluster, id), is_due, "{seconds} s, {times:?}");
+fn an_open_file_is_sent_however_long_its_digest_takes() {
+    for (is_batch, seconds) in [(false, 15), (true, 15), (false, 130), (true, 130)] {
+        let (mut cluster, id, mut request) = begin(is_batch, seconds * SECOND);
+        let began = cluster.now;
+        while let Response::Error(error) = cluster.finish(request) {
+            assert_eq!(error.code, Code::Unavailable);
+            let call = [whole(shuffle(&[1], &[2])), add()][usize::from(is_batch)].clone();
+            request = cluster.start(0, id, call);
         }
+        assert_eq!((cluster.now - began) / SECOND, seconds);
+        assert!(is_sent(&mut cluster, id), "{is_batch}, {seconds} s");
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic = "it waits for its writer"]
-fn an_open_file_is_sent_however_long_its_digest_takes() {
-    let (mut cluster, id, request) = begin(false, 15 * SECOND);
-    await_answer(&mut cluster, request);
-    assert!(is_sent(&mut cluster, id), "it waits for its writer");
+fn a_coflow_can_have_its_calls_await_a_silent_sender_until_that_is_lost() {
+    for (is_batch, returns) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut cluster = Cluster::new(6);
+        cluster.caller.awaits_senders = true;
+        cluster.kill(1);
+        let (mut cluster, id, request) = begin_in(cluster, is_batch, MILLISECOND);
+        cluster.sleep(15 * SECOND);
+        assert!(cluster.take_reply(request).is_none());
+        if returns {
+            cluster.boot(1);
+            await_answer(&mut cluster, request);
+        } else {
+            cluster.sleep(200 * SECOND);
+        }
+        assert_eq!(is_sent(&mut cluster, id), returns, "{is_batch}");
+        assert!(cluster.ok(5, id, Call::Status).verdict.is_some());
+    }
 }

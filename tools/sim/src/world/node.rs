@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::{self, Racks, Stats};
-use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
+use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo, SourceNews, Writers};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
@@ -460,9 +460,14 @@ impl World {
                 parts,
                 late,
                 check,
-                writers,
+                mut writers,
+                urgent,
                 ..
             } => {
+                if late && urgent {
+                    (process.host).handle_source_news(now, token, SourceNews::Absent);
+                    writers = Writers::Await;
+                }
                 process
                     .sources
                     .insert(token, SourceState::Opening(ticket, check));
@@ -557,7 +562,6 @@ impl Process {
                     // As long on the wire as the daemon's.
                     opening: u64::from(version) | 1 << 32,
                     files: Vec::new(),
-                    times: None,
                 }
             },
         );

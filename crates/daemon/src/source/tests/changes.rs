@@ -136,7 +136,13 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
         let source = disk.whole("in/a");
         let mut wanted = disk.wanted(1, source.clone(), 1, false);
         wanted.check = true;
-        let mut measure = Measure::new(Pins::new(disk.roots.clone()), &wanted, Default::default());
+        let wanted = Arc::new(wanted);
+        let mut measure = Measure::new(
+            Pins::new(disk.roots.clone()),
+            wanted.clone(),
+            wanted.writers,
+            false,
+        );
         let mut opening = std::pin::pin!(measure.open(&source, 1));
         let mut poll = || {
             opening

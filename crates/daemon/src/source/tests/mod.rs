@@ -104,6 +104,7 @@ impl Disk {
         let roots = self.roots.clone();
         Wanted {
             urgent: false,
+            on_news: Box::new(drop),
             history: self.history.map(|history| (history, ticket(token))),
             token,
             source,

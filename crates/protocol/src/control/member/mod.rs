@@ -47,7 +47,7 @@ use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToStewa
 use super::record;
 use super::register::Ballot;
 use super::shares;
-use crate::io::{Footing, Output, SourceInfo, StoredFlow};
+use crate::io::{Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
 use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
@@ -132,7 +132,6 @@ impl Members {
         };
         self.with(cx, net, ticket, |member, cx, _, _| {
             member.on_proofs_synced(cx, token);
-            member.sources.on_synced(token);
         });
         true
     }
@@ -422,6 +421,20 @@ impl Members {
         if let Some(first) = self.all.tokens.get(token) {
             self.with(cx, net, first.ticket, |member, cx, all, net| {
                 member.on_opened(cx, all, net, first.flow, result);
+            });
+        }
+    }
+
+    pub fn on_source_news(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        token: u64,
+        news: SourceNews,
+    ) {
+        if let Some(first) = self.all.tokens.get(token) {
+            self.with(cx, net, first.ticket, |member, cx, _, _| {
+                member.sources.on_news(cx, first.flow, news)
             });
         }
     }

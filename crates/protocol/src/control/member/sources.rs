@@ -9,11 +9,11 @@ use super::source::{Fingerprint, Phase, Source, Tokens};
 use super::summands::Untold;
 use super::witness::{Found, Witness};
 use crate::control::context::{Context, Records};
-use crate::control::disk::{self, Key};
-use crate::control::message::{Debt, Digesting};
+use crate::control::disk::Key;
+use crate::control::message::{Debt, DigestStage};
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
-use crate::io::{FileState, Footing, SourceInfo};
+use crate::io::{FileState, Footing, SourceInfo, SourceNews};
 use crate::on_demand::{Blank, OnDemand};
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -243,9 +243,7 @@ impl Sources {
 
     /// How much of a log of length `upto` has had its sources checked.
     pub fn checked(&self, upto: u32) -> u32 {
-        let checked = self.own.checking.first().map_or(upto, |first| first.0);
-        let unsynced = self.own.witness.as_ref().and_then(|it| it.first_unsynced());
-        checked.min(unsynced.unwrap_or(checked))
+        self.own.checking.first().map_or(upto, |first| first.0)
     }
 
     pub fn awaited(&self) -> BTreeSet<HostId> {
@@ -285,25 +283,28 @@ impl Sources {
                 };
                 let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.own.flows += source.parts() as u32;
+                let stored = self.own.stored.edit(|all| all.remove(&flow));
+                let expected = self.own.expected.get(&flow).copied();
+                let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
+                let call = part.call.filter(|_| !is_known);
                 if let Some(before) = start {
-                    match source.late {
-                        true => self.own.absent.edit(|all| all.insert(flow)),
-                        false => self.own.checking.edit(|all| all.insert((before, flow))),
-                    };
+                    if source.late {
+                        self.own.absent.edit(|all| all.insert(flow));
+                    }
+                    // A call waits for a late source only if that is there at the first look.
+                    if !source.late || call.is_some() {
+                        self.own.checking.edit(|all| all.insert((before, flow)));
+                    }
                 }
                 self.own.sources.insert(flow, Box::new(source));
-                let stored = self.own.stored.edit(|all| all.remove(&flow));
                 let footing = self.own.footings.edit(|all| all.remove(&flow));
-                let expected = self.own.expected.get(&flow).copied();
                 self.with(flow, |source| {
                     source.expected = expected;
                     source.history.footing = footing;
                     source.history.heard_at = is_current.then_some(cx.now());
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
                     if start.is_some() {
-                        // No call waits for a late source.
-                        let needs_call = !source.late && !source.declares_crc() && stored.is_none();
-                        source.call = part.call.filter(|_| needs_call);
+                        source.call = call;
                         source.named_at = cx.now();
                         source.open(cx, tokens, net, Phase::Undecided);
                     }
@@ -348,17 +349,21 @@ impl Sources {
         let pause = cx.link().patience() / 4;
         let is_slow = raced.is_some() || source.named_at + pause <= cx.now();
         if let Some(call) = source.call.filter(|_| is_slow) {
-            self.search_on(call, (before, first), (cx.now(), pause));
+            self.work_on(call, (before, first), (cx.now(), pause));
         }
         self.with(first, |source| {
             source.call = raced.filter(|_| result.is_ok())
         });
         if let Some(call) = raced {
-            let witness = self.own.witness.get_or_insert_default();
-            witness.end(call, first, result.as_ref().ok().cloned());
-            if result.is_ok() {
+            let source = &self.own.sources[&first];
+            // A file whose writer has just gone has no digests, and needs none.
+            let sum = result.as_ref().ok().and_then(|info| source.sum_of(info));
+            let taken = sum.zip(result.as_ref().ok().cloned());
+            (self.own.witness.get_or_insert_default()).end(call, first, taken);
+            if sum.is_some() {
                 return Ok(());
             }
+            self.with(first, |source| source.call = None);
         }
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
@@ -413,8 +418,29 @@ impl Sources {
         self.own.shaken.get_or_insert_with(later).0.push(first);
     }
 
+    pub fn on_news(&mut self, cx: &Context, first: FlowId, news: SourceNews) {
+        let own = &mut *self.own;
+        let Some(source) = own.sources.get_mut(&first).filter(|it| it.is_opening()) else {
+            return;
+        };
+        match (news, source.call) {
+            (SourceNews::Working, Some(call)) => {
+                let times = (cx.now(), cx.link().patience() / 4);
+                (own.witness.get_or_insert_default()).work_on(call, times, || true);
+            }
+            (SourceNews::Working, None) => {}
+            (SourceNews::Absent, _) => {
+                if let Some((call, witness)) = source.races().zip(own.witness.as_mut()) {
+                    witness.end(call, first, None);
+                }
+                source.forgo_call();
+                own.checking.edit(|all| all.remove(&(source.before, first)));
+            }
+        }
+    }
+
     /// Holds the call of a source that is `done`, if another of its sources has yet to be looked at.
-    fn search_on(&mut self, call: u32, done: (u32, FlowId), times: (Nanos, Nanos)) {
+    fn work_on(&mut self, call: u32, done: (u32, FlowId), times: (Nanos, Nanos)) {
         let own = &mut *self.own;
         let is_unseen = |it: &Source| it.call == Some(call) && it.refuses_writers();
         let has_more = || {
@@ -424,7 +450,7 @@ impl Sources {
             (others.take_while(|it| it.0 == done.0))
                 .any(|it| *it != done && is_unseen(&own.sources[&it.1]))
         };
-        (own.witness.get_or_insert_default()).search_on(call, times, has_more);
+        (own.witness.get_or_insert_default()).work_on(call, times, has_more);
     }
 
     /// Has the digests of a source with a writer taken, if its call may still be unanswered.
@@ -443,7 +469,7 @@ impl Sources {
         }
     }
 
-    pub fn take_digesting(&mut self, cx: &mut Context) -> Vec<Digesting> {
+    pub fn take_digesting(&mut self, cx: &mut Context) -> Vec<(u32, DigestStage)> {
         let Some(own) = self.own.made() else {
             return Vec::new();
         };
@@ -451,63 +477,35 @@ impl Sources {
             .witness
             .as_mut()
             .map(|witness| witness.take_untold(|| cx.rng().u64(..)));
-        (own.witness).take_if(|it| own.checking.is_empty() && it.first_unsynced().is_none());
+        (own.witness).take_if(|_| own.checking.is_empty());
         untold.unwrap_or_default()
     }
 
-    /// Returns the openings that now count, and their call. The others start again, and wait for the writers that they saw.
+    /// Returns the openings that now count. The others start again, and wait for the writers that they saw.
     pub fn on_witnessed(
         &mut self,
         cx: &mut Context,
         (net, tokens): Links,
         question: u64,
         in_time: bool,
-    ) -> Option<(u32, Found)> {
-        let (call, mut found) = self.own.made()?.witness.as_mut()?.take_answered(question)?;
-        found.retain(|&(first, ref info)| {
+    ) -> Option<Found> {
+        let mut found = self.own.made()?.witness.as_mut()?.take_answered(question)?;
+        found.retain(|&(first, _)| {
             let raced = self.with(first, |source| source.races().and(source.call.take()));
             let stands = raced.flatten().is_some();
-            if !stands || in_time {
-                return stands;
+            if stands && !in_time {
+                self.race(cx, (net, tokens), first);
             }
-            let is_final = info.times.is_some() && self.phase == Phase::Undecided;
-            match is_final {
-                true => _ = self.with(first, Source::forgo_call),
-                false => self.race(cx, (net, tokens), first),
-            }
-            is_final
+            stands && in_time
         });
-        Some((call, found))
-    }
-
-    /// Holds a call until this source's sum is synced, and so those that were stored before it.
-    /// Returns false if it has none.
-    pub fn sync_sum(
-        &mut self,
-        cx: &mut Context,
-        call: u32,
-        first: FlowId,
-        token: impl FnOnce() -> u64,
-    ) -> bool {
-        let Some(fingerprint) = self.own.sources.get(&first).and_then(|it| it.fingerprint) else {
-            return false;
-        };
-        let (key, token) = (Key::Stamp(self.ticket, first), token());
-        cx.persist(key, Some(disk::encode(&fingerprint)), Some(token));
-        (self.own.witness.get_or_insert_default()).await_sync(call, token);
-        true
-    }
-
-    pub fn on_synced(&mut self, token: u64) {
-        let witness = self.own.made().and_then(|own| own.witness.as_mut());
-        witness.into_iter().for_each(|it| it.on_synced(token));
+        Some(found)
     }
 
     /// For a whole share, before it is taken on. Questions or their answers may have been lost, and only
     /// the calls that it names are still unanswered.
     pub fn review_calls(&mut self, cx: &mut Context, (net, tokens): Links, parts: &[Part]) {
         let Some(own) = self.own.made() else { return };
-        own.witness.iter_mut().for_each(|it| it.start_over());
+        own.witness = None;
         let calls = BTreeSet::from_iter(parts.iter().filter_map(|part| part.call));
         let leaving = BTreeSet::from_iter(parts.iter().flat_map(|part| {
             let (batch, changes) = (part.batch, part.change.iter());
@@ -516,6 +514,14 @@ impl Sources {
         let mut racing = Vec::new();
         for (&first, source) in &mut own.sources {
             racing.extend(source.races().map(|_| first));
+            // An earlier term has found its digests in time, and its answer was lost.
+            if let Some(&sum) = own
+                .expected
+                .get(&first)
+                .filter(|_| source.races().is_some())
+            {
+                (source.expected, source.again, source.call) = (Some(sum), true, None);
+            }
             (source.call).take_if(|call| !calls.contains(call) || leaving.contains(&first));
         }
         (racing.into_iter()).for_each(|first| self.race(cx, (net, tokens), first));

@@ -1,5 +1,6 @@
 //! Tells a sender whether it took its digests before their call was answered. Nothing else shows that
-//! a file with a writer had the bytes that its caller meant: `docs/sources.md`.
+//! a file with a writer had the bytes that its caller meant: `docs/sources.md`. The sums of those that
+//! were in time go into the log before the call is answered, so they outlast the sender's disk.
 
 use std::collections::BTreeMap;
 
@@ -18,45 +19,57 @@ pub struct Unanswered(Sparse<BTreeMap<u32, Call>>);
 /// that hangs costs its call this, so it is below the 5 s after which Spark suspects a host.
 const SEARCH_GAP: u64 = 3;
 
+#[derive(Default)]
 struct Call {
-    /// It waits no longer than this for digests. Its own host may soon give up on it.
-    due: Nanos,
     /// The senders that have asked it to wait, and have yet to check their sources.
     holders: BTreeMap<HostId, Holder>,
     /// When to see whether they are still alive.
     probe_at: Nanos,
 }
 
-/// A sender may never have checked all its sources, so that cannot be all that ends its hold.
+/// A sender holds a call for as long as it says that it is getting on. So a slow source is waited for,
+/// and one that hangs is not.
 #[derive(Default)]
 struct Holder {
-    is_digesting: bool,
-    /// Otherwise its hold ends then.
-    until: Nanos,
+    /// While it takes digests, when it must next be heard from.
+    digests_until: Option<Nanos>,
+    /// The same while it looks for writers.
+    searches_until: Nanos,
+    /// The owner has asked for it to be awaited, whatever it says, until it is lost.
+    is_expected: bool,
+}
+
+impl Holder {
+    fn until(&self) -> Nanos {
+        self.searches_until.max(self.digests_until.unwrap_or(0))
+    }
 }
 
 impl Call {
     fn waits(&mut self, cx: &mut Context, has_checked: impl Fn(HostId) -> bool) -> bool {
         let now = cx.now();
-        (self.holders)
-            .retain(|&host, it| !has_checked(host) && (it.is_digesting || now < it.until));
+        self.holders.retain(|&host, it| {
+            !has_checked(host) && (now < it.until() || (it.is_expected && !cx.is_lost(host)))
+        });
         if self.probe_at <= now {
             self.probe_at = now + cx.link().patience() / 2;
             self.holders.keys().for_each(|&host| cx.probe(host));
         }
-        now < self.due && (self.holders.keys()).any(|&host| !cx.link().is_silent(host))
+        (self.holders.iter()).any(|(&host, it)| it.is_expected || !cx.link().is_silent(host))
     }
 }
 
 impl Unanswered {
     /// For a call whose senders are about to hear of it.
-    pub fn add(&mut self, cx: &Context, position: u32) {
-        let call = Call {
-            due: cx.now() + cx.config().call_timeout / 2,
-            holders: BTreeMap::new(),
-            probe_at: 0,
-        };
-        self.0.edit(|all| _ = all.entry(position).or_insert(call));
+    pub fn add(&mut self, position: u32) {
+        self.0.edit(|all| _ = all.entry(position).or_default());
+    }
+
+    pub fn expect(&mut self, position: u32, sender: HostId) {
+        self.0.edit(|all| {
+            let call = all.entry(position).or_default();
+            call.holders.entry(sender).or_default().is_expected = true;
+        });
     }
 
     pub fn has(&self, position: u32) -> bool {
@@ -84,26 +97,29 @@ impl Unanswered {
     pub fn deadline(&self, now: Nanos) -> Option<Nanos> {
         let waiting = self.0.values().filter(|call| !call.holders.is_empty());
         let times = waiting.flat_map(|call| {
-            let ends = call.holders.values().map(|holder| holder.until);
-            ends.chain([call.due, call.probe_at])
+            let ends = call.holders.values().map(Holder::until);
+            ends.chain([call.probe_at])
         });
         times.filter(|&at| at > now).min()
     }
 
     /// Returns whether the sender is in time.
-    fn note(&mut self, cx: &Context, sender: HostId, word: Digesting) -> bool {
+    fn note(&mut self, cx: &Context, sender: HostId, word: &Digesting) -> bool {
         self.0.edit(|all| {
-            all.get_mut(&word.call).is_some_and(|call| {
-                let holder = call.holders.entry(sender).or_default();
-                let (is_digesting, patiences) = match word.stage {
-                    DigestStage::Begun | DigestStage::Taken(_) => (true, 0),
-                    DigestStage::Stored => (false, 0),
-                    DigestStage::Searching => (holder.is_digesting, SEARCH_GAP),
-                };
-                holder.is_digesting = is_digesting;
-                holder.until = (holder.until).max(cx.now() + patiences * cx.link().patience());
-                cx.now() < call.due
-            })
+            let Some(call) = all.get_mut(&word.call) else {
+                return false;
+            };
+            let holder = call.holders.entry(sender).or_default();
+            let renewed = Some(cx.now() + cx.config().call_timeout / 2);
+            match word.stage {
+                DigestStage::Begun | DigestStage::Taken(..) => holder.digests_until = renewed,
+                DigestStage::Done => holder.digests_until = None,
+                DigestStage::Working => {
+                    holder.digests_until = holder.digests_until.and(renewed);
+                    holder.searches_until = cx.now() + SEARCH_GAP * cx.link().patience();
+                }
+            }
+            true
         })
     }
 }
@@ -120,12 +136,20 @@ impl Steward {
             return;
         };
         let decided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_some());
-        let in_time = crew.unanswered.note(cx, from, word) && !decided;
-        let DigestStage::Taken(question) = word.stage else {
+        let in_time = crew.unanswered.note(cx, from, &word) && !decided;
+        let DigestStage::Taken(question, sums) = word.stage else {
             return;
         };
+        if !crew.has_routed(from, word.routed) {
+            // Its next share is on its way, and starts it again.
+            return;
+        }
+        if in_time {
+            crew.on_reopened(from, sums);
+        }
         if in_time && self.draft.is_none() {
-            // Another term may have answered a repeat. None can have for a draft's ticket.
+            // Another term may have answered a repeat. None can have for a draft's ticket, whose
+            // sums share the write of its admission.
             self.hold(cx, from, NO_CALL, Hold::Witness(question));
         } else {
             cx.tell_member(from, ticket, ToMember::Witnessed { question, in_time });

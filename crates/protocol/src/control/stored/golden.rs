@@ -65,6 +65,7 @@ pub fn error() -> Error {
 pub fn record() -> SharedRecord {
     SharedRecord::from(Record {
         debtors: Vec::new(),
+        awaits_senders: false,
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],
@@ -256,6 +257,7 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
     // No earlier release has any, and its records are compared with the others.
     let mut in_debt = last();
     in_debt.record.debtors = vec![9];
+    in_debt.record.awaits_senders = true;
     let proofs: ProofPage = vec![(FLOW, 102.into())];
     vec![
         ("hosts", Key::Hosts, encode(&hosts)),

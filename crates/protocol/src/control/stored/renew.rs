@@ -178,6 +178,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         bytes: old.bytes,
         sealed: old.sealed,
         debtors: Vec::new(),
+        awaits_senders: false,
         verdict: match old.verdict {
             None => None,
             Some(old) => Some(verdict(old)?),

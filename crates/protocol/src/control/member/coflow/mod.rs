@@ -240,8 +240,8 @@ impl Member {
         self.content.first_hand |= fresh && !again;
         self.content.replayed_draft = fresh && !brief.again && !restarted && brief.key.is_none();
         self.content.restarted |= restarted;
-        (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
         self.sources.expect(brief.sums);
+        (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
         self.take_on(cx, all, net, share, undecided.then_some(again));
         self.sources.expect(Vec::new());
         self.sources.review_debt(brief.is_in_debt && undecided);
@@ -558,17 +558,9 @@ impl Member {
         in_time: bool,
     ) {
         let links = (&mut *net, &mut all.tokens);
-        let Some((call, found)) = self.sources.on_witnessed(cx, links, question, in_time) else {
-            return;
-        };
-        let firsts = Vec::from_iter(found.iter().map(|it| it.0));
-        for (first, info) in found {
+        let found = self.sources.on_witnessed(cx, links, question, in_time);
+        for (first, info) in found.unwrap_or_default() {
             self.on_opened(cx, all, net, first, Ok(info));
-        }
-        for first in firsts {
-            if (self.sources).sync_sum(cx, call, first, || all.await_sync(self.ticket)) {
-                break;
-            }
         }
     }
 

@@ -61,7 +61,7 @@ impl Crew {
         self.reopenings.as_ref()?.noted.get(&first).copied()
     }
 
-    pub(super) fn on_reopened(&mut self, sender: HostId, sums: Vec<SourceSum>) {
+    pub fn on_reopened(&mut self, sender: HostId, sums: Vec<SourceSum>) {
         if !sums.is_empty() {
             let reopenings = sums.into_iter().map(|sum| Reopening { sender, sum });
             (self.reopenings.get_or_insert_default().unwritten).edit(|all| all.extend(reopenings));
@@ -74,6 +74,14 @@ impl Crew {
             (all.unwritten).edit(|all| all.retain(|it| it.sender != host));
             (all.unchosen).edit(|all| all.retain(|it| it.1.sender != host));
         }
+    }
+
+    /// Whether some sum of this sender's has yet to be chosen.
+    pub fn awaits_sums_of(&self, sender: HostId) -> bool {
+        self.reopenings.as_ref().is_some_and(|all| {
+            let mut waiting = (all.unwritten.iter()).chain(all.unchosen.iter().map(|it| &it.1));
+            waiting.any(|it| it.sender == sender)
+        })
     }
 
     pub fn has_unwritten_reopenings(&self) -> bool {
