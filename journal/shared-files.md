@@ -35,6 +35,8 @@ The steward could instead have looked for repeated paths in the manifests, but t
 
 A file that only grows is now read once more, where it was not. Its sender must live until then, and the verdict waits for that reading.
 
-## A wrong guess
+## Wrong guesses
+
+A source counted as naming its files only once it had been opened. After a restart, one whose check waited for a writer was therefore unknown to the next batch, and no debt was noted. A tester showed that. Such sources now count from their share on.
 
 The sender first said that its debt was paid as soon as no check was under way. That word left just ahead of the report that the check had failed, and the coflow completed. An existing test caught it.

@@ -39,7 +39,7 @@ Nothing gives the time of a mount. The sysfs directory's own times are those of 
 That record is beside the socket and not in the store, since a sender with an empty disk needs it most.
 
 A file that was *created* in this mount needs no record of its own. Its birth time says so, and a `chown -R` at the start, as Kubernetes makes, does not move it. An older file needs the call to be later than the mount.
-A sender that hears of a call at the time knows that on its own clock. Otherwise only the ticket dates it, so that counts with 10 minutes of slack. Without this, a data set from before the last boot would fail whenever its sender missed a call.
+A daemon that gets the first copy of a share knows that the call came after its own start. Otherwise only the ticket dates it, so that counts with 10 minutes of slack. Without this, a data set from before the last boot would fail whenever its sender missed a call.
 
 ## Knowing that a file is synced
 
@@ -51,12 +51,17 @@ only a flush, and never forces a new file out. It starts 10 ms after the opening
 The kernel reports one to each descriptor that was open at the time, and to a later one only if nobody has been told and the inode is still cached. The sender used to hold no descriptor. It now holds one until the file is synced,
 and asks it with a `sync_file_range` that only waits, on a range past any page. That starts no writing and cannot block.
 
-For the time when the daemon was down, `syncfs` would report any error of the file system, but it writes out everything first, which can outlast the host timeout. So such a source is refused if its bytes lie in unwritten blocks after a sync of that one file.
-That is what a failed write of new data leaves on ext4 and XFS. It also refuses a source that names preallocated bytes which nobody wrote, unless it was seen to be synced.
+For the time when the daemon was down, `syncfs` reports any error of the file system. But it writes out everything first, which can take long. A failed write of new data leaves holes or unwritten blocks, so only a source that has such gaps after its own sync pays for that.
+
+## Wrong guesses
+
+- **Unwritten blocks were first taken for proof of a failure.** A tester's synced files with gaps between their partitions then failed at a clean restart. XFS even leaves such blocks where a writer has only sought past a gap. They also kept a file from ever counting as synced, so blocks that read as zeros no longer count as waiting.
+- **A share that this daemon had not seen before was taken to come from a call just made.** A sender that was cut off got one seconds late, after its disk had been mounted again, and sent zeros. A share is now taken to be up to 10 minutes old, though never older than the process.
+  Where that leaves a doubt, the source is treated like a file with a writer, so the steward says whether the call is still unanswered. An old file on a new mount is therefore read twice for 10 minutes, and never refused during its call.
 
 ## What cannot be done
 
 - **A synced source whose sender missed the call, and then lost power, fails.** The disk of a finished file of 1 MiB is the same as that of a file of 2 MiB whose second half was never written out. Nobody saw it before the cut. A declared `crc32c` is the only other witness.
-- **A writeback can fail unseen** if no daemon has the file open, another program takes the error or the inode is evicted, and the failure leaves a hole or older bytes. The machine is then in a state that a mere restart of the daemon also gives, with a sparse or other file.
+- **A writeback can fail unseen** if no daemon has the file open, another program takes the error or the inode is evicted, and the failure leaves older bytes, or another `syncfs` has taken the error too. The machine is then in a state that a mere restart of the daemon also gives, with another file.
   To refuse it would be to refuse every unsynced source after a restart. A sender that was only paused for the call does not look at the blocks, since it cannot tell that it was.
 - **A producer that rewrites a submitted file** still has the new version sent whole, if no receiver has other bytes. To tell that from a rewrite with the same bytes takes a first reading.

@@ -104,7 +104,7 @@ pub enum SourceNews {
 /// have changed it since its call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct History {
-    /// When its call came, if that was made while this process ran.
+    /// When its share came, if its call was made while this process ran. That may have been long before.
     pub heard_at: Option<Nanos>,
     pub footing: Option<Footing>,
 }
@@ -136,13 +136,19 @@ pub struct SourceInfo {
 /// A file as an opening found it.
 #[derive(Clone, Debug)]
 pub struct FileState {
-    /// A hash of its path, and one of its identity, length and times.
+    /// The [key](Self::key) of its path, and a hash of its identity, length and times.
     pub path: u64,
     pub state: u64,
     pub length: u64,
     /// The number of a watch that has seen no writer, if it has none now either.
     pub watch: Option<i32>,
     pub assurance: Assurance,
+}
+
+impl FileState {
+    pub fn key(path: &str) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(path.as_bytes())
+    }
 }
 
 /// What will show a later opening that a file has not changed. Its state alone misses a store through a

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """P3: after a sender restarts, its flows resume. docs/sources.md: "a restart of the daemon fails no file of the present mount".
 
 A producer writes four partitions at aligned offsets, syncs the file and closes it. On ext4 it preallocates the file. On XFS it only

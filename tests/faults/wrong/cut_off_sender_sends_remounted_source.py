@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/sources.md: a sender that opens a source after its call needs proof that it was synced, or that its file system has stayed mounted.
 
 A producer writes and closes a file on a network disk. The sender's machine is cut off from the others, so it misses the call, which is answered

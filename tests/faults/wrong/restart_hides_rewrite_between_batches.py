@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/sources.md: "A coflow completes only with one version of each path."
 
 Batch 0 sends a file, and is saved. While the sender restarts, the producer opens the file, overwrites it with `write`, and keeps it open.

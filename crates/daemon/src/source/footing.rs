@@ -11,19 +11,18 @@ use std::time::{Duration, SystemTime};
 
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::time::{ClockId, clock_gettime};
+use tagflow_protocol::Ticket;
 use tagflow_protocol::io::{Footing, History};
 use tagflow_protocol::request::Code;
-use tagflow_protocol::{Nanos, SECOND, Ticket};
 
 use super::mounts::{self, BOOT, Mount};
 use super::pinned::Pinned;
 use super::{Fault, unusable};
 use crate::clock;
 
-/// An opening so soon after its call came is part of that call.
-const PROMPT: Nanos = SECOND;
-/// How far another host's clock must put a ticket past a mount, for the coflow to count as later.
-const CLOCK_SLACK: Duration = Duration::from_secs(600);
+/// How far another host's clock must put a ticket past a mount, for the coflow to count as later. A
+/// share is taken to have been on its way for as long, though the host timeout ends that far sooner.
+const SLACK: Duration = Duration::from_secs(600);
 
 /// The mounts of one source's files, by device.
 #[derive(Default)]
@@ -58,9 +57,33 @@ pub(super) fn hash_versions(files: &[Arc<Pinned>]) -> u64 {
     hash.finalize()
 }
 
-/// Whether no break can lie between the call and an opening that ends now.
-pub(super) fn is_prompt(history: History) -> bool {
-    (history.heard_at).is_some_and(|heard_at| clock::now() < heard_at + PROMPT)
+/// Whether some mount on this machine is new enough to matter. As a rule none is.
+pub(super) fn is_doubted(history: History, ticket: Ticket, files: &[Arc<Pinned>]) -> bool {
+    let is_exposed = |mounted_for| {
+        files
+            .iter()
+            .any(|it| precedes(it, (history, ticket), mounted_for))
+    };
+    !files.is_empty() && (history.footing.is_some() || is_exposed(mounts::least_age()))
+}
+
+/// Whether both a file and its call may be older than a mount of this age.
+fn precedes(file: &Pinned, (history, ticket): (History, Ticket), mounted_for: Duration) -> bool {
+    // The kernel's own, which dates the files.
+    let now = Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default();
+    let age_of = |time: SystemTime| (SystemTime::UNIX_EPOCH + now).duration_since(time).ok();
+    let call_age = match history.heard_at {
+        Some(heard_at) => {
+            let running_for = Duration::from_nanos(clock::now());
+            Some(running_for.min(running_for - Duration::from_nanos(heard_at) + SLACK))
+        }
+        None => age_of(SystemTime::UNIX_EPOCH + Duration::from_micros(ticket.micros))
+            .map(|age| age + SLACK),
+    };
+    let mut ages = [call_age, file.born().and_then(age_of)]
+        .into_iter()
+        .flatten();
+    !ages.any(|age| age <= mounted_for)
 }
 
 /// Whether these are the very files that were synced.
@@ -75,21 +98,12 @@ pub(super) fn check_unbroken(
     files: &[Arc<Pinned>],
     mounts: &Mounts,
 ) -> Result<(), Fault> {
-    // The kernel's own, which dates the files.
-    let now = Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default();
-    let now = SystemTime::UNIX_EPOCH + now;
-    let age_of = |time: SystemTime| now.duration_since(time).ok();
-    let ticket_age = age_of(SystemTime::UNIX_EPOCH + Duration::from_micros(ticket.micros));
-    let call_age = match history.heard_at {
-        Some(heard_at) => Some(Duration::from_nanos(clock::now() - heard_at)),
-        None => ticket_age.map(|age| age + CLOCK_SLACK),
-    };
     let is_exposed = |file: &&Arc<Pinned>| {
-        let mounted_for = mounts::age(mounts.0[&file.device()]);
-        let mut ages = [call_age, file.born().and_then(age_of)]
-            .into_iter()
-            .flatten();
-        !ages.any(|age| age <= mounted_for)
+        precedes(
+            file,
+            (history, ticket),
+            mounts::age(mounts.0[&file.device()]),
+        )
     };
     let exposed = match history.footing {
         Some(Footing { mounts: then, .. }) => files.first().filter(|_| then != mounts.hash()),

@@ -12,16 +12,17 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{LazyLock, Mutex};
+use std::sync::{LazyLock, Mutex, OnceLock};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{major, minor};
 use rustix::io::retry_on_intr;
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 const DIRECTORIES: [&str; 3] = ["/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/btrfs"];
+const MOUNTINFO: &str = "/proc/self/mountinfo";
 const BTRFS_IOC_FS_INFO: libc::Ioctl = 0x8400_941f_u32 as _;
 
 /// Names this boot of the machine. Without the kernel's name, no earlier daemon is taken to share it.
@@ -98,9 +99,31 @@ pub(super) fn age(mount: Option<Mount>) -> Duration {
     (table.seen_at.get(&mount)).map_or(Duration::ZERO, |&seen_at| uptime().saturating_sub(seen_at))
 }
 
+/// The same for the newest of all.
+pub(super) fn least_age() -> Duration {
+    /// The thread that follows the mounts may be behind, as when the process has just been woken.
+    static CHANGES: OnceLock<Option<File>> = OnceLock::new();
+    let mut table = TABLE.lock().unwrap();
+    let is_first = CHANGES.get().is_none();
+    let changes = CHANGES.get_or_init(|| File::open(MOUNTINFO).ok());
+    if is_first
+        || !changes
+            .as_ref()
+            .is_some_and(|it| await_change(it, Some(&Timespec::default())) == Ok(0))
+    {
+        table.refresh();
+    }
+    uptime().saturating_sub(table.seen_at.values().copied().max().unwrap_or_default())
+}
+
+/// Gives 1 if the mounts have changed since this descriptor last said so.
+fn await_change(mountinfo: &File, limit: Option<&Timespec>) -> rustix::io::Result<usize> {
+    retry_on_intr(|| poll(&mut [PollFd::new(mountinfo, PollFlags::PRI)], limit))
+}
+
 /// Takes up what earlier daemons of this boot left in the file `record`, and keeps it up to date.
 pub fn follow_mounts(record: PathBuf) -> io::Result<()> {
-    let changes = File::open("/proc/self/mountinfo")?;
+    let changes = File::open(MOUNTINFO)?;
     let mut table = TABLE.lock().unwrap();
     match fs::read(&record).map(|bytes| serde_json::from_slice::<Table>(&bytes)) {
         Ok(Ok(earlier)) if earlier.boot == *BOOT => *table = earlier,
@@ -120,7 +143,7 @@ pub fn follow_mounts(record: PathBuf) -> io::Result<()> {
                     Err(error) => tracing::warn!(%error, ?record, "cannot record the mounts"),
                 }
             }
-            let _ = retry_on_intr(|| poll(&mut [PollFd::new(&changes, PollFlags::PRI)], None));
+            let _ = await_change(&changes, None);
             TABLE.lock().unwrap().refresh();
         }
     };

@@ -20,7 +20,7 @@ use tagflow_protocol::request::{Code, Error};
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
-use super::writeback::{Writeback, has_unwritten, take_error};
+use super::writeback::{Writeback, check_file_system, has_gaps, take_error};
 use super::{Fault, Wait, error, unusable};
 
 /// File system types, from `statfs(2)`: ext4, XFS and Btrfs, and then others.
@@ -209,18 +209,21 @@ impl Pinned {
         checked.map_err(|cause| self.unwritten(cause))
     }
 
-    /// The same for the time when nobody followed it, as far as its blocks show.
-    pub fn check_written(&self, file: &File, bytes: Range<u64>) -> Result<(), Fault> {
-        if has_unwritten(file, bytes.clone()) {
-            file.sync_data().map_err(|cause| self.unwritten(cause))?;
-            if has_unwritten(file, bytes) {
-                return Err(self.unwritten("some of its blocks were never written"));
-            }
+    /// The same for the time when nobody followed it. Returns whether it has gaps, which may be its own
+    /// or be left by a failure, so that only [`Self::check_file_system`] can tell.
+    pub fn check_written(&self, file: &File, bytes: Range<u64>) -> Result<bool, Fault> {
+        if !self.is_on_local_disk || !has_gaps(file, bytes.clone()) {
+            return Ok(false);
         }
-        Ok(())
+        file.sync_data().map_err(|cause| self.unwritten(cause))?;
+        Ok(has_gaps(file, bytes))
     }
 
-    fn unwritten(&self, cause: impl std::fmt::Display) -> Fault {
+    pub fn check_file_system(&self, file: &File) -> Result<(), Fault> {
+        check_file_system(file).map_err(|cause| self.unwritten(cause))
+    }
+
+    fn unwritten(&self, cause: io::Error) -> Fault {
         let cause = format_args!("may have lost bytes on the way to its disk: {cause}");
         unusable(Code::SourceMissing, &self.path, cause)
     }
@@ -230,7 +233,7 @@ impl Pinned {
         let watch = self.guard.as_ref().ok().and_then(|it| it.watch.as_ref());
         let lacked_writer = !self.had_writer() && !self.hides_writers;
         FileState {
-            path: hasher.hash_one(&self.path),
+            path: FileState::key(&self.path),
             state: hasher.hash_one((self.identity, self.length, self.changed_ns)),
             length: self.length,
             watch: watch.map(|watch| watch.id),

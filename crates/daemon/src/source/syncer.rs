@@ -13,7 +13,7 @@ use tagflow_protocol::io::Footing;
 
 use super::footing::{Mounts, hash_versions};
 use super::pinned::Pinned;
-use super::writeback::has_unwritten;
+use super::writeback::has_pending;
 use super::{Opened, Wait};
 
 /// The pauses before a source's first look, which short stages never get, and between later ones.
@@ -99,7 +99,7 @@ fn hash_mounts(source: &Opened) -> Option<u64> {
 /// Gives [`Footing::synced`], if all the source's files are synced now.
 fn sync_if_written(source: &Opened) -> Option<u64> {
     for (pinned, bytes) in source.ranges().filter(|it| it.0.awaits_sync()) {
-        (!has_unwritten(&reopen(source, pinned)?, bytes)).then_some(())?;
+        (!has_pending(&reopen(source, pinned)?, bytes)).then_some(())?;
     }
     for pinned in source.at_risk.iter().filter(|it| it.awaits_sync()) {
         pinned.sync(&reopen(source, pinned)?).ok()?;

@@ -4,20 +4,27 @@
 //! older bytes, and none of its times has moved. Only a descriptor that was open at the time is sure
 //! to be told, so one is kept until the file is synced or no source needs it.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock, Mutex};
 
 use rustc_hash::FxHashMap;
+use rustix::fs::{SeekFrom, seek, syncfs};
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
 
+use super::mounts::Mount;
 use super::pinned::Identity;
 
 const FS_IOC_FIEMAP: libc::Ioctl = 0xc020_660b_u32 as _;
 /// `FIEMAP_EXTENT_DELALLOC` and `FIEMAP_EXTENT_UNWRITTEN`.
-const NOT_ON_DISK: u32 = 0x4 | 0x800;
+const DELAYED: u32 = 0x4;
+const UNWRITTEN: u32 = 0x800;
+const PROBE_BYTES: usize = 16 << 10;
 const EXTENTS_AT_ONCE: usize = 32;
 
 /// By file and status-change time, so that the sources of one version share a descriptor.
@@ -125,9 +132,40 @@ struct MappedExtent {
     padding: [u32; 3],
 }
 
-/// Whether some of these bytes have been promised blocks, or given them, and never been written there.
-/// The file systems that cannot say have none.
-pub(super) fn has_unwritten(file: &File, mut bytes: Range<u64>) -> bool {
+/// Whether some of these bytes have yet to be written out. Blocks that were allocated and left as zeros never will be.
+pub(super) fn has_pending(file: &File, bytes: Range<u64>) -> bool {
+    let has_data = |range: Range<u64>| {
+        let mut buffer = vec![0; PROBE_BYTES];
+        range.clone().step_by(PROBE_BYTES).any(|at| {
+            let step = &mut buffer[..PROBE_BYTES.min((range.end - at) as usize)];
+            file.read_exact_at(step, at).is_err() || step.iter().any(|&byte| byte != 0)
+        })
+    };
+    any_extent(file, bytes, |flags, range| {
+        flags & DELAYED != 0 || (flags & UNWRITTEN != 0 && has_data(range))
+    })
+}
+
+/// Whether some of these bytes are not on the disk, as after a failed write of new data.
+pub(super) fn has_gaps(file: &File, bytes: Range<u64>) -> bool {
+    seek(file, SeekFrom::Hole(bytes.start)).is_ok_and(|hole| hole < bytes.end)
+        || any_extent(file, bytes, |flags, _| flags & (DELAYED | UNWRITTEN) != 0)
+}
+
+/// Succeeds if no writeback is known to have failed on this file's whole file system. It writes all of that out.
+pub(super) fn check_file_system(file: &File) -> io::Result<()> {
+    /// The kernel tells of each failure only once.
+    static FAILED: Mutex<BTreeMap<Option<Mount>, Errno>> = Mutex::new(BTreeMap::new());
+    let (mount, synced) = (Mount::of(file), retry_on_intr(|| syncfs(file)));
+    let mut failed = FAILED.lock().unwrap();
+    failed.extend(synced.err().map(|error| (mount, error)));
+    failed
+        .get(&mount)
+        .map_or(Ok(()), |&error| Err(error.into()))
+}
+
+/// Asks `test` about the flags of each extent, and its part of these bytes. Some file systems show none.
+fn any_extent(file: &File, mut bytes: Range<u64>, test: impl Fn(u32, Range<u64>) -> bool) -> bool {
     while !bytes.is_empty() {
         let mut map = ExtentMap {
             start: bytes.start,
@@ -137,11 +175,15 @@ pub(super) fn has_unwritten(file: &File, mut bytes: Range<u64>) -> bool {
         };
         // SAFETY: the descriptor is open, and the map has room for as many extents as it says.
         let status = unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP, &raw mut map) };
-        let found = &map.extents[..if status == 0 { map.found as usize } else { 0 }];
-        match found.last() {
-            None => break,
-            _ if found.iter().any(|it| it.flags & NOT_ON_DISK != 0) => return true,
-            Some(last) => bytes.start = last.start + last.length,
+        if status != 0 || map.found == 0 {
+            break;
+        }
+        for extent in &map.extents[..map.found as usize] {
+            let end = bytes.end.min(extent.start + extent.length);
+            if test(extent.flags, extent.start.max(bytes.start)..end) {
+                return true;
+            }
+            bytes.start = end;
         }
     }
     false

@@ -529,9 +529,7 @@ impl Cluster {
                         lengths,
                         opening: self.now,
                         files: vec![tagflow_protocol::io::FileState {
-                            path: path
-                                .bytes()
-                                .fold(0, |hash, byte| hash << 8 | u64::from(byte)),
+                            path: io::FileState::key(&path),
                             state: version,
                             watch: None,
                             assurance: match digest_time {

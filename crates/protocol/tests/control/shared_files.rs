@@ -112,3 +112,15 @@ fn a_sender_that_restarts_pays_its_debt() {
     cluster.boot(1);
     assert_eq!(seal(&mut cluster, id), Ok(()));
 }
+
+#[test]
+fn a_source_whose_check_after_a_restart_has_not_ended_still_makes_a_debt() {
+    let (mut cluster, id) = spill(1);
+    cluster.files.insert("data-1".into(), Some(1));
+    cluster.boot(1);
+    cluster.sleep(10 * SECOND);
+    add(&mut cluster, id, 1);
+    assert_eq!(cluster.ok(0, id, Call::Status).flows_saved, 2);
+    cluster.kill(1);
+    assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
+}

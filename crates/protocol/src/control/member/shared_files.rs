@@ -26,7 +26,7 @@ pub struct Look {
     pub at: u64,
     /// It had no sum to be compared with, so it may have taken any version.
     pub is_free: bool,
-    /// No look at this source has been noted.
+    /// This source has been neither looked at nor recalled.
     pub is_first: bool,
     /// Sources with the same number were named by one call, during which nobody may write to them.
     pub call: u64,
@@ -34,7 +34,8 @@ pub struct Look {
 
 /// A file as the last free look found it.
 struct Seen {
-    state: u64,
+    /// `None` until there has been a look.
+    state: Option<u64>,
     assurance: Assurance,
     call: u64,
     /// When that was first found, as in [`Look::at`].
@@ -44,14 +45,33 @@ struct Seen {
     may_grow: bool,
 }
 
+impl Default for Seen {
+    fn default() -> Self {
+        Self {
+            state: None,
+            assurance: Assurance::Nothing,
+            call: 0,
+            since: 0,
+            sources: SmallVec::new(),
+            may_grow: true,
+        }
+    }
+}
+
 impl Seen {
+    fn add(&mut self, first: FlowId) {
+        if self.sources.last() != Some(&first) {
+            self.sources.push(first);
+        }
+    }
+
     fn stands(&self, file: &FileState, call: u64) -> bool {
         let is_unbroken = match self.assurance {
             Assurance::Settled => true,
             Assurance::Watched { id, .. } => file.watch == Some(id),
             Assurance::Nothing => false,
         };
-        self.state == file.state && (is_unbroken || self.call == call)
+        self.state == Some(file.state) && (is_unbroken || self.call == call)
     }
 }
 
@@ -84,6 +104,13 @@ pub struct SharedFiles {
 }
 
 impl SharedFiles {
+    /// For a source that may have been sent before. It counts from now on, since its next look may be long in coming.
+    pub fn recall(&mut self, first: FlowId, paths: Vec<u64>) {
+        for path in paths {
+            self.seen.entry(path).or_default().add(first);
+        }
+    }
+
     /// `starts` are where the source's bytes start in each file.
     pub fn note(
         &mut self,
@@ -95,27 +122,23 @@ impl SharedFiles {
             if self.has_all {
                 file.assurance.forget_watch();
             }
-            let seen = self.seen.entry(file.path).or_insert_with(|| Seen {
-                state: file.state,
-                assurance: file.assurance.clone(),
-                call: look.call,
-                since: if look.is_free { look.at } else { 0 },
-                sources: SmallVec::new(),
-                may_grow: true,
-            });
+            let seen = self.seen.entry(file.path).or_default();
             let is_alone = seen.sources.iter().all(|&it| it == look.first);
-            if look.is_first && seen.sources.last() != Some(&look.first) {
-                seen.sources.push(look.first);
+            if look.is_first {
+                seen.add(look.first);
             }
-            if seen.stands(&file, look.call) || (!look.is_free && look.at > seen.since) {
+            if seen.stands(&file, look.call) {
                 continue;
             }
+            if look.is_free || seen.state.is_none() {
+                (seen.state, seen.assurance) = (Some(file.state), file.assurance);
+                seen.call = look.call;
+            }
             if look.is_free {
-                (seen.state, seen.assurance) = (file.state, file.assurance);
-                (seen.call, seen.since) = (look.call, look.at);
+                seen.since = look.at;
                 seen.may_grow &= start > 0 || is_alone;
             }
-            if !is_alone {
+            if !is_alone && look.at <= seen.since {
                 self.owe(cx, file.path);
             }
         }

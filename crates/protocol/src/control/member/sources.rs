@@ -281,13 +281,18 @@ impl Sources {
                     ticket: self.ticket,
                     flow,
                 };
-                let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
+                let mut source =
+                    Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.own.flows += source.parts() as u32;
                 let stored = self.own.stored.edit(|all| all.remove(&flow));
                 let expected = self.own.expected.get(&flow).copied();
                 let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
                 let call = part.call.filter(|_| !is_known);
                 if let Some(before) = start {
+                    if again || stored.is_some() {
+                        source.looked_at = Some(0);
+                        self.own.shared.recall(flow, source.paths());
+                    }
                     if source.late {
                         self.own.absent.edit(|all| all.insert(flow));
                     }
