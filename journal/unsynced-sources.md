@@ -53,6 +53,23 @@ and asks it with a `sync_file_range` that only waits, on a range past any page. 
 
 For the time when the daemon was down, `syncfs` reports any error of the file system. But it writes out everything first, which can take long. A failed write of new data leaves holes or unwritten blocks, so only a source that has such gaps after its own sync pays for that.
 
+## Cost
+
+`fast` of the comparison with TCP, seed 7301, on 32 virtual AMD EPYC cores, with 0.4.0 and the first version of this change (50896e9e) in turn. That commit also has the tagged encoding and five other changes.
+The source is one synced file on ext4. The machine's host was busy, so each run has the share of its time that was stolen.
+
+| Turn | 0.4.0: mean stage, ms | Stolen | This: mean stage, ms | Stolen |
+|---|---|---|---|---|
+| 1 | 55.0 | 2.4% | 48.7 | 0.2% |
+| 2 | 46.8 | 0.2% | 75.1 | 4.5% |
+| 3 | 50.1 | 1.2% | 52.9 | 0.9% |
+| 4 | 47.3 | 0.4% | 355 | 31% |
+| 5 | 585 | 40% | 380 | 31% |
+| 6 | 116 | 14% | 85.5 | 9.2% |
+
+The runs with under 3% stolen have medians of 48.7 and 50.8 ms, which is 4% more, and within 0.4.0's own range. The calmest runs took 46.8 and 48.7 ms, and 2.67 and 2.69 CPU-s/GB. In them the smallest quarter of the stages took 6.6 and 8.1 ms.
+So the aim of under 3% is neither shown nor ruled out, and small stages may have lost more. That needs a quiet machine, and this change apart from the others.
+
 ## Wrong guesses
 
 - **Unwritten blocks were first taken for proof of a failure.** A tester's synced files with gaps between their partitions then failed at a clean restart. XFS even leaves such blocks where a writer has only sought past a gap. They also kept a file from ever counting as synced, so blocks that read as zeros no longer count as waiting.
