@@ -54,9 +54,9 @@ pub enum Stamp {
     First(Digest),
     /// The same for a later opening. The digest also covers the bytes that earlier ones sent.
     Again(Digest),
-    /// The same after the verdict, from a source that makes the sum which the verdict records.
+    /// The same after the verdict, from a sender that knows those to be the verdict's bytes.
     Proven(Digest),
-    /// It was opened after the verdict, and only the receiver can tell whether it is the same.
+    /// Only on disks of earlier formats: it was sent after the verdict, and may be another version.
     Doubted(u64),
 }
 
@@ -76,11 +76,6 @@ impl Stamp {
     /// Whether the sender knows the bytes to be the verdict's.
     pub fn is_vouched_for(self) -> bool {
         matches!(self, Self::Proven(_))
-    }
-
-    /// For a doubted flow that has this digest. The number is clear of those of format 2.
-    pub fn doubt_of(digest: Digest) -> Self {
-        Self::Doubted(u128::from(digest) as u64 >> 1)
     }
 
     /// Whether disk format 2 stored it with a flow that only CRCs had proved.

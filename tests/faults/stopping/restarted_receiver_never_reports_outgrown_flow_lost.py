@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
-"""docs/storage.md: if a lost flow "can never fit, its sender's digests stand in for the bytes", and a read gives `data_lost`.
+"""A lost flow whose source has changed gives `data_lost`, and takes no room.
 A source of two flows is rewritten so that each fits the quota, and both do not. The receiver loses its disk, and is killed while
-it fetches one of them again (not with `--control`). Reads must come to give `data_lost`, and not `unavailable`."""
+it asks for them again (not with `--control`). The next reads must give `data_lost`, and not `unavailable`."""
 
 import os
 import shutil
 import struct
 import sys
-import time
 
 from rig import MIB, Cluster, finish
 
@@ -15,16 +14,6 @@ from rig import MIB, Cluster, finish
 def write(byte, length):
     index = c.file("index", struct.pack(">3Q", 0, length, 2 * length))
     return {"host": 0, "path": c.file("data", byte * 2 * length), "index": index}
-
-
-def settled(seconds):
-    until = time.time() + seconds
-    while True:
-        answers = [c.call(1, "GET", url + "/flows/0/%d" % it)[1] for it in (0, 1)]
-        codes = [it["code"] if isinstance(it, dict) else "bytes" for it in answers]
-        if "unavailable" not in codes or time.time() > until:
-            return codes
-        time.sleep(0.5)
 
 
 with Cluster(6) as c:
@@ -37,10 +26,14 @@ with Cluster(6) as c:
     c.kill(1)
     shutil.rmtree(c.home(1) + "/data")
     c.start(1)
-    while sum(os.stat(it).st_blocks * 512 for it in c.segments("data", 1)) < 24 * MIB:
-        c.call(1, "GET", url + "/flows/0/0", timeout=0.02)
+    c.call(1, "GET", url + "/flows/0/0", timeout=0.02)
     if "--control" not in sys.argv:
         c.kill(1)
         c.start(1)
-    after = settled(15)
-finish(after == ["data_lost"] * 2, "reads give %s" % after)
+    answers = [c.call(1, "GET", url + "/flows/0/%d" % it)[1] for it in (0, 1)]
+    codes = [it["code"] if isinstance(it, dict) else "bytes" for it in answers]
+    stored = sum(os.stat(it).st_blocks * 512 for it in c.segments("data", 1))
+finish(
+    codes == ["data_lost"] * 2 and stored < 24 * MIB,
+    "reads give %s, with %d bytes stored" % (codes, stored),
+)

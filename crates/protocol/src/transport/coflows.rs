@@ -52,15 +52,9 @@ pub(super) struct Coflow {
 }
 
 impl Coflow {
-    pub fn count_offered(&mut self, flow: FlowId, bytes: i64, doubted: bool) {
+    pub fn count_offered(&mut self, flow: FlowId, bytes: i64) {
         self.offered_bytes = self.offered_bytes.saturating_add_signed(bytes);
-        self.offered.edit(|all| {
-            all.push(Offered {
-                flow,
-                bytes,
-                doubted,
-            })
-        });
+        self.offered.edit(|all| all.push(Offered { flow, bytes }));
     }
 }
 

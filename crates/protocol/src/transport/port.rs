@@ -195,7 +195,6 @@ impl Port {
         (self.offered.entry(flow.key.ticket).or_default()).push(Offered {
             flow: flow.key.with_copy(0).flow,
             bytes: flow.meta.length.cast_signed(),
-            doubted: false,
         });
         if let Some(copy) = flow.whole() {
             self.saved.insert(flow.key.with_copy(0), copy);

@@ -230,6 +230,4 @@ pub struct Offered {
     pub flow: FlowId,
     /// Its length, negated if it has gone.
     pub bytes: i64,
-    /// It is newly offered, by a sender that doubts it.
-    pub doubted: bool,
 }

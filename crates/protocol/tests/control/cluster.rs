@@ -66,8 +66,6 @@ pub struct Cluster {
     pub hung_digests: bool,
     /// Paths whose openings take so long to begin.
     pub queued: BTreeMap<String, Nanos>,
-    /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
-    pub partly_changed: BTreeSet<String>,
     /// Paths whose checks find other bytes in the last part alone.
     pub last_changed: BTreeSet<String>,
     /// By host and token, each opening's path, and the version that it gives unless it was checked.
@@ -139,7 +137,6 @@ impl Cluster {
             hung_digests: false,
             queued: BTreeMap::new(),
             record_times: BTreeMap::new(),
-            partly_changed: BTreeSet::new(),
             last_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
             checks: 0,
@@ -513,8 +510,7 @@ impl Cluster {
                     self.openings
                         .insert((host, token), (path.clone(), version, check));
                     self.checks += u32::from(check);
-                    let other = 100 * u64::from(self.partly_changed.contains(&path));
-                    let digests = sums_of(version + other)
+                    let digests = sums_of(version)
                         .digest
                         .filter(|_| check)
                         .into_iter()

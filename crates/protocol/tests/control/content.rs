@@ -14,6 +14,24 @@ pub fn complete(senders: &[HostId]) -> (Cluster, CoflowId) {
     (cluster, id)
 }
 
+/// A complete coflow whose flows 0 and 2 go to host 2. Their sources have changed in what goes to another
+/// receiver, so neither sender can vouch for them.
+pub fn unvouched() -> (Cluster, CoflowId) {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[1, 3], &[2, 4]));
+    cluster.ok(0, id, Call::Wait);
+    cluster.sleep(SECOND);
+    (cluster.last_changed).extend(["data-1".into(), "data-3".into()]);
+    (cluster, id)
+}
+
+/// Makes host 2's copies ones that an earlier release fetched with no proof.
+pub fn doubt_copies(cluster: &mut Cluster) {
+    for copy in cluster.disks.get_mut(&2).unwrap().flows.values_mut() {
+        copy.meta.stamp = Stamp::Doubted(7);
+    }
+}
+
 /// Host 2 has saved its part of host 1's source, and host 3 cannot be reached for its part.
 fn half_sent() -> (Cluster, CoflowId) {
     let mut cluster = Cluster::new(6);

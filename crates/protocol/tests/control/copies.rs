@@ -77,16 +77,17 @@ fn a_replacement_takes_the_place_of_a_damaged_copy_also_across_a_crash() {
 
 #[test]
 fn a_copy_that_cannot_be_proved_is_kept_until_another_is_saved() {
-    let (mut cluster, id) = complete(&[1, 3]);
-    cluster.partly_changed.insert("data-1".into());
+    let (mut cluster, id) = unvouched();
     rewrite(&mut cluster, 3, 1);
-    cluster.replace(2);
+    doubt_copies(&mut cluster);
+    cluster.disks.get_mut(&2).unwrap().flows.pop_last();
+    cluster.boot(2);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
     // The first flow is right, and its source goes. The second source is put right.
     cluster.files.insert("data-1".into(), None);
     rewrite(&mut cluster, 3, 0);
     cluster.sleep(2 * SECOND);
-    assert_eq!(read(&mut cluster, id, 1), Ok(0));
+    assert_eq!(read(&mut cluster, id, 2), Ok(0));
     cluster.sleep(SECOND);
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
 }
@@ -107,10 +108,9 @@ fn a_copy_that_lost_bytes_before_it_was_whole_does_not_count() {
 
 #[test]
 fn a_replacement_with_the_digest_of_the_copy_before_it_needs_no_other_proof() {
-    let (mut cluster, id) = complete(&[1, 3]);
-    cluster.partly_changed.insert("data-1".into());
+    let (mut cluster, id) = unvouched();
     cluster.kill(3);
-    damage_flow(&mut cluster, id, 1);
+    damage_flow(&mut cluster, id, 2);
     damage(&mut cluster, id);
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
 }
@@ -120,7 +120,10 @@ fn a_wrong_copy_is_no_more_trusted_for_having_been_fetched_twice_or_put_back() {
     for source in [Some(1), None] {
         let (mut cluster, id) = complete(&[1, 3]);
         rewrite(&mut cluster, 1, 1);
-        cluster.replace(2);
+        let flows = &mut cluster.disks.get_mut(&2).unwrap().flows;
+        let mut wrong = flows.first_entry().unwrap();
+        (wrong.get_mut().meta.stamp, wrong.get_mut().sums) = (Stamp::Doubted(7), Some(sums_of(1)));
+        cluster.boot(2);
         assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
         cluster.sleep(2 * SECOND);
         cluster.files.insert("data-1".into(), source);
@@ -175,18 +178,13 @@ fn a_reader_is_not_refused_a_copy_that_has_just_become_readable() {
     assert!(matches!(response, Response::Located { .. }));
 }
 
-/// Host 2 has lost its disk, and neither of its new copies has a proof of its own.
+/// Neither of host 2's copies has a proof of its own.
 #[test]
 fn an_unproven_copy_that_cannot_be_read_is_not_put_back_unread() {
-    let mut cluster = Cluster::new(6);
-    let id = cluster.submit(0, shuffle(&[1, 3], &[2]));
-    let ticket = cluster.ok(0, id, Call::Wait).ticket;
-    cluster.sleep(SECOND);
-    (cluster.partly_changed).extend(["data-1".into(), "data-3".into()]);
-    cluster.replace(2);
-    cluster.sleep(10 * SECOND);
-    assert_eq!(read(&mut cluster, id, 0), Ok(0));
-    let flow = FlowId { batch: 0, index: 1 };
+    let (mut cluster, id) = unvouched();
+    let ticket = cluster.ok(0, id, Call::Status).ticket;
+    doubt_copies(&mut cluster);
+    let flow = FlowId { batch: 0, index: 2 };
     let key = FlowKey { ticket, flow };
     cluster.unreadable.insert(key);
     cluster.files.insert("data-3".into(), None);
@@ -242,7 +240,7 @@ fn such_a_copy_is_served_as_soon_as_it_can_be_read_though_no_sum_can_choose() {
     rewrite(&mut cluster, 1, 1);
     damage(&mut cluster, id);
     cluster.sleep(SECOND);
-    assert_eq!(copies(&cluster), [0, 1]);
+    assert_eq!(copies(&cluster), [0]);
     cluster.disks.get_mut(&2).unwrap().flows.insert(key, right);
     cluster.unreadable.clear();
     assert_eq!(read(&mut cluster, id, 0), Ok(0));

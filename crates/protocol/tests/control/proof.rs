@@ -286,26 +286,24 @@ fn a_flow_is_asked_for_again_only_once_a_late_transport_has_dropped_it() {
 }
 
 #[test]
-fn a_flow_that_another_must_prove_is_served_once_that_can_be_read_again() {
+fn a_flow_that_another_must_prove_needs_only_the_digest_of_that() {
     let mut cluster = Cluster::new(6);
-    let id = cluster.submit(0, shuffle(&[2, 3], &[1]));
+    let id = cluster.submit(0, shuffle(&[2, 3], &[1, 4]));
     cluster.sleep(SECOND);
     // The first flow is lost, and its sender cannot vouch for it. The second's source changes.
-    cluster.partly_changed.insert("data-2".into());
+    cluster.last_changed.insert("data-2".into());
     cluster.disks.get_mut(&1).unwrap().flows.pop_first();
     let key = *cluster.disks[&1].flows.first_key_value().unwrap().0;
     cluster.files.insert("data-3".into(), Some(1));
     cluster.kill(2);
     cluster.boot(1);
     cluster.boot(3);
-    cluster.call(1, id, locate(0, 1));
+    cluster.call(1, id, locate(0, 2));
     cluster.unreadable.insert(key);
     cluster.on(1, |host, now| host.handle_damage(now, key));
-    assert_eq!(cluster.refusal(1, id, locate(0, 1)).code, Code::DataLost);
+    assert_eq!(cluster.refusal(1, id, locate(0, 2)).code, Code::DataLost);
     cluster.replace(2);
     cluster.sleep(10 * SECOND);
-    assert_eq!(cluster.refusal(1, id, locate(0, 0)).code, Code::DataLost);
-    cluster.unreadable.clear();
     let read = cluster.call(1, id, locate(0, 0));
     assert!(matches!(read, Response::Located { .. }), "{read:?}");
 }

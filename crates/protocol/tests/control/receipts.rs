@@ -147,6 +147,29 @@ fn nor_does_one_at_a_host_that_returns_with_only_some_flows() {
     }
 }
 
+/// The receipt has a stand-in's version. The host returns with part of a disk from before, and is cut off.
+#[test]
+fn nor_does_one_at_a_host_that_has_only_missed_the_verdict() {
+    let mut cluster = Cluster::new(10);
+    let id = saved_and_open(&mut cluster);
+    let mut older = cluster.disks[&3].clone();
+    older.flows.pop_last();
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.sleep(5 * SECOND);
+    cluster.kill(2);
+    cluster.kill(6);
+    cluster.disks.insert(3, older);
+    cluster.boot(3);
+    cluster.sleep(100 * MILLISECOND);
+    cut_off(&mut cluster, 3);
+    cluster.boot(0);
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+    cluster.network.cuts.clear();
+    cluster.sleep(20 * SECOND);
+    assert_eq!(read(&mut cluster, 3, id), Err(Code::HostLost));
+}
+
 #[test]
 fn it_tells_a_sender_that_has_lost_its_disk_what_its_source_was() {
     for (width, version) in [(1, 0), (1, 9), (40, 0), (40, 9)] {

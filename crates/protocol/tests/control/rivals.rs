@@ -1,4 +1,5 @@
-//! Two copies of a flow that differ, and of which neither is proved, both stay until one is.
+//! No flow is fetched before its digest is known. Copies that differ, and of which none is proved, all stay
+//! until one is.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +8,7 @@ use tagflow_protocol::transport::StoredFlow;
 use tagflow_protocol::*;
 
 use crate::cluster::*;
-use crate::content::{complete, find, read};
+use crate::content::{doubt_copies, find, read, unvouched};
 
 fn set_sources(cluster: &mut Cluster, versions: [Option<u64>; 2]) {
     for (host, version) in [1, 3].into_iter().zip(versions) {
@@ -15,27 +16,16 @@ fn set_sources(cluster: &mut Cluster, versions: [Option<u64>; 2]) {
     }
 }
 
-/// A complete coflow of two flows to host 2, for which neither sender can vouch.
-fn unvouched() -> (Cluster, CoflowId) {
-    let (mut cluster, id) = complete(&[1, 3]);
-    (cluster.partly_changed).extend(["data-1".into(), "data-3".into()]);
-    (cluster, id)
-}
-
-/// Host 2 cannot read its right copy of the first flow, whose source has changed. It saves a wrong
-/// one, and dies before it has judged that. Also gives the right copy.
+/// Host 2 is down. It cannot read its right copy of the first flow, whose source has changed, and an
+/// earlier release has saved a wrong one beside it. Also gives the right copy.
 fn crashed_with_two_copies() -> (Cluster, CoflowId, FlowKey) {
     let (mut cluster, id) = unvouched();
-    cluster.replace(2);
-    assert_eq!(read(&mut cluster, id, 0), Ok(0));
-    set_sources(&mut cluster, [Some(1), Some(0)]);
-    let key = *cluster.disks[&2].flows.keys().next().unwrap();
-    cluster.unreadable.insert(key);
-    cluster.on(2, |host, now| host.handle_damage(now, key));
-    while (cluster.disks[&2].flows.get(&key.with_copy(1))).is_none_or(|new| new.sums.is_none()) {
-        assert!(cluster.step(cluster.now + SECOND));
-    }
     cluster.kill(2);
+    doubt_copies(&mut cluster);
+    set_sources(&mut cluster, [Some(1), Some(0)]);
+    let (&key, &right) = stored(&mut cluster).first_key_value().unwrap();
+    cluster.unreadable.insert(key);
+    plant(&mut cluster, right, 1, Stamp::Doubted(8), 1);
     (cluster, id, key)
 }
 
@@ -96,35 +86,69 @@ fn the_earlier_copy_is_known_though_the_numbers_have_wrapped() {
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
     set_sources(&mut cluster, [None, Some(0)]);
     cluster.sleep(2 * SECOND);
-    assert_eq!(read(&mut cluster, id, 1), Ok(0));
+    assert_eq!(read(&mut cluster, id, 2), Ok(0));
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
 }
 
 #[test]
-fn the_verdict_picks_the_right_copy_of_each_flow_whichever_came_first() {
+fn no_flow_is_fetched_until_the_senders_digests_make_the_receivers_sum() {
     let (mut cluster, id) = unvouched();
     set_sources(&mut cluster, [Some(0), Some(1)]);
     cluster.replace(2);
-    assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
-    set_sources(&mut cluster, [Some(1), Some(0)]);
+    for sources in [[0, 1], [1, 0], [2, 2]] {
+        set_sources(&mut cluster, sources.map(Some));
+        cluster.sleep(2 * SECOND);
+        assert_eq!(
+            [0, 2].map(|i| read(&mut cluster, id, i)),
+            [Err(Code::DataLost); 2]
+        );
+    }
+    assert_eq!(crate::reroutes::flows_received(&cluster, 2), 0);
+    set_sources(&mut cluster, [Some(0), Some(0)]);
     cluster.sleep(2 * SECOND);
-    assert_eq!([0, 1].map(|i| read(&mut cluster, id, i)), [Ok(0); 2]);
+    assert_eq!([0, 2].map(|i| read(&mut cluster, id, i)), [Ok(0); 2]);
+    // They need no second proof.
+    set_sources(&mut cluster, [None, None]);
+    stored(&mut cluster).pop_last();
+    cluster.boot(2);
+    assert_eq!(read(&mut cluster, id, 0), Ok(0));
+}
+
+#[test]
+fn with_no_reader_they_are_fetched_as_soon_as_those_do() {
+    let (mut cluster, _) = unvouched();
+    cluster.replace(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.stored_bytes(2), 2 * FLOW_BYTES);
+}
+
+/// Host 2 has an unproven right copy of the first flow, and a wrong one of the second.
+fn half_right(sources: [Option<u64>; 2]) -> (Cluster, CoflowId) {
+    let (mut cluster, id) = unvouched();
+    cluster.kill(2);
+    doubt_copies(&mut cluster);
+    let (_, second) = stored(&mut cluster).pop_last().unwrap();
+    plant(&mut cluster, second, 0, Stamp::Doubted(8), 1);
+    set_sources(&mut cluster, sources);
+    cluster.boot(2);
+    (cluster, id)
+}
+
+#[test]
+fn the_verdict_picks_for_each_flow_between_its_copy_and_its_source() {
+    let (mut cluster, id) = half_right([Some(1), Some(0)]);
+    assert_eq!([0, 2].map(|i| read(&mut cluster, id, i)), [Ok(0); 2]);
     assert_eq!(cluster.disks[&2].flows.len(), 2);
 }
 
 #[test]
 fn while_no_choice_is_right_the_earlier_copies_stay() {
-    let (mut cluster, id) = unvouched();
-    set_sources(&mut cluster, [Some(0), Some(1)]);
-    cluster.replace(2);
-    assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
-    set_sources(&mut cluster, [Some(2), Some(2)]);
-    cluster.sleep(2 * SECOND);
+    let (mut cluster, id) = half_right([Some(2), Some(2)]);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
     assert_eq!(cluster.disks[&2].flows.len(), 2);
     set_sources(&mut cluster, [None, Some(0)]);
     cluster.sleep(2 * SECOND);
-    assert_eq!(read(&mut cluster, id, 1), Ok(0));
+    assert_eq!(read(&mut cluster, id, 2), Ok(0));
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
 }
 
@@ -216,10 +240,10 @@ fn a_later_copy_from_an_earlier_boot_stays_while_another_flow_is_wrong() {
     plant(&mut cluster, right, 1, Stamp::Doubted(8), 0);
     set_sources(&mut cluster, [None, Some(1)]);
     cluster.boot(2);
-    assert_eq!(read(&mut cluster, id, 1), Err(Code::DataLost));
+    assert_eq!(read(&mut cluster, id, 2), Err(Code::DataLost));
     set_sources(&mut cluster, [None, Some(0)]);
     cluster.sleep(2 * SECOND);
-    assert_eq!([1, 0].map(|i| read(&mut cluster, id, i)), [Ok(0); 2]);
+    assert_eq!([2, 0].map(|i| read(&mut cluster, id, i)), [Ok(0); 2]);
 }
 
 #[test]

@@ -542,7 +542,7 @@ fn a_source_that_has_grown_past_the_quota_is_not_fetched_again() {
     cluster.files.insert("data-3".into(), Some(7));
     cluster.flow_bytes = 10 * FLOW_BYTES;
     cluster.boot(2);
-    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Unavailable);
+    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::DataLost);
     assert_eq!(cluster.stored_bytes(2), 0);
 }
 

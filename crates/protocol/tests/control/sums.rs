@@ -308,3 +308,18 @@ fn a_flow_that_only_ever_had_one_version_can_be_resumed_after_a_repair() {
         }
     ));
 }
+
+/// Host 3's source is slow to open, which keeps the call unanswered.
+#[test]
+fn a_sender_that_is_handed_its_sum_during_the_call_goes_on() {
+    let mut cluster = Cluster::new(6);
+    let (id, mut batch) = (cluster.id(), shuffle(&[1], &[2]));
+    batch.groups.extend(shuffle(&[3], &[4]).groups);
+    cluster.queued.insert("data-3".into(), SECOND / 2);
+    let request = cluster.start(0, id, whole(batch));
+    cluster.sleep(SECOND / 10);
+    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+    cluster.replace(1);
+    cluster.finish(request);
+    assert_eq!(outcome(&mut cluster, id), Ok(()));
+}

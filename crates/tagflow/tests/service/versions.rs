@@ -152,11 +152,14 @@ fn an_offset_alone_is_refused_only_where_the_flow_was_sent_again() {
         block_on(async { client.read_from(id, FIRST, 4).await?.bytes().await })
     };
     assert!(from_the_middle(&site, read).unwrap() == fs::read(&path).unwrap()[4..]);
-    lose_disk(&mut site, 1, || fs::write(&path, vec![7; LARGE]).unwrap());
+    lose_disk(&mut site, 1, || ());
     let error = from_the_middle(&site, unread).unwrap_err().to_string();
     assert!(error.contains("could join two versions"), "{error}");
-    let error = from_the_middle(&site, read).unwrap_err();
-    assert_eq!(error.code(), Some(Code::SourceChanged));
+    lose_disk(&mut site, 1, || fs::write(&path, vec![7; LARGE]).unwrap());
+    for id in [read, unread] {
+        let error = from_the_middle(&site, id).unwrap_err();
+        assert_eq!(error.code(), Some(Code::SourceChanged));
+    }
 }
 
 #[test]

@@ -38,22 +38,11 @@ pub struct Doubts {
     pub unjudged: BTreeSet<FlowId>,
     /// Saved flows that are withheld until they are shown to be those of the verdict.
     pub unproven: BTreeSet<FlowId>,
-    /// Those of them that have been fetched again because they failed the verdict's sum.
-    pub refetched: BTreeSet<FlowId>,
-    /// Those whose senders have failed to vouch for them, with the error if that was by silence.
-    pub rebuffs: BTreeMap<FlowId, Option<Error>>,
-    pub rebuffed_at: Nanos,
-    /// When the unproven flows were found not to be the verdict's.
-    pub disproved_at: Option<Nanos>,
-    /// When the first of them came, and when a reader last came and found none waiting.
-    pub fetched_at: Option<Nanos>,
-    pub wanted_at: Nanos,
-    /// What senders now say of saved flows, until the flows' digests are known.
+    /// What senders say of saved flows before the verdict, until the flows' digests are known.
     pub claims: BTreeMap<FlowId, (FlowMeta, HostId)>,
     pub aside: BTreeMap<FlowId, Aside>,
-    /// The further whole copies of each flow, and whether those with no digest have been tried.
+    /// The further whole copies of each flow.
     pub shelf: BTreeMap<FlowId, Vec<Aside>>,
-    pub consulted: bool,
     /// Copies that lost bytes before they were whole, whatever the store says of their digests.
     pub tainted: BTreeSet<FlowKey>,
     /// The copies that the driver is reading.
@@ -70,12 +59,8 @@ pub struct Aside {
     pub copy: FlowCopy,
     /// It may not be the verdict's.
     pub unproven: bool,
-    /// It was set aside for that reason alone, so it can be put back without being read.
-    pub readable: bool,
-    /// A stand-in has other bytes, which may take its place.
+    /// It can be read, and a stand-in has other bytes, which may take its place.
     pub superseded: bool,
-    /// The source has other bytes, so only a new reader is a reason to fetch them again.
-    pub resting: bool,
     /// The number of its replacement, unless that was begun before it was found.
     pub next: Option<u8>,
     /// How many other copies could not be read just before its turn.
@@ -87,9 +72,7 @@ impl Aside {
         Self {
             copy,
             unproven,
-            readable: false,
             superseded: false,
-            resting: false,
             next,
             turn: 0,
         }
@@ -124,11 +107,6 @@ impl Content {
         self.doubts.get_or_insert_default()
     }
 
-    /// Whether a copy that is found on a disk may be of another version than the verdict's.
-    pub fn may_differ(&self) -> bool {
-        self.revised == Some(true)
-    }
-
     pub fn withholds(&self, flow: FlowId) -> bool {
         let withholds = |d: &Doubts| d.unjudged.contains(&flow) || d.unproven.contains(&flow);
         self.doubts.as_deref().is_some_and(withholds)
@@ -136,10 +114,6 @@ impl Content {
 
     pub fn is_unproven(&self, flow: FlowId) -> bool {
         (self.doubts.as_ref()).is_some_and(|doubts| doubts.unproven.contains(&flow))
-    }
-
-    pub fn rebuff(&self, flow: FlowId) -> Option<Option<&Error>> {
-        Some(self.doubts.as_ref()?.rebuffs.get(&flow)?.as_ref())
     }
 
     pub fn aside(&self, flow: FlowId) -> Option<Aside> {
@@ -174,12 +148,18 @@ impl Doubts {
     pub fn forget(&mut self, flow: FlowId) -> bool {
         self.unjudged.remove(&flow);
         self.claims.remove(&flow);
-        self.rebuffs.remove(&flow);
-        self.disproved_at = None;
         self.unproven.remove(&flow)
     }
 }
 
 pub fn term(flow: FlowId, copy: FlowCopy) -> Option<Digest> {
     Some(content_term(flow, copy.meta.length, copy.digest()?))
+}
+
+/// Whether what is known of `old` shows it to have other bytes than `new`, which has its digest.
+pub fn differs(old: FlowCopy, new: FlowCopy) -> bool {
+    let crc = |copy: FlowCopy| copy.sums.map(|sums| sums.crc32c);
+    old.meta.length != new.meta.length
+        || (old.sums.is_some() && crc(old) != crc(new))
+        || (old.digest().is_some() && old.digest() != new.digest())
 }

@@ -8,6 +8,7 @@
 //! coflows, and `lease`, `restart`, `shortfall` and `unclaimed` extend it. `coflow` is one of them.
 //! The other modules are its parts, and know of neither.
 
+mod choice;
 mod coflow;
 mod content;
 mod intake;
@@ -282,11 +283,13 @@ impl Members {
                 });
             }
             ToMember::Terms(terms) => {
-                self.with(cx, net, ticket, |member, _, _, _| member.on_terms(terms));
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_terms(cx, all, net, terms)
+                });
             }
             ToMember::Lost(flows, cause) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
-                    (flows.into_iter()).for_each(|flow| member.on_lost(cx, all, net, flow, &cause))
+                    member.on_lost(cx, all, net, flows, &cause)
                 });
             }
         }

@@ -9,7 +9,7 @@ use super::reserves::{Reserves, Sums};
 use crate::control::earlier;
 use crate::control::shares::Part;
 use crate::sparse::Sparse;
-use crate::{Digest, FlowId, Nanos, SECOND};
+use crate::{FlowId, Nanos, SECOND};
 
 /// Bytes that are being written have left the free space, and are not yet known to be durable.
 pub const MOST_IN_FLIGHT: u64 = 32 << 20;
@@ -38,15 +38,8 @@ pub struct Room {
     pub reserves: Reserves,
     /// The lengths of the flows that are offered, begun or saved, as far as `reserves` has heard.
     pub offered: u64,
-    /// The lengths of the flows that wait for room and that their senders doubt.
-    pub doubted: Sparse<BTreeMap<FlowId, u64>>,
     /// The lengths of all the flows that wait for room after the verdict.
     pub waiting: Sparse<BTreeMap<FlowId, u64>>,
-    /// What flows would add to the verdict's sum, as their senders last said. `None` if a
-    /// sender's last word was that it has no source for the flow.
-    pub terms: Sparse<BTreeMap<FlowId, Option<Digest>>>,
-    /// A sender has told it such terms.
-    pub has_declined: bool,
     /// It has had room for bytes that were not declared.
     pub overran: bool,
     pub waiting_since: Nanos,

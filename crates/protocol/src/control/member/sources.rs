@@ -94,12 +94,18 @@ impl Sources {
     }
 
     pub fn complete(&mut self, cx: &mut Context, (net, tokens): Links) {
-        self.phase = Phase::Complete;
+        let was_complete = std::mem::replace(&mut self.phase, Phase::Complete) == Phase::Complete;
         if let Some(own) = self.own.made() {
             own.shared = SharedFiles::default();
         }
         // The log takes no more sums, and a receiver that lacks a flow will ask for it.
-        for (first, _) in self.unnoted_sums() {
+        let is_idle = |it: &Source| it.is_opening() || it.unnoted_sum().is_some();
+        let idle = self
+            .own
+            .sources
+            .iter()
+            .filter(|it| !was_complete && is_idle(it.1));
+        for first in Vec::from_iter(idle.map(|it| *it.0)) {
             self.with(first, |source| source.close(cx, tokens, net));
         }
     }
@@ -136,8 +142,13 @@ impl Sources {
         }
     }
 
-    /// Takes what the register says that some sources must sum to.
-    pub fn set_recorded(&mut self, sums: Vec<SourceSum>) {
+    /// Takes what the register says that some sources must sum to, and what receivers know of their flows.
+    pub fn set_recorded(&mut self, sums: Vec<SourceSum>, terms: Vec<(FlowId, Digest)>) {
+        for (flow, term) in terms {
+            if let Some((first, part)) = self.find(flow) {
+                self.with(first, |source| source.ask_by_term(part, term));
+            }
+        }
         for (first, sum) in sums {
             self.with(first, |source| source.recorded = Some(sum));
         }
@@ -709,7 +720,10 @@ impl Sources {
                 source.want_again(part);
                 match is_ready {
                     true if is_barred => {}
-                    true => source.offer(net, part),
+                    true => {
+                        source.answer_with_terms(cx, vec![part]);
+                        source.offer(net, part);
+                    }
                     false => source.open(cx, tokens, net, phase),
                 }
             });
@@ -735,7 +749,7 @@ impl Sources {
     pub fn decline(&mut self, cx: &mut Context, (net, tokens): Links, flow: FlowId) {
         if let Some((first, part)) = self.find(flow) {
             self.with(first, |source| {
-                source.decline(cx, net, part);
+                source.decline(net, part);
                 if !source.is_wanted() {
                     source.close(cx, tokens, net);
                 }

@@ -1,6 +1,6 @@
 //! Gives up on fetching a complete coflow's flow again, at both ends, until it is worth another try.
 //!
-//! That is when its sender has no source for it, or it has no room and is doubted or in the way of one
+//! That is when its sender has no source for it, or it has no room and is in the way of one
 //! that fits. Such a flow must cost the others nothing.
 
 use std::collections::BTreeSet;
@@ -69,13 +69,16 @@ impl Member {
     /// Whether a flow that is missing should not be asked for now.
     pub(super) fn rests(&self, cx: &Context, all: &Resources, flow: FlowId) -> bool {
         let given_up = |it: &GivenUp| cx.now() < it.until && it.flows.contains(&flow);
-        // An unproven flow needs all the others, and so does a doubted one that has no room.
-        let needed = || {
-            let in_doubt = (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty())
-                || (self.room.has_declined && self.room.terms.get(&flow) == Some(&None));
-            all.readers.wait_for(self.key_of(flow)) || (in_doubt && all.readers.any_of(self.ticket))
-        };
-        self.content.aside(flow).is_some_and(|aside| aside.resting)
-            || (self.given_up.as_deref().is_some_and(given_up) && !needed())
+        let is_given_up = self.given_up.as_deref().is_some_and(given_up);
+        match self.answer(flow) {
+            // Its source has other bytes, so only a new reader is a reason to ask again.
+            Some(answer @ Ok(_)) => !self.is_right(flow, answer),
+            Some(Err(_)) => is_given_up,
+            None => {
+                let is_needed = all.readers.wait_for(self.key_of(flow))
+                    || (self.needs_own_sum() && all.readers.any_of(self.ticket));
+                is_given_up && !is_needed
+            }
+        }
     }
 }

@@ -1,11 +1,9 @@
 //! This host's part in one coflow.
 
-mod claims;
 mod former;
 mod given_up;
 mod judge;
 mod lease;
-mod outgrown;
 mod proofs;
 mod readings;
 mod refused;
@@ -13,9 +11,9 @@ mod repair;
 mod replace;
 mod report;
 mod reroute;
-mod rivals;
 mod room;
 mod shelf;
+mod terms;
 mod undigested;
 
 use std::collections::BTreeMap;
@@ -28,6 +26,7 @@ use self::proofs::Proofs;
 use self::readings::Read;
 use self::repair::refetch_interval;
 use self::reroute::Rerouted;
+use self::terms::Terms;
 use super::content::Content;
 use super::ledger::Charge;
 use super::resources::Resources;
@@ -76,6 +75,7 @@ pub struct Member {
     rerouted: Option<Box<Rerouted>>,
     read: Option<Box<Read>>,
     proofs: Option<Box<Proofs>>,
+    terms: Option<Box<Terms>>,
     /// Of its last order, and its last share.
     serial: u32,
     brief_serial: u32,
@@ -126,6 +126,7 @@ impl Member {
             rerouted: None,
             read: None,
             proofs: None,
+            terms: None,
             serial: 0,
             brief_serial: 0,
             orders: Orders::Whole,
@@ -311,8 +312,8 @@ impl Member {
                     Err(error) => self.fail(error),
                 }
             }
-            Order::Resend(flows, sums) if self.failure().is_none() => {
-                self.sources.set_recorded(sums);
+            Order::Resend(flows, sums, terms) if self.failure().is_none() => {
+                self.sources.set_recorded(sums, terms);
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
             Order::Recheck if !self.is_decided() => {
@@ -340,9 +341,9 @@ impl Member {
                 self.admission.hear(key);
             }
             Order::Decided(decision) => {
-                // The verdict may rest on a receipt from before this host took other bytes.
+                // The verdict may rest on a receipt from before this host took other bytes, or an old disk.
                 let has_same = decision.content == self.content_sum().map(ContentSum::Digests);
-                if self.past == Past::Replayed || (decision.revised == Some(true) && !has_same) {
+                if self.past == Past::Replayed || !has_same {
                     self.doubt_restored(&decision);
                 }
                 self.learn(cx, all, net, decision)
@@ -513,9 +514,6 @@ impl Member {
             return;
         };
         self.receive(flow, copy);
-        if self.content.is_unproven(flow) {
-            self.content.doubts().fetched_at.get_or_insert(cx.now());
-        }
         self.recharge(cx, all, net);
         self.serve(cx, all, flow);
         self.settle(cx, all, net);
@@ -615,6 +613,9 @@ impl Member {
             self.report_at = Some(cx.now());
         }
         self.retry_if_due(cx, all);
+        if self.review_deadline().is_some_and(|at| at <= cx.now()) {
+            self.settle(cx, all, net);
+        }
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
             self.fetch_missing(cx, all, net);
         }
@@ -640,6 +641,7 @@ impl Member {
             self.sources.deadline(),
             self.content.deadline(),
             self.proofs_deadline(),
+            self.review_deadline(),
             self.room.deadline(),
             self.tie.ask_at(),
             check_at,

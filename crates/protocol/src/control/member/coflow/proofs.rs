@@ -14,7 +14,6 @@ use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::record::Reading;
 use crate::control::sums::ContentSum;
-use crate::io::FlowCopy;
 use crate::{Digest, FlowId, Nanos};
 
 const PAGE_TERMS: usize = 4_096;
@@ -80,18 +79,9 @@ impl Member {
         }
     }
 
-    /// Whether an unproven flow's digest is all that it takes to settle it.
-    pub(super) fn has_proof(&self, flow: FlowId) -> bool {
-        self.proof(flow).is_some()
-    }
-
-    pub(super) fn is_proved(&self, flow: FlowId, copy: FlowCopy) -> bool {
-        self.proof(flow)
-            .is_some_and(|it| Some(it) == term(flow, copy))
-    }
-
-    fn proof(&self, flow: FlowId) -> Option<Digest> {
-        let proofs = (self.proofs.as_ref()).filter(|_| self.content.is_unproven(flow))?;
+    /// The flow's term in the verdict, if that is stored or was read.
+    pub(super) fn proof(&self, flow: FlowId) -> Option<Digest> {
+        let proofs = self.proofs.as_ref()?;
         let stored = proofs.stored.get(&flow).filter(|_| proofs.are_sound);
         stored.or(proofs.read.get(&flow)).copied()
     }

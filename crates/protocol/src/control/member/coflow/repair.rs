@@ -11,7 +11,7 @@ use crate::control::message::{Message, Share, ToMember, ToSteward};
 use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
+use crate::{Digest, FlowId, FlowKey, HostId, MILLISECOND, Nanos};
 
 /// In a backlog most coflows are stalled, and asking makes every sender offer its flows afresh. So
 /// this does not shrink with the host timeout.
@@ -33,6 +33,67 @@ impl Member {
         net.forget(key);
         cx.output(Output::DiscardFlow(key));
         self.fetch_at = Some(cx.now());
+    }
+
+    /// A sender cannot vouch for these flows, and says what they are now.
+    pub fn on_terms(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        terms: Vec<(FlowId, Digest)>,
+    ) {
+        for (flow, term) in terms {
+            self.on_answer_for(cx, all, flow, Ok(term));
+        }
+        self.settle(cx, all, net);
+    }
+
+    /// The other end cannot send these flows again, or cannot take them. Before the verdict that fails
+    /// the coflow, and readers hear of it that way, unless the flow is saved.
+    pub fn on_lost(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flows: Vec<FlowId>,
+        cause: &Error,
+    ) {
+        // A silent sender may yet come back with its source.
+        let (host, is_silent) = (cx.host(), cause.code == Code::HostLost);
+        let code = if is_silent {
+            cause.code
+        } else {
+            Code::DataLost
+        };
+        for flow in flows {
+            if self.awaits_stand_in(flow) && is_silent {
+                let message = format!(
+                    "host {host} serves the flow before the verdict only once its stand-in has confirmed it, and {cause}"
+                );
+                let error = Error {
+                    message,
+                    ..cause.clone()
+                };
+                all.readers.refuse(cx, self.key_of(flow), &error);
+            } else if self.is_complete() && !self.incoming.contains_key(&flow) {
+                self.sources.decline(cx, (net, &mut all.tokens), flow);
+            } else if self.is_complete() {
+                let message = format!("host {host} lost its copy of the flow, and {cause}");
+                let mut error = Error::new(code, message);
+                error.host = cause.host;
+                if self.copy_of(flow).is_none() && !is_silent {
+                    self.give_up_on(cx, net, flow);
+                }
+                self.on_answer_for(cx, all, flow, Err(error));
+            }
+        }
+        self.settle(cx, all, net);
+    }
+
+    /// The saved flows that their senders should offer again, for the sake of readers.
+    fn wanted_claims(&self) -> impl Iterator<Item = FlowId> {
+        (self.unasked().chain(self.awaiting_stand_ins())).filter(|_| self.content.has_readers)
     }
 
     pub(super) fn fetch_missing(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
@@ -73,7 +134,9 @@ impl Member {
             .term()
             .filter(|_| self.failure().is_none() && !flows.is_empty())
         {
-            cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
+            let terms = self.ask_by_terms(&flows);
+            let fetch = ToSteward::Fetch(self.ticket, flows, terms);
+            cx.tell_steward(term.host, self.id, fetch);
             self.fetching = true;
             // Asking is also how a member that has all its flows hears of a verdict.
             let repeats = self.is_complete() || self.wanted_claims().next().is_some();
@@ -145,9 +208,14 @@ impl Member {
             cx.host()
         );
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
+        self.refuse_unheld(cx, all, &error);
+    }
+
+    /// Refuses the readers that wait for a sender. One whose copy is only being read again goes on waiting.
+    pub(super) fn refuse_unheld(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
         for flow in all.readers.flows(self.ticket) {
-            if self.copy_of(flow).is_none() || self.may_yet_be_proved(flow) {
-                all.readers.refuse(cx, self.key_of(flow), &error);
+            if self.copy_of(flow).is_none() || self.content.is_unproven(flow) {
+                all.readers.refuse(cx, self.key_of(flow), error);
             }
         }
     }

@@ -2,16 +2,16 @@
 //!
 //! The copy is first read again, since most errors pass. If that fails too it is set aside, and its
 //! replacement is stored beside it under the next number. It is deleted only once the replacement is
-//! saved and has been judged or [proved](super::rivals), and it counts again if it can be read before then.
+//! saved and has been judged, and it counts again if it can be read before then.
 
 use super::Member;
 use super::repair::refetch_interval;
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::Aside;
+use crate::control::member::content::{Aside, differs};
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::io::{FlowCopy, Output};
-use crate::request::{Code, Error};
+use crate::request::Error;
 use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, MILLISECOND, Nanos, Stamp};
 
@@ -41,8 +41,7 @@ impl Member {
             if let Some(before) = copies.next_if(|it| it.whole().is_some() && !it.key.is_spare()) {
                 let copy = before.whole().expect("it was just seen");
                 let unproven = matches!(copy.meta.stamp, Stamp::Doubted(_));
-                let mut aside = Aside::new(copy, unproven, Some(latest.key.copy()));
-                aside.readable = unproven;
+                let aside = Aside::new(copy, unproven, Some(latest.key.copy()));
                 self.content.doubts().aside.insert(flow, aside);
             }
             for other in copies {
@@ -73,6 +72,11 @@ impl Member {
         if self.content.doubts().rereading.insert(key) {
             cx.output(Output::Reread(key));
         }
+    }
+
+    pub(super) fn is_being_read(&self, flow: FlowId, copy: FlowCopy) -> bool {
+        let key = self.key_of(flow).with_copy(copy.number);
+        (self.content.doubts.as_ref()).is_some_and(|it| it.rereading.contains(&key))
     }
 
     pub fn on_reread(
@@ -117,23 +121,8 @@ impl Member {
                 if self.try_next(cx, flow, &refusal) {
                     return;
                 } else if let Some(error) = refusal {
-                    if aside.unproven && error.code == Code::DataLost {
-                        self.content.doubts().disproved_at.get_or_insert(cx.now());
-                    }
-                    self.refuse_readers(cx, all, flow, &error);
+                    all.readers.refuse(cx, self.key_of(flow), &error);
                 } else {
-                    if aside.resting && all.readers.any_of(self.ticket) {
-                        let resting = false;
-                        (self.content.doubts().aside).insert(
-                            flow,
-                            Aside {
-                                resting,
-                                turn: 0,
-                                ..aside
-                            },
-                        );
-                        self.fetch_at.get_or_insert(Nanos::MAX);
-                    }
                     self.hurry(cx);
                 }
             }
@@ -146,20 +135,17 @@ impl Member {
     /// In a failed coflow nothing more arrives, so a flow's readers are refused once no copy of it
     /// counts or is being read.
     pub(super) fn refuse_if_failed(&self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
-        let key = self.key_of(flow);
-        let is_being_read = |aside: Aside| {
-            let key = key.with_copy(aside.copy.number);
-            (self.content.doubts.as_ref()).is_some_and(|it| it.rereading.contains(&key))
-        };
+        let is_being_read = |aside: Aside| self.is_being_read(flow, aside.copy);
         if let Some(error) = self.failure()
             && self.copy_of(flow).is_none()
             && !self.content.aside(flow).is_some_and(is_being_read)
         {
-            all.readers.refuse(cx, key, error);
+            all.readers.refuse(cx, self.key_of(flow), error);
         }
     }
 
-    /// In a failed coflow, goes on to the copies that a flow has left, if it has none that counts.
+    /// After a failure, goes on to the copies that a flow has left, if it has none that counts. After
+    /// any verdict, no stand-in's bytes will come for one that they were to supersede.
     pub(super) fn try_spares(
         &mut self,
         cx: &mut Context,
@@ -167,11 +153,15 @@ impl Member {
         net: &mut Port,
         flow: FlowId,
     ) {
-        if self.failure().is_none() || self.incoming.get(&flow) != Some(&None) {
+        if self.incoming.get(&flow) != Some(&None) {
             return;
         }
         match self.content.aside(flow) {
-            Some(aside) if aside.readable => self.put_back(cx, all, net, flow, aside),
+            Some(aside) if aside.superseded && self.is_decided() => {
+                let unproven = self.is_complete();
+                self.put_back(cx, all, net, flow, Aside { unproven, ..aside })
+            }
+            _ if self.failure().is_none() => return,
             Some(_) => _ = self.retry_aside(cx, flow),
             None => self.call_up(cx, flow),
         }
@@ -185,7 +175,7 @@ impl Member {
         all: &mut Resources,
         net: &mut Port,
         flow: FlowId,
-        readable: bool,
+        superseded: bool,
     ) {
         if self.content.aside(flow).is_some() {
             // It is a replacement that has yet to be judged.
@@ -194,8 +184,14 @@ impl Member {
             let next = Some(self.redirect(cx, net, flow, copy));
             let doubts = self.content.doubts();
             let aside = Aside::new(copy, doubts.forget(flow), next);
-            doubts.aside.insert(flow, Aside { readable, ..aside });
-            if !readable {
+            doubts.aside.insert(
+                flow,
+                Aside {
+                    superseded,
+                    ..aside
+                },
+            );
+            if !superseded {
                 doubts
                     .retry
                     .get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
@@ -240,7 +236,7 @@ impl Member {
 
     /// Tries again to read a flow's copy that was set aside. Returns whether there is one to try.
     pub(super) fn retry_aside(&mut self, cx: &mut Context, flow: FlowId) -> bool {
-        let Some(aside) = self.content.aside(flow).filter(|aside| !aside.readable) else {
+        let Some(aside) = self.content.aside(flow).filter(|it| !it.superseded) else {
             return false;
         };
         self.reread(cx, flow, aside.copy);
@@ -259,10 +255,7 @@ impl Member {
         if let Some((_, pause)) = due.filter(|_| awaited) {
             let pause = refetch_interval(cx).min(2 * pause);
             doubts.retry = Some((cx.now() + pause, pause));
-            // An unproven flow needs all the others.
-            let needed = |aside: &Aside| !aside.resting || !doubts.unproven.is_empty();
-            let wanted = doubts.aside.iter().filter(|(_, aside)| needed(aside));
-            for flow in wanted.map(|(&flow, _)| flow).collect::<Vec<_>>() {
+            for flow in Vec::from_iter(doubts.aside.keys().copied()) {
                 self.retry_aside(cx, flow);
             }
         }
@@ -271,39 +264,30 @@ impl Member {
     /// Deletes the copy that `new` was fetched to replace, if any, unless that could be the right
     /// one of the two. Returns false if `new` is the wrong one.
     pub(super) fn take_place(&mut self, cx: &mut Context, flow: FlowId, new: FlowCopy) -> bool {
-        let Some(Aside {
-            copy: old,
-            unproven,
-            superseded,
-            ..
-        }) = self.content.aside(flow)
-        else {
+        let Some(aside) = self.content.aside(flow) else {
             return true;
         };
-        let crc = |copy: FlowCopy| copy.sums.map(|sums| sums.crc32c);
-        let differs = old.meta.length != new.meta.length
-            || (old.sums.is_some() && crc(old) != crc(new))
-            || (old.digest().is_some() && old.digest() != new.digest());
-        let proven = new.meta.stamp.is_vouched_for();
-        let stands_in =
-            superseded || (!new.meta.stamp.is_first() && self.may_supersede(flow, old, new.sender));
-        if differs && !unproven && !proven && (self.is_complete() || !stands_in) {
+        let (old, differs) = (aside.copy, differs(aside.copy, new));
+        let stands_in = aside.superseded
+            || (!new.meta.stamp.is_first() && self.may_supersede(flow, old, new.sender));
+        let may_differ = match self.is_complete() {
+            true => {
+                aside.unproven || new.meta.stamp.is_vouched_for() || self.content.is_unproven(flow)
+            }
+            false => stands_in,
+        };
+        if differs && !may_differ {
             return false;
         }
-        let same = !differs && old.digest().is_some();
-        let original = new.original || (same && old.original);
+        let is_same = !differs && old.digest().is_some();
+        let original = new.original || (is_same && old.original);
         self.count(flow, Some(FlowCopy { original, ..new }));
-        let doubts = self.content.doubts();
-        if proven || (same && !unproven) {
-            doubts.unproven.remove(&flow);
-        } else if unproven || doubts.unproven.contains(&flow) {
-            doubts.unproven.insert(flow);
-            if !same {
-                return true;
-            }
+        self.content.doubts().aside.remove(&flow);
+        if self.content.is_unproven(flow) {
+            self.shelve(flow, aside);
+        } else {
+            cx.output(Output::DiscardFlow(self.key_of(flow).with_copy(old.number)));
         }
-        doubts.aside.remove(&flow);
-        cx.output(Output::DiscardFlow(self.key_of(flow).with_copy(old.number)));
         true
     }
 
@@ -324,19 +308,6 @@ impl Member {
             self.fetch_at = Some(cx.now());
         } else if !self.is_decided() {
             self.blame(source_changed(flow, sender));
-        } else if let Some(aside) = self.content.aside(flow) {
-            let error = self.disproved(cx);
-            if aside.readable {
-                self.refuse_readers(cx, all, flow, &error);
-            } else {
-                self.try_once_more(cx, flow, aside.copy, error);
-            }
-            let resting = true;
-            (self.content.doubts().retry).get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
-            (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
-            if aside.readable {
-                self.put_back(cx, all, net, flow, aside);
-            }
         } else {
             // The sender checks again only if it has had the acknowledgement by then.
             self.fetch_at = Some(cx.now() + FIRST_RETRY);
@@ -376,83 +347,5 @@ impl Member {
         let key = self.key_of(flow).with_copy(copy.number);
         self.content.doubts().refusals.insert(key, error);
         self.reread(cx, flow, copy);
-    }
-
-    pub(super) fn refuse_readers(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        flow: FlowId,
-        why: &Error,
-    ) {
-        all.readers.refuse(cx, self.key_of(flow), why);
-        // Without this flow, none can be proved.
-        self.refuse_unproven(cx, all, why);
-    }
-
-    /// The other end cannot send a flow again, or cannot take it. Before the verdict that fails the
-    /// coflow, and readers hear of it that way, unless the flow is saved.
-    pub fn on_lost(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Port,
-        flow: FlowId,
-        cause: &Error,
-    ) {
-        if self.awaits_stand_in(flow) && cause.code == Code::HostLost {
-            let message = format!(
-                "host {} serves the flow before the verdict only once its stand-in has confirmed it, and {cause}",
-                cx.host()
-            );
-            let error = Error {
-                message,
-                ..cause.clone()
-            };
-            return all.readers.refuse(cx, self.key_of(flow), &error);
-        } else if !self.is_complete() {
-            return;
-        } else if !self.incoming.contains_key(&flow) {
-            return self.sources.decline(cx, (net, &mut all.tokens), flow);
-        }
-        let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
-        // A silent sender may yet come back with its source.
-        let code = match cause.code {
-            Code::HostLost => Code::HostLost,
-            _ => Code::DataLost,
-        };
-        if code == Code::DataLost {
-            self.room.terms.edit(|all| all.insert(flow, None));
-        }
-        let mut error = Error::new(code, message);
-        error.host = cause.host;
-        self.cannot_fetch(cx, all, net, flow, error);
-    }
-
-    pub(super) fn cannot_fetch(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Port,
-        flow: FlowId,
-        error: Error,
-    ) {
-        if self.copy_of(flow).is_none() && error.code != Code::HostLost {
-            self.give_up_on(cx, net, flow);
-        }
-        match self.content.aside(flow) {
-            _ if self.copy_of(flow).is_some() => self.on_rebuff(cx, all, flow, Some(error)),
-            Some(aside) if aside.readable => {
-                // The others may yet prove the copy that it has.
-                if error.code != Code::DataLost {
-                    all.readers.refuse(cx, self.key_of(flow), &error);
-                }
-                self.put_back(cx, all, net, flow, aside);
-                self.on_rebuff(cx, all, flow, Some(error));
-            }
-            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
-            None => self.refuse_readers(cx, all, flow, &error),
-        }
-        self.settle(cx, all, net);
     }
 }

@@ -7,7 +7,6 @@
 //! `journal/room.md` has the measurements behind its numbers.
 
 use super::Member;
-use super::outgrown::Prospect;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{Key, StoredCharge};
 use crate::control::footprint::Weights;
@@ -16,7 +15,6 @@ use crate::control::member::resources::Resources;
 use crate::control::member::room::{MOST_IN_FLIGHT, Reservation, SHORTFALL_GRACE};
 use crate::control::message::Share;
 use crate::control::shares::Part;
-use crate::control::sums::ContentSum;
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{FlowId, MILLISECOND, Nanos, SECOND};
@@ -82,16 +80,6 @@ impl Member {
         for offered in net.take_offered(self.ticket) {
             let known = self.incoming.contains_key(&offered.flow);
             self.room.reserves.note(offered, known);
-            let was_gone = self.room.terms.get(&offered.flow) == Some(&None);
-            if (!offered.doubted || was_gone) && offered.bytes > 0 {
-                self.room.terms.edit(|all| all.remove(&offered.flow));
-            }
-            self.room
-                .doubted
-                .edit(|all| match offered.doubted && known {
-                    true => all.insert(offered.flow, offered.bytes.unsigned_abs()),
-                    false => all.remove(&offered.flow),
-                });
             if self.is_complete() {
                 (self.room.waiting).edit(|all| match u64::try_from(offered.bytes) {
                     Ok(length) => all.insert(offered.flow, length),
@@ -166,10 +154,7 @@ impl Member {
         let unwritable = all.ledger.writable() == 0 && offered > charge.written;
         if doomed || !(wants_more || unwritable) {
             self.room.retry_at = None;
-            self.room.doubted.clear();
             self.room.waiting.clear();
-        } else if self.fit_doubted(cx, all, 0).is_err() {
-            self.room.retry_at = Some(cx.now() + MILLISECOND);
         } else if let Err(error) = self.find_room(cx, all, uncovered) {
             // Flows that the transport has yet to drop still count as offered.
             let some_fit = self.keep_those_that_fit(cx, all, net);
@@ -188,58 +173,6 @@ impl Member {
             false => self.room.charge.bytes(),
         };
         net.allow(self.ticket, allowance);
-    }
-
-    /// After the verdict a source may have grown to any size, so bytes that their sender doubts
-    /// must fit like new ones. Says whether they do, with so many `fewer`.
-    fn fit_doubted(&self, cx: &Context, all: &Resources, fewer: u64) -> Result<(), Error> {
-        let room = &self.room;
-        let wanted = (room.uncovered(room.reserves.sums())).saturating_sub(room.charge.allowed);
-        if !self.is_complete() || room.doubted.is_empty() || wanted <= fewer {
-            return Ok(());
-        }
-        let tenant = Some(&*self.tenant);
-        (all.ledger).check_size(cx, tenant, room.offered.saturating_sub(fewer))?;
-        // Without digests in the verdict, even an unchanged source is doubted.
-        let provable = matches!(self.content.recorded, Some(ContentSum::Digests(_)));
-        (all.ledger).check_room(cx, tenant.filter(|_| provable), (wanted - fewer, 0), None)
-    }
-
-    /// Gives up on the largest doubted flows until the rest fit.
-    fn turn_away_doubted(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        let mut doubted = self.room.doubted.take();
-        doubted.retain(|&flow, _| self.incoming.get(&flow) == Some(&None));
-        let mut by_length = Vec::from_iter(doubted.iter().map(|(&flow, &length)| (length, flow)));
-        by_length.sort_unstable();
-        self.room.doubted.edit(|all| *all = doubted);
-        let (mut fewer, mut refused, mut joint) = (0u64, Vec::new(), None);
-        while let Err(cause) = self.fit_doubted(cx, all, fewer)
-            && let Some((length, flow)) = by_length.pop()
-        {
-            fewer = fewer.saturating_add(length);
-            // While room may yet come, the bytes themselves are the better judge.
-            let prospect = match cause.retry_after_ms {
-                Some(_) => Prospect::Open,
-                None => (self.own_prospect(flow))
-                    .unwrap_or_else(|| *joint.get_or_insert_with(|| self.joint_prospect())),
-            };
-            refused.push((flow, prospect, cause));
-        }
-        if joint == Some(Prospect::Open) {
-            self.take_missing_digests(cx);
-        }
-        for (flow, prospect, cause) in refused {
-            let error = match prospect {
-                Prospect::Lost => self.disproved(cx),
-                // Its readers wait, and it is asked for again when that sender has answered.
-                Prospect::Pending if !self.content.aside(flow).is_some_and(|it| it.readable) => {
-                    self.give_up_on(cx, net, flow);
-                    continue;
-                }
-                _ => no_room_to_repair(cx, &cause),
-            };
-            self.cannot_fetch(cx, all, net, flow, error);
-        }
     }
 
     /// The transport gives credit to all of a coflow's waiting flows or to none. So after the verdict, if only
@@ -292,7 +225,6 @@ impl Member {
         }
         self.set_charge(all, charge);
         self.room.overran |= more > 0;
-        self.room.doubted.clear();
         self.room.waiting.clear();
         self.room.in_doubt |= more > 0 && !all.unowned.is_empty();
         self.room.retry_at = None;
@@ -315,7 +247,7 @@ impl Member {
             self.room.retry_at.get_or_insert(cx.now() + RETRY);
         } else if self.is_complete() {
             // The verdict stands, so the flows go on waiting, and their readers are told why.
-            (all.readers).refuse_all(cx, self.ticket, &no_room_to_repair(cx, &error));
+            self.refuse_unheld(cx, all, &no_room_to_repair(cx, &error));
             self.room.retry_at = Some(cx.now() + SECOND);
         } else {
             self.fail(error);
@@ -327,7 +259,6 @@ impl Member {
     /// share that may not be refused, or after another program has taken the space.
     pub fn check_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         self.recharge(cx, all, net);
-        self.turn_away_doubted(cx, all, net);
         let (needed, free) = (self.room.charge.reserved(), all.ledger.writable());
         let hopeless = free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT);
         let grace = || cx.now() + SHORTFALL_GRACE;

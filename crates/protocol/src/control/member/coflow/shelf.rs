@@ -2,23 +2,18 @@
 //!
 //! A disk that returns can bring any number, and any of them may be the verdict's. So they wait on a
 //! *shelf* until one is proved. They take turns at being the one [set aside](super::replace) while
-//! the flow has no copy that can be read, and are [rivals](super::rivals) if its copy fails the verdict.
+//! the flow has no copy that can be read, and go once they are known to be another version.
 
-use std::collections::BTreeMap;
 use std::mem::take;
 
 use super::Member;
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::Aside;
+use crate::control::member::content::{Aside, differs};
 use crate::control::member::resources::Resources;
 use crate::io::{FlowCopy, Output, StoredFlow};
 use crate::request::Error;
 use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, Stamp};
-
-pub fn each(shelf: &BTreeMap<FlowId, Vec<Aside>>) -> impl Iterator<Item = (FlowId, Aside)> {
-    (shelf.iter()).flat_map(|(&flow, copies)| copies.iter().map(move |&copy| (flow, copy)))
-}
 
 impl Member {
     pub(super) fn shelve(&mut self, flow: FlowId, copy: Aside) {
@@ -43,12 +38,9 @@ impl Member {
             return;
         };
         self.shelve(flow, Aside::new(copy, false, None));
-        // Readers wait for it, whatever the copies before it were found to be.
-        let doubts = self.content.doubts();
-        (doubts.disproved_at, doubts.consulted) = (None, false);
+        self.read_shelf_again();
         match self.content.aside(flow) {
             _ if self.incoming.get(&flow) != Some(&None) => {}
-            Some(aside) if aside.readable => self.put_back(cx, all, net, flow, aside),
             Some(_) => _ = self.retry_aside(cx, flow),
             None => self.call_up(cx, flow),
         }
@@ -105,13 +97,12 @@ impl Member {
             return;
         };
         let (Aside { copy, unproven, .. }, old) = (shelf.remove(at), self.content.aside(flow));
-        let may_differ = self.content.may_differ() || self.is_inherited(flow);
-        let unproven = unproven
-            || matches!(copy.meta.stamp, Stamp::Doubted(_))
-            || (self.is_complete() && may_differ && !copy.meta.stamp.is_vouched_for());
+        let is_doubted = matches!(copy.meta.stamp, Stamp::Doubted(_));
+        let unproven =
+            unproven || is_doubted || (self.is_complete() && self.is_suspect(flow, copy));
         let mut aside = Aside::new(copy, unproven, None);
         if let Some(old) = old {
-            (aside.next, aside.resting) = (old.next, old.resting);
+            aside.next = old.next;
             shelf.push(old);
         }
         let doubts = self.content.doubts();
@@ -145,8 +136,6 @@ impl Member {
         if usize::from(turn) >= shelf.len() {
             return false;
         }
-        // As a rival it would be chosen by its digest, and fail again.
-        (failed.copy.sums.iter_mut()).for_each(|sums| sums.digest = None);
         let next = shelf[0].copy;
         self.bring_forward(flow, next.number);
         (self.content.doubts().aside.entry(flow)).and_modify(|aside| aside.turn = turn + 1);
@@ -157,14 +146,23 @@ impl Member {
         true
     }
 
-    /// Reads the copies on the shelf that have no digest, once for each doubt. Returns whether any has none.
-    pub(super) fn consult_shelf(&mut self, cx: &mut Context) -> bool {
-        let doubts = self.content.doubts();
-        let unread = each(&doubts.shelf).filter(|(_, it)| it.copy.digest().is_none());
-        let unread = Vec::from_iter(unread.filter(|_| !doubts.consulted));
-        doubts.consulted |= !unread.is_empty();
-        (unread.iter()).for_each(|&(flow, it)| self.reread(cx, flow, it.copy));
-        !unread.is_empty()
+    /// This copy is proved, so those on the shelf that differ from it can go. The others stay, as it may
+    /// turn out to be unreadable.
+    pub(super) fn discard_other_versions(
+        &mut self,
+        cx: &mut Context,
+        flow: FlowId,
+        right: FlowCopy,
+    ) {
+        let shelf = self.content.doubts().shelf.remove(&flow);
+        for other in shelf.into_iter().flatten() {
+            if differs(other.copy, right) {
+                let key = self.key_of(flow).with_copy(other.copy.number);
+                cx.output(Output::DiscardFlow(key));
+            } else {
+                self.shelve(flow, other);
+            }
+        }
     }
 
     pub(super) fn note_reading(&mut self, key: FlowKey, sums: Option<Checksums>) {

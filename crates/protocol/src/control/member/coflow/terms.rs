@@ -1,0 +1,316 @@
+//! After the verdict, finds out what a flow must be before its bytes are fetched or served.
+//!
+//! A sender offers a flow only if it knows it to be the verdict's: its source makes the recorded sum, or
+//! the flow has the term that this host asked for. Otherwise it answers with the flow's present term. This
+//! host knows a flow's term from a copy that it trusts, from its [proofs](super::proofs), or by finding
+//! which of its copies and those answers make its own sum.
+
+use std::collections::BTreeMap;
+
+use super::Member;
+use crate::control::context::Context;
+use crate::control::member::choice::choice_that_makes;
+use crate::control::member::content::{Aside, term};
+use crate::control::member::resources::Resources;
+use crate::control::sums::ContentSum;
+use crate::io::FlowCopy;
+use crate::request::{Code, Error};
+use crate::{Digest, FlowId, MICROSECOND, Nanos};
+
+/// A review looks at every flow, so the next waits this long for each.
+const PAUSE_PER_FLOW: Nanos = 4 * MICROSECOND;
+
+/// Why a sender has not offered a flow: the term that it has now, or why it has none.
+pub type Answer = Result<Digest, Error>;
+
+/// Exists while a complete coflow has flows here that are lost or unproven.
+#[derive(Default)]
+pub struct Terms {
+    /// The verdict's terms that a sender has vouched for, or that this host's sum has shown.
+    known: BTreeMap<FlowId, Digest>,
+    /// The answer to the last request for each flow, and when it came.
+    answers: BTreeMap<FlowId, (Answer, Nanos)>,
+    /// The copies on the shelf have been read for their digests.
+    has_read_shelf: bool,
+    /// No review starts before then, and whether one is owed.
+    review_at: Nanos,
+    is_review_due: bool,
+}
+
+/// What this host's own sum says of the flows whose terms are unknown.
+enum Finding {
+    Shows(Vec<(FlowId, Digest)>),
+    /// A sender has yet to answer, or a copy to be read.
+    Awaits,
+    Fails(Error),
+}
+
+impl Member {
+    /// What the flow must add to the verdict's sums, if that is known.
+    pub(super) fn right_term(&self, flow: FlowId) -> Option<Digest> {
+        let known = self.terms.as_ref().and_then(|it| it.known.get(&flow));
+        let saved = (self.copy_of(flow)).filter(|_| !self.content.is_unproven(flow));
+        let aside = self.content.aside(flow).filter(|it| !it.unproven);
+        let shelf = self.shelf_of(flow).iter();
+        let shelf = shelf.filter(|it| !it.unproven && !self.is_suspect(flow, it.copy));
+        let others = aside.iter().chain(shelf).map(|it| it.copy);
+        let mut trusted = saved.into_iter().chain(others).filter(FlowCopy::fits_stamp);
+        (known.copied().or_else(|| self.proof(flow))).or_else(|| term(flow, trusted.next()?))
+    }
+
+    fn other_copies(&self, flow: FlowId) -> impl Iterator<Item = Aside> {
+        (self.content.aside(flow).into_iter()).chain(self.shelf_of(flow).iter().copied())
+    }
+
+    pub(super) fn answer(&self, flow: FlowId) -> Option<&Answer> {
+        Some(&self.terms.as_ref()?.answers.get(&flow)?.0)
+    }
+
+    /// Whether some flow's term must come from this host's sum, which takes all the others.
+    pub(super) fn needs_own_sum(&self) -> bool {
+        let has_answers = self.terms.as_ref().is_some_and(|it| !it.answers.is_empty());
+        has_answers || (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty())
+    }
+
+    /// A sender has vouched for this term of a flow that is saved. [`Member::settle`] must follow.
+    pub(super) fn on_vouched(&mut self, flow: FlowId, term: Digest) {
+        if self.content.is_unproven(flow) {
+            self.terms.get_or_insert_default().known.insert(flow, term);
+            self.content.doubts().due.push(flow);
+        }
+    }
+
+    /// [`Member::settle`] must follow.
+    pub(super) fn on_answer_for(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        flow: FlowId,
+        answer: Answer,
+    ) {
+        let is_open = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
+        if self.is_complete() && is_open {
+            let terms = self.terms.get_or_insert_default();
+            terms.answers.insert(flow, (answer, cx.now()));
+            self.refuse_if_hopeless(cx, all, flow, None);
+        }
+    }
+
+    /// These flows are about to be asked for. Returns the terms to ask for them by.
+    pub(super) fn ask_by_terms(&mut self, flows: &[FlowId]) -> Vec<(FlowId, Digest)> {
+        if let Some(terms) = &mut self.terms {
+            for flow in flows {
+                terms.answers.remove(flow);
+            }
+        }
+        let flows = flows.iter().filter(|_| self.is_complete());
+        Vec::from_iter(flows.filter_map(|&flow| Some((flow, self.right_term(flow)?))))
+    }
+
+    /// The unproven flows whose senders should be asked, for the sake of readers.
+    pub(super) fn unasked(&self) -> impl Iterator<Item = FlowId> {
+        let doubts = self.content.doubts.iter().filter(|_| self.is_complete());
+        let unproven = doubts.flat_map(|doubts| doubts.unproven.iter().copied());
+        // A silent sender may return, and to ask it costs nothing.
+        let is_silent = |it: &Answer| it.as_ref().is_err_and(|it| it.code == Code::HostLost);
+        unproven.filter(move |&flow| self.answer(flow).is_none_or(is_silent))
+    }
+
+    /// A reader is about to wait for this flow. Sources may have been put right, so their senders are
+    /// asked again. Other flows' answers stay while another reader may be counting on them.
+    pub(super) fn renew_answers(&mut self, cx: &mut Context, all: &Resources, flow: FlowId) {
+        let is_first = !all.readers.any_of(self.ticket);
+        let is_old = |(answer, at): &(Answer, Nanos)| {
+            answer.is_err() || at + cx.link().patience() / 2 <= cx.now()
+        };
+        let is_joint = self.right_term(flow).is_none();
+        let terms = self.terms.get_or_insert_default();
+        if !(is_first && is_joint) {
+            if terms.answers.get(&flow).is_some_and(is_old) {
+                terms.answers.remove(&flow);
+            }
+            return;
+        }
+        terms.answers.retain(|_, it| !is_old(it));
+        terms.has_read_shelf = false;
+        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
+        for other in Vec::from_iter(aside.copied()) {
+            self.retry_aside(cx, other);
+        }
+    }
+
+    /// A copy has come onto the shelf.
+    pub(super) fn read_shelf_again(&mut self) {
+        if let Some(terms) = &mut self.terms {
+            terms.has_read_shelf = false;
+        }
+    }
+
+    pub(super) fn review_deadline(&self) -> Option<Nanos> {
+        let terms = self.terms.as_ref()?;
+        terms.is_review_due.then_some(terms.review_at)
+    }
+
+    /// Works out the terms that can be, and refuses the readers of flows that cannot be had.
+    pub(super) fn review(&mut self, cx: &mut Context, all: &mut Resources) {
+        if !self.needs_own_sum() {
+            match self
+                .terms
+                .as_mut()
+                .filter(|_| self.saved as usize != self.incoming.len())
+            {
+                Some(terms) => terms.is_review_due = false,
+                None => self.terms = None,
+            }
+            return;
+        }
+        let terms = self.terms.get_or_insert_default();
+        terms.is_review_due = cx.now() < terms.review_at;
+        if terms.is_review_due {
+            return;
+        }
+        terms.review_at = cx.now() + PAUSE_PER_FLOW * self.incoming.len() as Nanos;
+        let failure = match self.consult_own_sum(cx) {
+            Finding::Shows(shown) => {
+                self.terms.get_or_insert_default().known.extend(shown);
+                None
+            }
+            Finding::Awaits => None,
+            Finding::Fails(error) => Some(error),
+        };
+        let unproven = self.content.doubts.iter().flat_map(|it| &it.unproven);
+        let can_be_judged = |&flow: &FlowId| {
+            let is_being_read = |copy| self.is_being_read(flow, copy);
+            !self.copy_of(flow).is_none_or(is_being_read) && self.right_term(flow).is_some()
+        };
+        let due = Vec::from_iter(unproven.copied().filter(can_be_judged));
+        let terms = self.terms.get_or_insert_default();
+        terms.is_review_due = !due.is_empty();
+        self.content.doubts().due.extend(due);
+        let mut answers = self.terms.iter().flat_map(|it| &it.answers);
+        if answers.any(|(&flow, it)| self.copy_of(flow).is_none() && self.is_right(flow, &it.0)) {
+            self.fetch_at = Some(cx.now());
+        }
+        for flow in all.readers.flows(self.ticket) {
+            self.refuse_if_hopeless(cx, all, flow, failure.as_ref());
+        }
+    }
+
+    pub(super) fn is_right(&self, flow: FlowId, answer: &Answer) -> bool {
+        (answer.as_ref()).is_ok_and(|&told| self.right_term(flow) == Some(told))
+    }
+
+    fn consult_own_sum(&mut self, cx: &mut Context) -> Finding {
+        let Some(ContentSum::Digests(recorded)) = self.content.recorded else {
+            return Finding::Fails(self.disproved(cx));
+        };
+        let (mut rest, mut open) = (recorded, Vec::new());
+        for (&flow, _) in self.incoming.iter() {
+            match self.right_term(flow) {
+                Some(term) => rest = rest.minus(term),
+                None => open.push((flow, self.possible_terms(flow))),
+            }
+        }
+        open.sort_unstable_by_key(|it| it.0);
+        if let Some(shown) = choice_that_makes(rest, &open) {
+            return Finding::Shows(shown);
+        }
+        let unread = Vec::from_iter(open.iter().flat_map(|it| self.unread_copies(it.0)));
+        let has_nothing = |(flow, terms): &&(FlowId, Vec<Digest>)| {
+            terms.is_empty() && self.unread_copies(*flow).next().is_none()
+        };
+        let lacking = Vec::from_iter(open.iter().filter(has_nothing).map(|it| it.0));
+        // While some flow has nothing to show, no reading of the others could make the sum.
+        if lacking.is_empty() {
+            self.terms.get_or_insert_default().has_read_shelf = true;
+            for (flow, copy) in unread {
+                self.reread(cx, flow, copy);
+            }
+        }
+        let error_of = |flow| self.answer(flow)?.as_ref().err();
+        if (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty()) {
+            Finding::Awaits
+        } else if let Some(error) = lacking.into_iter().find_map(error_of) {
+            Finding::Fails(error.clone())
+        } else if open.iter().any(|it| self.answer(it.0).is_none()) {
+            Finding::Awaits
+        } else {
+            let mut errors = open.iter().filter_map(|it| error_of(it.0));
+            let silence = errors.find(|it| it.code == Code::HostLost);
+            Finding::Fails(silence.cloned().unwrap_or_else(|| self.disproved(cx)))
+        }
+    }
+
+    /// Those of the flow's copies, and then the one that its sender has now.
+    fn possible_terms(&self, flow: FlowId) -> Vec<Digest> {
+        let others = self.other_copies(flow).map(|it| it.copy);
+        let copies = self.copy_of(flow).into_iter().chain(others);
+        let told = self.answer(flow).and_then(|it| it.as_ref().ok()).copied();
+        let mut terms = Vec::new();
+        for term in copies.filter_map(|copy| term(flow, copy)).chain(told) {
+            if !terms.contains(&term) {
+                terms.push(term);
+            }
+        }
+        terms
+    }
+
+    /// The flow's copies that have no digest, and have not failed a reading for one.
+    fn unread_copies(&self, flow: FlowId) -> impl Iterator<Item = (FlowId, FlowCopy)> {
+        let reads_shelf = self.terms.as_ref().is_some_and(|it| !it.has_read_shelf);
+        let shelf = self.shelf_of(flow).iter().filter(move |_| reads_shelf);
+        let copies = self
+            .copy_of(flow)
+            .into_iter()
+            .chain(shelf.map(|it| it.copy));
+        (copies.filter(|it| it.digest().is_none())).map(move |copy| (flow, copy))
+    }
+
+    /// A flow's readers are refused only once its own sender has answered, and its copies have had
+    /// a last reading. `failure` is why this host's sum shows nothing.
+    fn refuse_if_hopeless(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        flow: FlowId,
+        failure: Option<&Error>,
+    ) {
+        let key = self.key_of(flow);
+        let Some(answer) = self.answer(flow).filter(|_| all.readers.wait_for(key)) else {
+            return;
+        };
+        let (is_saved, is_known) = (
+            self.copy_of(flow).is_some(),
+            self.right_term(flow).is_some(),
+        );
+        let error = match (answer, failure) {
+            _ if is_saved && (is_known || !self.content.is_unproven(flow)) => return,
+            (Err(error), _) if !is_saved => error.clone(),
+            _ if self.is_right(flow, answer) => return,
+            _ if is_known => self.disproved(cx),
+            (Err(error), Some(_)) if error.code == Code::HostLost => error.clone(),
+            (_, Some(error)) => error.clone(),
+            (_, None) => return,
+        };
+        match self.content.aside(flow).filter(|_| !is_saved) {
+            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
+            None => all.readers.refuse(cx, key, &error),
+        }
+    }
+
+    pub(super) fn disproved(&self, cx: &Context) -> Error {
+        let cause = match self.content.recorded {
+            Some(ContentSum::Digests(_)) => "a source that it needs has changed",
+            _ => "the version that completed the coflow recorded no digest to prove another by",
+        };
+        let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
+        Error::new(Code::DataLost, message).at(cx.host())
+    }
+
+    /// The flow has a copy that is served, so its sender's answer is of no more use.
+    pub(super) fn forget_answer(&mut self, flow: FlowId) {
+        if let Some(terms) = &mut self.terms {
+            terms.answers.remove(&flow);
+        }
+    }
+}
