@@ -56,3 +56,6 @@ A copy casts no promise, except on IDs that were issued since its start. Its ans
 `tests/store/histories.rs` takes four directories through copies, whole and partial moves, backups of a running store, restores, lost journals, starts on any subset, and crashes within a start.
 Its judge looks for the bytes of each synced flow and record in the files, and so shares no reasoning with the plan.
 `upgrades.rs` cuts the upgrade of directories that 0.4.0's store wrote after every step, with a kill and with three power cuts.
+
+Its first long run failed at four seeds, the first of them 163. Two stores that had begun apart were refused if both knew a segment of one number, which was meant for stores of 0.3.0. But a store also knows a segment
+that was moved to it without its journal. The header now records which origins numbered their segments from 0, and only those can clash. Then 3,000 seeds passed.

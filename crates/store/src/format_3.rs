@@ -49,13 +49,10 @@ impl Version {
     /// The journal's `digest` names its start, so only the same bytes pass for the same state.
     pub fn state(self, digest: StartId) -> State {
         let (start, count) = (digest, self.count);
-        let owner = Owner {
-            origins: Some(self.lineage)
-                .into_iter()
-                .filter(|&it| it != 0)
-                .collect(),
-            ..Owner::default()
-        };
+        let mut owner = Owner::default();
+        if self.lineage != 0 {
+            owner.add_origin(self.lineage, self.first_segment);
+        }
         State {
             version: history::Version { start, count },
             header: Header {

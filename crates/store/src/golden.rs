@@ -86,6 +86,7 @@ fn changes_keep_their_bytes() {
             host: Some(34),
             keys: ["k".into()].into(),
             origins: [35].into(),
+            origins_at_0: [35].into(),
         },
         depth: 36,
         ancestors: vec![Version { start, count }],
@@ -102,7 +103,7 @@ fn changes_keep_their_bytes() {
         ),
         (
             Change::Header(Cow::Owned(header)),
-            "0a012201016b012324012000000000000000210000000000000025012601272001282001",
+            "0a012201016b0123012324012000000000000000210000000000000025012601272001282001",
         ),
         (record, "00016b010176"),
         (discard(Target::Coflow(ticket)), "010001020308"),

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tagflow_protocol::HostId;
 
+use crate::index::SegmentId;
 use crate::{Error, Options, mounts};
 
 /// Starts the name of an empty file that stands for a key, in a state directory or a directory of format 3.
@@ -22,17 +23,26 @@ pub struct Owner {
     /// A random number for each new store that it descends from. 0.3.0 recorded no keys, so only this
     /// tells its stores apart. A store that began with a disk missing draws none.
     pub origins: BTreeSet<u64>,
+    /// Those of them that numbered their segments from 0, as 0.3.0 did.
+    pub origins_at_0: BTreeSet<u64>,
 }
 
 impl Owner {
     pub fn most_bytes(&self) -> u64 {
         let keys: usize = self.keys.iter().map(|key| 2 + key.len()).sum();
-        (keys + 10 * self.origins.len()) as u64
+        (keys + 20 * self.origins.len()) as u64
     }
 
-    /// Whether the two began as different stores.
-    pub fn began_apart(&self, other: &Self) -> bool {
-        differ(&self.origins, &other.origins)
+    /// Notes that it descends from a new store, which began with that segment.
+    pub fn add_origin(&mut self, origin: u64, first_segment: SegmentId) {
+        self.origins.insert(origin);
+        self.origins_at_0
+            .extend((first_segment == 0).then_some(origin));
+    }
+
+    /// Whether the two may have given one number to different segments.
+    pub fn may_clash(&self, other: &Self) -> bool {
+        differ(&self.origins_at_0, &other.origins_at_0)
     }
 
     fn has_any(&self, keys: &[String]) -> bool {
@@ -43,12 +53,13 @@ impl Owner {
     fn is_kin(&self, other: &Self) -> bool {
         let shares =
             !self.keys.is_disjoint(&other.keys) || !self.origins.is_disjoint(&other.origins);
-        shares || !(differ(&self.keys, &other.keys) || self.began_apart(other))
+        shares || !(differ(&self.keys, &other.keys) || differ(&self.origins, &other.origins))
     }
 
     fn add(&mut self, other: &Self) {
         self.keys.extend(other.keys.iter().cloned());
         self.origins.extend(&other.origins);
+        self.origins_at_0.extend(&other.origins_at_0);
     }
 }
 

@@ -54,8 +54,7 @@ impl News {
         options: &Options,
     ) -> Result<Vec<Record<Vec<u8>>>, Error> {
         let ours = &ledger.catalog;
-        // Every store of 0.3.0 numbered its segments from 0.
-        if ours.header.owner.began_apart(&theirs.header.owner)
+        if ours.header.owner.may_clash(&theirs.header.owner)
             && theirs.space.uses_any(|id, _| ours.space.knows(id))
         {
             return Err(Error::Unrelated(directory.into()));

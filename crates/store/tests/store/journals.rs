@@ -232,6 +232,27 @@ fn a_store_that_began_with_a_disk_missing_takes_only_its_own_hosts() {
 }
 
 #[test]
+fn two_stores_of_one_host_are_merged_unless_their_segments_have_the_same_numbers() {
+    for (first_segment, is_merged) in [(7_000, true), (0, false)] {
+        let disks = [MemoryDisk::default(), MemoryDisk::default()];
+        let flows = [1, 2].map(|coflow| Flow::new(coflow, 0, 1_000));
+        for (at, first_segment) in [0, first_segment].into_iter().enumerate() {
+            let options = Options {
+                first_segment,
+                ..merging()
+            };
+            let mut host = Host::on(&disks[at], options);
+            host.save(flows[at]);
+            host.store.close();
+        }
+        match Host::on_all(&disks, merging()) {
+            Ok(host) => assert!(is_merged && flows.iter().all(|&flow| host.serves(flow))),
+            Err(error) => assert!(!is_merged && matches!(error, Error::Unrelated(_))),
+        }
+    }
+}
+
+#[test]
 fn another_stores_disk_is_refused_while_the_hosts_own_is_missing() {
     let open = |disks: &[MemoryDisk], key: &str, remembered: &[&str]| {
         let options = Options {
