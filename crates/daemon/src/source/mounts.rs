@@ -31,6 +31,8 @@ pub(super) static BOOT: LazyLock<String> = LazyLock::new(|| {
     name.unwrap_or_else(|_| crate::random::random().to_string())
 });
 
+/// Tells of changes while the thread that follows them is behind, as when the process has just been woken.
+static CHANGES: OnceLock<File> = OnceLock::new();
 static TABLE: LazyLock<Mutex<Table>> = LazyLock::new(|| Mutex::new(Table::as_of_boot()));
 
 /// One time of a file system's being mounted.
@@ -101,16 +103,9 @@ pub(super) fn age(mount: Option<Mount>) -> Duration {
 
 /// The same for the newest of all.
 pub(super) fn least_age() -> Duration {
-    /// The thread that follows the mounts may be behind, as when the process has just been woken.
-    static CHANGES: OnceLock<Option<File>> = OnceLock::new();
     let mut table = TABLE.lock().unwrap();
-    let is_first = CHANGES.get().is_none();
-    let changes = CHANGES.get_or_init(|| File::open(MOUNTINFO).ok());
-    if is_first
-        || !changes
-            .as_ref()
-            .is_some_and(|it| await_change(it, Some(&Timespec::default())) == Ok(0))
-    {
+    let at_once = Some(&Timespec::default());
+    if CHANGES.get().map(|it| await_change(it, at_once)) != Some(Ok(0)) {
         table.refresh();
     }
     uptime().saturating_sub(table.seen_at.values().copied().max().unwrap_or_default())
@@ -124,6 +119,7 @@ fn await_change(mountinfo: &File, limit: Option<&Timespec>) -> rustix::io::Resul
 /// Takes up what earlier daemons of this boot left in the file `record`, and keeps it up to date.
 pub fn follow_mounts(record: PathBuf) -> io::Result<()> {
     let changes = File::open(MOUNTINFO)?;
+    let _ = CHANGES.set(File::open(MOUNTINFO)?);
     let mut table = TABLE.lock().unwrap();
     match fs::read(&record).map(|bytes| serde_json::from_slice::<Table>(&bytes)) {
         Ok(Ok(earlier)) if earlier.boot == *BOOT => *table = earlier,
