@@ -75,6 +75,7 @@ So the aim of under 3% is neither shown nor ruled out, and small stages may have
 - **Unwritten blocks were first taken for proof of a failure.** A tester's synced files with gaps between their partitions then failed at a clean restart. XFS even leaves such blocks where a writer has only sought past a gap. They also kept a file from ever counting as synced, so blocks that read as zeros no longer count as waiting.
 - **A share that this daemon had not seen before was taken to come from a call just made.** A sender that was cut off got one seconds late, after its disk had been mounted again, and sent zeros. A share is now taken to be up to 10 minutes old, though never older than the process.
   Where that leaves a doubt, the source is treated like a file with a writer, so the steward says whether the call is still unanswered. An old file on a new mount is therefore read twice for 10 minutes, and never refused during its call.
+- **A share that was not a repeat was taken to be made for this boot.** Of 60 that had queued for a dead sender, only those in the first datagrams were repeats, and the rest completed with zeros. For two minutes after a start, a share now counts only if it follows its steward's answer to the daemon's greeting.
 
 ## What cannot be done
 

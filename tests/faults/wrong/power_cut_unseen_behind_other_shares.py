@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/guarantees.md: "A power cut on a sender fails the coflows whose unsaved sources were not synced."
 
 This is the case `cut down` of power_cut_changes_unsynced_source.py, with 60 coflows in place of one. The sender's daemon is down for their calls.

@@ -273,11 +273,15 @@ impl Sources {
         (net, tokens): Links,
         part: Part,
         start: Option<u32>,
-        again: bool,
+        (again, steward): (bool, Option<HostId>),
     ) {
         self.pass_over_blocked(cx);
-        // A message that was made for an earlier boot may name a call that is long over.
-        let is_current = !again || (part.call.is_some() && !cx.link().is_young(cx.now()));
+        // A message that was made before this boot may name a call that is long over. Those that waited in a
+        // stream were never sent before, so only the steward's answer to this boot's greeting marks their end.
+        let is_current = match cx.link().is_young(cx.now()) {
+            true => !again && steward.is_some_and(|host| cx.greetings.has_heard(host)),
+            false => !again || part.call.is_some(),
+        };
         let again = again || part.change.is_some();
         for sends in part.sends {
             for feed in sends.feeds {

@@ -402,7 +402,8 @@ impl Member {
             }
             let again = send != Some(false);
             let start = send.map(|_| self.upto);
-            (self.sources).add(cx, (net, &mut all.tokens), part, start, again);
+            let from = (again, self.term().map(|term| term.host));
+            (self.sources).add(cx, (net, &mut all.tokens), part, start, from);
         }
         self.set_routed(routed);
         self.upto = self.upto.max(share.upto);
