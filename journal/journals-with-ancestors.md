@@ -47,6 +47,9 @@ One original disk vouches for the rest, unless their journal is later than its o
 
 A copy casts no promise, except on IDs that were issued since its start. Its answers count as those of a host that may have missed a list. A host with an empty disk would else have heard from all, closed its own gap, and confirmed the copies.
 
+Two things were wrong at first. `tar` lists a directory before it reads it, so the backup of a busy host lacked the renamed file, and passed for a move: a second file now keeps its name for the whole start.
+And an accepted host that had started with a new list kept its gap, and so confirmed nobody: acceptance now closes that.
+
 **Costs.** A lone host on a copy, or with its journal deleted, waits for `tagflow restore accept`, where it used to deny what it had lost. Every start writes a snapshot on every disk, where one of them used to append.
 
 **Still not seen.** A block snapshot, which has the same bits; a backup from the last second before a crash that is copied over its directory; and a file system with no times of birth. `tagflow restore mark` is for those.

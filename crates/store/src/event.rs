@@ -32,7 +32,7 @@ pub enum Event {
     Records(Vec<(Vec<u8>, Vec<u8>)>),
     /// No disk that was [missing](crate::Recovered::missing_disk) has any more records to bring.
     AllRead,
-    /// An operator has [accepted](crate::Restore::Accepted) the store as it is, since the start.
+    /// An operator has [accepted](crate::Restore::Accepted) the store as it is, for this start or since.
     Accepted,
     /// For the log: a disk has failed, or works again.
     Notice(String),

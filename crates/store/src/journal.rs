@@ -167,12 +167,12 @@ impl Journal {
         let is_named = self.spent.is_none() || self.take_name(disk).is_ok();
         if (self.reached).note(disk, is_named.then_some(self.name), options)
             && let Some(spent) = self.spent.take_if(|_| disk.sync().is_ok())
-            && !spent.is_empty()
         {
             for file in spent {
                 // One that stays is covered, and the next start removes it.
                 let _ = disk.remove(&file);
             }
+            let _ = Reached::leave_fixed(disk, self.name);
             let _ = disk.sync();
         }
     }

@@ -166,8 +166,9 @@ fn shows_copy(survey: &Survey, found: &Found, state: &State) -> bool {
     let name = found.name();
     let marks =
         || (survey.marks.iter()).filter(|it| name.is_some_and(|n| n.disk == it.journal.disk));
-    let is_intact = marks().any(|mark| !mark.is_copy && state.covers(mark.version()));
-    !is_intact && marks().any(|mark| mark.is_copy || Some(mark.journal) != name)
+    let is_intact = marks().any(|mark| mark.vouches() && state.covers(mark.version()));
+    let is_damaged = found.is_corrupt || found.is_torn;
+    !is_intact && marks().any(|mark| !is_damaged || mark.is_copy || Some(mark.journal) != name)
 }
 
 /// Has the header wait for each journal that has left its directory, and take those that are here and

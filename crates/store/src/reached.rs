@@ -4,6 +4,8 @@
 //! - A move of the `segment-*` files leaves the mark behind, without its journal.
 //! - A backup that is copied over the directory takes no name away, so the mark is ahead of the journal.
 //! - A copy of the mark is born later than its name says. No `chown`, mount or restart changes that time.
+//! - A backup of a busy host can miss a file that is renamed each second. So each start also leaves a *fixed*
+//!   mark, with a count of 0, which can show a copy but never an original.
 //!
 //! `journal/journals-with-ancestors.md` has the alternatives.
 
@@ -43,6 +45,11 @@ impl Mark {
             count,
             is_copy: is_copy(born, disk.born(file)?),
         }))
+    }
+
+    /// Whether it shows that the directory's files are the store's own, as far as its count.
+    pub fn vouches(&self) -> bool {
+        !self.is_copy && self.count > 0
     }
 
     pub fn version(&self) -> Version {
@@ -118,6 +125,10 @@ impl Reached {
             let _ = disk.sync();
         }
         renamed.is_ok()
+    }
+
+    pub fn leave_fixed(disk: &dyn Disk, journal: Name) -> io::Result<()> {
+        Self::default().rename(disk, journal, 0)
     }
 
     fn rename(&mut self, disk: &dyn Disk, journal: Name, count: u64) -> io::Result<()> {

@@ -24,7 +24,7 @@ with Cluster(4) as c:
     c.kill(1)
     if "--control" in sys.argv:
         c.start(1)
-    segments = glob.glob(c.home(1) + "/data/segment-[0-9]*")
+    segments = glob.glob(c.home(1) + "/data/segment-*")
     for path in segments:
         os.rename(path, path + ".away")
     if 1 not in c.daemons:

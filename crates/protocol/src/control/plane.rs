@@ -96,8 +96,10 @@ impl Plane {
     }
 
     /// An operator has said that no later state of this host's disks is to be expected.
-    pub fn handle_restore_accepted(&mut self) {
-        (self.control.cx.is_copy, self.control.cx.moved_journal) = (false, None);
+    pub fn handle_restore_accepted(&mut self, now: Nanos) {
+        self.control(now, |control, _| {
+            control.keeper.accept_restore(&mut control.cx)
+        });
     }
 
     /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.

@@ -616,7 +616,7 @@ fn copies_vote_once_one_host_is_an_original_or_has_been_accepted() {
         if copies == 3 {
             let error = cluster.refusal(0, ids[0], Call::Status);
             assert!(error.code == Code::Unavailable && error.message.contains("restore accept"));
-            cluster.on(2, |host, _| host.handle_restore_accepted());
+            cluster.on(2, |host, now| host.handle_restore_accepted(now));
         }
         cluster.sleep(3 * SECOND);
         let answers = ask(&mut cluster, 0, &ids, Call::Status);

@@ -79,6 +79,12 @@ impl Keeper {
             .set_gap(cx, !self.boot.recall.is_whole());
     }
 
+    /// The operator vouches for this host's list, so that it can confirm those of other copies.
+    pub fn accept_restore(&mut self, cx: &mut Context) {
+        (cx.is_copy, cx.moved_journal) = (false, None);
+        self.catch_up.lineage.set_gap(cx, false);
+    }
+
     /// A disk that was empty has a gap only before its first start, so what was placed stays so. One
     /// that starts with another list may have missed a later one. Call it before the lists are stored.
     pub fn restore_placed(
