@@ -261,9 +261,9 @@ async fn a_new_data_directory_is_closed_to_other_users_and_to_clients() {
     let data = pair.engines[0].config().storage.dir[0].clone();
     assert_eq!(data.metadata().unwrap().permissions().mode() & 0o077, 0);
     let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
-    let answer = pair
-        .call(0, coflow, submission(&data.join("journal-0")))
-        .await;
+    let mut files = data.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let journal = files.find(|path| path.to_string_lossy().contains("segment-journal-"));
+    let answer = pair.call(0, coflow, submission(&journal.unwrap())).await;
     assert!(
         format!("{answer:?}").contains("one of the daemon's own files"),
         "{answer:?}"

@@ -36,11 +36,13 @@ pub fn announce(app: &App, id: CoflowId, caller: &Caller, body: &Upload) -> impl
     (body.may_wait()).then(|| app.engine.request(request(id, caller, Call::Announce)))
 }
 
-/// The coflow counts as being read while this is awaited, whenever this host has a part in it.
+/// Holds the lease while this is awaited. On any host it counts as a call in progress, which the
+/// steward asks about before a lapse. On a member it also counts as a reader, which spares that question.
 pub async fn hold_for_good(engine: &Engine, id: CoflowId, caller: &Caller) -> Infallible {
+    let _announced = engine.request(request(id, caller, Call::Announce));
     loop {
         engine.request(request(id, caller, Call::Hold)).await;
-        sleep(PAUSE).await;
+        sleep(REVIEW).await;
     }
 }
 
