@@ -43,9 +43,18 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [store-space.md](store-space.md) | Space as the file system has it, and compaction |
 | | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
 | | [room.md](room.md) | Who gets disk space, and what a host does when its disk fails |
+| | [journals-with-ancestors.md](journals-with-ancestors.md) | How recovery merges journals, and how a copied directory is noticed |
+| | [absent-disks.md](absent-disks.md) | Using the disk that is mounted now, and doubting a loss |
+| | [removing-disks.md](removing-disks.md) | Emptying a disk while its host runs |
+| | [old-disks.md](old-disks.md) | What the earliest releases' disks cannot prove, and the safe defaults |
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
 | | [source-sums.md](source-sums.md) | Keeping what identifies a complete coflow's bytes as safely as its verdict |
 | | [source-queues.md](source-queues.md) | A line for each disk, so that a slow source delays no other |
+| | [unsynced-sources.md](unsynced-sources.md) | Power cuts and failed writebacks on a sender |
+| | [proved-sources.md](proved-sources.md) | Files that have a writer, or could hide one |
+| | [shared-files.md](shared-files.md) | One version of a file that several batches name |
+| | [digests-not-openings.md](digests-not-openings.md) | The log has the sum of every later opening, and the verdict compares digests |
+| | [digest-before-bytes.md](digest-before-bytes.md) | After the verdict, only proved flows are sent |
 | Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
 | | [records-and-leases.md](records-and-leases.md) | Stored formats, leases, calls that admit nothing, cut links and racks |
@@ -54,6 +63,9 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [forgotten-lists.md](forgotten-lists.md) | Host lists that no disk remembers, and what a cold start costs |
 | | [deleting-on-proof.md](deleting-on-proof.md) | Every place that deletes, tombstones, and wrong clocks |
 | | [early-replacements.md](early-replacements.md) | How a new machine has the old hosts wait for its line |
+| | [one-change-at-a-time.md](one-change-at-a-time.md) | Two refusals that keep changes of the host list from losing a verdict |
+| | [unclaimed-flows.md](unclaimed-flows.md) | Keeping flows that no host knows |
+| | [tagged-encoding.md](tagged-encoding.md) | CBOR with integer tags for messages and records, and what it costs |
 | | [reroutes.md](reroutes.md) | Hearing of a lost host, and giving its flows to another |
 | Faults | [simulated-faults.md](simulated-faults.md) | What the simulator found, and missed |
 | | [mutations.md](mutations.md) | Rules broken on purpose, and the tests that notice |
@@ -65,6 +77,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
 | | [bugs/](bugs/), [cost-of-the-fixes.md](cost-of-the-fixes.md) | Each bug found since 0.3.0, and what the fixes cost |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
+| | [holds.md](holds.md) | Holds on a lease that outlive the daemon |
+| | [checks-at-the-edge.md](checks-at-the-edge.md) | Roots, users and checksums |
 | | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |
 | | [sharing-the-api.md](sharing-the-api.md) | Keeping one client from holding what all need |
 | | [prompt-calls.md](prompt-calls.md) | Serving calls above the lanes, within a ration of CPU |
