@@ -20,6 +20,12 @@ def is_held():
     return any(DATA[:2000] in open(path, "rb").read() for path in paths)
 
 
+def run_for(seconds):
+    c.start(0)
+    time.sleep(seconds)
+    c.kill(0)
+
+
 with Cluster(1) as c:
     c.boot(
         lambda _, text: text.replace(
@@ -35,13 +41,11 @@ with Cluster(1) as c:
         for path in glob.glob(c.home(0) + "/data/segment-journal-*"):
             os.remove(path)
     # The first start ends before it has asked anyone.
-    for seconds in 0, 10, 10:
-        c.start(0)
-        time.sleep(seconds)
-        c.kill(0)
-    kept = is_held()
-    # A lone host waits for its journal until that is given up.
+    run_for(0), run_for(10)
+    # A lone host waits for its journal until that is given up. Only then can it find that nobody knows the coflow.
     c.restore()
+    run_for(0), run_for(10), run_for(10)
+    kept = is_held()
     c.start(0)
     listed = c.call(0, "GET", "/v1/coflows")[1]
     time.sleep(2)

@@ -143,7 +143,7 @@ fn nor_does_one_at_a_host_that_returns_with_only_some_flows() {
         flows.retain(|key, _| key.with_copy(0).flow.batch == 0);
         cluster.network.cuts.clear();
         cluster.boot(3);
-        assert!(read(&mut cluster, 3, id).is_err());
+        assert_eq!(read(&mut cluster, 3, id), Err(Code::HostLost));
     }
 }
 

@@ -254,8 +254,8 @@ fn small_stages_on_other_hosts_cannot_keep_a_large_one_off_a_shared_core() {
 fn pilots_tell_two_undeclared_stages_apart_early() {
     let stages = [mesh(8, 0.0, 1500), mesh(8, 0.0, 1000)].map(undeclared);
     // Served by bytes moved alone, they would share the links until the smaller ends at 2,000 ms.
-    for stages in [stages.clone(), stages.map(open)] {
-        // One run can be far from the usual, by the order in which its first datagrams happen to come.
+    // One run of open stages can be far from the usual, by the order in which its first datagrams happen to come.
+    for (stages, most) in [(stages.clone(), 1450.0), (stages.map(open), 1700.0)] {
         let mut smaller = [1, 2, 3, 4, 5].map(|seed| {
             let options = Options {
                 seed,
@@ -265,7 +265,7 @@ fn pilots_tell_two_undeclared_stages_apart_early() {
         });
         smaller.sort_by(f64::total_cmp);
         let [.., median, _, worst] = smaller;
-        assert!(median < 1450.0 && worst < 1700.0, "{smaller:?} ms");
+        assert!(median < 1450.0 && worst < most, "{smaller:?} ms");
     }
 }
 
