@@ -68,7 +68,16 @@ The source is one synced file on ext4. The machine's host was busy, so each run 
 | 6 | 116 | 14% | 85.5 | 9.2% |
 
 The runs with under 3% stolen have medians of 48.7 and 50.8 ms, which is 4% more, and within 0.4.0's own range. The calmest runs took 46.8 and 48.7 ms, and 2.67 and 2.69 CPU-s/GB. In them the smallest quarter of the stages took 6.6 and 8.1 ms.
-So the aim of under 3% is neither shown nor ruled out, and small stages may have lost more. That needs a quiet machine, and this change apart from the others.
+That neither showed the aim of under 3% nor ruled it out.
+
+A quiet machine of the same kind did show it, on seed 7411 with under 0.3% stolen. The candidate, 9ed18bf6, has all the fixes to sources, digests, the store and the encoding together. One run of each was discarded first.
+
+| Six runs in turn | Mean stage, ms | Median | Smallest quarter, ms |
+|---|---|---|---|
+| 0.4.0 | 51.4, 54.9, 50.8, 49.2, 51.7, 48.7 | 51.1 | 6.2 to 8.4 |
+| 9ed18bf6 | 52.2, 52.6, 50.8, 51.3, 51.1, 51.9 | 51.6 | 6.7 to 7.4 |
+
+That is 0.9% more, and inside 0.4.0's range. The median p99 went from 766 to 799 ms, also inside its range of 731 to 837.
 
 ## Wrong guesses
 
