@@ -31,6 +31,23 @@ A call waited for its senders' digests on timers: 3 s between two sources, and 1
 | Need `ready` for every late source that could hide a writer | A task that ends early calls it before the sender has its share, and nothing is there to wait for. So a late source that is in place at the first look counts as part of its call |
 | Ask for a late source as an ordinary one, and again as late if it is missing | Written, and replaced before it ran. A `ready` that came between the two requests would have been lost |
 
+## A busy sender
+
+The first version counted only progress on the call's own files, and the steward waited a second for the first word of it. That was a wrong guess: a sender can spend that second on other coflows.
+Of 100 stages of 300 closed files on overlayfs, submitted at once with no fault, about 45 failed (`busy_sender_fails_files_on_overlay`).
+
+So the burden has moved. Every sender holds its call from the start, until it has checked its sources, falls silent, or says that the call is no longer queued. It says that after a second in which
+it has finished no first look at a source that is ahead. A call that is checked within a second costs no further message.
+
+| Option | Why not, or why |
+|---|---|
+| The sender says that it is busy, and the steward assumes nothing | Not built. The share itself can wait in the sender's inbox, and a sender cannot speak of what it has not read |
+| Any progress on the host holds the call | Not built. On a host that always has work, a source on a dead mount would hold its call for the host timeout |
+| Only sources named before the call's last turn count | Kept. There are finitely many, so a source that hangs costs the backlog that it found, and a second |
+
+A submission that waited so also kept its own release and cancel parked (`awaited_sender_blocks_release`). Either now ends the wait, and shares the write of the admission. Its status still waits,
+because there is no record to report. A call that times out names the sender if the steward is on its host. Elsewhere it can only name both causes.
+
 ## What cannot be done
 
 After a missed call, a half-written file with a hidden writer has the same bytes and times as a finished one. So it is refused, and the message names the remedies. That fails coflows which 0.4.0 completed:

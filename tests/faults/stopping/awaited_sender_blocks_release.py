@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/sources.md: after a call that ends `unavailable`, "repeat it or release the coflow before you write".
 
 A whole submission with `await_senders` names a dead sender. Its owner gives up, and releases the ID. Five of six keepers are up, so that must

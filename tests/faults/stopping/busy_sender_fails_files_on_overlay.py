@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/sources.md: a call "waits for as long as the sender gets on". So with no fault, a closed file on overlayfs is sent.
 
 A hundred stages are submitted at once. Each names 300 small, finished files of one sender, whose root is an overlay, as in a container.

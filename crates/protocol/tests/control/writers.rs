@@ -141,6 +141,68 @@ fn a_call_waits_for_a_sender_that_is_getting_through_other_files_first() {
     assert!(is_sent(&mut cluster, id));
 }
 
+/// Has host 1 send the files with these numbers, in a new coflow.
+fn start_on_host_1(cluster: &mut Cluster, files: &[HostId]) -> (CoflowId, u64) {
+    let (id, mut batch) = (cluster.id(), shuffle(files, &[2]));
+    (batch.groups[0].senders.iter_mut()).for_each(|sender| sender.host = 1);
+    (id, cluster.start(0, id, whole(batch)))
+}
+
+#[test]
+fn a_call_waits_for_a_sender_that_is_getting_through_other_coflows_first() {
+    let mut cluster = Cluster::new(6);
+    for file in 10..34 {
+        let wait = (file - 9) as Nanos * SECOND / 2;
+        cluster.queued.insert(format!("data-{file}"), wait);
+        start_on_host_1(&mut cluster, &[file]);
+    }
+    cluster.sleep(10 * MILLISECOND);
+    cluster.queued.insert("data-1".into(), 12_500 * MILLISECOND);
+    cluster.written.insert("data-1".into(), MILLISECOND);
+    let (id, request) = start_on_host_1(&mut cluster, &[1]);
+    assert!(await_answer(&mut cluster, request) < 12_600 * MILLISECOND);
+    assert!(is_sent(&mut cluster, id));
+}
+
+#[test]
+fn newer_work_does_not_keep_a_call_waiting_for_a_source_that_hangs() {
+    let mut cluster = Cluster::new(6);
+    cluster.queued.insert("data-1".into(), 50 * SECOND);
+    let (_, request) = start_on_host_1(&mut cluster, &[1]);
+    for _ in 0..11 {
+        cluster.sleep(100 * MILLISECOND);
+        start_on_host_1(&mut cluster, &[3]);
+    }
+    let answer = cluster.take_reply(request);
+    assert!(matches!(answer, Some(Response::Status(_))), "{answer:?}");
+}
+
+#[test]
+fn a_release_or_a_cancel_ends_a_submission_that_waits_for_its_sender() {
+    for call in [Call::Release, Call::Cancel] {
+        let (mut cluster, id, request) = begin(false, 15 * SECOND);
+        cluster.sleep(3 * SECOND);
+        let end = cluster.start(0, id, call);
+        assert!(await_answer(&mut cluster, end) < 50 * MILLISECOND);
+        let answer = cluster.finish(request);
+        let has_failed = matches!(&answer, Response::Status(it) if matches!(it.verdict, Some(Verdict::Failed(_))));
+        assert!(has_failed, "{answer:?}");
+        cluster.sleep(30 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), 0);
+    }
+}
+
+#[test]
+fn a_call_that_times_out_names_the_sender_that_it_waits_for() {
+    for is_batch in [false, true] {
+        let (mut cluster, _, request) = begin(is_batch, 40 * SECOND);
+        let answer = cluster.finish(request);
+        let names_it =
+            matches!(&answer, Response::Error(it) if it.message.contains("waiting for host 1"));
+        assert!(names_it, "{answer:?}");
+    }
+}
+
 #[test]
 fn a_source_that_hangs_holds_its_call_only_briefly() {
     let mut cluster = Cluster::new(6);

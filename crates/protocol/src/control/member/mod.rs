@@ -25,6 +25,7 @@ mod source;
 mod sources;
 mod state;
 mod summands;
+mod turnover;
 mod unclaimed;
 mod witness;
 

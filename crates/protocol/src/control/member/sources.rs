@@ -283,6 +283,9 @@ impl Sources {
             false => !again || part.call.is_some(),
         };
         let again = again || part.change.is_some();
+        if let Some(call) = part.call {
+            (self.own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
+        }
         for sends in part.sends {
             for feed in sends.feeds {
                 let flow = FlowId {
@@ -355,6 +358,14 @@ impl Sources {
             return Ok(());
         };
         let (before, parts) = (source.before, source.parts());
+        let (call, named_at) = (source.call, source.named_at);
+        if self.own.checking.contains(&(before, first)) {
+            (tokens.turnover).note(named_at, cx.now(), cx.link().patience());
+        }
+        if let Some((call, witness)) = call.zip(self.own.witness.as_mut()) {
+            witness.note_turn(call, cx.now());
+        }
+        let source = &self.own.sources[&first];
         let doubt = |error: &Error| error.code == Code::SourceChanged;
         if !source.is_opening() && result.as_ref().is_err_and(doubt) {
             self.shake(cx, (net, tokens), first);
@@ -462,13 +473,12 @@ impl Sources {
     /// Holds the call of a source that is `done`, if another of its sources has yet to be looked at.
     fn work_on(&mut self, call: u32, done: (u32, FlowId), times: (Nanos, Nanos)) {
         let own = &mut *self.own;
-        let is_unseen = |it: &Source| it.call == Some(call) && it.refuses_writers();
         let has_more = || {
             let others = own
                 .checking
                 .range((done.0, FlowId { batch: 0, index: 0 })..);
             (others.take_while(|it| it.0 == done.0))
-                .any(|it| *it != done && is_unseen(&own.sources[&it.1]))
+                .any(|it| *it != done && own.sources[&it.1].is_unseen_for(call))
         };
         (own.witness.get_or_insert_default()).work_on(call, times, has_more);
     }
@@ -527,6 +537,9 @@ impl Sources {
         let Some(own) = self.own.made() else { return };
         own.witness = None;
         let calls = BTreeSet::from_iter(parts.iter().filter_map(|part| part.call));
+        for &call in &calls {
+            (own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
+        }
         let leaving = BTreeSet::from_iter(parts.iter().flat_map(|part| {
             let (batch, changes) = (part.batch, part.change.iter());
             changes.flat_map(move |it| it.closing.iter().map(move |&index| FlowId { batch, index }))
@@ -630,6 +643,13 @@ impl Sources {
         if self.own.made().is_none() {
             return;
         }
+        let own = &mut *self.own;
+        if let Some(witness) = &mut own.witness {
+            let has_unseen =
+                |call| (own.checking.iter()).any(|it| own.sources[&it.1].is_unseen_for(call));
+            let times = (cx.now(), cx.link().patience());
+            witness.review_queued(&tokens.turnover, times, has_unseen);
+        }
         self.offer_opened(cx, net);
         self.check_shared_if_due(cx, (net, tokens));
         let (shaken, phase) = (self.own.shaken.take_if(|it| it.1 <= cx.now()), self.phase);
@@ -644,6 +664,7 @@ impl Sources {
             (self.own.intake.deadline()).filter(|_| !self.own.shared.bars_offers()),
             self.own.shaken.as_ref().map(|shaken| shaken.1),
             self.own.shared.deadline(),
+            self.own.witness.as_ref().and_then(|it| it.deadline()),
         ];
         times.into_iter().flatten().min()
     }

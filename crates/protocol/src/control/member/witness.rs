@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
+use super::turnover::Turnover;
 use crate::control::message::DigestStage;
 use crate::io::SourceInfo;
 use crate::{Digest, FlowId, Nanos};
@@ -19,7 +20,16 @@ pub struct Witness {
     held: BTreeMap<u32, Held>,
     /// When each call may next be told that this host is still getting through its sources.
     working: BTreeMap<u32, Nanos>,
+    /// The calls that the steward holds because they may be waiting their turn here.
+    queued: BTreeMap<u32, Queued>,
     untold: Vec<(u32, DigestStage)>,
+}
+
+struct Queued {
+    /// When it came, or last had a turn. Only work that was here by then can be ahead of it, so a
+    /// source that hangs is not waited for just because new work keeps coming.
+    turn_at: Nanos,
+    review_at: Nanos,
 }
 
 #[derive(Default)]
@@ -31,6 +41,44 @@ struct Held {
 }
 
 impl Witness {
+    pub fn queue(&mut self, call: u32, now: Nanos, patience: Nanos) {
+        let (turn_at, review_at) = (now, now + patience);
+        self.queued.insert(call, Queued { turn_at, review_at });
+    }
+
+    /// The driver has looked at one of the call's sources.
+    pub fn note_turn(&mut self, call: u32, now: Nanos) {
+        self.queued.entry(call).and_modify(|it| it.turn_at = now);
+    }
+
+    /// When to call [`Self::review_queued`].
+    pub fn deadline(&self) -> Option<Nanos> {
+        self.queued.values().map(|it| it.review_at).min()
+    }
+
+    /// A call stays queued while it `has_unseen` sources, and the work ahead never stands still for a `patience`.
+    pub fn review_queued(
+        &mut self,
+        turnover: &Turnover,
+        (now, patience): (Nanos, Nanos),
+        has_unseen: impl Fn(u32) -> bool,
+    ) {
+        self.queued.retain(|&call, it| {
+            if now < it.review_at {
+                return true;
+            }
+            it.review_at = turnover.latest(it.turn_at).map_or(0, |at| at + patience);
+            let stays = now < it.review_at && has_unseen(call);
+            let stage = if stays {
+                DigestStage::Queued
+            } else {
+                DigestStage::Unqueued
+            };
+            self.untold.push((call, stage));
+            stays
+        });
+    }
+
     /// Asks for the call to wait a little longer if it `has_more` to do, at most once in each `pause`.
     pub fn work_on(
         &mut self,

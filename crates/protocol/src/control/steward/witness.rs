@@ -21,7 +21,7 @@ const SEARCH_GAP: u64 = 3;
 
 #[derive(Default)]
 struct Call {
-    /// The senders that have asked it to wait, and have yet to check their sources.
+    /// The senders that it waits for, and that have yet to check their sources.
     holders: BTreeMap<HostId, Holder>,
     /// When to see whether they are still alive.
     probe_at: Nanos,
@@ -31,7 +31,10 @@ struct Call {
 /// and one that hangs is not.
 #[derive(Default)]
 struct Holder {
-    /// While it takes digests, when it must next be heard from.
+    /// While the call waits its turn there, when it must next be heard from. That is so from the start and
+    /// until the sender denies it, because a busy sender cannot speak of a share that it has yet to reach.
+    queued_until: Option<Nanos>,
+    /// The same while it takes digests.
     digests_until: Option<Nanos>,
     /// The same while it looks for writers.
     searches_until: Nanos,
@@ -41,7 +44,8 @@ struct Holder {
 
 impl Holder {
     fn until(&self) -> Nanos {
-        self.searches_until.max(self.digests_until.unwrap_or(0))
+        let longest = self.queued_until.max(self.digests_until);
+        self.searches_until.max(longest.unwrap_or(0))
     }
 }
 
@@ -65,11 +69,21 @@ impl Unanswered {
         self.0.edit(|all| _ = all.entry(position).or_default());
     }
 
-    pub fn expect(&mut self, position: u32, sender: HostId) {
+    /// For a sender whose share of the call is about to go out.
+    pub fn expect(&mut self, cx: &Context, position: u32, sender: HostId, is_awaited: bool) {
         self.0.edit(|all| {
             let call = all.entry(position).or_default();
-            call.holders.entry(sender).or_default().is_expected = true;
+            let holder = call.holders.entry(sender).or_insert_with(|| Holder {
+                queued_until: Some(cx.now() + cx.config().call_timeout / 2),
+                ..Holder::default()
+            });
+            holder.is_expected = is_awaited;
         });
+    }
+
+    /// Has the call wait for no sender.
+    pub fn call_off(&mut self, position: u32) {
+        self.0.edit(|all| all.remove(&position));
     }
 
     pub fn has(&self, position: u32) -> bool {
@@ -114,6 +128,8 @@ impl Unanswered {
             match word.stage {
                 DigestStage::Begun | DigestStage::Taken(..) => holder.digests_until = renewed,
                 DigestStage::Done => holder.digests_until = None,
+                DigestStage::Queued => holder.queued_until = renewed,
+                DigestStage::Unqueued => holder.queued_until = None,
                 DigestStage::Working => {
                     holder.digests_until = holder.digests_until.and(renewed);
                     holder.searches_until = cx.now() + SEARCH_GAP * cx.link().patience();
@@ -125,6 +141,16 @@ impl Unanswered {
 }
 
 impl Steward {
+    /// A sender that holds a call, if the keepers hold up nothing.
+    pub fn awaited_sender(&self) -> Option<HostId> {
+        let term = &self.term;
+        let is_written = term.is_prepared() && term.chosen.number == term.latest_write();
+        let calls = &self.crew.as_ref().filter(|_| is_written)?.unanswered.0;
+        calls
+            .values()
+            .find_map(|call| call.holders.keys().next().copied())
+    }
+
     pub(super) fn on_digesting(
         &mut self,
         cx: &mut Context,
