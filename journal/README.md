@@ -64,6 +64,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [deleting-on-proof.md](deleting-on-proof.md) | Every place that deletes, tombstones, and wrong clocks |
 | | [early-replacements.md](early-replacements.md) | How a new machine has the old hosts wait for its line |
 | | [one-change-at-a-time.md](one-change-at-a-time.md) | Two refusals that keep changes of the host list from losing a verdict |
+| | [membership-status.md](membership-status.md) | Groups and the chain: where the unfinished work is, and what is left of it |
 | | [unclaimed-flows.md](unclaimed-flows.md) | Keeping flows that no host knows |
 | | [tagged-encoding.md](tagged-encoding.md) | CBOR with integer tags for messages and records, and what it costs |
 | | [reroutes.md](reroutes.md) | Hearing of a lost host, and giving its flows to another |

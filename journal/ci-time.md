@@ -33,3 +33,11 @@ Running eight copies of one test on two cores shows in a minute what whole runs 
   damage, and mended it before the test had removed the source: 9 of 200 runs. The bytes were right each time. With a read before the damage, none of 300 failed.
 - `a_light_coflow_passes_the_backlog` had a disk that took no time, so one writer could end the backlog while the other lacked a core: 19 of 140 runs. With a rate for the disk, none of
   200 failed, and the test still fails if batches go in order of age.
+
+## On 32 cores
+
+A run took 1,555 s, one step after another. Spark's check and its ordeals mostly wait, so they now run beside the Rust tests and the fault scripts. Checked-in disks replace the builds of two old releases.
+`.ci/gate` took 275 s on four cores of a Xeon, with its dependencies built.
+
+`compaction_in_turns_loses_flow` failed once at a load average of 85, with no flow lost and one disk not compacted. It took any deleted segment for the end of a compaction, and looked a second later.
+It now waits, within the same 60 s, for a new segment too. That cause is likely and not proved: 13 further runs under load passed.

@@ -79,6 +79,15 @@ A quiet machine of the same kind did show it, on seed 7411 with under 0.3% stole
 
 That is 0.9% more, and inside 0.4.0's range. The median p99 went from 766 to 799 ms, also inside its range of 731 to 837.
 
+Under Spark the aim is not shown. `clients/spark/bench sort --rounds 1 --scale 0.01` ran in turn on the same kind of machine. One more run of 0.4.0 passed the limit of 100 s while the machine was cold.
+
+| | Sort on Tagflow, s | On stock shuffle in the same run, s |
+|---|---|---|
+| 0.4.0 | 3.01, 3.20 | 2.81, 3.05 |
+| b5011ce7 | 3.32, 3.46, 3.37 | 2.92, 3.39, 3.14 |
+
+The median is 8.6% longer, but stock shuffle's, which did not change, is 7% longer in those runs too. It needs more rounds.
+
 ## Wrong guesses
 
 - **Unwritten blocks were first taken for proof of a failure.** A tester's synced files with gaps between their partitions then failed at a clean restart. XFS even leaves such blocks where a writer has only sought past a gap. They also kept a file from ever counting as synced, so blocks that read as zeros no longer count as waiting.
