@@ -1,0 +1,48 @@
+//! The fixed groups that keep registers, and their voters.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Epoch;
+use crate::{CoflowId, HostId};
+
+/// One of the 1,024 groups that coflows' IDs hash to, or the root, which keeps the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u16);
+
+impl GroupId {
+    /// How many groups keep coflows.
+    pub const COUNT: u16 = 1_024;
+    pub const ROOT: Self = Self(Self::COUNT);
+
+    pub fn of(id: CoflowId) -> Self {
+        Self((xxh3_64(&id.0) % u64::from(Self::COUNT)) as u16)
+    }
+
+    /// Every group, with the root last.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..=Self::COUNT).map(Self)
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::ROOT => write!(f, "the root group"),
+            Self(number) => write!(f, "group {number}"),
+        }
+    }
+}
+
+/// The voters of one generation of a group. They never change: the next generation has others.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voters {
+    pub generation: u32,
+    /// The chain's epoch when they were picked. A host that joined later under one of their numbers
+    /// is not one of them.
+    pub epoch: Epoch,
+    /// In order of preference.
+    pub hosts: Vec<HostId>,
+}
