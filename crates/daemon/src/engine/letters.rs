@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tagflow_protocol::Nanos;
 use tagflow_protocol::io::SourceInfo;
-use tagflow_protocol::request::Error;
+use tagflow_protocol::request::{Code, Error};
 use tagflow_protocol::transport::Queued;
 
 use super::hub::Hub;
 use super::node::Node;
-use super::{Mail, QueueEntry, Snapshot, clock};
-use crate::config::{Config, HostList, PrivateKeys};
+use super::{Identity, Mail, QueueEntry, Snapshot, clock};
+use crate::config::Config;
 use crate::source::Confined;
 
 impl Node {
@@ -34,10 +34,11 @@ impl Node {
                     .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
-            Mail::Reload(config, hosts, keys, confined, caller) => {
-                hub.store.add_keys(&keys.names());
-                drop(caller.send(self.reload(now, config, hosts, keys, confined)))
+            Mail::Reload(config, identity, confined, caller) => {
+                hub.store.add_keys(&identity.keys.names());
+                drop(caller.send(self.reload(now, config, *identity, confined)))
             }
+            Mail::Seeds(token, seeds) => self.knock_at(&token, seeds),
             Mail::Drain(draining) => self.plane.set_draining(draining),
             Mail::Source { token, result } => {
                 let settled = self.sources.settle(hub, token, result);
@@ -76,17 +77,21 @@ impl Node {
         &mut self,
         now: Nanos,
         config: Arc<Config>,
-        hosts: HostList,
-        keys: PrivateKeys,
+        identity: Identity,
         confined: Confined,
     ) -> Result<(), Error> {
-        (self.plane).reconfigure(now, hosts.ids(), config.control(&hosts))?;
-        self.peers.reload(keys, hosts.clone());
-        tracing::info!(hosts = hosts.entries().len(), "reloaded");
+        let checked = (self.belonging.identity).check_successor(&identity, self.plane.chain());
+        checked.map_err(|error| Error::new(Code::Conflict, error.to_string()))?;
+        self.plane.set_limits(config.control());
+        self.plane.describe(now, identity.machine.clone());
+        self.peers.edit(|it| it.list = identity.list.clone());
+        self.peers.set_keys(identity.keys.clone());
+        self.belonging.identity = identity;
+        tracing::info!("reloaded");
         // A new tenant is confined before its token is accepted.
         let environment = &self.environment;
         environment.confined.write().unwrap().replace(confined);
-        *environment.settings.write().unwrap() = (config, hosts);
+        *environment.config.write().unwrap() = config;
         Ok(())
     }
 
@@ -131,7 +136,6 @@ impl Node {
             uptime: Duration::from_nanos(now),
             transport,
             control: self.plane.stats(),
-            previous_list: self.plane.previous_list().cloned(),
             disk_failures: store.failures,
             store,
             uplink: uplink.into_iter().map(entry).collect(),
@@ -142,7 +146,7 @@ impl Node {
             sent,
             received,
             sealing,
-            limits_met: self.limits_met(hub),
+            limits_met: (self.limits_met(hub).into_iter()).chain(self.belonging_warnings()).collect(),
         }
     }
 }

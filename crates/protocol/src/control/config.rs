@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Racks;
+use super::membership::Chain;
 use crate::{HostId, Nanos, SECOND, transport};
 
 /// The most flows in one coflow.
@@ -26,6 +27,8 @@ pub const HOST_FLOWS: u64 = 2_000_000;
 pub struct Config {
     /// How long a host may be silent before the coflows that wait for it fail.
     pub host_timeout: Nanos,
+    /// How long a host may be silent before it is evicted.
+    pub evict_after: Nanos,
     /// How long a call tries to reach a quorum of keepers before it answers `Unavailable`.
     pub call_timeout: Nanos,
     /// How long a coflow outlives its owner's last call, unless the owner asks for another lease:
@@ -65,8 +68,10 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct HostConfig {
     pub host: HostId,
-    /// Every host of the cluster, in ascending order.
-    pub hosts: Arc<[HostId]>,
+    /// The cluster's first epoch, for a disk that has no chain. Give it only to a founder at its first
+    /// start, or with a disk from before there were chains. Any other empty disk must ask its `contacts`.
+    pub first: Option<Arc<Chain>>,
+    pub contacts: Vec<HostId>,
     pub transport: transport::Config,
     pub control: Config,
 }
@@ -75,6 +80,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             host_timeout: 60 * SECOND,
+            evict_after: 300 * SECOND,
             call_timeout: 20 * SECOND,
             lease: 600 * SECOND,
             complete_lease: None,
@@ -128,7 +134,7 @@ pub struct Stats {
     /// Peers that this host is waiting for and that do not answer.
     pub peers_silent: u64,
     pub draining: bool,
-    /// It is to join a cluster, and no host of that has accepted it yet.
+    /// Its disk was empty, and the root has yet to confirm its chain.
     pub joining: bool,
     /// Whether the drain and the host list, as they now stand, would survive a crash.
     pub settings_synced: bool,

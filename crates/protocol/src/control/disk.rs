@@ -3,6 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::membership::Epoch;
 use crate::{CoflowId, FlowId, Ticket};
 
 /// Starts every key. Those of formats 1 and 2 start with a byte below 12.
@@ -39,6 +40,14 @@ pub enum Key {
     Novice,
     /// There may have been a host list that this disk does not know of.
     Gap,
+    /// A snapshot of the chain.
+    Chain,
+    /// The entry that made an epoch after that snapshot.
+    Epoch(Epoch),
+    /// The disk was empty, and the root has yet to confirm its chain.
+    Unconfirmed,
+    /// A voter's copy of the root's register.
+    Root,
 }
 
 impl Key {

@@ -2,25 +2,21 @@
 //! daemons' own, and no quorum has a part in it, so it works in any outage.
 //! See `journal/operator-tools.md`.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use super::context::{Clients, Context};
-use super::message::{Hello, Message, Want, Welcome};
+use super::message::Message;
 use crate::HostId;
 use crate::request::{Code, Error, Interview, Note, RequestId, Response};
 
 /// Past this, the oldest question goes unanswered.
 const MOST_WAITING: usize = 64;
-/// Marks the [`Hello`] of an interview. This host's keeper must not act on its answer.
-pub const HELLO_NUMBER: u32 = u32::MAX;
 
 pub struct Interviews {
     /// Tells this boot's requests from those of earlier ones.
     salt: u64,
     waiting: VecDeque<Note>,
     listener: Option<RequestId>,
-    /// The requests for each host's previous list.
-    want_lists: BTreeSet<(HostId, RequestId)>,
 }
 
 impl Interviews {
@@ -29,7 +25,6 @@ impl Interviews {
             salt,
             waiting: VecDeque::new(),
             listener: None,
-            want_lists: BTreeSet::new(),
         }
     }
 
@@ -40,26 +35,12 @@ impl Interviews {
 
     pub fn take(&mut self, cx: &mut Context, request: RequestId, step: Interview) {
         match step {
-            Interview::Ask(host, _) | Interview::PreviousList(host)
-                if !cx.placement().contains(host) =>
-            {
-                let error = Error::new(Code::NotFound, format!("host {host} is not listed"));
+            Interview::Ask(host, _) if !cx.chain().is_peer(host) => {
+                let error = Error::new(Code::NotFound, format!("the cluster has no host {host}"));
                 cx.reply(request, Response::Error(error));
             }
             Interview::Ask(host, text) => {
                 cx.send(host, Message::Question(request ^ self.salt, text))
-            }
-            Interview::PreviousList(host) => {
-                self.want_lists.retain(|it| cx.is_waiting(it.1));
-                self.want_lists.insert((host, request));
-                let hello = Hello {
-                    want: Want::Receipt,
-                    number: HELLO_NUMBER,
-                    list: cx.placement().digests().current,
-                    lacks_list: true,
-                    old_until_ms: None,
-                };
-                cx.send(host, Message::Hello(hello));
             }
             Interview::Listen => {
                 self.listener = Some(request);
@@ -83,15 +64,6 @@ impl Interviews {
     pub fn on_reply(&self, cx: &mut Context, host: HostId, number: u64, text: String) {
         let note = Note { host, number, text };
         cx.reply(number ^ self.salt, Response::Note(note));
-    }
-
-    pub fn on_welcome(&mut self, cx: &mut Context, host: HostId, welcome: &Welcome) {
-        if welcome.lists.current == cx.placement().digests().current {
-            let requests = (host, 0)..=(host, RequestId::MAX);
-            for (_, request) in self.want_lists.extract_if(requests, |_| true) {
-                cx.reply(request, Response::PreviousList(welcome.list.clone()));
-            }
-        }
     }
 
     fn hand_on(&mut self, cx: &mut Context) {

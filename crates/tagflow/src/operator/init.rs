@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tagflow_api::HostId;
 use tagflow_daemon::config::{HOSTS_FILE, HostList, Tenant, config_path};
-use tagflow_daemon::ops::init::{Plan, Replace, has_too_few_racks, init, parse_tenant};
+use tagflow_daemon::ops::init::{Plan, has_too_few_racks, init, parse_tenant};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,12 +29,6 @@ pub struct Args {
     /// Keep each host's data and socket in its directory, to run it from there without installing
     #[arg(long)]
     in_place: bool,
-    /// Give this host a new key, and the address on its line, for a machine that takes its place
-    #[arg(long, value_name = "HOST")]
-    replace: Option<HostId>,
-    /// The same for every host of this rack
-    #[arg(long, value_name = "NAME", conflicts_with = "replace")]
-    replace_rack: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -47,12 +40,7 @@ pub fn run(args: Args) -> Result<()> {
         gbps,
         mtu,
         in_place,
-        replace,
-        replace_rack,
     } = args;
-    let replace = replace
-        .map(Replace::Host)
-        .or(replace_rack.map(Replace::Rack));
     let roots = roots
         .iter()
         .map(std::path::absolute)
@@ -66,7 +54,6 @@ pub fn run(args: Args) -> Result<()> {
             mtu,
             in_place,
             tenants,
-            replace,
         },
         |warning| eprintln!("warning: {warning}"),
     )?;
@@ -87,7 +74,7 @@ pub fn run(args: Args) -> Result<()> {
             dir.join(HOSTS_FILE).display()
         ),
         false => println!(
-            "Every host needs {}, and its own tagflow.toml and host.key.",
+            "Every host needs {}, and its own tagflow.toml and host.* files.",
             dir.join(HOSTS_FILE).display()
         ),
     }

@@ -3,8 +3,11 @@
 pub mod check;
 pub mod drain;
 pub mod fleet;
+pub mod hosts;
 pub mod init;
+pub mod leave;
 pub mod list;
 pub mod rekey;
 pub mod reload;
+pub mod token;
 pub mod top;

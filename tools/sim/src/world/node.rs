@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
+use tagflow_protocol::control::membership::{Chain, Machine};
 use tagflow_protocol::control::{self, Racks, Stats};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
@@ -184,11 +185,13 @@ impl World {
         let mut transport = setup.transport_of(id);
         transport.progress_delay =
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
+        let machine = |&host: &HostId| (host, Machine::imagined(host.into(), None));
         let mut config = HostConfig {
             host: id,
-            hosts: node.list.clone(),
+            first: Some(Arc::new(Chain::found(node.list.iter().map(machine)))),
+            contacts: node.list.to_vec(),
             transport,
-            control: control_of(setup, id, &node.list, &node.racks),
+            control: setup.control.clone(),
         };
         if setup.has_bug(Bug::LeasesCompleteCoflows) {
             config.control.complete_lease = Some(config.control.lease);
@@ -311,11 +314,7 @@ impl World {
             }
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
-            Input::Reload => {
-                let control = control_of(&self.setup, id, &node.list, &node.racks);
-                let changed = host.reconfigure(now, node.list.clone(), control);
-                changed.expect("one host or rack is removed at a time")
-            }
+            Input::Reload => {}
             Input::Drain(draining) => host.set_draining(draining),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Reread(boot, key) if boot == node.boots => {
@@ -503,20 +502,6 @@ impl World {
         if self.node(id).boots == request.boot {
             self.input(id, Input::Source(request.token, Box::new(result)));
         }
-    }
-}
-
-fn control_of(
-    setup: &Setup,
-    host: HostId,
-    list: &[HostId],
-    racks: &Option<Racks>,
-) -> control::Config {
-    control::Config {
-        first_list: *list == *setup.listed && racks.is_none(),
-        racks: racks.as_ref().unwrap_or(&setup.control.racks).clone(),
-        joins: setup.listed.binary_search(&host).is_err(),
-        ..setup.control.clone()
     }
 }
 

@@ -4,7 +4,6 @@
 mod answers;
 mod condition;
 mod gathered;
-mod old_release;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -44,7 +43,6 @@ static ROUNDS: Semaphore = Semaphore::const_new(4);
 #[serde(rename_all = "snake_case")]
 enum Question {
     Vitals,
-    VitalsWithLists,
     Search(Search),
 }
 
@@ -81,34 +79,7 @@ pub async fn fleet(
     while let Some((host, answer)) = answers.next().await {
         heard.insert(host, answer?.map(|(vitals, took)| Heard::new(vitals, took)));
     }
-    let mut fleet = condition::judge(&list, heard);
-    add_lists(&app, &mut fleet).await?;
-    long_answer(&app, &connection, &fleet)
-}
-
-/// A drain depends on every list that any host counts, and each host leaves one in its own time.
-/// A list may have thousands of lines, so one host speaks for all that count the same.
-async fn add_lists(app: &App, fleet: &mut [FleetHost]) -> Result<(), Refusal> {
-    let host = app.engine.config().host;
-    let heard = (fleet.iter()).filter_map(|peer| Some((peer.host, peer.vitals.as_ref()?)));
-    let Some(own) = heard.clone().find(|it| it.0 == host && it.1.draining) else {
-        return Ok(());
-    };
-    let digests = heard.chain([own]).map(|it| (it.1.list_digests(), it.0));
-    let mut speakers = BTreeMap::from_iter(digests);
-    speakers.remove(&(&own.1.host_list, None));
-    let speakers = Vec::from_iter(speakers.into_values());
-    let mut answers = pin!(ask_all(app, &speakers, &Question::VitalsWithLists));
-    while let Some((host, answer)) = answers.next().await {
-        // It may have left a list since, and then no longer speaks for the others.
-        if let Some((vitals, _)) = answer?
-            && let Some(peer) = fleet.iter_mut().find(|peer| peer.host == host)
-        {
-            peer.vitals = Some(vitals);
-        }
-    }
-    old_release::add_previous_lists(app, fleet).await;
-    Ok(())
+    long_answer(&app, &connection, &condition::judge(&list, heard))
 }
 
 /// Find unreleased coflows, whichever hosts have them (operators only)
@@ -166,7 +137,7 @@ async fn ask<T: DeserializeOwned>(app: &App, host: HostId, text: String) -> Answ
         Ok(Ok(note)) => Ok(serde_json::from_str(&note.text)
             .ok()
             .zip(Some(start.elapsed()))),
-        // A reload has just taken it off the list.
+        // It has just left.
         Ok(Err(error)) if error.code == request::Code::NotFound => Ok(None),
         Ok(Err(error)) => Err(error.into()),
         Err(_) => Ok(None),

@@ -84,12 +84,12 @@ pub fn buffers(link: &Link) -> Finding {
 }
 
 /// The kernel's MTU for the route to each peer, which includes what it has learned of the path.
-pub fn mtu(config: &Config, hosts: &HostList) -> Finding {
+pub fn mtu(config: &Config, own: Option<tagflow_protocol::HostId>, hosts: &HostList) -> Finding {
     let mut smallest = None;
     for peer in hosts
         .entries()
         .iter()
-        .filter(|peer| peer.host != config.host)
+        .filter(|peer| Some(peer.host) != own)
     {
         let address = config.link.relay.unwrap_or(peer.address);
         let room = match route_mtu(address) {

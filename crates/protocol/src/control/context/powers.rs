@@ -6,12 +6,16 @@
 //! | steward | [`Stewardship`] |
 //! | keeper | [`Records`], [`Settings`] |
 //! | member | [`Records`], [`Clients`], [`Flows`] |
+//! | membership | [`Records`], [`Clients`], [`Epochs`] |
+
+use std::sync::Arc;
 
 use serde::Serialize;
 
 use super::Context;
 use crate::control::disk::{self, Key};
 use crate::control::link::Pace;
+use crate::control::membership::{Chain, Change};
 use crate::control::placement::Placement;
 use crate::control::portion::Holders;
 use crate::control::roster::Roster;
@@ -19,7 +23,7 @@ use crate::control::stewarded::Stewarded;
 use crate::control::turns::Turns;
 use crate::io::Output;
 use crate::request::{Code, RequestId, Response, Verdict};
-use crate::{CoflowId, MICROSECOND, Nanos, Ticket};
+use crate::{CoflowId, HostId, MICROSECOND, Nanos, Ticket};
 
 /// Polls for watching clients are this far apart, however many coflows are waiting.
 const TIME_PER_POLL: Nanos = 200 * MICROSECOND;
@@ -196,7 +200,6 @@ pub trait Settings {
 
 impl Settings for Context {
     fn change_list(&mut self, list: Roster) {
-        self.link.set_hosts(self.host, list.hosts.clone());
         self.placement = Placement::new(list, Some(self.placement.roster().clone()));
     }
 
@@ -206,6 +209,39 @@ impl Settings for Context {
 
     fn set_draining(&mut self, draining: bool) {
         self.draining = draining;
+    }
+}
+
+/// The chain, and what this host asks of it.
+pub trait Epochs {
+    fn chain_mut(&mut self) -> &mut Arc<Chain>;
+    /// Tells the links of the chain as it now stands.
+    fn publish_chain(&mut self);
+    fn confirm(&mut self);
+    fn vouch_for(&mut self, contacts: &[HostId]);
+    fn take_proposals(&mut self) -> Vec<Change>;
+}
+
+impl Epochs for Context {
+    fn chain_mut(&mut self) -> &mut Arc<Chain> {
+        &mut self.chain
+    }
+
+    fn publish_chain(&mut self) {
+        self.link.set_hosts(self.host, self.chain.active().into());
+        self.contacts.clear();
+    }
+
+    fn vouch_for(&mut self, contacts: &[HostId]) {
+        self.contacts.extend(contacts);
+    }
+
+    fn confirm(&mut self) {
+        self.confirmed = true;
+    }
+
+    fn take_proposals(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.proposals)
     }
 }
 

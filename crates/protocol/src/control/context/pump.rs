@@ -12,7 +12,6 @@ pub trait Pump {
     fn set_wall_clock(&mut self, unix_nanos: u64);
     fn set_config(&mut self, config: Config);
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]);
-    fn await_list(&mut self, host: HostId);
     fn handle_link_timeout(&mut self);
     fn poll_timer(&mut self) -> Option<Timer>;
     /// The next message from one of this host's roles to another.
@@ -43,15 +42,11 @@ impl Pump for Context {
 
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]) {
         self.stats.bytes_received += (bytes.len() + ENVELOPE_BYTES) as u64;
-        if self.placement.contains(from)
+        if self.is_peer(from)
             && let Some(reading) = self.link.receive(self.now, from, bytes)
         {
             self.clock.observe(self.now, reading);
         }
-    }
-
-    fn await_list(&mut self, host: HostId) {
-        self.link.await_list(host);
     }
 
     fn handle_link_timeout(&mut self) {
@@ -85,8 +80,8 @@ impl Pump for Context {
         while self.link.can_transmit(now) {
             self.set_now(now);
             let (to, bytes) = self.link.poll_transmit(self.now, &self.clock)?;
-            // A host that has left the list is as good as dead.
-            if self.placement.contains(to) {
+            // A host that has left is as good as dead.
+            if self.is_peer(to) {
                 self.stats.bytes_sent += (bytes.len() + ENVELOPE_BYTES) as u64;
                 return Some((to, bytes));
             }

@@ -22,6 +22,7 @@ use crate::HostId;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Ballot {
+    pub generation: u32,
     pub round: u32,
     pub host: HostId,
     pub nonce: u32,
@@ -57,6 +58,7 @@ impl<V> Slot<V> {
     /// the highest round that any expired copy had promised.
     pub fn new(floor: Option<u32>) -> Self {
         let promised = floor.map_or_else(Ballot::default, |round| Ballot {
+            generation: 0,
             round,
             host: HostId::MAX,
             nonce: u32::MAX,

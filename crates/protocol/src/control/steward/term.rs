@@ -102,6 +102,7 @@ pub struct Term {
 impl Term {
     pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log, payer: Payer) -> Self {
         let ballot = Ballot {
+            generation: 0,
             round: above_round.saturating_add(1),
             host: cx.host(),
             nonce: cx.rng().u32(..),

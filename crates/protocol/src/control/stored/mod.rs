@@ -22,7 +22,7 @@ use super::member::{Fingerprint, ProofPage, Reservation};
 use super::message::{Final, Mark};
 use super::record::{Entry, Value};
 use super::register::Slot;
-use super::{Lists, additions};
+use super::{Lists, additions, membership};
 use crate::request::{Code, Error};
 use crate::{CoflowId, Ticket};
 
@@ -58,7 +58,10 @@ fn known_length(key: Key, value: &[u8]) -> Option<usize> {
     }
     match key {
         Key::Hosts => of::<Lists>(value),
-        Key::Draining | Key::Novice | Key::Gap => of::<()>(value),
+        Key::Draining | Key::Novice | Key::Gap | Key::Unconfirmed => of::<()>(value),
+        Key::Chain => membership::unpack(value).map(|_| value.len()),
+        Key::Epoch(_) => of::<membership::Entry>(value),
+        Key::Root => of::<membership::RootCopy>(value),
         Key::Mark => of::<Mark>(value),
         Key::Slot(_) => of::<Slot<Value>>(value),
         Key::Final(_) => of::<Final>(value),

@@ -121,7 +121,7 @@ fn mark((before_ms, floor): (u64, u32)) -> Vec<u8> {
 }
 
 fn slot<R: Into<Record>>(old: Slot<R>) -> Vec<u8> {
-    let renew = |Ballot { round, host, nonce }| register::Ballot { round, host, nonce };
+    let renew = |Ballot { generation: 0, round, host, nonce }| register::Ballot { round, host, nonce };
     let accepted = old.accepted.map(|(ballot, write, value)| {
         let ballot = renew(ballot);
         (register::Version { ballot, write }, value.map(record))

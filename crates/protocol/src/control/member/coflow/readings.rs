@@ -91,7 +91,7 @@ impl Member {
                 ToSteward::Fetch(self.ticket, Vec::new()),
             );
             // Every host may be asking the same steward.
-            let bytes = LINK_BYTES_PER_ASK * cx.placement().current().len() as u64;
+            let bytes = LINK_BYTES_PER_ASK * cx.chain().active().len() as u64;
             let paid_at = all.asks_paid_at.max(cx.now()) + cx.link().pace().time_of(bytes);
             all.asks_paid_at = paid_at.min(cx.now() + check_interval(cx));
             let soonest = cx.now() + cx.link().patience() / 20;
