@@ -31,7 +31,11 @@ pub fn read(key_file: &Path) -> Result<Option<HostId>> {
 
 /// It empties the file, since the daemon may not be allowed to write its directory.
 pub fn revoke(key_file: &Path) -> std::io::Result<()> {
-    match File::options().write(true).truncate(true).open(path(key_file)) {
+    match File::options()
+        .write(true)
+        .truncate(true)
+        .open(path(key_file))
+    {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
         file => file?.sync_all(),
     }

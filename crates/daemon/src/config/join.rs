@@ -88,7 +88,11 @@ impl Join {
             return Ok(address);
         }
         let seed = self.resolve_seeds()?[0];
-        let any = if seed.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };
+        let any = if seed.is_ipv4() {
+            "0.0.0.0:0"
+        } else {
+            "[::]:0"
+        };
         let socket = UdpSocket::bind(any)?;
         let route = socket.connect(seed).and_then(|()| socket.local_addr());
         let route = route.with_context(|| format!("there is no route to the seed {seed}"))?;
@@ -135,7 +139,10 @@ impl FromStr for JoinToken {
 #[test]
 fn a_token_with_any_slip_is_refused() {
     let text = JoinToken { secret: [7; 32] }.to_string();
-    assert_eq!(format!(" {text}\n").parse::<JoinToken>().unwrap().secret, [7; 32]);
+    assert_eq!(
+        format!(" {text}\n").parse::<JoinToken>().unwrap().secret,
+        [7; 32]
+    );
     for at in 0..text.len() {
         let mut slipped = text.clone();
         slipped.replace_range(at..=at, if &text[at..=at] == "1" { "2" } else { "1" });

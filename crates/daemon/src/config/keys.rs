@@ -139,7 +139,8 @@ impl PrivateKeys {
         let lines = (1..).zip(text.lines().map(str::trim));
         let mut keys = Self::new(Vec::new());
         // Key files of 0.4.0 may have `former` lines, which mean nothing now.
-        for (at, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with("former ")) {
+        for (at, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with("former "))
+        {
             let key = decode(line).with_context(|| format!("{name}: line {at}"))?;
             keys.own.push(PrivateKey(key));
         }

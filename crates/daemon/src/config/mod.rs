@@ -278,7 +278,8 @@ impl Config {
         let mut config = Self::load_as_written(path)?;
         let path = std::path::absolute(path)?;
         let base = path.parent().unwrap_or(&path);
-        let of_join = (config.join.iter_mut()).flat_map(|it| [&mut it.token_file, &mut it.rack_file]);
+        let of_join =
+            (config.join.iter_mut()).flat_map(|it| [&mut it.token_file, &mut it.rack_file]);
         let optional = of_join.chain([&mut config.hosts_file]).flatten();
         let fixed = optional.chain([&mut config.key_file, &mut config.api.socket]);
         let narrowed = config

@@ -58,7 +58,11 @@ impl Node {
     /// Call it before sending anything that the control plane has said since its chain changed.
     pub fn follow_chain(&mut self) {
         let (chain, host) = (self.plane.chain().clone(), self.belonging.identity.host);
-        let cluster = if self.plane.is_confirmed() { chain.cluster() } else { 0 };
+        let cluster = if self.plane.is_confirmed() {
+            chain.cluster()
+        } else {
+            0
+        };
         let known = self.peers.directory();
         if (known.chain.tip(), known.cluster) != (chain.tip(), cluster) {
             self.peers.edit(|it| it.follow(chain.clone(), cluster));
@@ -151,10 +155,12 @@ impl Node {
             return;
         };
         let mailer = self.environment.mailer.clone();
-        spawn(move || match join.token().and_then(|it| Ok((it, join.resolve_seeds()?))) {
-            Ok((token, seeds)) => mailer.send(Mail::Seeds(token, seeds)),
-            Err(error) => tracing::warn!("{error:#}"),
-        });
+        spawn(
+            move || match join.token().and_then(|it| Ok((it, join.resolve_seeds()?))) {
+                Ok((token, seeds)) => mailer.send(Mail::Seeds(token, seeds)),
+                Err(error) => tracing::warn!("{error:#}"),
+            },
+        );
     }
 
     pub fn knock_at(&mut self, token: &JoinToken, mut seeds: Vec<SocketAddr>) {
@@ -189,7 +195,9 @@ impl Node {
     /// What an operator should know of the host's place in its cluster.
     pub fn belonging_warnings(&self) -> impl Iterator<Item = String> {
         let view = self.environment.view.read().unwrap().clone();
-        let root = view.chain.voters(tagflow_protocol::control::membership::GroupId::ROOT);
+        let root = view
+            .chain
+            .voters(tagflow_protocol::control::membership::GroupId::ROOT);
         let waiting = match root {
             _ if self.plane.is_confirmed() => None,
             Some(root) => Some(format!(
@@ -213,7 +221,10 @@ fn spawn(work: impl FnOnce() + Send + 'static) {
         crate::tuning::be_prompt(false);
         work();
     };
-    if let Err(error) = std::thread::Builder::new().name("belonging".into()).spawn(work) {
+    if let Err(error) = std::thread::Builder::new()
+        .name("belonging".into())
+        .spawn(work)
+    {
         tracing::warn!(%error, "cannot start a thread");
     }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tagflow_protocol::HostId;
+use tagflow_protocol::control::Past;
 use tagflow_protocol::control::membership::{Chain, Machine};
 
 use crate::config::{Config, HostList, Join, PrivateKey, PrivateKeys, files, founder};
@@ -57,7 +58,8 @@ impl Identity {
         let (list, keys) = (HostList::load(path)?, PrivateKeys::load(&config.key_file)?);
         let (name, key_name) = (path.display(), config.key_file.display());
         let machine = list.machine(host);
-        let machine = machine.with_context(|| format!("host {host} is not in the host list {name}"))?;
+        let machine =
+            machine.with_context(|| format!("host {host} is not in the host list {name}"))?;
         let held = Vec::from_iter(keys.iter().map(|key| key.public().to_string()));
         ensure!(
             keys.has(machine.key.into()),
@@ -90,16 +92,12 @@ impl Identity {
         Self::load(config)?.context("the seed's answer lacks this host")
     }
 
-    /// The first epoch for a disk that has no chain, if this host may found its cluster. A disk from
-    /// before there were chains has the hosts that it last ran with.
-    pub fn first_epoch(
-        &self,
-        config: &Config,
-        last_ran_with: Option<Vec<HostId>>,
-    ) -> Result<Option<Arc<Chain>>> {
+    /// The first epoch for a disk that has no chain, if this host may found its cluster.
+    pub fn first_epoch(&self, config: &Config, past: Past) -> Result<Option<Arc<Chain>>> {
         let ids = self.list.ids();
-        let last = match last_ran_with {
-            Some(hosts) => {
+        let last = match past {
+            Past::Chained => None,
+            Past::Listed(hosts) => {
                 ensure!(
                     config.join.is_none() && hosts == *ids,
                     "this disk last ran with other hosts than the host list has. An upgrade takes \
@@ -107,7 +105,7 @@ impl Identity {
                 );
                 Some(HostId::MAX)
             }
-            None => founder::read(&config.key_file)?.filter(|&last| self.host <= last),
+            Past::Unknown => founder::read(&config.key_file)?.filter(|&last| self.host <= last),
         };
         let founders = |last| {
             let hosts = ids.iter().copied().filter(move |&host| host <= last);

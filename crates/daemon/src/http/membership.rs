@@ -94,7 +94,11 @@ pub async fn remove(
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    let removal = if destroyed { Change::Destroyed } else { Change::Leave };
+    let removal = if destroyed {
+        Change::Destroyed
+    } else {
+        Change::Leave
+    };
     tokio::select! {
         () = dismissed, if is_own => {}
         changed = change(&app, removal(host)) => drop(changed?),
@@ -122,7 +126,14 @@ pub async fn make_transient(
     _: Operator,
     Path(host): Path<HostId>,
 ) -> Result<StatusCode, Refusal> {
-    change(&app, Change::SetStable { host, stable: false }).await?;
+    change(
+        &app,
+        Change::SetStable {
+            host,
+            stable: false,
+        },
+    )
+    .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

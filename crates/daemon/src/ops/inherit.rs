@@ -24,7 +24,12 @@ impl Model {
     }
 
     /// Gives the new host at `address` every setting but those that only fit the old one.
-    pub fn pass_on(&self, new: &mut Config, (host, address): (HostId, SocketAddr), mut warn: impl FnMut(String)) {
+    pub fn pass_on(
+        &self,
+        new: &mut Config,
+        (host, address): (HostId, SocketAddr),
+        mut warn: impl FnMut(String),
+    ) {
         let own = std::mem::replace(new, self.config.clone());
         new.host = own.host;
         let model = self.host;

@@ -10,7 +10,8 @@ use tagflow_protocol::HostId;
 
 use super::inherit::Model;
 use crate::config::{
-    self, Config, DEFAULT_PORT, HOSTS_FILE, HostList, Racks, Tenant, config_path, is_plain_rack_name,
+    self, Config, DEFAULT_PORT, HOSTS_FILE, HostList, Racks, Tenant, config_path,
+    is_plain_rack_name,
 };
 
 /// What the new hosts have in common.
@@ -84,7 +85,9 @@ pub fn init(
         let model = model.map(|entry| Model::load(dir, entry)).transpose()?;
         let address_of = BTreeMap::from_iter(new.iter().copied());
         if let Some((host, _)) = new.iter().find(|it| config_path(dir, it.0).exists()) {
-            bail!("there has been a host {host}, and its number is not used again: give the new one another");
+            bail!(
+                "there has been a host {host}, and its number is not used again: give the new one another"
+            );
         }
         config::provision(dir, &new, |config| {
             if !plan.in_place {
@@ -129,7 +132,11 @@ pub fn has_too_few_racks(list: &HostList) -> bool {
         *sizes.entry(name).or_default() += 1;
     }
     // A group has up to six voters, and can do without a third of them.
-    let (voters, spare) = if hosts >= 6 { (6, 2) } else { (hosts.min(4), 1) };
+    let (voters, spare) = if hosts >= 6 {
+        (6, 2)
+    } else {
+        (hosts.min(4), 1)
+    };
     let spread = hosts - list.racks().len() + sizes.values().map(|&n| n.min(spare)).sum::<usize>();
     !sizes.is_empty() && (hosts < 3 || spread < voters)
 }

@@ -85,9 +85,8 @@ impl Directory {
         }
         let address = |chain: &Chain, host| Some(chain.seat(host)?.machine.address);
         (self.hints).retain(|&host, hint| {
-            let is_stale = address(&before, host).is_some_and(|old| {
-                Some(old) != address(&self.chain, host)
-            });
+            let is_stale =
+                address(&before, host).is_some_and(|old| Some(old) != address(&self.chain, host));
             !is_stale && address(&self.chain, host).is_some_and(|known| known != *hint)
         });
         self.cluster = cluster;

@@ -31,9 +31,13 @@ pub struct Knock {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Purpose {
-    Join { stable: bool },
+    Join {
+        stable: bool,
+    },
     /// It has a number, and has lost touch. It joined in this epoch, if it knows.
-    Find { joined: Option<Epoch> },
+    Find {
+        joined: Option<Epoch>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,12 +99,7 @@ pub struct Reception {
 }
 
 /// `own` is this host where it now is, which the chain may not have yet.
-pub fn receive(
-    chain: &Chain,
-    own: HostEntry,
-    wall_ms: u64,
-    datagram: &[u8],
-) -> Option<Reception> {
+pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> Option<Reception> {
     let token = chain.token(Header::decode(datagram).ok()?.session)?;
     let builder = begin(&token.secret, &datagram[..HEADER_BYTES])?;
     let mut state = builder.build_responder().ok()?;
@@ -151,7 +150,10 @@ fn contacts(chain: &Chain, named: [HostEntry; 2]) -> String {
     for entry in named.into_iter().chain(others) {
         if chosen.len() == CONTACTS {
             break;
-        } else if chosen.iter().all(|it| it.host != entry.host && it.address != entry.address) {
+        } else if chosen
+            .iter()
+            .all(|it| it.host != entry.host && it.address != entry.address)
+        {
             chosen.push(entry);
         }
     }

@@ -160,11 +160,7 @@ impl Identity {
         Err(Refusal::Keys)
     }
 
-    fn conclude(
-        &self,
-        state: &mut HandshakeState,
-        said: Payload,
-    ) -> Result<Agreed, Refusal> {
+    fn conclude(&self, state: &mut HandshakeState, said: Payload) -> Result<Agreed, Refusal> {
         if ![0, self.cluster].contains(&said.cluster) && self.cluster != 0 {
             return Err(Refusal::Cluster);
         }
@@ -208,7 +204,15 @@ impl Identity {
         };
         let (address, cluster) = (self.address.to_string(), self.cluster.to_le_bytes());
         let (start, length) = (id.to_le_bytes(), [address.len() as u8]);
-        let payload = [&start[..], &[oldest, newest], &cluster, &length, address.as_bytes(), added].concat();
+        let payload = [
+            &start[..],
+            &[oldest, newest],
+            &cluster,
+            &length,
+            address.as_bytes(),
+            added,
+        ]
+        .concat();
         write_message(state, &header, &payload)
     }
 }
@@ -257,6 +261,9 @@ fn read(state: &mut HandshakeState, message: &[u8]) -> Option<Payload> {
         id: u32::from_le_bytes(id),
         versions: Versions { oldest, newest },
         cluster: u64::from_le_bytes(cluster),
-        address: str::from_utf8(rest.get(..length.into())?).ok()?.parse().ok()?,
+        address: str::from_utf8(rest.get(..length.into())?)
+            .ok()?
+            .parse()
+            .ok()?,
     })
 }

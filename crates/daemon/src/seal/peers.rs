@@ -15,7 +15,7 @@ use tagflow_protocol::control::membership::Machine;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::directory::Directory;
-use super::envelope::{Header, Kind};
+use super::envelope::Kind;
 use super::handshake::{Agreed, Identity, Initiation, Message, Refusal};
 use super::inbound::Signal;
 use super::keyring::Keyring;
@@ -159,7 +159,10 @@ impl Peers {
             }
             _ => true,
         };
-        let stale = self.peers.iter().filter(|(host, peer)| is_stale(**host, peer));
+        let stale = self
+            .peers
+            .iter()
+            .filter(|(host, peer)| is_stale(**host, peer));
         let stale = BTreeSet::from_iter(stale.map(|(&host, _)| host));
         self.retain(|host, _| !stale.contains(&host));
         if own != known(&self.directory, own.0) || self.identity.cluster != self.directory.cluster {
@@ -285,7 +288,9 @@ impl Peers {
                 let accepted = match header.kind {
                     _ if self.directory.is_closed => None,
                     Kind::Hello => self.handle_hello(now, header.from, message),
-                    Kind::Welcome => self.handle_welcome(now, header.from, header.session, &message),
+                    Kind::Welcome => {
+                        self.handle_welcome(now, header.from, header.session, &message)
+                    }
                     _ if !self.spend_budget(now) => None,
                     Kind::Knock => self.note(Event::Knock(message)),
                     Kind::Answer => self.note(Event::Answer(message)),
@@ -485,7 +490,11 @@ impl Peers {
         self.counters.handshakes += 1;
         let to = session.peer;
         self.refusals.clear(to);
-        if self.directory.get(to).is_some_and(|it| it.address != session.address) {
+        if self
+            .directory
+            .get(to)
+            .is_some_and(|it| it.address != session.address)
+        {
             self.directory.hints.insert(to, session.address);
         }
         let peer = self.peers.entry(to).or_default();

@@ -23,7 +23,11 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new((host, address): (HostId, SocketAddr), datagram_bytes: usize, link_bytes_per_s: u64) -> Self {
+    pub fn new(
+        (host, address): (HostId, SocketAddr),
+        datagram_bytes: usize,
+        link_bytes_per_s: u64,
+    ) -> Self {
         let datagrams_in_100_ms = link_bytes_per_s as usize / 10 / datagram_bytes;
         Self {
             host,

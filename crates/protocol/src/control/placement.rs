@@ -2,25 +2,43 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
 use super::roster::Roster;
+use crate::request::{Code, Error};
 use crate::{CoflowId, HostId};
 
 /// The host list, and the one before it for as long as registers made under that may exist.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub struct Lists {
+    #[n(0)]
     pub current: Roster,
+    #[n(1)]
     pub previous: Option<Roster>,
 }
 
+impl Lists {
+    /// Refuses a change that would overwrite a previous list under which registers may still be kept.
+    pub fn check_one_change_at_a_time(&self, next: &Roster) -> Result<(), Error> {
+        if self.previous.is_none() || self.current == *next {
+            return Ok(());
+        }
+        let message = "the last change of the host list is not over, so another could lose a verdict; \
+                       run with the list that this host had for limits.retention_ms after that change, \
+                       and start or replace dead hosts";
+        Err(Error::new(Code::Conflict, message))
+    }
+}
+
 /// Hashes of the two lists, so that hosts can compare them in a few bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Digests {
+    #[n(0)]
     pub current: u32,
     /// Zero if there is none.
+    #[n(1)]
     pub previous: u32,
 }
 
@@ -126,5 +144,5 @@ impl Placement {
 }
 
 fn digest(list: &Roster) -> u32 {
-    xxh3_64(&super::disk::encode(list)) as u32
+    xxh3_64(&crate::codec::encode(list)) as u32
 }

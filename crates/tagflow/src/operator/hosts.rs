@@ -43,7 +43,13 @@ struct Hosts {
     wait: bool,
 }
 
-pub fn run(Args { command, json, connect }: Args) -> Result<()> {
+pub fn run(
+    Args {
+        command,
+        json,
+        connect,
+    }: Args,
+) -> Result<()> {
     connect.run(async |session| {
         let client = &session.client;
         let Some(command) = &command else {
@@ -59,7 +65,10 @@ pub fn run(Args { command, json, connect }: Args) -> Result<()> {
         | Command::Stable(chosen)
         | Command::Transient(chosen)) = command;
         // Changes that are made together share an epoch, and the root may need several declarations.
-        let changes = chosen.hosts.iter().map(|&host| change(client, command, host));
+        let changes = chosen
+            .hosts
+            .iter()
+            .map(|&host| change(client, command, host));
         let outcomes = futures_util::future::join_all(changes).await;
         for outcome in outcomes.iter().flatten() {
             println!("{outcome}");
@@ -75,7 +84,10 @@ pub fn run(Args { command, json, connect }: Args) -> Result<()> {
 async fn change(client: &Client, command: &Command, host: HostId) -> Result<String> {
     let (changed, outcome) = match command {
         Command::Remove(_) => (client.remove_host(host, false).await, "has left"),
-        Command::Destroyed(_) => (client.remove_host(host, true).await, "is declared destroyed"),
+        Command::Destroyed(_) => (
+            client.remove_host(host, true).await,
+            "is declared destroyed",
+        ),
         Command::Stable(_) => (client.set_stable(host, true).await, "is stable"),
         Command::Transient(_) => (client.set_stable(host, false).await, "is transient"),
     };
@@ -86,7 +98,14 @@ async fn change(client: &Client, command: &Command, host: HostId) -> Result<Stri
 /// Hosts of which the same is said share a line, since there may be thousands.
 fn summary(membership: &Membership) -> String {
     let mut alike = BTreeMap::<_, Vec<HostId>>::new();
-    for &Member { host, standing, stable, groups, .. } in &membership.hosts {
+    for &Member {
+        host,
+        standing,
+        stable,
+        groups,
+        ..
+    } in &membership.hosts
+    {
         let is_active = standing == Standing::Active;
         let name = match (is_active, stable) {
             (true, true) => "stable".into(),
@@ -94,7 +113,10 @@ fn summary(membership: &Membership) -> String {
             (false, _) => format!("{standing:?}").to_lowercase(),
         };
         let still_votes = groups > 0 && !(is_active && stable);
-        alike.entry((standing, !stable && is_active, name, still_votes)).or_default().push(host);
+        alike
+            .entry((standing, !stable && is_active, name, still_votes))
+            .or_default()
+            .push(host);
     }
     let mut root = membership.root.clone();
     root.sort_unstable();
@@ -105,7 +127,11 @@ fn summary(membership: &Membership) -> String {
         membership.groups_to_move
     );
     for ((.., name, still_votes), hosts) in alike {
-        let remark = if still_votes { ", still voting in some groups" } else { "" };
+        let remark = if still_votes {
+            ", still voting in some groups"
+        } else {
+            ""
+        };
         text += &(plain(&format!("{name:<9} {}{remark}", host_ranges(&hosts))) + "\n");
     }
     text

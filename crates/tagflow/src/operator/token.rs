@@ -22,9 +22,9 @@ enum Command {
         /// Admit stable hosts too, and not only transient ones
         #[arg(long)]
         stable: bool,
-        /// For how long it admits machines, as in 30m or 90d
-        #[arg(long, value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration)]
-        ttl: Duration,
+        /// For how long it admits machines
+        #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+        ttl: u64,
         /// It admits them until it is revoked
         #[arg(long, conflicts_with = "ttl")]
         no_expiry: bool,
@@ -43,8 +43,12 @@ pub fn run(Args { command, connect }: Args) -> Result<()> {
     connect.run(async |session| {
         let client = &session.client;
         match command {
-            Command::Create { stable, ttl, no_expiry } => {
-                let ttl = (!no_expiry).then_some(ttl);
+            Command::Create {
+                stable,
+                ttl,
+                no_expiry,
+            } => {
+                let ttl = (!no_expiry).then_some(Duration::from_secs(ttl));
                 println!("{}", client.create_token(stable, ttl).await?.token);
             }
             Command::List => {
@@ -62,15 +66,14 @@ pub fn run(Args { command, connect }: Args) -> Result<()> {
 }
 
 fn line(token: &TokenInfo) -> String {
-    let expiry = token.expires_ms.map(|ms| UNIX_EPOCH + Duration::from_millis(ms));
+    let expiry = token
+        .expires_ms
+        .map(|ms| UNIX_EPOCH + Duration::from_millis(ms));
     let state = match expiry.map(|at| at.duration_since(SystemTime::now())) {
         _ if token.revoked => "revoked".into(),
         None => "never expires".into(),
         Some(Err(_)) => "expired".into(),
-        Some(Ok(left)) => {
-            let left = Duration::from_secs(left.as_secs());
-            format!("expires in {}", humantime::format_duration(left))
-        }
+        Some(Ok(left)) => format!("expires in {:.1} h", left.as_secs_f64() / 3_600.0),
     };
     let admits = if token.stable { "stable" } else { "transient" };
     format!("{}  {admits:<9}  {state}", token.id)

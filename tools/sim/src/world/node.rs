@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::membership::{Chain, Machine};
-use tagflow_protocol::control::{self, Racks, Stats};
+use tagflow_protocol::control::{Racks, Stats};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
@@ -16,7 +16,7 @@ use tagflow_protocol::{
 use super::disk::{Append, Disk, Done, Replica, digest_of};
 use super::network::{Body, Packet, Port};
 use super::origin::Origin;
-use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Setup, SourceRequest, World};
+use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
 
 /// Room on a disk that is not full.
 const FREE_BYTES: u64 = 1 << 60;

@@ -138,11 +138,7 @@ mod tests {
             (|it| it.delay += 2 * LATE, Slow, "took 1400 ms to answer"),
             (|it| it.delay += LATE / 2, Ok, ""),
             (|it| it.lead_ms -= 2_500, Ok, "its clock is off by -2.5 s"),
-            (
-                |it| it.vitals.epoch = 1,
-                Ok,
-                "is behind on the membership",
-            ),
+            (|it| it.vitals.epoch = 1, Ok, "is behind on the membership"),
             (
                 |it| (it.vitals.draining, it.vitals.disk_bound) = (true, true),
                 Draining,

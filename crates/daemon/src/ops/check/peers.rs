@@ -23,8 +23,7 @@ const MOST_MISSES: usize = 64;
 const SLOW_RATIO: u32 = 10;
 const SLOW: Duration = Duration::from_millis(500);
 
-const SILENT: &str =
-    "Check that each runs, and that UDP passes both ways.";
+const SILENT: &str = "Check that each runs, and that UDP passes both ways.";
 const STALLED: &str =
     "Look for a firewall, a small MTU or faulty offload on the path, and at both disks.";
 

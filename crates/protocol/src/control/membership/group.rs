@@ -2,15 +2,16 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Epoch;
 use crate::{CoflowId, HostId};
 
 /// One of the 1,024 groups that coflows' IDs hash to, or the root, which keeps the chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId(pub u16);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct GroupId(#[n(0)] pub u16);
 
 impl GroupId {
     /// How many groups keep coflows.
@@ -37,12 +38,15 @@ impl fmt::Display for GroupId {
 }
 
 /// The voters of one generation of a group. They never change: the next generation has others.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Voters {
+    #[n(0)]
     pub generation: u32,
     /// The chain's epoch when they were picked. A host that joined later under one of their numbers
     /// is not one of them.
+    #[n(1)]
     pub epoch: Epoch,
     /// In order of preference.
+    #[n(2)]
     pub hosts: Vec<HostId>,
 }

@@ -56,7 +56,10 @@ impl Neighbours {
     }
 
     pub fn are_all_silent(&self) -> bool {
-        self.unanswered.values().min().is_some_and(|&beats| beats > 1)
+        self.unanswered
+            .values()
+            .min()
+            .is_some_and(|&beats| beats > 1)
     }
 
     pub fn on_heard(&mut self, host: HostId) {

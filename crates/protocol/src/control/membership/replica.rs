@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use super::message::Message;
 use super::{Chain, Entry, Epoch, Snapshot, Tip};
+use crate::codec;
 use crate::control::context::{Context, Epochs, Records};
 use crate::control::disk::{self, Key};
 use crate::control::packed::Packed;
+use crate::control::stored::Found;
 
 /// The disk gets a new snapshot after so many changes. Memory holds at least as many.
 const CHANGES_PER_SNAPSHOT: usize = 2_048;
@@ -29,21 +31,14 @@ pub struct Replica {
 
 impl Replica {
     /// The disk's chain, which is at epoch 0 if it has none.
-    pub fn load(records: &[(Vec<u8>, Vec<u8>)]) -> (Self, Chain) {
-        let (mut chain, mut entries) = (Chain::default(), Vec::new());
-        for (key, value) in records {
-            match Key::from_bytes(key) {
-                Some(Key::Chain) => chain = unpack(value).expect("it was checked").into(),
-                Some(Key::Epoch(_)) => entries.extend(disk::decode::<Entry>(value)),
-                _ => {}
-            }
-        }
+    pub fn load(found: &Found) -> (Self, Chain) {
+        let snapshot = found.value(Key::Chain).and_then(unpack);
+        let mut chain = snapshot.map(Chain::from).unwrap_or_default();
         let mut replica = Self {
             stored: chain.epoch(),
             ..Self::default()
         };
-        entries.sort_by_key(|entry| entry.parent.epoch);
-        for entry in entries {
+        for entry in found.entries() {
             if entry.parent == chain.tip() {
                 chain.apply(&entry);
                 replica.remember(entry);
@@ -102,10 +97,14 @@ impl Replica {
 }
 
 fn pack(chain: &Chain) -> Packed {
-    Packed::new(&disk::encode(&chain.snapshot()))
+    Packed::new(&codec::encode(&chain.snapshot()))
 }
 
 /// The value of [`Key::Chain`].
 pub fn unpack(value: &[u8]) -> Option<Snapshot> {
-    disk::decode::<Packed>(value)?.unpack()
+    expand(&disk::decode(value)?)
+}
+
+pub fn expand(packed: &Packed) -> Option<Snapshot> {
+    codec::decode(&packed.unpack()?)
 }

@@ -7,6 +7,7 @@ use super::message::{Message, ToVoter};
 use super::neighbours::{BEATS_TO_EVICT, Neighbours};
 use super::proposals::Proposals;
 use super::pull::Pull;
+use super::replica;
 use super::root::{self, Head};
 use super::steward::RootSteward;
 use super::{Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Snapshot, Standing};
@@ -220,7 +221,7 @@ impl Control {
                 this.pull.on_answer(from, news.is_some());
             }
             Message::Snapshot(packed) => {
-                news = packed.unpack().and_then(|it| this.replace(cx, it));
+                news = replica::expand(&packed).and_then(|it| this.replace(cx, it));
                 this.pull.on_answer(from, news.is_some());
             }
             Message::Propose(proposals) => this.steward.take(cx, from, proposals),

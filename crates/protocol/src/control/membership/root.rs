@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::message::{Message, ToSteward, ToVoter};
 use super::{Chain, Entry, GroupId, Tip};
@@ -16,16 +16,20 @@ use crate::HostId;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::register::{Memory, Slot, Version};
+use crate::control::stored::Found;
 
 /// Tells the root's disk tokens from those of keepers and members.
 const TOKEN_MARK: u64 = 1 << 61;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Head {
     /// The chain was chosen up to here.
-    At(Tip),
+    #[n(0)]
+    At(#[n(0)] Tip),
     /// It was chosen up to this entry's parent, and goes on with the entry.
-    Next(Entry),
+    #[n(1)]
+    Next(#[n(0)] Entry),
 }
 
 impl Head {
@@ -43,8 +47,9 @@ impl Head {
 }
 
 /// What a move of the root carries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RootCopy(Slot<Head>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct RootCopy(#[n(0)] Slot<Head>);
 
 impl RootCopy {
     pub fn merge(&mut self, other: Self) {
@@ -68,10 +73,8 @@ pub struct RootVoter {
 
 impl RootVoter {
     /// Only a host that is `founding` knows that it has never voted.
-    pub fn boot(records: &[(Vec<u8>, Vec<u8>)], boot: u32, founding: bool) -> Self {
-        let key = Key::Root.to_bytes();
-        let record = records.iter().find(|record| record.0 == key);
-        let copy = record.and_then(|record| disk::decode::<RootCopy>(&record.1));
+    pub fn boot(found: &Found, boot: u32, founding: bool) -> Self {
+        let copy = found.value(Key::Root).and_then(disk::decode::<RootCopy>);
         Self {
             slot: copy.unwrap_or_default().0,
             boot,

@@ -3,7 +3,7 @@
 //! A proposal may arrive late or twice. So each names the epoch that its host had seen, one that
 //! would change nothing succeeds, and one that a later entry has overtaken is refused.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::chain::MAX_TOKENS;
 use super::{Chain, Change, Epoch, GroupId, Machine, Seat, Standing, Token, TokenId, Voters};
@@ -13,18 +13,25 @@ use crate::request::{Code, Error};
 
 const MAX_RACK_BYTES: usize = 128;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Proposal {
     /// Changes nothing. Its answer names an epoch that was the latest after it was made.
+    #[n(0)]
     Confirm,
     /// Asks for the next free number.
+    #[n(1)]
     Admit {
+        #[n(0)]
         machine: Machine,
+        #[n(1)]
         stable: bool,
+        #[n(2)]
         token: TokenId,
     },
     /// An operator's or a host's own word.
-    Change(Change),
+    #[n(2)]
+    Change(#[n(0)] Change),
 }
 
 impl Token {
