@@ -100,7 +100,7 @@ impl Connect {
                 .context("no host of the local cluster is running")?
                 .0);
         };
-        cluster.options().check_local(host)?;
+        cluster.check_local(&[host])?;
         Ok(host)
     }
 
