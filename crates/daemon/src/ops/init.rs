@@ -254,9 +254,11 @@ fn resolve(text: &str) -> Result<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
-    fn run(dir: &Path, text: &str, replace: Option<HostId>) -> Result<Vec<HostId>, String> {
+    fn run(dir: &Path, text: &str) -> Result<Vec<HostId>, String> {
         let plan = Plan {
             roots: vec![dir.into()],
             gbps: 1.0,
@@ -265,7 +267,6 @@ mod tests {
             tenants: ["etl=root, 7", "etl=8"]
                 .map(|it| parse_tenant(it).unwrap())
                 .into(),
-            replace: replace.map(Replace::Host),
         };
         fs::write(dir.join("addresses"), text).unwrap();
         let written =
@@ -279,12 +280,12 @@ mod tests {
         let dir = temp.path();
         let list = || HostList::load(&dir.join(HOSTS_FILE)).unwrap();
         assert_eq!(
-            run(dir, "\u{feff}127.0.0.1\r\n\r\n127.0.0.2:9 # b\r\n", None),
+            run(dir, "\u{feff}127.0.0.1\r\n\r\n127.0.0.2:9 # b\r\n"),
             Ok(vec![0, 1])
         );
         let first = list();
         assert_eq!(
-            run(dir, "127.0.0.1\n127.0.0.2:9\n7 127.0.0.3\n127.0.0.4", None),
+            run(dir, "127.0.0.1\n127.0.0.2:9\n7 127.0.0.3\n127.0.0.4"),
             Ok(vec![7, 8])
         );
         assert_eq!(list().entries()[..2], *first.entries());
@@ -297,19 +298,22 @@ mod tests {
         );
 
         assert!(
-            run(dir, "3 127.0.0.9", None)
+            run(dir, "3 127.0.0.9")
                 .unwrap_err()
                 .contains("higher number")
         );
         let moved = "127.0.0.1\n127.0.0.5";
-        assert!(run(dir, moved, None).unwrap_err().contains("--replace 1"));
-        assert_eq!(run(dir, moved, Some(1)), Ok(vec![1]));
-        let keys = PrivateKeys::load(&dir.join("host-1/host.key")).unwrap();
-        let key = keys.iter().last().unwrap().public();
-        assert_ne!(key, first.get(1).unwrap().key);
-        assert_eq!(
-            (list().get(1).unwrap().key, list().entries().len()),
-            (key, 4)
+        assert!(
+            run(dir, moved)
+                .unwrap_err()
+                .contains("keep each host's number")
+        );
+        let without_last = HostList::from_iter(list().entries()[..3].iter().copied());
+        config::write_host_list(dir, &without_last.to_string()).unwrap();
+        assert!(
+            run(dir, "8 127.0.0.9")
+                .unwrap_err()
+                .contains("not used again")
         );
     }
 
@@ -318,7 +322,7 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let dir = temp.path();
         let load = |host| Config::load_as_written(&config_path(dir, host)).unwrap();
-        run(dir, "[fd00::3]", None).unwrap();
+        run(dir, "[fd00::3]").unwrap();
         let mut first = load(0);
         assert_eq!(first.tenants[0].users, [0, 7, 8]);
         first.tenants[0].roots = Some(vec![dir.join("etl")]);
@@ -326,63 +330,56 @@ mod tests {
         (first.link.gbps, first.link.datagram_bytes) = (0.5, 1_400);
         first.roots.push("/second".into());
         fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
-        run(dir, "fd00::3\n[fd00::4]", None).unwrap();
+        run(dir, "fd00::3\n[fd00::4]").unwrap();
         assert_eq!(
             (load(1).tenants, load(1).limits),
             (first.tenants, first.limits)
         );
         assert_eq!((load(1).link, load(1).roots), (first.link, first.roots));
-        let mixed = run(dir, "fd00::3\nfd00::4\n10.0.0.1", None).unwrap_err();
+        let mixed = run(dir, "fd00::3\nfd00::4\n10.0.0.1").unwrap_err();
         assert!(mixed.contains("mixes IPv4 and IPv6"), "{mixed}");
     }
 
     #[test]
     fn a_loopback_address_among_remote_ones_is_refused() {
         let temp = tempfile::tempdir().unwrap();
-        let refusal = run(temp.path(), "192.0.2.1\n127.0.1.1", None).unwrap_err();
+        let refusal = run(temp.path(), "192.0.2.1\n127.0.1.1").unwrap_err();
         assert!(refusal.starts_with("host 1 has the loopback"), "{refusal}");
-        run(temp.path(), "192.0.2.1", None).unwrap();
-        assert!(run(temp.path(), "1 127.0.1.1", None).is_err());
+        run(temp.path(), "192.0.2.1").unwrap();
+        assert!(run(temp.path(), "1 127.0.1.1").is_err());
     }
 
     #[test]
-    fn the_apis_listener_follows_hosts_that_are_added_or_replaced() {
+    fn the_apis_listener_follows_hosts_that_are_added() {
         let temp = tempfile::tempdir().unwrap();
         let dir = temp.path();
         let load = |host| Config::load_as_written(&config_path(dir, host)).unwrap();
-        run(dir, "192.0.2.1", None).unwrap();
+        run(dir, "192.0.2.1").unwrap();
         let mut first = load(0);
         first.tenants[0].token = Some("0123456789abcdef".into());
         first.api.listen = "192.0.2.1:7401".parse().ok();
         fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
-        run(dir, "192.0.2.1\n192.0.2.2", None).unwrap();
+        run(dir, "192.0.2.1\n192.0.2.2").unwrap();
         assert_eq!(load(1).api.listen, "192.0.2.2:7401".parse().ok());
-        let mut second = load(1);
-        second.link.bind = "192.0.2.2:7400".parse().ok();
-        fs::write(config_path(dir, 1), toml::to_string(&second).unwrap()).unwrap();
-        run(dir, "192.0.2.1\n192.0.2.9", Some(1)).unwrap();
-        assert_eq!(load(1).api.listen, "192.0.2.9:7401".parse().ok());
-        assert_eq!(load(1).link.bind, "192.0.2.9:7400".parse().ok());
     }
 
     #[test]
-    fn racks_can_be_named_later_and_outlast_a_replacement() {
+    fn racks_can_be_named_later() {
         let temp = tempfile::tempdir().unwrap();
         let dir = temp.path();
         let list = || HostList::load(&dir.join(HOSTS_FILE)).unwrap();
-        run(dir, "127.0.0.1\n127.0.0.2", None).unwrap();
+        run(dir, "127.0.0.1\n127.0.0.2").unwrap();
         let first = list();
         run(
             dir,
             "127.0.0.1 rack=A\n127.0.0.2\track=a\r\n5 127.0.0.3 rack=b",
-            None,
         )
         .unwrap();
         assert_eq!(list().entries()[..2], *first.entries());
-        run(dir, "127.0.0.9 rack=a", Some(0)).unwrap();
+        run(dir, "127.0.0.1 rack=a").unwrap();
         let racks = [(0, "a".into()), (1, "a".into()), (5, "b".into())];
-        assert_eq!(**list().racks(), racks.into());
-        assert!(has_too_few_racks(&list()) && hosts_of_rack(&list(), "a").is_err());
+        assert_eq!(*list().racks(), racks.into());
+        assert!(has_too_few_racks(&list()));
     }
 
     #[test]

@@ -26,8 +26,9 @@ use super::{GroupId, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;
 
-/// Past this many seats of hosts that are not active, one is dropped for each new one.
+/// Past this many seats of hosts that are not active, some are dropped.
 const MAX_ABSENT: usize = 16_384;
+const DROPPED_AT_ONCE: usize = 1_024;
 pub(super) const MAX_TOKENS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -298,8 +299,11 @@ impl Chain {
         let is_droppable = |&(other, seat): &(HostId, &Seat)| {
             seat.standing != Standing::Active && other != host && self.votes_of(other) == 0
         };
-        let worth = |(_, seat): &(HostId, &Seat)| (!seat.has_left(), seat.stable, seat.changed);
-        if let Some((dropped, _)) = self.seats().filter(is_droppable).min_by_key(worth) {
+        let worth =
+            |(host, seat): (HostId, &Seat)| (!seat.has_left(), seat.stable, seat.changed, host);
+        let mut droppable = Vec::from_iter(self.seats().filter(is_droppable).map(worth));
+        droppable.sort_unstable();
+        for (.., dropped) in droppable.into_iter().take(DROPPED_AT_ONCE) {
             self.seats.remove(&dropped);
             self.vacated.insert(dropped, self.epoch());
         }

@@ -28,6 +28,7 @@ pub const TICKET: Ticket = Ticket {
 };
 pub const FLOW: FlowId = FlowId { batch: 4, index: 5 };
 pub const BALLOT: Ballot = Ballot {
+    generation: 0,
     round: 6,
     host: 7,
     nonce: 8,

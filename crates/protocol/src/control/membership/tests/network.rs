@@ -85,7 +85,7 @@ impl Network {
             host,
             first,
             contacts: Vec::from_iter(self.first.active().iter().copied().filter(|&it| it != host)),
-            transport: Default::default(),
+            transport: crate::transport::Config::new(Default::default(), 1 << 30, 8_972),
             control: Config {
                 evict_after: EVICT_AFTER,
                 ..Config::default()

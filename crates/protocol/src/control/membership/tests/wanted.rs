@@ -104,6 +104,10 @@ fn first_voters_never_change() {
     let voters = |group| chain.voters(group).unwrap().hosts.clone();
     assert_eq!(
         (voters(GroupId(5)), voters(GroupId::ROOT), chain.cluster()),
-        (vec![], vec![], 0)
+        (
+            vec![1, 7, 10, 14, 13, 11],
+            vec![3, 11, 8, 12, 15, 5],
+            15_820_636_968_844_050_219
+        )
     );
 }
