@@ -329,6 +329,12 @@ impl Client {
         self.call(Method::GET, "/v1/hosts", None).await
     }
 
+    /// Drains this host, and has groups take their votes from it. For operators.
+    pub async fn retire(&self) -> Result<(), Error> {
+        let path = "/v1/host/drain?retire=true";
+        self.send(Method::PUT, path, None).await.map(drop)
+    }
+
     /// Every host's standing and votes. For operators and monitors.
     pub async fn membership(&self) -> Result<Membership, Error> {
         self.call(Method::GET, "/v1/membership", None).await

@@ -12,6 +12,8 @@ pub struct HostInfo {
     pub host: HostId,
     /// How far it has followed the membership. It is 0 until an empty disk has heard from its cluster.
     pub epoch: u64,
+    /// The groups that it votes in.
+    pub groups: u32,
     /// It takes no more part in the cluster, and can be stopped.
     pub has_left: bool,
     pub version: String,

@@ -27,6 +27,8 @@ pub struct Member {
     pub rack: Option<String>,
     /// Only stable hosts are given votes.
     pub stable: bool,
+    /// It is drained for removal, and gives its votes up.
+    pub retiring: bool,
     pub standing: Standing,
     /// The groups that it votes in.
     pub groups: u32,

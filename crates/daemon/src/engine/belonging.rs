@@ -31,7 +31,6 @@ pub struct View {
 }
 
 pub struct Belonging {
-    pub identity: Identity,
     is_founder: bool,
     visits: Vec<Visit>,
     search_at: Nanos,
@@ -39,9 +38,8 @@ pub struct Belonging {
 }
 
 impl Belonging {
-    pub fn new(now: Nanos, identity: Identity, is_founder: bool) -> Self {
+    pub fn new(now: Nanos, is_founder: bool) -> Self {
         Self {
-            identity,
             is_founder,
             visits: Vec::new(),
             search_at: now + FIRST_PAUSE,
@@ -57,7 +55,7 @@ impl Belonging {
 impl Node {
     /// Call it before sending anything that the control plane has said since its chain changed.
     pub fn follow_chain(&mut self) {
-        let (chain, host) = (self.plane.chain().clone(), self.belonging.identity.host);
+        let (chain, host) = (self.plane.chain().clone(), self.environment.host);
         let cluster = if self.plane.is_confirmed() {
             chain.cluster()
         } else {
@@ -119,7 +117,7 @@ impl Node {
                     };
                     self.plane.propose(now, Proposal::Change(join));
                 }
-                Event::Dismissed => self.dismiss(has_left(self.belonging.identity.host).message),
+                Event::Dismissed => self.dismiss(has_left(self.environment.host).message),
                 Event::Knock(datagram) => self.answer_knock(now, &datagram),
                 Event::Answer(datagram) => self.take_answer(now, &datagram),
             }
@@ -130,7 +128,7 @@ impl Node {
     }
 
     fn answer_knock(&mut self, now: Nanos, datagram: &[u8]) {
-        let Identity { host, machine, .. } = &self.belonging.identity;
+        let Identity { host, machine, .. } = &self.environment.identity.read().unwrap().clone();
         let own = HostEntry::of(*host, machine);
         let wall_ms = self.wall.unix_nanos(now) / MILLISECOND;
         let Some(reception) = gate::receive(self.plane.chain(), own, wall_ms, datagram) else {
@@ -164,7 +162,7 @@ impl Node {
     }
 
     pub fn knock_at(&mut self, token: &JoinToken, mut seeds: Vec<SocketAddr>) {
-        let Identity { host, machine, .. } = &self.belonging.identity;
+        let Identity { host, machine, .. } = &self.environment.identity.read().unwrap().clone();
         let joined = self.plane.chain().joined(*host);
         let knock = Knock::new(machine, Purpose::Find { joined });
         seeds.retain(|&seed| seed != machine.address);

@@ -11,7 +11,6 @@ use tagflow_protocol::control::Past;
 use tagflow_protocol::control::membership::{Chain, Machine};
 
 use crate::config::{Config, HostList, Join, PrivateKey, PrivateKeys, files, founder};
-use crate::ops::host_ranges;
 use crate::random::random;
 use crate::seal::gate::{Answer, Knock, Purpose, Visit};
 
@@ -124,15 +123,6 @@ impl Identity {
             (chain.seat(self.host)).is_none_or(|seat| new.keys.has(seat.machine.key.into())),
             "the key file lacks the key that the cluster has for this host. Keep both keys in it \
              until the host has reloaded a list that has the new one"
-        );
-        // Deleting a line once removed a host, so to ignore that would leave it trusted unawares.
-        let is_dropped = |host: &HostId| new.list.get(*host).is_none() && chain.is_member(*host);
-        let dropped = Vec::from_iter(self.list.ids().iter().copied().filter(is_dropped));
-        ensure!(
-            dropped.is_empty(),
-            "the new host list lacks {}, which that does not remove. First run `tagflow leave` \
-             there, or `tagflow hosts remove`",
-            host_ranges(&dropped)
         );
         Ok(())
     }

@@ -1,18 +1,15 @@
 //! What the control plane does with each kind of mail.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tagflow_protocol::Nanos;
 use tagflow_protocol::io::SourceInfo;
-use tagflow_protocol::request::{Code, Error};
+use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::Queued;
 
 use super::hub::Hub;
 use super::node::Node;
-use super::{Identity, Mail, QueueEntry, Snapshot, clock};
-use crate::config::Config;
-use crate::source::Confined;
+use super::{Mail, QueueEntry, Reload, Snapshot, clock};
 
 impl Node {
     pub fn handle_mail(&mut self, now: Nanos, hub: &Hub, mail: Mail) {
@@ -34,9 +31,10 @@ impl Node {
                     .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
-            Mail::Reload(config, identity, confined, caller) => {
-                hub.store.add_keys(&identity.keys.names());
-                drop(caller.send(self.reload(now, config, *identity, confined)))
+            Mail::Reload(files, caller) => {
+                hub.store.add_keys(&files.identity.keys.names());
+                self.reload(now, *files);
+                let _ = caller.send(());
             }
             Mail::Seeds(token, seeds) => self.knock_at(&token, seeds),
             Mail::Drain(draining) => self.plane.set_draining(draining),
@@ -73,26 +71,23 @@ impl Node {
         }
     }
 
-    fn reload(
-        &mut self,
-        now: Nanos,
-        config: Arc<Config>,
-        identity: Identity,
-        confined: Confined,
-    ) -> Result<(), Error> {
-        let checked = (self.belonging.identity).check_successor(&identity, self.plane.chain());
-        checked.map_err(|error| Error::new(Code::Conflict, error.to_string()))?;
+    fn reload(&mut self, now: Nanos, files: Reload) {
+        let Reload {
+            config,
+            identity,
+            confined,
+            ..
+        } = files;
         self.plane.set_limits(config.control());
         self.plane.describe(now, identity.machine.clone());
         self.peers.edit(|it| it.list = identity.list.clone());
         self.peers.set_keys(identity.keys.clone());
-        self.belonging.identity = identity;
+        *self.environment.identity.write().unwrap() = identity;
         tracing::info!("reloaded");
         // A new tenant is confined before its token is accepted.
         let environment = &self.environment;
         environment.confined.write().unwrap().replace(confined);
         *environment.config.write().unwrap() = config;
-        Ok(())
     }
 
     pub fn limits_met(&self, hub: &Hub) -> Vec<String> {

@@ -16,7 +16,7 @@ use super::auth::{Known, Operator};
 use super::connections::Connection;
 use super::extract::Query;
 use super::shares::holding;
-use super::{App, Refusal, convert, list};
+use super::{App, Refusal, convert, list, membership};
 use crate::engine::{QueueEntry, Snapshot};
 use crate::ops::survey::survey;
 
@@ -52,6 +52,7 @@ pub async fn host(
     let mut info = HostInfo {
         host: app.engine.host(),
         epoch: app.engine.chain().epoch(),
+        groups: app.engine.chain().votes_of(app.engine.host()) as u32,
         has_left: app.engine.dismissal().is_some(),
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),
@@ -188,16 +189,36 @@ pub async fn roots(State(app): State<App>, _: Operator) -> Result<Json<Survey>, 
         .map_err(|error| Refusal::busy(format!("{error:#}")))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Drain {
+    /// Also has groups take their votes from it, so that it can be removed.
+    #[serde(default)]
+    #[param(required = false)]
+    retire: bool,
+}
+
 /// Have this host take part in no new coflow (operators only)
-#[utoipa::path(put, path = "/v1/host/drain", responses((status = 204, description = "Draining")))]
-pub async fn drain(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
-    set_draining(&app, true).await
+#[utoipa::path(put, path = "/v1/host/drain", params(Drain), responses((status = 204, description = "Draining")))]
+pub async fn drain(
+    State(app): State<App>,
+    _: Operator,
+    Query(Drain { retire }): Query<Drain>,
+) -> Result<StatusCode, Refusal> {
+    let status = set_draining(&app, true).await?;
+    if retire {
+        membership::set_retiring(&app, true).await?;
+    }
+    Ok(status)
 }
 
 /// Have this host take part in new coflows again (operators only)
 #[utoipa::path(delete, path = "/v1/host/drain", responses((status = 204, description = "Serving")))]
 pub async fn undrain(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
-    set_draining(&app, false).await
+    let status = set_draining(&app, false).await?;
+    membership::set_retiring(&app, false).await?;
+    Ok(status)
 }
 
 async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> {

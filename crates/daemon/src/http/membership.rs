@@ -1,25 +1,26 @@
 //! The operator's calls about the cluster's hosts and tokens.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
+use futures_util::future::try_join_all;
 use serde::Deserialize;
 use tagflow_api::{Code, HostId, Member, Membership, NewToken, Standing, TokenInfo};
 use tagflow_protocol::CoflowId;
-use tagflow_protocol::control::membership::{self, Chain, Change, GroupId, Proposal, Token};
-use tagflow_protocol::request::{self, Call, Caller, Request};
+use tagflow_protocol::control::membership::{self, Change, GroupId, Proposal, Token};
+use tagflow_protocol::request::{self, Call, Caller, Error, Request};
 use utoipa::IntoParams;
 
 use super::auth::{Monitor, Operator};
 use super::connections::Connection;
 use super::extract::{Path, Query};
 use super::host::long_answer;
-use super::{App, Refusal};
+use super::{App, Refusal, fleet};
 use crate::config::JoinToken;
+use crate::ops::host_ranges;
 
 /// A change that another has overtaken is made again, so many times at most.
 const TRIES: usize = 3;
@@ -39,6 +40,7 @@ pub async fn membership(
         address: seat.machine.address.to_string(),
         rack: seat.machine.rack.clone(),
         stable: seat.stable,
+        retiring: seat.retiring,
         standing: match seat.standing {
             membership::Standing::Active => Standing::Active,
             membership::Standing::Evicted => Standing::Evicted,
@@ -101,9 +103,36 @@ pub async fn remove(
     };
     tokio::select! {
         () = dismissed, if is_own => {}
-        changed = change(&app, removal(host)) => drop(changed?),
+        changed = change(&app, removal(host)) => changed?,
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Removes the hosts whose lines have been deleted from the host list. A list that was cut short must
+/// not do that, so it is refused if any of them runs.
+pub async fn remove_unlisted(app: &App, hosts: &[HostId]) -> anyhow::Result<()> {
+    let running = fleet::answering(app, hosts).await;
+    anyhow::ensure!(
+        running.is_empty(),
+        "the new host list lacks {}, which still run. Stop them, or run `tagflow leave` there or \
+         `tagflow hosts remove` here",
+        host_ranges(&running)
+    );
+    try_join_all(hosts.iter().map(|&host| change(app, Change::Leave(host)))).await?;
+    Ok(())
+}
+
+/// Has groups take their votes from this host, or give them back.
+pub async fn set_retiring(app: &App, retiring: bool) -> Result<(), Error> {
+    let (host, chain) = (app.engine.host(), app.engine.chain());
+    let seat = chain
+        .seat(host)
+        .filter(|seat| seat.stable && !seat.has_left());
+    // A lone host has nobody to give them to.
+    if seat.is_some_and(|seat| seat.retiring != retiring) && chain.active() != [host] {
+        change(app, Change::SetRetiring { host, retiring }).await?;
+    }
+    Ok(())
 }
 
 /// Have groups give a host votes (operators only)
@@ -203,7 +232,7 @@ fn describe(token: &Token) -> TokenInfo {
     }
 }
 
-async fn change(app: &App, change: Change) -> Result<Arc<Chain>, Refusal> {
+async fn change(app: &App, change: Change) -> Result<(), Error> {
     let mut tries = 1..TRIES;
     loop {
         let request = Request {
@@ -212,13 +241,13 @@ async fn change(app: &App, change: Change) -> Result<Arc<Chain>, Refusal> {
             call: Call::Propose(Proposal::Change(change.clone())),
         };
         match app.engine.request(request).await {
-            request::Response::Chain(chain) => return Ok(chain),
+            request::Response::Chain(_) => return Ok(()),
             request::Response::Error(error) => {
                 if error.retry_after_ms != Some(0) || tries.next().is_none() {
-                    return Err(error.into());
+                    return Err(error);
                 }
             }
-            _ => return Err(Refusal::stopping()),
+            _ => unreachable!("a proposal is answered with the chain"),
         }
     }
 }

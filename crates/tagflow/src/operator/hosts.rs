@@ -103,16 +103,18 @@ fn summary(membership: &Membership) -> String {
         standing,
         stable,
         groups,
+        retiring,
         ..
     } in &membership.hosts
     {
         let is_active = standing == Standing::Active;
         let name = match (is_active, stable) {
+            (true, true) if retiring => "retiring".into(),
             (true, true) => "stable".into(),
             (true, false) => "transient".into(),
             (false, _) => format!("{standing:?}").to_lowercase(),
         };
-        let still_votes = groups > 0 && !(is_active && stable);
+        let still_votes = groups > 0 && !(is_active && stable && !retiring);
         alike
             .entry((standing, !stable && is_active, name, still_votes))
             .or_default()

@@ -1,15 +1,9 @@
 //! `tagflow leave`: takes a running host out of its cluster.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use tagflow_api::Client;
 
 use crate::client::connect::Connect;
-
-const POLL: Duration = Duration::from_millis(100);
-/// So many polls pass before it says what it is waiting for.
-const QUIET_POLLS: u32 = 50;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +23,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Drains the host, removes it, and waits until no group needs its vote. Returns its number.
-pub async fn leave(client: &Client, now: bool) -> Result<tagflow_api::HostId> {
+async fn leave(client: &Client, now: bool) -> Result<tagflow_api::HostId> {
     let info = client.host().await?;
     if !info.has_left {
         client.set_draining(true).await?;
@@ -43,17 +37,6 @@ pub async fn leave(client: &Client, now: bool) -> Result<tagflow_api::HostId> {
             return Err(refusal.into());
         }
     }
-    let mut polls = 0;
-    while !client.host().await?.has_left {
-        polls += 1;
-        if polls == QUIET_POLLS {
-            eprintln!(
-                "Host {} still votes in some groups, which move once enough of their voters answer. \
-                 `tagflow fleet` names those that are down.",
-                info.host
-            );
-        }
-        tokio::time::sleep(POLL).await;
-    }
+    super::drain::await_moves(client, |info| info.has_left).await?;
     Ok(info.host)
 }

@@ -205,7 +205,7 @@ fn a_cluster_whose_hosts_all_start_at_new_addresses_finds_itself_through_its_see
 }
 
 #[test]
-fn deleting_a_line_of_the_host_list_is_refused_until_that_host_has_left() {
+fn deleting_a_line_of_the_host_list_removes_that_host_unless_it_runs() {
     let mut site = Site::running(1, GBPS);
     let first = fs::read_to_string(site.path("hosts.txt")).unwrap();
     site.ports.insert(1, 7_401);
@@ -216,6 +216,13 @@ fn deleting_a_line_of_the_host_list_is_refused_until_that_host_has_left() {
     fs::write(site.path("hosts.txt"), first).unwrap();
     let refusal = site.run(0, "reload").unwrap_err();
     assert!(refusal.contains("lacks host 1"), "{refusal}");
-    site.run(1, "leave").unwrap();
+    site.run(1, "drain --wait").unwrap();
+    site.run(1, "drain --cancel").unwrap();
+    until("it votes again", || {
+        block_on(site.client(1).host()).unwrap().groups > 0
+    });
+    site.run(1, "drain --wait").unwrap();
+    site.stop(1, Signal::TERM);
     site.run(0, "reload").unwrap();
+    site.await_standing(1, Standing::Left);
 }

@@ -101,6 +101,16 @@ pub async fn search(
     long_answer(&app, &connection, &all.finish())
 }
 
+/// Those of these hosts that answer, in ascending order.
+pub async fn answering(app: &App, hosts: &[HostId]) -> Vec<HostId> {
+    let answers = ask_all::<Vitals>(app, hosts, &Question::Vitals).collect::<BTreeMap<_, _>>();
+    let heard = answers
+        .await
+        .into_iter()
+        .filter(|(_, answer)| !matches!(answer, Ok(None)));
+    heard.map(|(host, _)| host).collect()
+}
+
 /// A host's answer and how long it took, or `None` if it is silent.
 type Answer<T> = Result<Option<(T, Duration)>, Refusal>;
 

@@ -51,7 +51,7 @@ pub struct Chain {
 /// What follows from the seats and the groups.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Index {
-    /// Active hosts, and those of them that are stable, in ascending order.
+    /// Active hosts, and those of them that may vote, in ascending order.
     active: Vec<HostId>,
     stable: Vec<HostId>,
     /// How many groups name each voter.
@@ -137,7 +137,7 @@ impl Chain {
         &self.index.active
     }
 
-    /// The active hosts that are stable, in ascending order.
+    /// The active hosts that may vote, in ascending order.
     pub fn stable(&self) -> &[HostId] {
         &self.index.stable
     }
@@ -249,6 +249,9 @@ impl Chain {
                 }
             }),
             Change::SetStable { host, stable } => self.edit(host, |seat| seat.stable = stable),
+            Change::SetRetiring { host, retiring } => {
+                self.edit(host, |seat| seat.retiring = retiring)
+            }
             Change::Evict(host) => self.demote(host, Standing::Evicted),
             Change::Leave(host) => self.demote(host, Standing::Left),
             Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
@@ -277,6 +280,7 @@ impl Chain {
             joined: self.epoch(),
             changed: self.epoch(),
             vacated: self.vacated.remove(&host).unwrap_or(0),
+            retiring: false,
         };
         self.index.note(host, &seat);
         self.seats.insert(host, Arc::new(seat));
@@ -372,7 +376,7 @@ impl Chain {
                 "a group has the wrong number of voters",
             ),
             (
-                self.seats().any(|(_, it)| it.stable && !it.has_left()),
+                self.seats().any(|(_, it)| it.may_vote() && !it.has_left()),
                 "every stable host has left",
             ),
             (!self.groups.iter().any(is_lost), "a quorum is destroyed"),
@@ -408,7 +412,7 @@ impl Index {
         let is_active = seat.standing == Standing::Active;
         for (list, belongs) in [
             (&mut self.active, is_active),
-            (&mut self.stable, is_active && seat.stable),
+            (&mut self.stable, is_active && seat.may_vote()),
         ] {
             match (list.binary_search(&host), belongs) {
                 (Err(at), true) => list.insert(at, host),

@@ -62,9 +62,17 @@ pub struct Seat {
     /// The epoch in which the number was taken back from its last holder, or 0 if it had none.
     #[n(5)]
     pub vacated: Epoch,
+    /// An operator has drained it for removal, so it is given no votes though it may be stable.
+    #[n(6)]
+    pub retiring: bool,
 }
 
 impl Seat {
+    /// Whether groups want it while it is active.
+    pub fn may_vote(&self) -> bool {
+        self.stable && !self.retiring
+    }
+
     pub fn has_left(&self) -> bool {
         self.standing >= Standing::Left
     }
@@ -134,6 +142,13 @@ pub enum Change {
     AddToken(#[n(0)] Token),
     #[n(8)]
     RevokeToken(#[n(0)] TokenId),
+    #[n(9)]
+    SetRetiring {
+        #[n(0)]
+        host: HostId,
+        #[n(1)]
+        retiring: bool,
+    },
 }
 
 impl Change {
@@ -143,6 +158,7 @@ impl Change {
             Self::Join { host, .. }
             | Self::Update { host, .. }
             | Self::SetStable { host, .. }
+            | Self::SetRetiring { host, .. }
             | Self::Evict(host)
             | Self::Leave(host)
             | Self::Destroyed(host) => Some(host),

@@ -105,6 +105,14 @@ impl Chain {
                 self.check_not_last(host, seat)?;
                 unchanged_since(host, seat, seen)
             }
+            &Change::SetRetiring { host, retiring } => {
+                let seat = self.present_seat(host, seen)?;
+                if seat.retiring == retiring {
+                    return Ok(false);
+                }
+                self.check_not_last(host, seat)?;
+                unchanged_since(host, seat, seen)
+            }
             &Change::Evict(host) => match self.known_seat(host, seen)? {
                 seat if seat.standing == Standing::Active => unchanged_since(host, seat, seen),
                 _ => Ok(false),
@@ -158,7 +166,7 @@ impl Chain {
     }
 
     fn check_not_last(&self, host: HostId, seat: &Seat) -> Result<(), Error> {
-        if !seat.stable || seat.has_left() || self.stable().iter().any(|&other| other != host) {
+        if !seat.may_vote() || seat.has_left() || self.stable().iter().any(|&other| other != host) {
             return Ok(());
         }
         Err(conflict(format!(

@@ -19,7 +19,7 @@ impl Chain {
     pub fn wanted(&self, group: GroupId) -> Vec<HostId> {
         let present = self.voters(group).map_or(&[][..], |voters| &voters.hosts);
         let is_evicted = |&host: &HostId| {
-            (self.seat(host)).is_some_and(|it| it.stable && it.standing == Standing::Evicted)
+            (self.seat(host)).is_some_and(|it| it.may_vote() && it.standing == Standing::Evicted)
         };
         let evicted = Vec::from_iter(present.iter().copied().filter(is_evicted));
         let active = self.stable().len();

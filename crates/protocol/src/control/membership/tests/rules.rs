@@ -179,6 +179,10 @@ fn whatever_is_proposed_and_however_late_every_epoch_is_sound() {
                 },
                 Change::Update { host, machine },
                 Change::SetStable { host, stable },
+                Change::SetRetiring {
+                    host,
+                    retiring: stable,
+                },
                 Change::Evict(host),
                 Change::Leave(host),
                 Change::Destroyed(host),
