@@ -74,5 +74,6 @@ Deleting a line and reloading still removes a host. But a removal is now final, 
 
 ## Numbers
 
-Host numbers have 16 bits in the envelope, in tickets and in the store. Widening them would change all three. They are lent in rotation instead, and a coflow records its epoch.
-That protects every coflow. It does not protect a client that keeps a number for a whole rotation, which only a wider number in the API could.
+Host numbers have 16 bits in the envelope, in tickets and in the store. Widening them would change all three. They are lent instead, and a coflow records its epoch.
+Plain rotation was the first draft, but its cursor can reach a number just after a long-lived host has given it up. So the number that has rested longest goes first.
+That protects every coflow. It does not protect a client that keeps a number for longer than it rests, which only a wider number in the API could.

@@ -39,7 +39,7 @@ pub struct Chain {
     seats: BTreeMap<HostId, Arc<Seat>>,
     /// Numbers whose seats were dropped, and in which epoch.
     vacated: BTreeMap<HostId, Epoch>,
-    /// Numbers are lent in rotation, so each rests for as long as it can.
+    /// Where the search for a number that was never lent begins.
     next_number: HostId,
     /// By group. It is empty at epoch 0.
     groups: Arc<Vec<Voters>>,
@@ -54,6 +54,8 @@ struct Index {
     /// Active hosts, and those of them that may vote, in ascending order.
     active: Vec<HostId>,
     stable: Vec<HostId>,
+    /// The vacated numbers, oldest first.
+    resting: BTreeSet<(Epoch, HostId)>,
     /// How many groups name each voter.
     votes: BTreeMap<HostId, u16>,
 }
@@ -175,10 +177,14 @@ impl Chain {
         self.seats.contains_key(&host) || self.vacated.contains_key(&host)
     }
 
-    /// The number for the next host to join.
+    /// The number for the next host to join: one that was never lent, or else the one that has
+    /// rested longest.
     pub fn free_number(&self) -> Option<HostId> {
-        let rotation = (self.next_number..HostId::MAX).chain(0..self.next_number);
-        rotation.into_iter().find(|n| !self.seats.contains_key(n))
+        if self.seats.len() + self.vacated.len() >= usize::from(HostId::MAX) {
+            return self.index.resting.first().map(|&(_, host)| host);
+        }
+        let mut numbers = (self.next_number..HostId::MAX).chain(0..self.next_number);
+        numbers.find(|&host| !self.has_lent(host))
     }
 
     /// The group's latest recorded generation. The group itself may be further on.
@@ -282,6 +288,7 @@ impl Chain {
             vacated: self.vacated.remove(&host).unwrap_or(0),
             retiring: false,
         };
+        self.index.resting.remove(&(seat.vacated, host));
         self.index.note(host, &seat);
         self.seats.insert(host, Arc::new(seat));
     }
@@ -310,6 +317,7 @@ impl Chain {
         for (.., dropped) in droppable.into_iter().take(DROPPED_AT_ONCE) {
             self.seats.remove(&dropped);
             self.vacated.insert(dropped, self.epoch());
+            self.index.resting.insert((self.epoch(), dropped));
         }
     }
 
@@ -331,6 +339,7 @@ impl Chain {
         for (host, seat) in self.seats() {
             index.note(host, seat);
         }
+        (index.resting).extend(self.vacated.iter().map(|(&host, &epoch)| (epoch, host)));
         for &host in self.groups.iter().flat_map(|voters| &voters.hosts) {
             *index.votes.entry(host).or_default() += 1;
         }

@@ -116,8 +116,13 @@ fn numbers_go_round_and_a_new_holder_is_never_taken_for_the_old() {
     decide(&mut chain, Change::Leave(1)).unwrap();
     let evicted = join(&mut chain, 2);
     decide(&mut chain, Change::Evict(evicted)).unwrap();
+    // This one leaves just before the numbers run out.
+    let late = join(&mut chain, 80_000);
     let (began, mut lent) = (chain.epoch(), Vec::new());
-    for serial in 3..u32::from(HostId::MAX) + 1 {
+    for serial in 4..u32::from(HostId::MAX) + 1 {
+        if serial == 64_000 {
+            decide(&mut chain, Change::Leave(late)).unwrap();
+        }
         let (host, machine) = (
             chain.free_number().unwrap(),
             Machine::imagined(serial, None),
@@ -140,18 +145,18 @@ fn numbers_go_round_and_a_new_holder_is_never_taken_for_the_old() {
         lent.push(host);
     }
     chain.check().unwrap();
-    assert!(lent.iter().copied().eq((3..HostId::MAX).chain([3])));
+    assert!(lent.iter().copied().eq((4..HostId::MAX).chain([4])));
     assert!(chain.is_member(evicted) && chain.seats().count() < 20_000);
-    assert_eq!(join(&mut chain, 70_000), 4);
+    assert_eq!(join(&mut chain, 70_000), 5);
     assert!(
-        !chain.is_sole_holder_since(4, began + 2) && chain.is_sole_holder_since(4, chain.epoch())
+        !chain.is_sole_holder_since(5, began + 2) && chain.is_sole_holder_since(5, chain.epoch())
     );
     assert!(chain.is_sole_holder_since(evicted, 1));
-    assert!(decide_as_of(&mut chain, &Proposal::Change(Change::Leave(4)), began + 2).is_err());
+    assert!(decide_as_of(&mut chain, &Proposal::Change(Change::Leave(5)), began + 2).is_err());
     let voters = Voters {
         generation: 1,
         epoch: began + 2,
-        hosts: vec![0, 4],
+        hosts: vec![0, 5],
     };
     let group = GroupId(0);
     assert!(decide(&mut chain, Change::Moved { group, voters }).is_err());
