@@ -3,20 +3,8 @@
 //! A value is the list of all writes that it builds on, and the property is that of any two chosen
 //! values one starts with the other. Every race between two changes to a record comes down to
 //! that: complete against cancel or timeout, seal against add, and two admissions of one ID.
-//!
-//! A request that was sent can arrive at any time, any number of times, or never. A reply arrives
-//! at once or never: a late one does no more than a term that is slow to act on it. No term hears
-//! of a restart except from a vote, so it goes on counting votes that have been forgotten.
-
-use std::hash::{Hash, Hasher};
-
-use rustc_hash::FxHashSet;
 
 use super::*;
-
-/// The writes so far, one in each four bits, with the latest lowest.
-type History = u32;
-const RELEASE: History = 0xf;
 
 #[derive(Clone, Copy, Default)]
 struct Rules {
@@ -32,12 +20,6 @@ struct Rules {
     power_cut: bool,
     /// The first term's last write is a release, after which keepers may let their copies expire.
     expiry: bool,
-    /// The last term runs under a host list that has this many keepers replaced.
-    replaced: u16,
-    /// The new keepers have let later IDs expire, and cannot tell that this one has not.
-    old_id: bool,
-    /// The last term, and at first its keepers, know only the new list. Each keeper has a gap until it learns the old.
-    gaps: bool,
     /// Once a value is chosen, keepers that lack it may turn blank. Nobody may then call it expired.
     blanks: bool,
     /// A keeper that restarts with no trace of the register asks its peers for theirs.
@@ -59,9 +41,6 @@ enum Safeguard {
     /// Promises whose views differ are asked for again.
     Views,
     Floor,
-    OldKeepers,
-    /// The promises of keepers with a gap do not count by themselves.
-    Gap,
     /// A blank quorum shows no expiry, unless enough of it has forgotten nothing.
     Clearance,
 }
@@ -75,7 +54,6 @@ struct Node {
     /// Neither its disk nor a peer has shown it a trace of the register.
     unseen: bool,
     recall: Recall,
-    gap: bool,
     /// The boots that it knows the keepers to be in.
     boots: [u8; 8],
 }
@@ -92,7 +70,6 @@ impl Node {
 #[derive(Clone)]
 struct Term {
     proposer: Proposer<History>,
-    placing: Placing,
     writes: Vec<History>,
 }
 
@@ -106,73 +83,36 @@ struct State {
     broken: bool,
 }
 
-/// What becomes of a request for a promise.
-#[derive(Clone, Copy, PartialEq)]
-enum Request {
-    Unanswered,
-    Old,
-    New,
-}
-
-/// XXH3 of all the bytes at once, which is far quicker than a few at a time.
-struct Gathered(Vec<u8>);
-
-impl Hasher for Gathered {
-    #[inline]
-    fn write(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
-    }
-
-    fn finish(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&self.0)
-    }
-}
-
-fn starts_with(mut long: History, short: History) -> bool {
-    while long > short {
-        long >>= 4;
-    }
-    long == short
-}
-
 impl Rules {
-    fn keepers_from(self, first: HostId) -> Keepers {
+    fn voters(self) -> Keepers {
         Keepers {
-            hosts: (first..first + self.keepers).collect(),
+            hosts: (0..self.keepers).collect(),
             size: self.keepers as u8,
         }
     }
 
     fn start(self) -> State {
-        let set = |first| self.keepers_from(first);
         let term = |n: usize| {
-            let mut proposer = Proposer::new(Ballot {
+            let ballot = Ballot {
                 round: n as u32 + 1,
                 ..Ballot::default()
-            });
-            let moved = n + 1 == self.terms && self.replaced > 0;
-            let new = moved.then(|| set(self.replaced));
-            let knows_old = !self.gaps && self.without != Some(Safeguard::OldKeepers);
-            let old = (!moved || knows_old).then(|| set(0));
-            proposer.require(new.into_iter().chain(old).collect());
+            };
             Term {
-                proposer,
-                placing: Placing::new(),
+                proposer: Proposer::new(ballot, self.voters()),
                 writes: Vec::new(),
             }
         };
-        let node = |k| Node {
-            slot: Slot::new((self.old_id && k >= self.keepers).then_some(0)),
+        let node = |_| Node {
+            slot: Slot::new(None),
             backup: None,
             boot: 0,
-            sure: !self.power_cut && (k < self.keepers || !self.old_id),
+            sure: !self.power_cut,
             unseen: true,
             recall: Recall::whole(),
-            gap: self.gaps,
             boots: [0; 8],
         };
         State {
-            nodes: (0..self.keepers + self.replaced).map(node).collect(),
+            nodes: (0..self.keepers).map(node).collect(),
             terms: (0..self.terms).map(term).collect(),
             chosen: 0,
             released_in: None,
@@ -184,35 +124,16 @@ impl Rules {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let promised = node.slot.promise(term.proposer.ballot).is_ok();
         if promised && request != Request::Unanswered && term.writes.is_empty() {
-            let poll = term
-                .proposer
-                .poll()
-                .wrapping_sub((request == Request::Old).into());
+            let poll = request.poll(term.proposer.poll());
             let boots = (0..).zip(node.boots.map(|boot| Some(boot.into())));
             let viewed = self.recall && self.without != Some(Safeguard::Views);
-            if self.gaps && t + 1 == self.terms {
-                if !node.gap {
-                    let sets = [self.replaced, 0].map(|first| self.keepers_from(first));
-                    term.proposer.require(sets.into());
-                }
-                let placed = !node.gap || self.without == Some(Safeguard::Gap);
-                let hosts = Vec::from_iter(0..self.keepers + self.replaced);
-                if !term.placing.admits(
-                    &mut term.proposer,
-                    &hosts,
-                    (k as HostId, poll),
-                    (placed, false),
-                ) {
-                    return;
-                }
-            }
             let memory = match self.blanks && node.slot.blank && node.slot.accepted.is_none() {
                 true if node.recall.is_whole() => Memory::Sure,
                 _ => node.memory(),
             };
             let standing = (memory, if viewed { view(boots) } else { 0 });
             (term.proposer).on_promise(k as HostId, poll, node.slot.clone(), standing);
-            let is_hasty = self.without == Some(Safeguard::Clearance) && term.proposer.is_spent();
+            let is_hasty = self.without == Some(Safeguard::Clearance) && term.proposer.spent;
             state.broken |= self.blanks && (is_hasty || term.proposer.is_expired());
         }
     }
@@ -259,7 +180,7 @@ impl Rules {
         }
     }
 
-    fn term_steps(self, state: &State, t: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
+    fn term_steps(self, state: &State, t: usize, step: &mut Steps<State>) {
         if self.in_turn && (t == 0) != (state.chosen == 0) {
             return;
         }
@@ -278,7 +199,7 @@ impl Rules {
         }
     }
 
-    fn keeper_steps(self, state: &State, k: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
+    fn keeper_steps(self, state: &State, k: usize, step: &mut Steps<State>) {
         let node = &state.nodes[k];
         let restart = |next: &mut State, slot: Slot<History>| {
             next.nodes[k].boot += 1;
@@ -290,7 +211,6 @@ impl Rules {
                 boot: node.boot + 1,
                 sure: self.without == Some(Safeguard::Doubt),
                 recall: Recall::default(),
-                gap: self.gaps,
                 boots: if self.recall { boots } else { [0; 8] },
             };
         };
@@ -306,20 +226,17 @@ impl Rules {
             }
         }
         self.recall_steps(state, k, step);
-        if node.gap {
-            step(&|next| next.nodes[k].gap = false);
-        }
         if self.blanks && state.chosen > 0 && node.slot.accepted.is_none() {
             step(&|next| (next.nodes[k].slot.blank, next.nodes[k].sure) = (true, false));
         }
         if let Some(round) = state.released_in {
-            let floor = (self.without != Some(Safeguard::Floor)).then_some(round);
+            let floor = (self.without != Some(Safeguard::Floor)).then_some(Ballot::floor(0, round));
             step(&|next| next.nodes[k].slot = Slot::new(floor));
         }
     }
 
-    fn recall_steps(self, state: &State, k: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
-        let (host, keepers) = (k as HostId, self.keepers_from(0));
+    fn recall_steps(self, state: &State, k: usize, step: &mut Steps<State>) {
+        let (host, keepers) = (k as HostId, self.voters());
         let asks = |&peer: &HostId| peer != host && state.nodes[k].recall.lacks_answer(peer);
         for peer in (0..self.keepers).filter(|_| self.recall).filter(asks) {
             let answer = &state.nodes[usize::from(peer)];
@@ -330,9 +247,8 @@ impl Rules {
                 let node = &mut next.nodes[k];
                 node.unseen &= answer.slot == Slot::new(None);
                 node.slot.merge(answer.slot.clone());
-                node.recall.on_answer(peer, vouches);
-                if node.recall.covers(host, &keepers, keepers.hosts.len()) {
-                    node.recall = Recall::whole();
+                node.recall.on_answer(&keepers, peer, vouches);
+                if node.recall.is_whole() {
                     node.sure |= std::mem::replace(&mut node.unseen, true);
                 }
             });
@@ -341,11 +257,6 @@ impl Rules {
 
     /// Keepers that play the same part can swap places, so their order is left out.
     fn fingerprint(self, state: &State) -> u64 {
-        fn hash(value: impl Hash) -> u64 {
-            let mut gathered = Gathered(Vec::with_capacity(512));
-            value.hash(&mut gathered);
-            gathered.finish()
-        }
         let keeper = |(k, node): (usize, &Node)| {
             let host = k as HostId;
             let vote = |term: &Term| {
@@ -354,63 +265,47 @@ impl Rules {
                 let doubt = doubt.map(|doubt| (doubt.boot, doubt.write));
                 // Promises no longer matter once a term writes.
                 let promise = vote.promised.filter(|_| term.writes.is_empty());
-                let gapped =
-                    matches!(&term.placing, Placing::Unknown(all) if all.contains(&(host, false)));
-                Some((promise, gapped, vote.accepted, vote.sure, doubt))
+                Some((promise, vote.accepted, vote.sure, doubt))
             };
-            let lists = (host < self.keepers, host >= self.replaced);
             let votes = Vec::from_iter(state.terms.iter().map(vote));
             let part = (
                 self.forgetful >> k & 1,
-                lists,
                 (self.recall && self.forgetful >> k & 1 == 1).then_some(k),
             );
             hash((part, node, votes))
         };
         let term = |t: &Term| {
             let mixed = t.proposer.mixed && t.writes.is_empty();
-            let placing = match t.placing {
-                Placing::Unknown(_) => 0,
-                Placing::Known => 1,
-                Placing::Since(poll) => 2 + u8::from(t.proposer.poll() > poll),
-            };
             hash((
                 mixed,
-                placing,
                 &t.writes,
                 &t.proposer.latest,
-                &t.proposer.sets,
+                t.proposer.spent,
             ))
         };
         let keepers = (state.nodes.iter().enumerate())
             .map(keeper)
             .fold(0, u64::wrapping_add);
         let terms: Vec<_> = state.terms.iter().map(term).collect();
-        hash((keepers, terms, state.chosen, state.released_in))
+        hash((keepers, terms, state.chosen, state.released_in, state.broken))
     }
 
     /// Returns whether every reachable state is safe.
     fn holds(self) -> bool {
-        let (mut seen, mut open) = (FxHashSet::default(), vec![self.start()]);
-        let (mut broken, mut longest) = (false, 0);
-        while let Some(state) = open.pop().filter(|_| !broken) {
+        let mut longest = 0;
+        let steps = |state: &State, step: &mut Steps<State>| {
             longest = longest.max(state.chosen);
-            let mut step = |change: &dyn Fn(&mut State)| {
-                let mut next = state.clone();
-                change(&mut next);
-                broken |= next.broken;
-                if seen.insert(self.fingerprint(&next)) {
-                    open.push(next);
-                }
-            };
             // The last steps are followed first, and keepers do most harm by forgetting late.
-            (0..state.nodes.len()).for_each(|k| self.keeper_steps(&state, k, &mut step));
-            (0..self.terms).for_each(|t| self.term_steps(&state, t, &mut step));
-        }
-        let name = std::thread::current().name().unwrap_or_default().to_owned();
-        println!("{name}: {} keepers, {} states", self.keepers, seen.len());
-        assert!(broken || longest > 0xf, "no term ever built on a write");
-        !broken
+            for k in 0..state.nodes.len() {
+                self.keeper_steps(state, k, step);
+            }
+            for t in 0..self.terms {
+                self.term_steps(state, t, step);
+            }
+        };
+        let holds = search(self.start(), steps, |it| self.fingerprint(it), |it| it.broken);
+        assert!(!holds || longest > 0xf, "no term ever built on a write");
+        holds
     }
 }
 
@@ -497,21 +392,6 @@ fn an_expired_id_gets_no_second_life() {
 }
 
 #[test]
-fn keepers_can_be_replaced_while_old_terms_run() {
-    let moving = rules(4, 0).with(|r| r.replaced = 2);
-    assert!(moving.holds());
-    assert!(moving.with(|r| r.old_id = true).holds());
-    assert!(!moving.without(Safeguard::OldKeepers).holds());
-}
-
-#[test]
-fn keepers_that_do_not_know_the_old_list_decide_nothing_by_themselves() {
-    let moving = rules(3, 0).with(|r| (r.replaced, r.gaps) = (1, true));
-    assert!(moving.holds());
-    assert!(!moving.without(Safeguard::Gap).holds());
-}
-
-#[test]
 fn blank_keepers_call_no_live_register_expired() {
     let blank = |r: &mut Rules| (r.blanks, r.in_turn) = (true, true);
     assert!(rules(4, 0b11).with(blank).holds());
@@ -559,7 +439,6 @@ longer_races! {
     six_of_which_three_forget_after_a_power_cut: rules(6, 0b111).with(|r| (r.power_cut, r.in_turn) = (true, true)),
     six_of_which_three_are_restored: rules(6, 0b111).with(|r| (r.backups, r.in_turn) = (true, true)),
     six_of_which_three_forget_among_blanks: rules(6, 0b111).with(|r| (r.blanks, r.in_turn) = (true, true)),
-    four_that_move_with_gaps: rules(4, 0).with(|r| (r.replaced, r.gaps) = (2, true)),
     four_after_a_power_cut: rules(4, 0b11).with(|r| r.power_cut = true),
     four_with_backups: rules(4, 0b11).with(|r| r.backups = true),
     four_with_three_restarts: rules(4, 0b1).with(|r| (r.restarts, r.backups) = (3, true)),
@@ -568,7 +447,6 @@ longer_races! {
     four_that_expire_as_two_forget: rules(4, 0b11).with(|r| (r.expiry, r.writes) = (true, 2)),
     four_with_three_terms: rules(4, 0b1).with(|r| r.terms = 3),
     six_with_two_writes: rules(6, 0b1).with(|r| r.writes = 2),
-    four_that_move: rules(4, 0b100).with(|r| r.replaced = 2),
     three_with_two_restarts: rules(3, 0b1).with(|r| (r.writes, r.restarts) = (2, 2)),
     three_that_recall: rules(3, 0b1).with(|r| (r.recall, r.writes, r.backups) = (true, 2, true)),
     three_that_recall_twice: rules(3, 0b1).with(|r| (r.recall, r.restarts) = (true, 2)),
