@@ -6,29 +6,37 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::{Ballot, Keepers, Memory, Proposer, Slot, Version};
 use crate::HostId;
 
 /// What a voter has of one unreleased register.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Holding {
+    #[n(0)]
     pub version: Option<Version>,
+    #[n(1)]
     pub is_sure: bool,
+    #[n(2)]
     pub is_blank: bool,
 }
 
 /// What a voter had of a group when it answered a seal. Keys are in order of date.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Holdings<K: Ord> {
+    #[n(0)]
     pub boot: u32,
+    #[n(1)]
     pub registers: BTreeMap<K, Holding>,
     /// It has a trace of every register that it voted on, unless that was released.
+    #[n(2)]
     pub has_recalled: bool,
     /// It may have dropped the tombstones of keys before this one.
+    #[n(3)]
     pub blank_before: Option<K>,
     /// It may have lost the tombstones of keys before this one, and not been sent them again.
+    #[n(4)]
     pub unsure_before: Option<K>,
 }
 

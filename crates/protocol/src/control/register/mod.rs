@@ -16,7 +16,7 @@ mod model;
 mod proposer;
 mod recall;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 pub use self::census::{Census, Fate, Holding, Holdings};
 pub use self::proposer::Proposer;
@@ -25,13 +25,15 @@ use crate::HostId;
 
 /// Names one steward's term. The nonce is random, so a host that forgot its past cannot use a
 /// ballot twice.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Ballot {
+    #[n(0)]
     pub generation: u32,
+    #[n(1)]
     pub round: u32,
+    #[n(2)]
     pub host: HostId,
+    #[n(3)]
     pub nonce: u32,
 }
 
@@ -53,20 +55,23 @@ impl Ballot {
 }
 
 /// Orders all writes to a register. A term numbers its writes from 1.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Version {
+    #[n(0)]
     pub ballot: Ballot,
+    #[n(1)]
     pub write: u32,
 }
 
 /// One keeper's copy. It must be on disk before the keeper answers.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Slot<V> {
+    #[n(0)]
     pub promised: Ballot,
+    #[n(1)]
     pub accepted: Option<(Version, V)>,
     /// An earlier copy may have expired here, so finding nothing in this one means nothing.
+    #[n(2)]
     pub blank: bool,
 }
 
@@ -128,21 +133,27 @@ impl<V> Slot<V> {
 }
 
 /// Whether a voting keeper is known to remember its earlier votes on this register.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub enum Memory {
+    #[n(0)]
     Sure,
     /// Its disk may be an old one, and it has not caught up in this boot.
+    #[n(1)]
     Unsure {
+        #[n(0)]
         boot: u32,
     },
 }
 
 /// The voters that a term counts.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Keepers {
     /// In order of preference, without any that a mover excuses as destroyed.
+    #[n(0)]
     pub hosts: Vec<HostId>,
     /// How many the generation has.
+    #[n(1)]
     pub size: u8,
 }
 
