@@ -64,6 +64,8 @@ struct Contents {
     tombstone: bool,
     /// Its mark is past the ID.
     marked: bool,
+    /// That is for tombstones which it has dropped itself, and not only for its mates'.
+    has_dropped: bool,
 }
 
 impl Contents {
@@ -83,7 +85,7 @@ impl Contents {
             self.slot = self.slot();
             let was_blank = self.slot.blank;
             self.slot.merge(from.slot.clone());
-            self.slot.blank |= was_blank && !is_restock;
+            self.slot.blank |= was_blank && (self.has_dropped || !is_restock);
         }
     }
 }
@@ -401,6 +403,7 @@ impl Rules {
         let holds_back = self.holds_back && !is_restock;
         sent.tombstone &= !holds_back;
         if !node.disk.has_copy {
+            node.known[0] &= node.disk.contents.slot != Slot::default();
             node.disk.contents.take_piece(&sent, is_restock);
         }
         node.disk.contents.marked |= sent.marked && is_restock;
@@ -475,7 +478,7 @@ impl Rules {
         if contents.tombstone || (self.blanks && is_voter && !contents.marked) {
             step(&|next| {
                 let contents = &mut next.nodes[k].disk.contents;
-                (contents.tombstone, contents.marked) = (false, true);
+                (contents.tombstone, contents.marked, contents.has_dropped) = (false, true, true);
             });
         }
     }
