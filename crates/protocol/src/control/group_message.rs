@@ -1,5 +1,7 @@
 //! What voters and movers say to each other about whole groups.
 
+use std::collections::BTreeSet;
+
 use minicbor::{Decode, Encode};
 
 use super::membership::{Epoch, GroupId, RootCopy, Voters};
@@ -183,4 +185,36 @@ pub struct Sealed {
     pub mark: Mark,
     #[n(7)]
     pub root: Option<RootCopy>,
+}
+
+/// Follows all that a host of the last list has of the groups that were claimed.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Bequest {
+    /// In ascending order, without those that it cannot answer for.
+    #[n(0)]
+    pub groups: Vec<GroupId>,
+    #[n(1)]
+    pub lineage: Lineage,
+    #[n(2)]
+    pub mark: Mark,
+    /// It may have dropped the release of any ID made before this time, other than those that it has `held`.
+    #[n(3)]
+    pub dropped_ms: u64,
+    #[n(4)]
+    pub held: BTreeSet<CoflowId>,
+}
+
+/// What a disk from before the upgrade says of where registers were kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Lineage {
+    /// Under the last list alone.
+    #[n(0)]
+    Settled,
+    /// Under another list too.
+    #[n(1)]
+    Moving,
+    /// It cannot tell, as it was empty or had missed a list.
+    #[n(2)]
+    Unknown,
 }

@@ -43,7 +43,9 @@ impl Keeper {
         if self.office(group).is_some() && lacks_witness(cx, group) {
             return;
         }
+        let is_heir = self.office(group).is_some() && self.unheard_forebears(cx, group).next().is_some();
         match message {
+            ToVoter::Look(_) | ToVoter::Seal { .. } if is_heir => {}
             ToVoter::Look(ballot) => {
                 let is_sure = self.is_sure_of_group(cx, group);
                 // A host whose disk hangs must not pass for ready.
@@ -82,7 +84,11 @@ impl Keeper {
 
     fn holdings(&mut self, cx: &mut Context, group: GroupId) -> Holdings<Register> {
         let mut registers = BTreeMap::new();
+        let has_copy = self.tenures[&group].stored.has_copy;
         for id in self.copies.ids_of(group) {
+            if !has_copy {
+                self.inherit_blank(cx, id);
+            }
             self.recount(cx, id);
             let copy = self.copies.get(id).expect("it was just listed");
             let holding = Holding {
@@ -144,7 +150,7 @@ impl Keeper {
             mark: Mark::default(),
             root: root_copy(cx, group),
         };
-        let part = whole(group, ballot.generation);
+        let part = Part::whole(group, ballot.generation);
         let closing = Closing::Sealed(group, ballot, Box::new(sealed));
         self.supply(cx, ballot.host, Transfer::new(vec![part], closing));
     }
@@ -211,7 +217,7 @@ impl Keeper {
             mark: Mark::default(),
             root: root_copy(cx, group),
         };
-        let part = whole(group, tenure.generation());
+        let part = Part::whole(group, tenure.generation());
         let closing = Closing::Fetched(part, number, inventory);
         self.supply(cx, from, Transfer::new(vec![part], closing));
     }
@@ -292,14 +298,6 @@ impl Keeper {
         for tenure in self.tenures.values_mut() {
             tenure.fetch.take_if(|fetch| fetch.mover.host == peer);
         }
-    }
-}
-
-fn whole(group: GroupId, generation: u32) -> Part {
-    Part {
-        group,
-        generation,
-        tombstones_from_ms: 0,
     }
 }
 

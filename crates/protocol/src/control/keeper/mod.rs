@@ -15,6 +15,7 @@ mod by_group;
 mod copy;
 mod fence;
 mod handover;
+mod inheritance;
 mod memory;
 mod quota;
 mod recall;
@@ -32,6 +33,7 @@ pub use self::archive::age_of;
 use self::by_group::ByGroup;
 use self::copy::{Past, RegisterCopy, StoredBatches};
 pub use self::handover::take_root;
+pub use self::inheritance::list_to_inherit;
 use self::memory::Boot;
 use self::quota::{Charge, Usage};
 pub use self::tenure::StoredTenure;
@@ -64,6 +66,7 @@ pub struct Keeper {
     tenures: BTreeMap<GroupId, Tenure>,
     /// See [`Self::take_changed`].
     changed: BTreeSet<GroupId>,
+    inheritance: inheritance::Inheritance,
     postponed: fence::Postponed,
     questions: recall::Questions,
     transfers: supply::Transfers,
@@ -96,9 +99,13 @@ impl Keeper {
                     let page = disk::decode(&bytes).unwrap_or_default();
                     keeper.archive.tombstones.restore(number, page);
                 }
+                Key::Hosts => keeper.inheritance.lists = disk::decode(&bytes),
+                Key::Gap => keeper.inheritance.has_gap = true,
                 Key::Group(group) => {
-                    let tenure = disk::decode(&bytes).map(|stored| Tenure::new(cx, stored));
-                    keeper.tenures.extend(tenure.map(|it| (group, it)));
+                    if let Some(stored) = disk::decode::<StoredTenure>(&bytes) {
+                        cx.note_generation(group, stored.voters.clone());
+                        keeper.tenures.insert(group, Tenure::new(cx, stored));
+                    }
                 }
                 Key::Slot(id) => {
                     slots.push((id, disk::decode(&bytes).map(|it: StoredSlot| it.slot)))
@@ -112,7 +119,7 @@ impl Keeper {
         keeper.archive.end_boot(cx);
         cx.start_ageing();
         for (id, slot) in slots {
-            let slot = slot.filter(|_| !keeper.is_released(id) && !keeper.has_retired(id));
+            let slot = slot.filter(|_| !keeper.is_released(id) && !keeper.has_retired(cx, id));
             match slot.and_then(|slot| RegisterCopy::load(cx, id, slot, &mut batches)) {
                 Some(copy) => _ = keeper.copies.insert(id, Box::new(copy)),
                 None => cx.erase(Key::Slot(id)),
@@ -123,6 +130,9 @@ impl Keeper {
             cx.erase(Key::Batch(id, chain));
         }
         keeper.on_epoch(cx);
+        for group in BTreeSet::from_iter(keeper.copies.iter().map(|(id, _)| GroupId::of(id))) {
+            keeper.enter_latest(cx, group, &[]);
+        }
         if founding {
             for group in Vec::from_iter(keeper.groups()) {
                 keeper.become_sure(cx, group);
@@ -134,9 +144,10 @@ impl Keeper {
 
     /// Whether the ID's group has gone on without this host. It may have stopped as it dropped the
     /// registers, or have some pieces of a copy that a mover will send again.
-    fn has_retired(&self, id: CoflowId) -> bool {
-        let tenure = self.tenures.get(&GroupId::of(id));
-        tenure.is_some_and(|it| !it.is_voter && !it.stored.has_copy && it.generation() > 0)
+    fn has_retired(&self, cx: &Context, id: CoflowId) -> bool {
+        let group = GroupId::of(id);
+        (self.tenures.get(&group)).is_some_and(|it| !it.is_voter && !it.stored.has_copy)
+            && list_to_inherit(cx, group).is_none()
     }
 
     /// Returns how many things it looked at.
@@ -243,6 +254,7 @@ impl Keeper {
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         self.boot.ask_again(cx, peer);
         self.recall_again(cx, peer);
+        self.renew_claim(cx, peer);
         self.abandon_fetches(peer);
         self.check_stewards(cx, |host| host == peer);
     }

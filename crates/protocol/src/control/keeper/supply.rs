@@ -30,9 +30,20 @@ pub struct Part {
     pub tombstones_from_ms: u64,
 }
 
+impl Part {
+    pub fn whole(group: GroupId, generation: u32) -> Self {
+        Self {
+            group,
+            generation,
+            tombstones_from_ms: 0,
+        }
+    }
+}
+
 /// What ends a transfer, as it stood when that began.
 pub enum Closing {
     Recalled(RecallAnswer),
+    Bequeathed(u32, Vec<GroupId>),
     Sealed(GroupId, Ballot, Box<Sealed>),
     Fetched(Part, u32, Inventory),
 }
@@ -52,7 +63,7 @@ impl Closing {
     /// The group that is moving, and whose calls wait for this.
     fn moving(&self) -> Option<GroupId> {
         match self {
-            Self::Recalled(_) => None,
+            Self::Recalled(_) | Self::Bequeathed(..) => None,
             Self::Sealed(group, ..) | Self::Fetched(Part { group, .. }, ..) => Some(*group),
         }
     }
@@ -122,7 +133,7 @@ impl Keeper {
                 self.close(cx, to, done.closing);
                 continue;
             };
-            let Some(id) = self.next_id(part, transfer.after) else {
+            let Some(id) = self.next_id(cx, part, transfer.after) else {
                 transfer.parts.pop_front();
                 transfer.after = None;
                 continue;
@@ -148,8 +159,8 @@ impl Keeper {
         }
     }
 
-    fn next_id(&self, part: Part, after: Option<CoflowId>) -> Option<CoflowId> {
-        if self.tenures[&part.group].generation() != part.generation {
+    fn next_id(&self, cx: &Context, part: Part, after: Option<CoflowId>) -> Option<CoflowId> {
+        if cx.generation(part.group)?.generation != part.generation {
             return None;
         }
         let last_held_back = last_id_before(part.tombstones_from_ms);
@@ -164,6 +175,10 @@ impl Keeper {
     fn close(&mut self, cx: &mut Context, to: HostId, closing: Closing) {
         match closing {
             Closing::Recalled(answer) => cx.send(to, self.close_recall(answer)),
+            Closing::Bequeathed(number, groups) => {
+                let bequest = self.close_claim(cx, number, groups);
+                cx.send(to, bequest)
+            }
             Closing::Sealed(group, ballot, sealed) => self.close_seal(cx, group, ballot, sealed),
             Closing::Fetched(part, number, inventory) => {
                 self.close_fetch(cx, to, part, (number, inventory))

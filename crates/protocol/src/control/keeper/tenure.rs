@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
 
-use super::Keeper;
+use super::{Keeper, list_to_inherit};
 use super::copy::Past;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
@@ -114,7 +114,7 @@ impl Keeper {
     }
 
     /// Begins a tenure in the latest generation that the host knows of, unless it has that or needs none.
-    fn enter_latest(&mut self, cx: &mut Context, group: GroupId, holders: &[(HostId, u32)]) {
+    pub(super) fn enter_latest(&mut self, cx: &mut Context, group: GroupId, holders: &[(HostId, u32)]) {
         // Until the chain has its seat, a host cannot tell which generations mean it.
         if cx.chain().joined(cx.host()).is_none() {
             return;
@@ -124,7 +124,7 @@ impl Keeper {
         };
         let is_new = match self.tenures.get(&group) {
             Some(tenure) => tenure.generation() < voters.generation,
-            None => voters.names(cx.chain(), cx.host()),
+            None => voters.names(cx.chain(), cx.host()) || self.copies.first_of(group, None).is_some(),
         };
         if is_new {
             self.begin_tenure(cx, group, voters.clone());
@@ -161,6 +161,7 @@ impl Keeper {
                     terms.extend(copy.value().map(|_| (id, copy.slot.promised)));
                     self.follow(cx, id);
                 }
+                None if list_to_inherit(cx, group).is_some() => {}
                 None => self.forget(cx, id),
             }
         }

@@ -41,7 +41,10 @@ impl Keeper {
         match self.fence(cx, from, group, ballot.generation) {
             Fence::Shut => return,
             Fence::Open if is_prepare && self.awaited_disk(cx, id).is_some() => return,
-            Fence::Open if !(is_prepare && self.awaits_stock(cx, group)) => {}
+            Fence::Open if !is_prepare => {}
+            Fence::Open if !self.awaits_stock(cx, group) && self.unheard_keepers(cx, id).is_empty() => {
+                self.inherit_blank(cx, id)
+            }
             _ => return (self.postponed).push(group, from, Request::Coflow(id, message)),
         }
         let mut slot = self.empty_slot(cx, id, ballot.generation);

@@ -112,7 +112,7 @@ impl Movers {
                 round: 0,
             });
             // A change may have removed what held the move up.
-            if !plan.is_sealed || duty.pause > cx.link().patience() {
+            if !plan.is_sealed || duty.due_at > due_at + 4 * cx.link().patience() {
                 duty.due_at = duty.due_at.min(due_at.max(cx.now() + duty.pause / 8));
             }
             cx.hasten_timer(Timer::Moves, duty.due_at);
@@ -157,8 +157,10 @@ impl Movers {
         } else if plan.should_move() {
             self.moves.insert(group, Move::start(cx, group, plan, round));
         } else {
-            let voters = plan.old;
-            cx.propose(Change::Moved { group, voters });
+            if !plan.is_recorded {
+                let voters = plan.old;
+                cx.propose(Change::Moved { group, voters });
+            }
             self.postpone(cx, group, cx.now() + cx.config().host_timeout);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::control::context::Context;
-use crate::control::keeper::Keeper;
+use crate::control::keeper::{Keeper, list_to_inherit};
 use crate::control::membership::{Epoch, GroupId, Voters};
 use crate::control::register::Keepers;
 use crate::{HostId, Nanos};
@@ -20,7 +20,9 @@ pub struct Plan {
     pub round: u32,
     pub mover_heard_at: Option<Nanos>,
     /// The chain has this generation, so what it wants is no older than that.
-    is_recorded: bool,
+    pub is_recorded: bool,
+    /// The group has registers from before the upgrade to bring in, and whether this voter has them all.
+    has_inherited: Option<bool>,
 }
 
 impl Plan {
@@ -50,6 +52,8 @@ impl Plan {
         wanted.truncate(Keepers::size_for(wanted.len()));
         Some(Self {
             is_recorded: chain.voters(group)?.generation == old.generation,
+            has_inherited: list_to_inherit(cx, group)
+                .map(|_| keeper.unheard_forebears(cx, group).next().is_none()),
             old,
             counted,
             wanted,
@@ -62,13 +66,13 @@ impl Plan {
 
     /// Whether the voter has anything to do: to move the group, or to have its generation recorded.
     pub fn is_duty(&self) -> bool {
-        self.should_move() || !self.is_recorded
+        self.should_move() || !self.is_recorded || self.has_inherited.is_some()
     }
 
     pub fn should_move(&self) -> bool {
         let differs = BTreeSet::from_iter(&self.wanted) != BTreeSet::from_iter(&self.old.hosts);
         let has_destroyed = self.counted.hosts.len() < self.old.hosts.len();
-        self.is_sealed || has_destroyed || (self.is_recorded && differs)
+        (self.has_inherited).unwrap_or(self.is_sealed || has_destroyed || (self.is_recorded && differs))
     }
 
     /// Where a sealed group goes if the wanted voters do not answer: to those that it has, without
