@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::member::Reservation;
+use super::membership::Epoch;
 use super::placement::Lists;
 use super::positional;
 use super::record::Value;
@@ -47,6 +48,14 @@ pub enum Key {
     Gap,
     /// A numbered page of a receiver's proofs.
     Proofs(Ticket, u32),
+    /// A snapshot of the chain.
+    Chain,
+    /// The entry that made an epoch after that snapshot.
+    Epoch(Epoch),
+    /// The disk was empty, and the root has yet to confirm its chain.
+    Unconfirmed,
+    /// A voter's copy of the root's register.
+    Root,
 }
 
 impl Key {

@@ -35,9 +35,9 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
     let rack_of = |host| (options.racks).map(|_| format!("r{}", topology.rack_of(host)));
     let key_and_rack = |host| (key_of(host), rack_of(host));
     provision_as(&layout.dir, &listed, key_and_rack, |config| {
-        let host = config.host;
+        let host = config.host.expect("it is listed");
         *config = template.clone();
-        config.host = host;
+        config.host = Some(host);
         config.link.relay = (options.fabric).then(|| attachments[usize::from(host)].port);
         let directories = layout.directories(host, options.directories);
         config.storage.dir = directories

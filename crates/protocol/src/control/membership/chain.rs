@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::entry::{Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId};
@@ -58,14 +58,21 @@ struct Index {
 }
 
 /// A chain, as it is stored and sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Snapshot {
+    #[n(0)]
     cluster: u64,
+    #[n(1)]
     tip: Tip,
+    #[n(2)]
     seats: Vec<(HostId, Seat)>,
+    #[n(3)]
     vacated: Vec<(HostId, Epoch)>,
+    #[n(4)]
     next_number: HostId,
+    #[n(5)]
     groups: Vec<Voters>,
+    #[n(6)]
     tokens: Vec<Token>,
 }
 

@@ -19,6 +19,7 @@ use super::context::{Context, Records};
 use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
 use super::keeper::TombstonePage;
 use super::member::{Fingerprint, ProofPage};
+use super::membership;
 use super::message::{Final, Mark};
 use super::record::Entry;
 use crate::CoflowId;
@@ -74,6 +75,20 @@ impl Found {
         found
     }
 
+    pub fn value(&self, key: Key) -> Option<&[u8]> {
+        self.named.get(&key).map(Vec::as_slice)
+    }
+
+    /// The chain's entries, in order.
+    pub fn entries(&self) -> impl Iterator<Item = membership::Entry> {
+        let all = self.named.range(Key::Epoch(0)..=Key::Epoch(u64::MAX));
+        all.filter_map(|(_, value)| disk::decode(value))
+    }
+
+    pub fn is_unconfirmed(&self) -> bool {
+        self.named.contains_key(&Key::Unconfirmed)
+    }
+
     /// `None` if the disk is empty.
     pub fn lists(&self) -> Option<StoredLists> {
         disk::decode(self.named.get(&Key::Hosts)?)
@@ -125,7 +140,10 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
     let unpacks = |(_, entry): (u64, Entry)| entry.is_note() || entry.expanded_bytes().is_some();
     match key {
         Key::Hosts => is::<StoredLists>(value),
-        Key::Draining | Key::Novice | Key::Gap => is::<()>(value),
+        Key::Draining | Key::Novice | Key::Gap | Key::Unconfirmed => is::<()>(value),
+        Key::Chain => membership::unpack(value).is_some(),
+        Key::Epoch(_) => is::<membership::Entry>(value),
+        Key::Root => is::<membership::RootCopy>(value),
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<StoredSlot>(value),
         Key::Final(_) => is::<Final>(value),

@@ -130,7 +130,12 @@ fn roster(old: v3::Roster) -> Roster {
 }
 
 fn slot(old: v3::Slot<v3::Record>) -> Option<Slot<Option<SharedRecord>>> {
-    let ballot = |(round, host, nonce)| Ballot { round, host, nonce };
+    let ballot = |(round, host, nonce)| Ballot {
+        generation: 0,
+        round,
+        host,
+        nonce,
+    };
     let accepted = match old.accepted {
         None => None,
         Some((term, write, value)) => {
