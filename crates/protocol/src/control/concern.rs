@@ -11,7 +11,7 @@ impl Concern {
             // A keeper's and a sender's records say nothing of what this host receives.
             Some(Key::Batch(..) | Key::Slot(_) | Key::Final(_) | Key::Stamp(..)) => Self::Nothing,
             Some(Key::Mark | Key::Tombstones(_) | Key::Proofs(..)) => Self::Nothing,
-            Some(Key::Epoch(_) | Key::Root) => Self::Nothing,
+            Some(Key::Epoch(_) | Key::Root | Key::Group(_)) => Self::Nothing,
             // It follows `Member`, which the bytes have waited for.
             Some(Key::Admitted(_)) => Self::Nothing,
             _ => Self::All,

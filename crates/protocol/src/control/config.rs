@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Racks;
 use super::membership::Chain;
 use crate::{HostId, Nanos, SECOND, transport};
 
@@ -55,13 +54,6 @@ pub struct Config {
     /// The quota of a tenant that `quotas` does not name.
     pub default_quota: Quota,
     pub quotas: BTreeMap<String, Quota>,
-    /// Keepers are spread over them. They change as the host list does.
-    pub racks: Racks,
-    /// This host was added to a running cluster, or took another's place in it. With an empty disk it
-    /// must hear from that cluster, and cannot take silence to mean that there is none.
-    pub joins: bool,
-    /// The cluster has had no other hosts or racks than it has now. It changes as the host list does.
-    pub first_list: bool,
 }
 
 /// What both halves of a host are made from.
@@ -93,9 +85,6 @@ impl Default for Config {
             max_calls: 100_000,
             default_quota: Quota::default(),
             quotas: BTreeMap::new(),
-            racks: Racks::default(),
-            joins: false,
-            first_list: false,
         }
     }
 }
@@ -125,8 +114,8 @@ pub struct Stats {
     pub coflows_kept: u64,
     /// Unreleased coflows that this host is steward of.
     pub coflows_stewarded: u64,
-    /// Registers that must move because the host list changed, peers that this host has yet to
-    /// catch up from, and saved flows that it has yet to read back.
+    /// Groups that this host has yet to move or recall, coflows that it has yet to catch up on, and saved
+    /// flows that it has yet to read back.
     pub handovers_left: u64,
     pub calls_in_progress: u64,
     /// Disk space promised to coflows and not yet written.
@@ -136,7 +125,7 @@ pub struct Stats {
     pub draining: bool,
     /// Its disk was empty, and the root has yet to confirm its chain.
     pub joining: bool,
-    /// Whether the drain and the host list, as they now stand, would survive a crash.
+    /// Whether the drain, as it now stands, would survive a crash.
     pub settings_synced: bool,
     /// Admissions and verdicts that this host decided, and calls that it refused.
     pub admitted: u64,

@@ -244,7 +244,10 @@ impl Chaos<'_> {
             self.wrong(world.now, &call, answer);
         }
         let answered = match (response, call.ask) {
-            (Response::Issued, _) => return self.begin_job(world, call.job),
+            (Response::Issued(id), _) => {
+                self.jobs[call.job].id = id;
+                return self.begin_job(world, call.job);
+            }
             (response, Ask::Sweep) => self.swept(world.now, &call, response),
             (Response::Status(status), _) => self.status(world.now, &call, status),
             (Response::Located { key, length, .. }, Ask::Read(id)) => {

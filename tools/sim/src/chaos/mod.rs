@@ -284,7 +284,7 @@ impl<'a> Chaos<'a> {
             Alarm::Audit => self.audit(world),
             Alarm::Sweep => self.sweep(world),
             Alarm::End => {
-                for node in &world.nodes[..self.operator.list.len()] {
+                for node in self.operator.list.iter().map(|&host| world.node(host)) {
                     for what in faults::leftovers(node) {
                         self.recorder.record(
                             world.now,

@@ -1,11 +1,9 @@
 //! One machine: does for a [`Host`] what the daemon does.
 
-use std::sync::Arc;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::control::membership::{Chain, Machine};
-use tagflow_protocol::control::{Racks, Stats};
+use tagflow_protocol::control::Stats;
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
@@ -18,6 +16,8 @@ use super::network::{Body, Packet, Port};
 use super::origin::Origin;
 use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
 
+/// A host with no chain asks so many of the first hosts.
+const MOST_SEEDS: usize = 32;
 /// Room on a disk that is not full.
 const FREE_BYTES: u64 = 1 << 60;
 /// What a paused process's socket holds before it drops packets.
@@ -50,8 +50,6 @@ pub enum Input {
     Reread(u32, FlowKey),
     /// The disk has filled up, or been freed.
     Space,
-    /// Its configuration has another host list, or other racks.
-    Reload,
     Drain(bool),
 }
 
@@ -92,10 +90,8 @@ impl Process {
 
 pub struct Node {
     pub id: HostId,
-    /// The host list in its configuration.
-    pub list: Arc<[HostId]>,
-    /// The racks in it, if they are no longer those of the setup.
-    pub racks: Option<Racks>,
+    /// Its disk is the one that the cluster was founded with, or a backup of that.
+    pub is_founder: bool,
     /// How late its control plane and its transport hear each other.
     pub lag: Nanos,
     pub process: Option<Process>,
@@ -118,11 +114,10 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: HostId, list: Arc<[HostId]>, disk: Disk, port: Port, rng: Rng) -> Self {
+    pub fn new(id: HostId, is_founder: bool, disk: Disk, port: Port, rng: Rng) -> Self {
         Self {
             id,
-            list,
-            racks: None,
+            is_founder,
             lag: 0,
             process: None,
             disk,
@@ -185,11 +180,10 @@ impl World {
         let mut transport = setup.transport_of(id);
         transport.progress_delay =
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
-        let machine = |&host: &HostId| (host, Machine::imagined(host.into(), None));
         let mut config = HostConfig {
             host: id,
-            first: Some(Arc::new(Chain::found(node.list.iter().map(machine)))),
-            contacts: node.list.to_vec(),
+            first: node.is_founder.then(|| setup.first.clone()),
+            contacts: setup.first.active().iter().copied().take(MOST_SEEDS).collect(),
             transport,
             control: setup.control.clone(),
         };
@@ -314,7 +308,6 @@ impl World {
             }
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
-            Input::Reload => {}
             Input::Drain(draining) => host.set_draining(draining),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Reread(boot, key) if boot == node.boots => {

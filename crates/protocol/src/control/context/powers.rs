@@ -16,9 +16,7 @@ use super::Context;
 use crate::control::disk::{self, Key};
 use crate::control::link::Pace;
 use crate::control::membership::{Chain, Change};
-use crate::control::placement::Placement;
 use crate::control::portion::Holders;
-use crate::control::roster::Roster;
 use crate::control::stewarded::Stewarded;
 use crate::control::turns::Turns;
 use crate::io::Output;
@@ -171,23 +169,12 @@ impl Records for Context {
     }
 }
 
-/// The host lists and the drain. Only the keeper changes them, because it stores them.
+/// The drain. Only the keeper changes it, because it stores it.
 pub trait Settings {
-    /// Makes `list` the host list, and the current one the previous.
-    fn change_list(&mut self, list: Roster);
-    fn set_previous_list(&mut self, list: Option<Roster>);
     fn set_draining(&mut self, draining: bool);
 }
 
 impl Settings for Context {
-    fn change_list(&mut self, list: Roster) {
-        self.placement = Placement::new(list, Some(self.placement.roster().clone()));
-    }
-
-    fn set_previous_list(&mut self, list: Option<Roster>) {
-        self.placement = Placement::new(self.placement.roster().clone(), list);
-    }
-
     fn set_draining(&mut self, draining: bool) {
         self.draining = draining;
     }
@@ -209,6 +196,9 @@ impl Epochs for Context {
     }
 
     fn publish_chain(&mut self) {
+        let recorded = |group| self.chain.voters(group).map(|it| it.generation);
+        (self.ahead).retain(|&group, voters| Some(voters.generation) > recorded(group));
+        self.has_moved = true;
         self.link.set_hosts(self.host, self.chain.active().into());
         self.contacts.clear();
     }

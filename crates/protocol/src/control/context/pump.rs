@@ -14,6 +14,8 @@ pub trait Pump {
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]);
     fn handle_link_timeout(&mut self);
     fn poll_timer(&mut self) -> Option<Timer>;
+    /// Whether some group may have moved since the last call.
+    fn poll_moved(&mut self) -> bool;
     /// The next message from one of this host's roles to another.
     fn poll_local(&mut self) -> Option<Message>;
     fn poll_link_event(&mut self) -> Option<link::Event>;
@@ -55,6 +57,10 @@ impl Pump for Context {
 
     fn poll_timer(&mut self) -> Option<Timer> {
         self.timers.pop_due(self.now)
+    }
+
+    fn poll_moved(&mut self) -> bool {
+        std::mem::take(&mut self.has_moved)
     }
 
     fn poll_local(&mut self) -> Option<Message> {

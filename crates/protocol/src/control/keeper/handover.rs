@@ -20,7 +20,7 @@ use crate::control::group_message::{
 use crate::control::membership::{Epoch, GroupId, RootCopy, Voters};
 use crate::control::message::{Mark, Message};
 use crate::control::register::{Ballot, Holding, Holdings, Version};
-use crate::{CoflowId, HostId};
+use crate::HostId;
 
 impl Keeper {
     /// Takes a message about the move that ends the generation of these `voters`.

@@ -159,7 +159,7 @@ impl Keeper {
         let is_last = |list: &HostList| Some(list) == cx.chain().forebears();
         let lineage = match &self.inheritance.lists {
             Some(it) if it.previous.is_some() || !is_last(&it.current) => Lineage::Moving,
-            Some(_) if !self.inheritance.has_gap => Lineage::Settled,
+            Some(it) if !it.under_repair && !self.inheritance.has_gap => Lineage::Settled,
             _ => Lineage::Unknown,
         };
         let bequest = Bequest {

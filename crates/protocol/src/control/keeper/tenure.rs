@@ -116,14 +116,15 @@ impl Keeper {
     /// Begins a tenure in the latest generation that the host knows of, unless it has that or needs none.
     pub(super) fn enter_latest(&mut self, cx: &mut Context, group: GroupId, holders: &[(HostId, u32)]) {
         // Until the chain has its seat, a host cannot tell which generations mean it.
-        if cx.chain().joined(cx.host()).is_none() {
+        if cx.chain().joined(cx.host()).is_none() || (group != GroupId::ROOT && !cx.is_confirmed()) {
             return;
         }
         let Some(voters) = cx.generation(group) else {
             return;
         };
         let is_new = match self.tenures.get(&group) {
-            Some(tenure) => tenure.generation() < voters.generation,
+            // A first epoch that was never confirmed may have given way to another cluster's.
+            Some(tenure) => tenure.voters() != voters,
             None => voters.names(cx.chain(), cx.host()) || self.copies.first_of(group, None).is_some(),
         };
         if is_new {

@@ -22,7 +22,7 @@ use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::entry::{Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId};
-use super::{GroupId, Voters};
+use super::{GroupId, HostList, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;
 
@@ -44,6 +44,8 @@ pub struct Chain {
     groups: Arc<Vec<Voters>>,
     /// Oldest first.
     tokens: Vec<Token>,
+    /// The last host list of an upgraded cluster, until every group has brought in what was kept under it.
+    forebears: Option<Arc<HostList>>,
     index: Index,
 }
 
@@ -74,6 +76,8 @@ pub struct Snapshot {
     groups: Vec<Voters>,
     #[n(6)]
     tokens: Vec<Token>,
+    #[n(7)]
+    forebears: Option<HostList>,
 }
 
 impl Chain {
@@ -100,6 +104,26 @@ impl Chain {
         chain.groups = Arc::new(GroupId::all().map(first).collect());
         chain.index = chain.make_index();
         chain
+    }
+
+    /// This first epoch, for hosts that have kept registers under a list of the same hosts and racks.
+    pub fn upgraded(mut self) -> Self {
+        let racks = self.seats().map(|(host, seat)| (host, seat.machine.rack.as_deref()));
+        self.forebears = Some(Arc::new(HostList::new(racks)));
+        for voters in Arc::make_mut(&mut self.groups) {
+            voters.generation = HostList::HEIR;
+        }
+        (self.cluster, self.tip.id) = (!self.cluster, !self.cluster);
+        self
+    }
+
+    pub fn forebears(&self) -> Option<&HostList> {
+        self.forebears.as_deref()
+    }
+
+    /// Whether the host may have the only copy of something: a group names it, or has yet to inherit from it.
+    pub fn depends_on(&self, host: HostId) -> bool {
+        self.votes_of(host) > 0 || self.forebears().is_some_and(|list| list.contains(host))
     }
 
     pub fn cluster(&self) -> u64 {
@@ -158,7 +182,7 @@ impl Chain {
     pub fn is_peer(&self, host: HostId) -> bool {
         match self.standing(host) {
             Some(Standing::Active | Standing::Evicted) => true,
-            Some(Standing::Left) => self.votes_of(host) > 0,
+            Some(Standing::Left) => self.depends_on(host),
             Some(Standing::Destroyed) | None => false,
         }
     }
@@ -296,7 +320,7 @@ impl Chain {
             return;
         }
         let is_droppable = |&(other, seat): &(HostId, &Seat)| {
-            seat.standing != Standing::Active && other != host && self.votes_of(other) == 0
+            seat.standing != Standing::Active && other != host && !self.depends_on(other)
         };
         let worth = |(_, seat): &(HostId, &Seat)| (!seat.has_left(), seat.stable, seat.changed);
         if let Some((dropped, _)) = self.seats().filter(is_droppable).min_by_key(worth) {
@@ -316,6 +340,8 @@ impl Chain {
                 _ => _ = self.index.votes.remove(&host),
             }
         }
+        let keeping = &self.groups[..usize::from(GroupId::COUNT)];
+        (self.forebears).take_if(|_| keeping.iter().all(|it| it.generation > HostList::HEIR));
     }
 
     fn make_index(&self) -> Index {
@@ -338,6 +364,7 @@ impl Chain {
             next_number: self.next_number,
             groups: self.groups.to_vec(),
             tokens: self.tokens.clone(),
+            forebears: self.forebears().cloned(),
         }
     }
 
@@ -392,6 +419,7 @@ impl From<Snapshot> for Chain {
             next_number: snapshot.next_number,
             groups: Arc::new(snapshot.groups),
             tokens: snapshot.tokens,
+            forebears: snapshot.forebears.map(Arc::new),
             index: Index::default(),
         };
         chain.index = chain.make_index();

@@ -3,13 +3,15 @@
 use std::fmt;
 
 use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Epoch;
+use super::{Chain, Epoch};
+use crate::control::register::Keepers;
 use crate::{CoflowId, HostId};
 
 /// One of the 1,024 groups that coflows' IDs hash to, or the root, which keeps the chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize)]
 #[cbor(transparent)]
 pub struct GroupId(#[n(0)] pub u16);
 
@@ -49,4 +51,18 @@ pub struct Voters {
     /// In order of preference.
     #[n(2)]
     pub hosts: Vec<HostId>,
+}
+
+impl Voters {
+    /// Whether the machine that now holds this number is one of them.
+    pub fn names(&self, chain: &Chain, host: HostId) -> bool {
+        self.hosts.contains(&host) && chain.joined(host).is_some_and(|epoch| epoch <= self.epoch)
+    }
+
+    pub(in crate::control) fn keepers(&self) -> Keepers {
+        Keepers {
+            hosts: self.hosts.clone(),
+            size: self.hosts.len() as u8,
+        }
+    }
 }

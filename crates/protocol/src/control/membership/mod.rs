@@ -12,9 +12,9 @@
 mod chain;
 mod entry;
 mod group;
+mod list;
 mod message;
 mod neighbours;
-mod pending;
 mod proposals;
 mod pull;
 mod replica;
@@ -31,6 +31,7 @@ pub use self::entry::{
     Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId,
 };
 pub use self::group::{GroupId, Voters};
+pub use self::list::HostList;
 pub(super) use self::message::Message;
 pub(super) use self::proposals::no_chain;
 pub(super) use self::replica::{Replica, unpack};

@@ -13,6 +13,7 @@ use super::steward::RootSteward;
 use super::{Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Snapshot, Standing};
 use crate::control::context::{Clients, Context, Epochs, Records, Timer};
 use crate::control::disk::Key;
+use crate::control::mover::Movers;
 use crate::control::{Control, earlier};
 use crate::request::{RequestId, Response};
 use crate::transport::Port;
@@ -289,7 +290,7 @@ impl Control {
         }
         this.catch_up_at = this.catch_up_at.min(cx.now() + cx.link().patience() / 10);
         cx.hasten_timer(Timer::Membership, cx.now());
-        self.keeper.on_epoch(cx, changes);
+        self.follow_chain();
         if let Some((from, request)) = self.membership.early_write.take() {
             self.vote_on_root(from, request);
         }
@@ -324,7 +325,7 @@ impl Control {
             if let Err(error) = cx.chain().check_destroyed(&[host], cx.chain().epoch()) {
                 return cx.reply(request, Response::Error(error));
             }
-            self.keeper.declare_destroyed(cx, &[host]);
+            Movers::declare_destroyed(cx, &[host]);
         }
         self.membership.proposals.add(cx, proposal, Some(request));
         cx.hasten_timer(Timer::Membership, cx.now());

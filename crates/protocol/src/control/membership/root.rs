@@ -52,10 +52,6 @@ impl Head {
 pub struct RootCopy(#[n(0)] Slot<Head>);
 
 impl RootCopy {
-    pub fn merge(&mut self, other: Self) {
-        self.0.merge(other.0);
-    }
-
     pub fn version(&self) -> Option<Version> {
         self.0.version()
     }

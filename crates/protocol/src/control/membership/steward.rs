@@ -163,7 +163,7 @@ impl RootSteward {
                     nonce: cx.rng().u32(..),
                 };
                 self.term.insert(Term {
-                    proposer: super::pending::proposer(ballot, &voters),
+                    proposer: Proposer::new(ballot, voters.keepers()),
                     prepared: false,
                     polled: 0,
                     found: None,

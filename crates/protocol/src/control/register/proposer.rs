@@ -136,7 +136,7 @@ impl<V> Proposer<V> {
     }
 
     /// Whether the keeper has promised since the last news.
-    pub(super) fn is_informed(&self, host: HostId) -> bool {
+    pub fn is_informed(&self, host: HostId) -> bool {
         (self.vote(host)).is_some_and(|vote| vote.promised.is_some_and(|it| it.informed))
     }
 

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map};
 pub use self::returned::missed_records;
 use super::context::{Context, Records};
 use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
-use super::keeper::TombstonePage;
+use super::keeper::{StoredTenure, TombstonePage};
 use super::member::{Fingerprint, ProofPage};
 use super::membership;
 use super::message::{Final, Mark};
@@ -89,18 +89,9 @@ impl Found {
         self.named.contains_key(&Key::Unconfirmed)
     }
 
-    /// `None` if the disk is empty.
+    /// `None` unless the disk has had one of formats 1 to 3.
     pub fn lists(&self) -> Option<StoredLists> {
         disk::decode(self.named.get(&Key::Hosts)?)
-    }
-
-    /// The registers whose slots are [placed](StoredSlot::placed).
-    pub fn placed(&self) -> BTreeSet<CoflowId> {
-        let placed = |(key, value): (&Key, &Vec<u8>)| match *key {
-            Key::Slot(id) => disk::decode::<StoredSlot>(value)?.placed.then_some(id),
-            _ => None,
-        };
-        self.named.iter().filter_map(placed).collect()
     }
 
     /// The [running time](super::running) of each record that has one.
@@ -140,10 +131,11 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
     let unpacks = |(_, entry): (u64, Entry)| entry.is_note() || entry.expanded_bytes().is_some();
     match key {
         Key::Hosts => is::<StoredLists>(value),
-        Key::Draining | Key::Novice | Key::Gap | Key::Unconfirmed => is::<()>(value),
+        Key::Draining | Key::Gap | Key::Unconfirmed => is::<()>(value),
         Key::Chain => membership::unpack(value).is_some(),
         Key::Epoch(_) => is::<membership::Entry>(value),
         Key::Root => is::<membership::RootCopy>(value),
+        Key::Group(_) => is::<StoredTenure>(value),
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<StoredSlot>(value),
         Key::Final(_) => is::<Final>(value),
