@@ -100,8 +100,7 @@ impl HostList {
     pub fn of(chain: &Chain) -> Self {
         let (mut entries, mut racks) = (Vec::new(), Racks::new());
         for (host, seat) in chain.seats() {
-            if seat.standing == Standing::Active || chain.is_peer(host) && chain.depends_on(host)
-            {
+            if seat.standing == Standing::Active || chain.is_peer(host) && chain.depends_on(host) {
                 entries.push(HostEntry::of(host, &seat.machine));
                 racks.extend(seat.machine.rack.clone().map(|name| (host, name)));
             }

@@ -120,7 +120,10 @@ pub enum ToVoter {
     Accept(#[n(0)] Version, #[n(1)] Successor),
     /// In this boot the voter has caught up on `next`.
     #[n(6)]
-    CaughtUp { #[n(0)] boot: u32 },
+    CaughtUp {
+        #[n(0)]
+        boot: u32,
+    },
     /// The mover is still at work.
     #[n(7)]
     Moving(#[n(0)] Ballot),
@@ -154,12 +157,18 @@ pub struct Carried {
 pub enum ToMover {
     /// Answers `Look`. An old voter is sure if it is sure of every register.
     #[n(0)]
-    Ready { #[n(0)] is_sure: bool },
+    Ready {
+        #[n(0)]
+        is_sure: bool,
+    },
     #[n(1)]
     Sealed(#[n(0)] Box<Sealed>),
     /// The copy is on this host's disk.
     #[n(2)]
-    Installed { #[n(0)] boot: u32 },
+    Installed {
+        #[n(0)]
+        boot: u32,
+    },
     #[n(3)]
     Accepted(#[n(0)] u32, #[n(1)] Memory),
     #[n(4)]

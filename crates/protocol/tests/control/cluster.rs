@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tagflow_protocol::control::membership::{Chain, Change, Machine, Proposal};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow, Writers};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, Response, Status};
@@ -41,9 +42,13 @@ pub struct Disk {
 
 pub struct Cluster {
     pub now: Nanos,
+    /// The hosts that have joined and not left.
     pub list: Arc<[HostId]>,
-    /// The hosts and racks of the first boot.
-    first_list: Option<(Arc<[HostId]>, control::Racks)>,
+    /// So many hosts in a row share a rack.
+    pub rack_size: Option<HostId>,
+    /// The first epoch, and the hosts that have yet to start from it.
+    first: Arc<Chain>,
+    unstarted: BTreeSet<HostId>,
     /// What hosts start without.
     pub missing_disk: Option<String>,
     pub moved_journal: Option<String>,
@@ -120,7 +125,9 @@ impl Cluster {
         let mut cluster = Self {
             now: 0,
             list: (0..hosts).collect(),
-            first_list: None,
+            rack_size: None,
+            first: Arc::default(),
+            unstarted: BTreeSet::new(),
             missing_disk: None,
             moved_journal: None,
             limits,
@@ -158,17 +165,60 @@ impl Cluster {
             counter: 0,
             rng: fastrand::Rng::with_seed(1),
         };
-        (0..hosts).for_each(|host| cluster.boot(host));
+        cluster.found(hosts);
         cluster
+    }
+
+    /// Starts so many hosts, in a cluster that had none.
+    pub fn found(&mut self, hosts: HostId) {
+        if hosts > 0 {
+            let machines = (0..hosts).map(|host| (host, self.machine(host)));
+            self.first = Arc::new(Chain::found(machines));
+        }
+        (self.list, self.unstarted) = ((0..hosts).collect(), (0..hosts).collect());
+        (0..hosts).for_each(|host| self.boot(host));
+    }
+
+    pub fn machine(&self, host: HostId) -> Machine {
+        let rack = self.rack_size.map(|size| format!("r{}", host / size));
+        Machine::imagined(host.into(), rack)
+    }
+
+    /// Has an operator make these changes at once, at the last host that is up and listed.
+    #[track_caller]
+    pub fn propose_all(&mut self, changes: impl IntoIterator<Item = Change>) {
+        let is_up = |host: &&HostId| self.hosts.get(host).is_some_and(|it| it.is_confirmed());
+        let at = *self.list.iter().rfind(is_up).expect("some host is up");
+        let call = |change| Call::Propose(Proposal::Change(change));
+        let start = |change| self.start(at, CoflowId([0; 16]), call(change));
+        for request in Vec::from_iter(changes.into_iter().map(start)) {
+            let response = self.finish(request);
+            assert!(!matches!(response, Response::Error(_)), "{response:?}");
+        }
+    }
+
+    #[track_caller]
+    pub fn propose(&mut self, change: Change) {
+        self.propose_all([change]);
+    }
+
+    #[track_caller]
+    pub fn join(&mut self, host: HostId, stable: bool) {
+        let machine = self.machine(host);
+        self.propose(Change::Join {
+            host,
+            machine,
+            stable,
+        });
+        self.list = self.list.iter().copied().chain([host]).collect();
     }
 
     pub fn boot(&mut self, host: HostId) {
         self.kill(host);
-        let list = (self.list.clone(), self.limits.racks.clone());
-        self.limits.first_list = *self.first_list.get_or_insert(list.clone()) == list;
         let config = control::HostConfig {
             host,
-            hosts: self.list.clone(),
+            first: self.unstarted.remove(&host).then(|| self.first.clone()),
+            contacts: self.list.iter().copied().filter(|&it| it != host).collect(),
             transport: self.transport.clone(),
             control: self.limits.clone(),
         };

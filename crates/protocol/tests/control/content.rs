@@ -264,8 +264,7 @@ fn so_does_one_that_has_just_started_and_is_sent_its_share_twice() {
             (0..6).for_each(|host| cluster.boot(host));
             cluster.sleep(10 * HOP);
         }
-        let (id, batch) = (cluster.id().as_issued(), shuffle(&[1], &[2]));
-        cluster.call(0, id, Call::Issue);
+        let (id, batch) = (crate::restored::issue(&mut cluster, 0), shuffle(&[1], &[2]));
         if is_open {
             cluster.ok(0, id, open());
             cluster.start(0, id, Call::Add { number: 0, batch });

@@ -198,7 +198,11 @@ impl Chaos<'_> {
             Task::Change if self.operator.changes_left == 0 => {}
             Task::Change => {
                 self.operator.changes_left -= 1;
-                for _ in 0..if self.operator.leaps { self.rng.u32(1..=16) } else { 1 } {
+                for _ in 0..if self.operator.leaps {
+                    self.rng.u32(1..=16)
+                } else {
+                    1
+                } {
                     self.decide_change(world);
                 }
                 if std::mem::take(&mut self.operator.is_settled) {
@@ -231,33 +235,52 @@ impl Chaos<'_> {
     fn decide_change(&mut self, world: &mut World) {
         let (operator, rng) = (&mut self.operator, &mut self.rng);
         let is_up = |host: &HostId| world.node(*host).boots > 0;
-        let spare = rng.choice(Vec::from_iter(operator.joined.iter().copied().filter(is_up)));
+        let spare = rng.choice(Vec::from_iter(
+            operator.joined.iter().copied().filter(is_up),
+        ));
         // Host 0 stays stable, or the chain would refuse to let the last of the others go.
-        let voter = (operator.shrinks && operator.first_spare > 1).then(|| rng.u16(1..operator.first_spare));
+        let voter = (operator.shrinks && operator.first_spare > 1)
+            .then(|| rng.u16(1..operator.first_spare));
         let machine = |host: HostId, rng: &mut Rng| {
             // Lopsided racks move the most groups.
-            let rack = rng.bool().then(|| rng.u32(..6).saturating_sub(3).to_string());
+            let rack = rng
+                .bool()
+                .then(|| rng.u32(..6).saturating_sub(3).to_string());
             Machine::imagined(host.into(), rack)
         };
         let change = match (rng.u32(..8), spare, voter.or(spare)) {
             (0..4, ..) if let Some(host) = operator.waiting.pop() => {
                 operator.joined.push(host);
                 let (machine, stable) = (machine(host, rng), rng.u32(..4) > 0);
-                Change::Join { host, machine, stable }
+                Change::Join {
+                    host,
+                    machine,
+                    stable,
+                }
             }
             (0..=1 | 4, Some(host), _) if operator.destroys && !operator.has_destroyed => {
                 operator.has_destroyed = true;
                 Change::Destroyed(host)
             }
             (0..=1 | 4..=5, Some(host), _) => Change::Leave(host),
-            (..7, _, Some(host)) => Change::SetStable { host, stable: rng.u32(..3) == 0 },
+            (..7, _, Some(host)) => Change::SetStable {
+                host,
+                stable: rng.u32(..3) == 0,
+            },
             _ => {
                 let host = rng.u16(..operator.first_spare);
-                Change::Update { host, machine: machine(host, rng) }
+                Change::Update {
+                    host,
+                    machine: machine(host, rng),
+                }
             }
         };
         let host = change.host().expect("it is about a host");
-        operator.unseen.entry(host).or_default().push(change.clone());
+        operator
+            .unseen
+            .entry(host)
+            .or_default()
+            .push(change.clone());
         if let Change::Leave(_) | Change::Destroyed(_) = change {
             operator.joined.retain(|&other| other != host);
         }
@@ -298,7 +321,10 @@ impl Chaos<'_> {
         }
         let operator = &mut self.operator;
         if world.now > self.healed {
-            operator.list = operator.members().filter(|&it| world.node(it).boots > 0).collect();
+            operator.list = operator
+                .members()
+                .filter(|&it| world.node(it).boots > 0)
+                .collect();
         }
         operator.is_settled =
             operator.unseen.is_empty() && world.now > self.healed && operator.has_settled(world);

@@ -1,6 +1,5 @@
 //! One machine: does for a [`Host`] what the daemon does.
 
-
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
@@ -183,7 +182,13 @@ impl World {
         let mut config = HostConfig {
             host: id,
             first: node.is_founder.then(|| setup.first.clone()),
-            contacts: setup.first.active().iter().copied().take(MOST_SEEDS).collect(),
+            contacts: setup
+                .first
+                .active()
+                .iter()
+                .copied()
+                .take(MOST_SEEDS)
+                .collect(),
             transport,
             control: setup.control.clone(),
         };

@@ -45,9 +45,7 @@ impl Postponed {
         let Some(held) = self.groups.get_mut(&GroupId::of(id)) else {
             return;
         };
-        let is_withdrawn = |(_, request): &mut (HostId, Request)| {
-            matches!(request, Request::Coflow(of, ToKeeper::Prepare(it)) if (*of, it.ballot) == (id, term))
-        };
+        let is_withdrawn = |(_, request): &mut (HostId, Request)| matches!(request, Request::Coflow(of, ToKeeper::Prepare(it)) if (*of, it.ballot) == (id, term));
         self.count -= held.extract_if(.., is_withdrawn).count();
     }
 }
@@ -122,7 +120,10 @@ impl Keeper {
     /// long after, together with that of the next host to lose its disk.
     pub(super) fn awaits_stock(&self, cx: &Context, group: GroupId) -> bool {
         let lacking = self.office(group).filter(|it| !it.stored.is_stocked);
-        lacking.is_some_and(|it| it.unheard(cx.host()).any(|mate| !cx.link().is_suspect(mate)))
+        lacking.is_some_and(|it| {
+            it.unheard(cx.host())
+                .any(|mate| !cx.link().is_suspect(mate))
+        })
     }
 
     pub(super) fn retry_postponed(&mut self, cx: &mut Context, group: GroupId) {

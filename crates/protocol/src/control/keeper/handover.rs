@@ -13,6 +13,7 @@ use super::returned::lacks_witness;
 use super::supply::{Closing, Part, Transfer};
 use super::tenure::{Fetch, Tenure};
 use super::tombstones::first_id_of;
+use crate::HostId;
 use crate::control::context::Context;
 use crate::control::group_message::{
     Carried, Inventory, Register, Sealed, Successor, ToMover, ToVoter,
@@ -20,7 +21,6 @@ use crate::control::group_message::{
 use crate::control::membership::{Epoch, GroupId, RootCopy, Voters};
 use crate::control::message::{Mark, Message};
 use crate::control::register::{Ballot, Holding, Holdings, Version};
-use crate::HostId;
 
 impl Keeper {
     /// Takes a message about the move that ends the generation of these `voters`.
@@ -43,7 +43,8 @@ impl Keeper {
         if self.office(group).is_some() && lacks_witness(cx, group) {
             return;
         }
-        let is_heir = self.office(group).is_some() && self.unheard_forebears(cx, group).next().is_some();
+        let is_heir =
+            self.office(group).is_some() && self.unheard_forebears(cx, group).next().is_some();
         match message {
             ToVoter::Look(_) | ToVoter::Seal { .. } if is_heir => {}
             ToVoter::Look(ballot) => {
@@ -135,7 +136,13 @@ impl Keeper {
         true
     }
 
-    fn seal(&mut self, cx: &mut Context, group: GroupId, ballot: Ballot, (poll, number): (u32, u32)) {
+    fn seal(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        ballot: Ballot,
+        (poll, number): (u32, u32),
+    ) {
         if !self.promise_next(cx, group, ballot) {
             return;
         }
@@ -196,7 +203,10 @@ impl Keeper {
         if tenure.fetch.is_none_or(|fetch| fetch.mover != ballot) {
             let (mover, number) = (ballot, cx.rng().u32(..));
             tenure.fetch = Some(Fetch { mover, number });
-            cx.send(mover.host, Message::Voter(group, voters, ToVoter::Fetch(number)));
+            cx.send(
+                mover.host,
+                Message::Voter(group, voters, ToVoter::Fetch(number)),
+            );
         }
     }
 
@@ -226,17 +236,28 @@ impl Keeper {
         &mut self,
         cx: &mut Context,
         to: HostId,
-        Part { group, generation, .. }: Part,
+        Part {
+            group, generation, ..
+        }: Part,
         (number, mut inventory): (u32, Inventory),
     ) {
         let voters = self.tenures[&group].voters().clone();
         if voters.generation == generation {
             inventory.mark = self.archive.mark();
-            cx.send(to, Message::Voter(group, voters, ToVoter::Fetched(number, inventory)));
+            cx.send(
+                to,
+                Message::Voter(group, voters, ToVoter::Fetched(number, inventory)),
+            );
         }
     }
 
-    fn on_fetched(&mut self, cx: &mut Context, group: GroupId, number: u32, mut inventory: Inventory) {
+    fn on_fetched(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        number: u32,
+        mut inventory: Inventory,
+    ) {
         let tenure = self.tenures.get_mut(&group);
         if let Some(fetch) = tenure.and_then(|it| it.fetch.take_if(|it| it.number == number))
             && take_root(cx, fetch.mover.host, inventory.root.take())

@@ -54,7 +54,9 @@ impl Keeper {
 
     /// The forebears that the group's first move waits for.
     pub fn unheard_forebears(&self, cx: &Context, group: GroupId) -> impl Iterator<Item = HostId> {
-        let hosts = list_to_inherit(cx, group).into_iter().flat_map(|it| it.hosts.iter());
+        let hosts = list_to_inherit(cx, group)
+            .into_iter()
+            .flat_map(|it| it.hosts.iter());
         hosts.copied().filter(|&host| self.is_unheard(cx, host))
     }
 
@@ -65,11 +67,14 @@ impl Keeper {
             return Vec::new();
         };
         let mut keepers = list.keepers(id);
-        let bequests = keepers.iter().filter_map(|it| self.inheritance.bequests.get(it));
+        let bequests = keepers
+            .iter()
+            .filter_map(|it| self.inheritance.bequests.get(it));
         let lineages = Vec::from_iter(bequests.map(|it| it.lineage));
         keepers.retain(|&host| self.is_unheard(cx, host));
         // Otherwise the register may be with its keepers under another list.
-        let is_placed = lineages.contains(&Lineage::Settled) && !lineages.contains(&Lineage::Moving);
+        let is_placed =
+            lineages.contains(&Lineage::Settled) && !lineages.contains(&Lineage::Moving);
         match is_placed || !keepers.is_empty() {
             true => keepers,
             false => self.unheard_forebears(cx, group).collect(),
@@ -94,7 +99,10 @@ impl Keeper {
             bequest.is_some_and(|it| id.created_ms() < it.dropped_ms && !it.held.contains(&id))
         };
         let is_blank = list.keepers(id).iter().any(is_blank);
-        if let Some(copy) = self.copies.get_mut(id).filter(|it| it.slot.accepted.is_some())
+        if let Some(copy) = self
+            .copies
+            .get_mut(id)
+            .filter(|it| it.slot.accepted.is_some())
             && std::mem::replace(&mut copy.slot.blank, is_blank) != is_blank
         {
             copy.store_slot(cx, id, None);
@@ -108,15 +116,25 @@ impl Keeper {
         }
         let groups = self.inheriting(cx);
         let first = groups.first().filter(|_| cx.is_confirmed());
-        let mut unheard = Vec::from_iter(first.into_iter().flat_map(|&it| self.unheard_forebears(cx, it)));
+        let mut unheard = Vec::from_iter(
+            first
+                .into_iter()
+                .flat_map(|&it| self.unheard_forebears(cx, it)),
+        );
         let this = &mut self.inheritance;
-        for (host, _) in this.claims.extract_if(.., |host, _| unheard.binary_search(host).is_err()) {
+        for (host, _) in this
+            .claims
+            .extract_if(.., |host, _| unheard.binary_search(host).is_err())
+        {
             cx.rewatch(Some(host), None, Watch::Loose);
         }
         unheard.retain(|host| !this.claims.contains_key(host) && !this.unready.contains(host));
         // Each voter begins with the hosts after it, so that all do not ask the same at once.
         unheard.sort_unstable_by_key(|host| host.wrapping_sub(cx.host()));
-        let open = this.claims.keys().filter(|&&host| !cx.link().is_doubtful(host));
+        let open = this
+            .claims
+            .keys()
+            .filter(|&&host| !cx.link().is_doubtful(host));
         let room = WINDOW.saturating_sub(open.count());
         if unheard.len() > room || !this.unready.is_empty() {
             cx.hasten_timer(Timer::Inheritance, cx.now() + cx.link().patience() / 2);
@@ -142,7 +160,13 @@ impl Keeper {
         }
     }
 
-    pub fn on_claim(&mut self, cx: &mut Context, from: HostId, number: u32, mut groups: Vec<GroupId>) {
+    pub fn on_claim(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        number: u32,
+        mut groups: Vec<GroupId>,
+    ) {
         let generation = HostList::HEIR;
         groups.retain(|&group| Self::compare(cx, from, group, generation) == Fence::Open);
         let parts = groups.iter().map(|&group| Part::whole(group, generation));
@@ -151,7 +175,12 @@ impl Keeper {
     }
 
     /// Completes an answer whose pieces have all been sent.
-    pub(super) fn close_claim(&self, cx: &Context, number: u32, mut groups: Vec<GroupId>) -> Message {
+    pub(super) fn close_claim(
+        &self,
+        cx: &Context,
+        number: u32,
+        mut groups: Vec<GroupId>,
+    ) -> Message {
         groups.retain(|&group| list_to_inherit(cx, group).is_some());
         let dropped_ms = (self.archive.mark().dropped_ms).min(self.archive.blank_before_ms(cx));
         let copies = groups.iter().flat_map(|&group| self.copies.of(group, None));
@@ -172,7 +201,13 @@ impl Keeper {
         Message::Bequest(number, Box::new(bequest))
     }
 
-    pub fn on_bequest(&mut self, cx: &mut Context, from: HostId, number: u32, mut bequest: Bequest) {
+    pub fn on_bequest(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        number: u32,
+        mut bequest: Bequest,
+    ) {
         if self.inheritance.claims.get(&from) != Some(&number) {
             return;
         }
@@ -186,7 +221,10 @@ impl Keeper {
             self.inheritance.unready.insert(from);
         }
         self.claim(cx);
-        if groups.first().is_some_and(|&it| self.unheard_forebears(cx, it).next().is_none()) {
+        if groups
+            .first()
+            .is_some_and(|&it| self.unheard_forebears(cx, it).next().is_none())
+        {
             self.changed.extend(groups);
         }
         self.retry_all_postponed(cx);

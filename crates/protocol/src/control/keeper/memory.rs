@@ -166,7 +166,9 @@ impl Keeper {
             return;
         }
         let has_recalled = (self.office(GroupId::of(id))).is_some_and(|it| it.recall.is_whole());
-        let is_news = self.archive.is_blank(cx, id) || self.may_lack_trace(cx, id) || !has_recalled
+        let is_news = self.archive.is_blank(cx, id)
+            || self.may_lack_trace(cx, id)
+            || !has_recalled
             || cx.chain().forebears().is_some();
         let this = &mut self.boot;
         if is_news && this.issued.insert(id) {

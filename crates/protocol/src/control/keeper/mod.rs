@@ -153,7 +153,10 @@ impl Keeper {
     /// Returns how many things it looked at.
     pub fn audit(&self) -> usize {
         for (id, copy) in self.copies.iter() {
-            assert!(!self.archive.contains(id), "a released coflow has no register");
+            assert!(
+                !self.archive.contains(id),
+                "a released coflow has no register"
+            );
             assert_eq!(copy.watched, self.term_to_watch(id, copy));
         }
         let live = self.copies.iter().filter(|(_, it)| it.value().is_some());

@@ -154,7 +154,11 @@ impl Keeper {
         send_tombstones(cx, to, &mut tombstones);
         if !queue.is_empty() {
             self.transfers.insert(to, queue);
-            let pause = if sent == STEP_IDS { STEP_PAUSE } else { 10 * STEP_PAUSE };
+            let pause = if sent == STEP_IDS {
+                STEP_PAUSE
+            } else {
+                10 * STEP_PAUSE
+            };
             cx.hasten_timer(Timer::Supply, cx.now() + pause);
         }
     }

@@ -104,7 +104,6 @@ impl Keeper {
         }
         false
     }
-
 }
 
 fn is_leaderless(cx: &Context, copy: &RegisterCopy) -> bool {

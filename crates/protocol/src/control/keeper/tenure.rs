@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
 
-use super::{Keeper, list_to_inherit};
 use super::copy::Past;
+use super::{Keeper, list_to_inherit};
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::group_message::Successor;
@@ -114,9 +114,15 @@ impl Keeper {
     }
 
     /// Begins a tenure in the latest generation that the host knows of, unless it has that or needs none.
-    pub(super) fn enter_latest(&mut self, cx: &mut Context, group: GroupId, holders: &[(HostId, u32)]) {
+    pub(super) fn enter_latest(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        holders: &[(HostId, u32)],
+    ) {
         // Until the chain has its seat, a host cannot tell which generations mean it.
-        if cx.chain().joined(cx.host()).is_none() || (group != GroupId::ROOT && !cx.is_confirmed()) {
+        if cx.chain().joined(cx.host()).is_none() || (group != GroupId::ROOT && !cx.is_confirmed())
+        {
             return;
         }
         let Some(voters) = cx.generation(group) else {
@@ -125,7 +131,9 @@ impl Keeper {
         let is_new = match self.tenures.get(&group) {
             // A first epoch that was never confirmed may have given way to another cluster's.
             Some(tenure) => tenure.voters() != voters,
-            None => voters.names(cx.chain(), cx.host()) || self.copies.first_of(group, None).is_some(),
+            None => {
+                voters.names(cx.chain(), cx.host()) || self.copies.first_of(group, None).is_some()
+            }
         };
         if is_new {
             self.begin_tenure(cx, group, voters.clone());
@@ -140,7 +148,8 @@ impl Keeper {
 
     pub(super) fn begin_tenure(&mut self, cx: &mut Context, group: GroupId, voters: Voters) {
         let old = self.tenures.remove(&group);
-        let has_copy = |old: &Tenure| old.stored.has_copy && old.generation() + 1 == voters.generation;
+        let has_copy =
+            |old: &Tenure| old.stored.has_copy && old.generation() + 1 == voters.generation;
         let stored = StoredTenure {
             is_stocked: old.as_ref().is_some_and(has_copy),
             voters: voters.clone(),

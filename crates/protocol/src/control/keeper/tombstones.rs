@@ -8,9 +8,9 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use super::archive::old_until_ms;
 use super::by_group::ByGroup;
-use crate::control::membership::GroupId;
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
+use crate::control::membership::GroupId;
 use crate::{CoflowId, Ticket};
 
 /// They are stored in about so many records.

@@ -22,7 +22,8 @@ impl Keeper {
             ToKeeper::Withdraw(ballot) => return self.withdraw(cx, id, ballot),
             ToKeeper::CaughtUp { boot, generation } => {
                 let tenure = self.office(GroupId::of(id));
-                if boot == self.boot.name && tenure.is_some_and(|it| it.generation() == generation) {
+                if boot == self.boot.name && tenure.is_some_and(|it| it.generation() == generation)
+                {
                     self.on_caught_up(cx, id);
                 }
                 return;
@@ -42,7 +43,9 @@ impl Keeper {
             Fence::Shut => return,
             Fence::Open if is_prepare && self.awaited_disk(cx, id).is_some() => return,
             Fence::Open if !is_prepare => {}
-            Fence::Open if !self.awaits_stock(cx, group) && self.unheard_keepers(cx, id).is_empty() => {
+            Fence::Open
+                if !self.awaits_stock(cx, group) && self.unheard_keepers(cx, id).is_empty() =>
+            {
                 self.inherit_blank(cx, id)
             }
             _ => return (self.postponed).push(group, from, Request::Coflow(id, message)),
@@ -148,7 +151,8 @@ impl Keeper {
         }
         let tenure = &self.tenures[&GroupId::of(id)];
         // A blank keeper that has recalled has either never had the register, or has dropped its release.
-        let is_cleared = copy.slot.blank && copy.slot.accepted.is_none() && tenure.recall.is_whole();
+        let is_cleared =
+            copy.slot.blank && copy.slot.accepted.is_none() && tenure.recall.is_whole();
         let promise = Promise {
             poll,
             slot: copy.slot.clone(),

@@ -108,7 +108,9 @@ impl Chain {
 
     /// This first epoch, for hosts that have kept registers under a list of the same hosts and racks.
     pub fn upgraded(mut self) -> Self {
-        let racks = self.seats().map(|(host, seat)| (host, seat.machine.rack.as_deref()));
+        let racks = self
+            .seats()
+            .map(|(host, seat)| (host, seat.machine.rack.as_deref()));
         self.forebears = Some(Arc::new(HostList::new(racks)));
         for voters in Arc::make_mut(&mut self.groups) {
             voters.generation = HostList::HEIR;
@@ -450,7 +452,7 @@ impl Machine {
         key[..4].copy_from_slice(&serial.to_le_bytes());
         Self {
             key: PublicKey(key),
-            address: (serial.to_be_bytes(), 7400).into(),
+            address: ((10 << 24 | serial).to_be_bytes(), 7400).into(),
             rack,
         }
     }

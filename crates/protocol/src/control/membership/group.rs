@@ -11,7 +11,9 @@ use crate::control::register::Keepers;
 use crate::{CoflowId, HostId};
 
 /// One of the 1,024 groups that coflows' IDs hash to, or the root, which keeps the chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+)]
 #[cbor(transparent)]
 pub struct GroupId(#[n(0)] pub u16);
 

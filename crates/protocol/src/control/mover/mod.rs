@@ -150,12 +150,13 @@ impl Movers {
         let Some(plan) = Plan::of(cx, keeper, group, &self.declared).filter(Plan::is_duty) else {
             return self.end_duty(cx, group);
         };
-        let yields_until = (plan.mover_heard_at)
-            .map_or(0, |at| at + 3 * cx.link().patience() + plan.delay(cx));
+        let yields_until =
+            (plan.mover_heard_at).map_or(0, |at| at + 3 * cx.link().patience() + plan.delay(cx));
         if cx.now() < yields_until {
             self.postpone(cx, group, yields_until);
         } else if plan.should_move() {
-            self.moves.insert(group, Move::start(cx, group, plan, round));
+            self.moves
+                .insert(group, Move::start(cx, group, plan, round));
         } else {
             if !plan.is_recorded {
                 let voters = plan.old;

@@ -43,7 +43,9 @@ impl Plan {
         let is_destroyed = |&host: &HostId| chain.is_destroyed(host) && old.names(chain, host);
         let mut counted = old.keepers();
         let quorum = counted.quorum();
-        counted.hosts.retain(|host| !is_declared(host) && !is_destroyed(host));
+        counted
+            .hosts
+            .retain(|host| !is_declared(host) && !is_destroyed(host));
         if old.hosts.len() - counted.hosts.len() >= quorum || !counted.hosts.contains(&cx.host()) {
             return None;
         }
@@ -72,7 +74,8 @@ impl Plan {
     pub fn should_move(&self) -> bool {
         let differs = BTreeSet::from_iter(&self.wanted) != BTreeSet::from_iter(&self.old.hosts);
         let has_destroyed = self.counted.hosts.len() < self.old.hosts.len();
-        (self.has_inherited).unwrap_or(self.is_sealed || has_destroyed || (self.is_recorded && differs))
+        (self.has_inherited)
+            .unwrap_or(self.is_sealed || has_destroyed || (self.is_recorded && differs))
     }
 
     /// Where a sealed group goes if the wanted voters do not answer: to those that it has, without
@@ -99,7 +102,10 @@ impl Plan {
         let is_live = |&&host: &&HostId| !cx.link().is_suspect(host) && cx.chain().is_active(host);
         let hosts = self.counted.hosts.iter();
         let ahead = match cx.chain().is_active(cx.host()) {
-            true => hosts.take_while(|&&it| it != cx.host()).filter(is_live).count(),
+            true => hosts
+                .take_while(|&&it| it != cx.host())
+                .filter(is_live)
+                .count(),
             false => hosts.filter(is_live).count(),
         };
         2 * ahead as u64 * cx.link().patience()

@@ -107,7 +107,10 @@ impl Move {
     }
 
     fn tell(&self, cx: &mut Context, to: HostId, message: ToVoter) {
-        cx.send(to, Message::Voter(self.group, self.plan.old.clone(), message));
+        cx.send(
+            to,
+            Message::Voter(self.group, self.plan.old.clone(), message),
+        );
     }
 
     fn begin(&mut self, cx: &mut Context, step: Step) {
@@ -143,7 +146,9 @@ impl Move {
                     number,
                 }
             }
-            Step::Install(holders) if self.target.contains(&host) && !holders.contains_key(&host) => {
+            Step::Install(holders)
+                if self.target.contains(&host) && !holders.contains_key(&host) =>
+            {
                 ToVoter::Install(ballot, self.plan.epoch_of(&self.target))
             }
             Step::Choose(successor, accepted) if is_old && !accepted.contains(&host) => {
@@ -257,7 +262,10 @@ impl Move {
         let is_ready = |host: &HostId| ready.contains_key(host);
         let old = &self.plan.counted;
         let answered = old.hosts.iter().filter(|host| is_ready(host)).count();
-        let sure = old.hosts.iter().filter(|host| ready.get(host) == Some(&true));
+        let sure = old
+            .hosts
+            .iter()
+            .filter(|host| ready.get(host) == Some(&true));
         let can_count = answered == old.hosts.len()
             || (answered >= old.quorum() && sure.count() >= old.witnesses());
         // A voter that the group has and that is down costs the next generation nothing more.
@@ -306,7 +314,8 @@ impl Move {
             }
         }
         // The voters that have answered are too unsure, and the others are down.
-        let is_done = |&host: &HostId| self.census.next.is_informed(host) || cx.link().is_suspect(host);
+        let is_done =
+            |&host: &HostId| self.census.next.is_informed(host) || cx.link().is_suspect(host);
         if self.plan.counted.hosts.iter().all(is_done) && self.has_waited(cx, LOOK_PATIENCES) {
             self.end = Some(End::Resigned);
         }
@@ -324,7 +333,8 @@ impl Move {
         };
         let mut registers = Vec::new();
         for (register, fate) in self.census.fates(is_settled)? {
-            let (Register::Coflow(id), Fate::Kept(version) | Fate::Disputed(version)) = (register, fate)
+            let (Register::Coflow(id), Fate::Kept(version) | Fate::Disputed(version)) =
+                (register, fate)
             else {
                 continue;
             };
@@ -335,7 +345,8 @@ impl Move {
             });
         }
         // A dispute waits for an operator, and another live voter may settle it.
-        let is_awaited = |&host: &HostId| !self.census.next.is_informed(host) && !cx.link().is_suspect(host);
+        let is_awaited =
+            |&host: &HostId| !self.census.next.is_informed(host) && !cx.link().is_suspect(host);
         if registers.iter().any(|it| it.is_disputed)
             && self.plan.counted.hosts.iter().any(is_awaited)
             && !self.has_waited(cx, INSTALL_PATIENCES)
@@ -361,7 +372,10 @@ impl Move {
         let is_awaited = |host: &HostId| !holds(host) && !cx.link().is_suspect(*host);
         let is_old = |host: &HostId| self.plan.old.hosts.contains(host);
         let is_destroyed = |host: &HostId| is_old(host) && !self.plan.counted.hosts.contains(host);
-        if self.target.iter().any(|host| is_awaited(host) && !is_destroyed(host))
+        if self
+            .target
+            .iter()
+            .any(|host| is_awaited(host) && !is_destroyed(host))
             && !self.has_waited(cx, INSTALL_PATIENCES)
         {
             return;
@@ -372,7 +386,9 @@ impl Move {
                 epoch: self.plan.epoch_of(&self.target),
                 hosts: self.target.clone(),
             };
-            let named = holders.iter().filter(|(host, _)| self.target.contains(host));
+            let named = holders
+                .iter()
+                .filter(|(host, _)| self.target.contains(host));
             let holders = named.map(|(&host, &boot)| (host, boot)).collect();
             self.propose(cx, Successor { voters, holders });
         } else if self.target != self.plan.fallback() {
@@ -395,7 +411,13 @@ impl Move {
         };
         // Every write of the term has the same value.
         if self.census.next.is_chosen(1) {
-            for host in BTreeSet::from_iter(self.plan.counted.hosts.iter().chain(&successor.voters.hosts)) {
+            for host in BTreeSet::from_iter(
+                self.plan
+                    .counted
+                    .hosts
+                    .iter()
+                    .chain(&successor.voters.hosts),
+            ) {
                 cx.send(*host, Message::Generation(self.group, successor.clone()));
             }
             let (group, voters) = (self.group, successor.voters.clone());

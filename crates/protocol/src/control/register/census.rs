@@ -104,9 +104,8 @@ impl<K: Copy + Ord, V> Census<K, V> {
             is_news |= holding.version > *latest;
             *latest = holding.version.max(*latest);
         }
-        let turned_blank = |&key: &K| {
-            holdings.of(key).is_blank && !before.is_some_and(|it| it.of(key).is_blank)
-        };
+        let turned_blank =
+            |&key: &K| holdings.of(key).is_blank && !before.is_some_and(|it| it.of(key).is_blank);
         if is_news || self.latest.keys().any(turned_blank) {
             self.next.next_poll();
         }

@@ -169,7 +169,8 @@ impl Term {
 
     /// Whether its group has gone on to a later generation, in which it can choose nothing.
     pub fn is_stale(&self, cx: &Context) -> bool {
-        (cx.generation(GroupId::of(self.id))).is_some_and(|it| it.generation > self.ballot().generation)
+        (cx.generation(GroupId::of(self.id)))
+            .is_some_and(|it| it.generation > self.ballot().generation)
     }
 
     /// Asks for a write, even of the same value, and returns its number.

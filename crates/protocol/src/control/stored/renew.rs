@@ -2,18 +2,17 @@
 //!
 //! Every keeper converts its own copy, so the result may depend on nothing but the record.
 
-
 use super::v1;
 use super::v3::{self, Body, Stored};
 use crate::codec::{self, LaterFields};
 use crate::control::disk::{Key, StoredCharge, StoredLists, StoredSlot, encode, encode_since};
 use crate::control::member::{Fingerprint, Reservation};
+use crate::control::membership::HostList;
 use crate::control::message::{Final, Mark};
 use crate::control::packed::Packed;
 use crate::control::receipt::{Finish, Receipt};
 use crate::control::record::{Entry, Leases, Record, Saved, SharedRecord, Tip};
 use crate::control::register::{Ballot, Slot, Version};
-use crate::control::membership::HostList;
 use crate::control::sums::{SourceSums, Summands};
 use crate::control::tally::{ContentSum, Tally};
 use crate::request::{Code, Error, Estimate, Verdict};
@@ -79,10 +78,7 @@ pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
         }
         Stored::Slot(id, old, added) => {
             let (slot, (since, _)) = (slot(old)?, added.unzip());
-            (
-                Key::Slot(id),
-                encode_since(&StoredSlot { slot }, since),
-            )
+            (Key::Slot(id), encode_since(&StoredSlot { slot }, since))
         }
         Stored::Final(id, (old, round), since) => {
             let record = record(old)?;

@@ -143,12 +143,19 @@ pub fn missed_records<'a>(
             }
             // It follows the group's slots, which it may say are a whole copy.
             Key::Group(group) if theirs.progress(group) > ours.progress(group) => {
-                missed.extend(theirs.get::<StoredTenure>(key).map(|it| (key, disk::encode(&it))));
+                missed.extend(
+                    theirs
+                        .get::<StoredTenure>(key)
+                        .map(|it| (key, disk::encode(&it))),
+                );
             }
             Key::Slot(id) if is_open(id) => {
                 let [own, standing] = [&ours, &theirs].map(|it| it.standing(GroupId::of(id)));
                 // If the group has moved since, its registers have gone with it.
-                if own.zip(standing).is_some_and(|(own, other)| own.0 > other.0) {
+                if own
+                    .zip(standing)
+                    .is_some_and(|(own, other)| own.0 > other.0)
+                {
                     continue;
                 }
                 let is_alone = standing.is_some_and(|it| it.1);

@@ -4,6 +4,17 @@
 //! at once or never: a late one does no more than a term that is slow to act on it. No term hears
 //! of a restart except from a vote, so it goes on counting votes that have been forgotten.
 
+/// Each takes up to half an hour.
+macro_rules! longer_races {
+    ($($name:ident: $rules:expr,)*) => {
+        $(#[test]
+        #[ignore = "takes minutes"]
+        fn $name() {
+            assert!($rules.holds());
+        })*
+    };
+}
+
 mod moves;
 mod terms;
 

@@ -451,7 +451,8 @@ impl Rules {
             if is_voter && node.recall.lacks_answer(peer as HostId) {
                 step(&|next| self.recall(next, k, peer));
             }
-            if self.strays && !node.disk.has_copy && other.generation == 0 && self.new >> k & 1 == 1 {
+            if self.strays && !node.disk.has_copy && other.generation == 0 && self.new >> k & 1 == 1
+            {
                 step(&|next| {
                     let node = &mut next.nodes[k];
                     node.known[0] &= node.disk.contents.slot != Slot::default();
@@ -557,7 +558,12 @@ impl Rules {
                 return false;
             }
             let standing = (node.memory(node.is_sure()), 0);
-            term.on_promise(k as HostId, term.poll(), node.disk.contents.slot(), standing);
+            term.on_promise(
+                k as HostId,
+                term.poll(),
+                node.disk.contents.slot(),
+                standing,
+            );
         }
         match term.is_prepared() {
             true => !starts_with(term.take_latest().unwrap_or(0), state.chosen),
@@ -633,10 +639,20 @@ impl Rules {
 fn fingerprint(state: &State) -> u64 {
     fn votes<V: Hash>(count: &Proposer<V>) -> u64 {
         let doubts = &count.doubts[..];
-        hash((&count.votes, doubts, &count.latest, count.mixed, count.last_write()))
+        hash((
+            &count.votes,
+            doubts,
+            &count.latest,
+            count.mixed,
+            count.last_write(),
+        ))
     }
     let mover = |it: &Mover| {
-        let census = (votes(&it.census.next), &it.census.answers, &it.census.latest);
+        let census = (
+            votes(&it.census.next),
+            &it.census.answers,
+            &it.census.latest,
+        );
         hash((census, &it.copy, it.is_settled, it.holders, it.proposal))
     };
     let movers = Vec::from_iter(state.movers.iter().map(mover));
@@ -655,15 +671,110 @@ fn rules(old: u8, new: u8) -> Rules {
     }
 }
 
+impl Rules {
+    fn expiring(self) -> Self {
+        self.with(|r| r.expiry = true)
+    }
+
+    /// The admission races the move too.
+    fn admitting(self) -> Self {
+        self.with(|r| r.admitted = false)
+    }
+
+    fn in_turn(self) -> Self {
+        self.with(|r| r.in_turn = true)
+    }
+
+    /// The rules hold, and none of these safeguards can be left out.
+    #[track_caller]
+    fn assert_need(self, safeguards: &[Safeguard]) {
+        assert!(self.holds());
+        for &safeguard in safeguards {
+            assert!(!self.without(safeguard).holds(), "{safeguard:?}");
+        }
+    }
+}
+
 #[test]
-fn explore() {
-    let spec = std::env::var("CASE").unwrap();
-    let p: Vec<&str> = spec.split('/').collect();
-    let set = |s: &str| s.bytes().filter(|b| *b != b'-').fold(0u8, |a, b| a | 1 << (b - b'0'));
-    let mut r = rules(set(p[0]), set(p[1])).forgetting(set(p[2]));
-    for c in p[3].chars() { match c { 'e' => r.expiry = true, 'B' => r.blanks = true, 'b' => r.backups = true, 't' => r.in_turn = true, 'h' => r.holds_back = true, 's' => r.strays = true, 'n' => r.admitted = false, '2' => r.movers = 2, 'r' => r.restarts += 1, _ => {} } }
-    use Safeguard::*;
-    for s in [Seal,SealInRecall,Views,SecondPoll,Blanks,Disputes,Tombstones,Marks,HeldBack,Pruning,NamedBoots] { if p.get(4) == Some(&&*format!("{s:?}")) { r = r.without(s) } }
-    let ok = match std::env::var("WALKS") { Ok(n) => r.holds_in_walks(n.parse().unwrap()), _ => r.holds() };
-    println!("RESULT {ok}");
+fn an_admission_races_a_voter_that_forgets_its_seal() {
+    use Safeguard::{Seal, SealInRecall, SecondPoll, Views};
+    let racing = rules(0b111, 0b1000).admitting().forgetting(0b10);
+    racing.assert_need(&[Seal, SealInRecall, Views, SecondPoll]);
+}
+
+#[test]
+fn a_release_is_not_undone_by_a_voter_that_missed_it() {
+    use Safeguard::{Blanks, Disputes, Marks, Pruning, Tombstones};
+    let moving_to = |new| rules(0b111, new).expiring().in_turn();
+    moving_to(0b1000).assert_need(&[Blanks, Disputes, Tombstones, Marks]);
+    moving_to(0b100).assert_need(&[Pruning]);
+}
+
+#[test]
+fn a_live_register_is_not_dropped_for_blanks() {
+    assert!(rules(0b111, 0b1000).with(|r| r.blanks = true).holds());
+}
+
+#[test]
+fn a_new_voter_that_forgets_is_not_sure() {
+    let growing = rules(0b1, 0b111).expiring().forgetting(0b10);
+    growing.assert_need(&[Safeguard::NamedBoots]);
+}
+
+#[test]
+fn two_movers_choose_one_successor() {
+    assert!(rules(0b111, 0b1000).with(|r| r.movers = 2).holds());
+}
+
+#[test]
+fn random_walks_of_larger_groups_meet_no_violation() {
+    for rules in large() {
+        assert!(rules.holds_in_walks(100));
+    }
+}
+
+/// Every kind of step, with as many forgetful voters as the sizes allow.
+fn large() -> [Rules; 4] {
+    let sets = [
+        (0b111, 0b1110, 0b100),
+        (0b1111, 0b11110, 0b110),
+        (0b111111, 0b1111110, 0b1110),
+        (0b111111, 0b1110000, 0b10000),
+    ];
+    sets.map(|(old, new, forgetful)| {
+        let rules = rules(old, new).admitting().expiring().forgetting(forgetful);
+        rules.with(|r| {
+            (r.movers, r.backups, r.holds_back, r.strays, r.blanks) = (2, true, true, true, true)
+        })
+    })
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn many_random_walks_meet_none() {
+    for rules in large() {
+        assert!(rules.holds_in_walks(100_000));
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_tombstone_that_a_recall_held_back_is_not_left_behind() {
+    let restored = rules(0b111, 0b1000)
+        .admitting()
+        .expiring()
+        .in_turn()
+        .forgetting(0b10);
+    (restored.with(|r| (r.backups, r.holds_back) = (true, true)))
+        .assert_need(&[Safeguard::HeldBack]);
+}
+
+longer_races! {
+    one_voter_is_replaced_during_a_release: rules(0b111, 0b1110).expiring(),
+    one_voter_is_replaced_among_blanks: rules(0b111, 0b1110).expiring().with(|r| r.blanks = true),
+    one_voter_is_replaced_among_stray_pieces: rules(0b111, 0b1110).expiring().in_turn().with(|r| r.strays = true),
+    a_voter_of_both_forgets_during_an_admission: rules(0b111, 0b1110).admitting().forgetting(0b10),
+    a_voter_of_both_forgets_after_a_release: rules(0b111, 0b1110).expiring().in_turn().forgetting(0b100),
+    a_voter_is_restored_during_a_release: rules(0b111, 0b1000).expiring().forgetting(0b10).with(|r| r.backups = true),
+    a_voter_forgets_among_blanks: rules(0b111, 0b1000).expiring().in_turn().forgetting(0b10).with(|r| r.blanks = true),
 }

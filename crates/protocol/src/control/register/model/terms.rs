@@ -276,18 +276,19 @@ impl Rules {
         };
         let term = |t: &Term| {
             let mixed = t.proposer.mixed && t.writes.is_empty();
-            hash((
-                mixed,
-                &t.writes,
-                &t.proposer.latest,
-                t.proposer.spent,
-            ))
+            hash((mixed, &t.writes, &t.proposer.latest, t.proposer.spent))
         };
         let keepers = (state.nodes.iter().enumerate())
             .map(keeper)
             .fold(0, u64::wrapping_add);
         let terms: Vec<_> = state.terms.iter().map(term).collect();
-        hash((keepers, terms, state.chosen, state.released_in, state.broken))
+        hash((
+            keepers,
+            terms,
+            state.chosen,
+            state.released_in,
+            state.broken,
+        ))
     }
 
     /// Returns whether every reachable state is safe.
@@ -303,7 +304,12 @@ impl Rules {
                 self.term_steps(state, t, step);
             }
         };
-        let holds = search(self.start(), steps, |it| self.fingerprint(it), |it| it.broken);
+        let holds = search(
+            self.start(),
+            steps,
+            |it| self.fingerprint(it),
+            |it| it.broken,
+        );
         assert!(!holds || longest > 0xf, "no term ever built on a write");
         holds
     }
@@ -419,17 +425,6 @@ fn four_of_six_may_not() {
 #[ignore = "takes hours, and has not yet been run to its end"]
 fn three_of_six_may_forget_while_terms_race() {
     assert!(rules(6, 0b111).holds());
-}
-
-/// Each takes from a minute to half an hour.
-macro_rules! longer_races {
-    ($($name:ident: $rules:expr,)*) => {
-        $(#[test]
-        #[ignore = "takes minutes"]
-        fn $name() {
-            assert!($rules.holds());
-        })*
-    };
 }
 
 longer_races! {
