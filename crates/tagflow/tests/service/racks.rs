@@ -14,6 +14,7 @@ fn racks(count: HostId, hosts_each: HostId) -> Site {
     site.rack_hosts = Some(hosts_each);
     site.init("");
     site.start_all();
+    site.await_calm();
     site
 }
 

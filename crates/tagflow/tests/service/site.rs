@@ -166,13 +166,14 @@ impl Site {
         }
     }
 
-    /// Runs `reload --wait` on every running host at once.
-    pub fn await_handovers(&self) {
-        std::thread::scope(|scope| {
-            for host in self.live() {
-                scope.spawn(move || self.run(host, "reload --wait").unwrap());
-            }
-        });
+    /// Waits until every running host has heard from those that it keeps records with.
+    pub fn await_calm(&self) {
+        for host in self.live() {
+            until("the host has caught up", || {
+                let info = block_on(self.client(host).host()).unwrap();
+                info.handovers_left == 0 && !info.warnings.concat().contains("disk was empty")
+            });
+        }
     }
 }
 
