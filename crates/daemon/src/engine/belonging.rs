@@ -205,7 +205,8 @@ impl Node {
             )),
             None => Some(
                 "this host's disk is empty, and no host of its cluster has answered. Start them, and \
-                 if this host was added to the host list, roll that out"
+                 if this host was added to the host list, roll that out, and see in `tagflow hosts` \
+                 that no other machine has had its number"
                     .into(),
             ),
         };

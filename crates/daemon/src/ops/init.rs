@@ -34,14 +34,18 @@ pub fn init(
     plan: &Plan,
     mut warn: impl FnMut(String),
 ) -> Result<Addresses> {
-    let (wanted, mut racks) =
-        parse(&config::read_text(addresses)?).with_context(|| addresses.display().to_string())?;
     let list_path = dir.join(HOSTS_FILE);
     let list = list_path
         .exists()
         .then(|| HostList::load(&list_path))
         .transpose()?;
     let known = list.as_ref().map_or(&[][..], HostList::entries);
+    let was_removed =
+        |host| config_path(dir, host).exists() && known.iter().all(|it| it.host != host);
+    let parsed = parse(&config::read_text(addresses)?, |host| {
+        list.is_some() && was_removed(host)
+    });
+    let (wanted, mut racks) = parsed.with_context(|| addresses.display().to_string())?;
     let unchanged = known
         .iter()
         .filter(|entry| wanted.iter().all(|line| line.0 != entry.host));
@@ -175,11 +179,11 @@ fn add_tenants(config: &mut Config, plan: &Plan) {
 }
 
 /// A line is an address, after the host's number if that is not one more than the last, and before
-/// its rack if it has one.
-fn parse(text: &str) -> Result<(Addresses, Racks)> {
+/// its rack if it has one. The count passes over the numbers of hosts that were removed.
+fn parse(text: &str, was_removed: impl Fn(HostId) -> bool) -> Result<(Addresses, Racks)> {
     let mut racks = Racks::new();
     let (mut hosts, mut seen) = (BTreeMap::new(), BTreeSet::new());
-    let mut next = Some(0);
+    let mut next = 0;
     let mut add = |line: &str| {
         let (line, rack) = config::split_rack(line)?;
         if let Some(name) = rack.as_ref().filter(|name| !is_plain_rack_name(name)) {
@@ -190,11 +194,14 @@ fn parse(text: &str) -> Result<(Addresses, Racks)> {
         }
         let (host, address) = match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] if rack.is_none() => return Ok(()),
-            [address] => (next.context("host numbers end at 65535")?, address),
+            [address] => {
+                let host = (next..HostId::MAX).find(|&host| !was_removed(host));
+                (host.context("host numbers end at 65534")?, address)
+            }
             [host, address] => (
                 host.parse()
                     .ok()
-                    .with_context(|| format!("{host:?} is not a host number from 0 to 65535"))?,
+                    .with_context(|| format!("{host:?} is not a host number from 0 to 65534"))?,
                 address,
             ),
             _ => bail!("expected an address, or a host number and an address"),
@@ -206,7 +213,7 @@ fn parse(text: &str) -> Result<(Addresses, Racks)> {
         );
         ensure!(seen.insert(address), "{address} is listed twice");
         racks.extend(rack.map(|name| (host, name)));
-        next = HostId::checked_add(host, 1);
+        next = HostId::saturating_add(host, 1);
         Ok(())
     };
     for (at, line) in text.lines().enumerate() {
@@ -310,6 +317,8 @@ mod tests {
         );
         let without_last = HostList::from_iter(list().entries()[..3].iter().copied());
         config::write_host_list(dir, &without_last.to_string()).unwrap();
+        assert_eq!(run(dir, "7 127.0.0.3\n127.0.0.10"), Ok(vec![9]));
+        config::write_host_list(dir, &without_last.to_string()).unwrap();
         assert!(
             run(dir, "8 127.0.0.9")
                 .unwrap_err()
@@ -396,7 +405,10 @@ mod tests {
             ("127.0.0.010", "\"127.0.0.010\" is not an IP address"),
             ("127.0.0.2 127.0.0.3", "\"127.0.0.2\" is not a host number"),
         ] {
-            let message = format!("{:#}", parse(&format!("127.0.0.1\n{line}")).unwrap_err());
+            let message = format!(
+                "{:#}",
+                parse(&format!("127.0.0.1\n{line}"), |_| false).unwrap_err()
+            );
             assert!(
                 message.starts_with(&format!("line 2: {cause}")),
                 "{message}"
