@@ -50,6 +50,10 @@ def play(rack_hosts, changes, cut_first):
             # A refusal is a right answer.
             list(pool.map(remove, old))
         if not cut_first:
+            until(
+                lambda: not c.call(NEAR, "GET", "/v1/membership")[1]["groups_to_move"],
+                8,
+            )
             cut(near, far)
             c.daemons[FAR].send_signal(signal.SIGCONT)
 

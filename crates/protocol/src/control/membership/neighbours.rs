@@ -4,7 +4,7 @@
 //! beside it. So news reaches 10,000 hosts in about ten steps, each host is listened for by up to
 //! four, and no host's cost grows with the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,6 +19,8 @@ pub const BEATS_TO_EVICT: u32 = 10;
 pub struct Neighbours {
     /// Each with the beats that it has been sent since it was last heard.
     unanswered: BTreeMap<HostId, u32>,
+    /// Those that have sent a beat of their own since this host's last, which serves for both.
+    beaten_by: BTreeSet<HostId>,
 }
 
 impl Neighbours {
@@ -62,16 +64,22 @@ impl Neighbours {
             .is_some_and(|&beats| beats > 1)
     }
 
-    pub fn on_heard(&mut self, host: HostId) {
-        self.unanswered.entry(host).and_modify(|beats| *beats = 0);
+    pub fn on_heard(&mut self, host: HostId, is_beat: bool) {
+        if let Some(beats) = self.unanswered.get_mut(&host) {
+            *beats = 0;
+            self.beaten_by.extend(is_beat.then_some(host));
+        }
     }
 
-    /// Counts a beat to each, and returns each with the earlier ones that it has left unanswered.
+    /// Returns the neighbours that need a beat, each with the earlier ones that it has left unanswered.
     pub fn beat(&mut self) -> Vec<(HostId, u32)> {
-        let before = Vec::from_iter(self.unanswered.clone());
-        for beats in self.unanswered.values_mut() {
-            *beats = beats.saturating_add(1);
+        let (spared, mut due) = (std::mem::take(&mut self.beaten_by), Vec::new());
+        for (&host, beats) in &mut self.unanswered {
+            if !spared.contains(&host) {
+                due.push((host, *beats));
+                *beats = beats.saturating_add(1);
+            }
         }
-        before
+        due
     }
 }

@@ -69,7 +69,7 @@ impl Pull {
                 self.contacted += 1;
             }
         } else if let Some(&host) = cx.rng().choice(chain.stable()) {
-            cx.send(host, beat());
+            cx.send_casually(host, beat());
         }
     }
 }

@@ -182,7 +182,7 @@ impl Membership {
         self.beat_at = cx.now() + cx.config().evict_after / Nanos::from(BEATS_TO_EVICT);
         let mut misses_one = false;
         for (host, unanswered) in self.neighbours.beat() {
-            cx.send(host, Message::Beat(cx.chain().tip()).into());
+            cx.send_casually(host, Message::Beat(cx.chain().tip()).into());
             misses_one |= unanswered > 0;
             if unanswered >= BEATS_TO_EVICT {
                 let eviction = Proposal::Change(Change::Evict(host));
@@ -206,7 +206,8 @@ impl Control {
         let mut news = None;
         match message {
             Message::At(tip) | Message::Beat(tip) => {
-                this.neighbours.on_heard(from);
+                this.neighbours
+                    .on_heard(from, matches!(message, Message::Beat(_)));
                 this.proposals.spare(from);
                 this.pull.hear(cx, from, tip);
                 if matches!(message, Message::Beat(_)) {
@@ -277,7 +278,7 @@ impl Control {
         cx.publish_chain();
         this.neighbours.update(&chain, own, changes);
         for host in this.neighbours.hosts() {
-            cx.send(host, Message::At(chain.tip()).into());
+            cx.send_casually(host, Message::At(chain.tip()).into());
         }
         let is_near = |host| chain.share_a_rack(own, host) || this.rack_mates.contains(&host);
         if changes.is_none_or(|all| all.iter().filter_map(Change::host).any(is_near)) {
