@@ -83,11 +83,22 @@ impl Join {
         }
     }
 
-    pub fn own_address(&self, bind: Option<SocketAddr>) -> Result<SocketAddr> {
+    /// A host that knows a `peer` needs no name server to start.
+    pub fn own_address(
+        &self,
+        bind: Option<SocketAddr>,
+        peer: Option<SocketAddr>,
+    ) -> Result<SocketAddr> {
         if let Some(address) = self.address.or(bind.filter(|it| !it.ip().is_unspecified())) {
             return Ok(address);
         }
-        let seed = self.resolve_seeds()?[0];
+        let seed = match peer {
+            Some(peer) => peer,
+            None => *self
+                .resolve_seeds()?
+                .first()
+                .context("no seed has an address")?,
+        };
         let any = if seed.is_ipv4() {
             "0.0.0.0:0"
         } else {
@@ -95,7 +106,7 @@ impl Join {
         };
         let socket = UdpSocket::bind(any)?;
         let route = socket.connect(seed).and_then(|()| socket.local_addr());
-        let route = route.with_context(|| format!("there is no route to the seed {seed}"))?;
+        let route = route.with_context(|| format!("there is no route to {seed}"))?;
         Ok((route.ip(), bind.map_or(DEFAULT_PORT, |it| it.port())).into())
     }
 }

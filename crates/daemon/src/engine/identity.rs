@@ -44,9 +44,10 @@ impl Identity {
         let Some(own) = list.entries().iter().find(|entry| keys.has(entry.key)) else {
             return Ok(None);
         };
+        let peer = list.entries().iter().find(|entry| entry.host != own.host);
         Ok(Some(Self {
             host: own.host,
-            machine: describe(config, join, &keys)?,
+            machine: describe(config, join, &keys, peer.map(|it| it.address))?,
             keys,
             list,
         }))
@@ -85,7 +86,7 @@ impl Identity {
             files::create_dir(key_file.parent().unwrap_or(key_file))?;
             PrivateKeys::from(PrivateKey::generate()).replace_file(key_file)?;
         }
-        let machine = describe(config, join, &PrivateKeys::load(key_file)?)?;
+        let machine = describe(config, join, &PrivateKeys::load(key_file)?, None)?;
         let list = ask_for_number(config, join, &machine)?;
         files::replace(&contacts_file(key_file), &list, |_| files::PRIVATE)?;
         Self::load(config)?.context("the seed's answer lacks this host")
@@ -136,11 +137,16 @@ fn contacts_file(key_file: &Path) -> PathBuf {
     key_file.with_extension("contacts")
 }
 
-fn describe(config: &Config, join: &Join, keys: &PrivateKeys) -> Result<Machine> {
+fn describe(
+    config: &Config,
+    join: &Join,
+    keys: &PrivateKeys,
+    peer: Option<SocketAddr>,
+) -> Result<Machine> {
     let key = keys.iter().last().context("the key file is empty")?;
     Ok(Machine {
         key: key.public().into(),
-        address: join.own_address(config.link.bind)?,
+        address: join.own_address(config.link.bind, peer)?,
         rack: join.rack()?,
     })
 }

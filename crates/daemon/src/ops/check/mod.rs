@@ -139,12 +139,22 @@ fn listed(config: &Config, report: &mut impl FnMut(Finding)) -> Result<Place> {
 }
 
 fn joining(config: &Config, join: &Join, report: &mut impl FnMut(Finding)) -> Result<Place> {
-    let (token, address) = (join.token()?.id(), join.own_address(config.link.bind)?);
-    let Some(Identity { host, list, .. }) = Identity::load(config)? else {
+    let Some(Identity {
+        host,
+        list,
+        machine,
+        ..
+    }) = Identity::load(config)?
+    else {
+        let (token, address) = (
+            join.token()?.id(),
+            join.own_address(config.link.bind, None)?,
+        );
         let found = format!("a machine at {address} that will join with token {token:08x}");
         report(Finding::ok("config", found));
         return Ok((None, address, HostList::default()));
     };
+    let address = machine.address;
     report(Finding::ok("config", format!("host {host}, at {address}")));
     Ok((Some(host), address, list))
 }
