@@ -44,6 +44,7 @@ impl Node {
                 let settled = self.sources.settle(hub, token, result);
                 self.report_source(now, hub, token, settled);
             }
+            Mail::Footing(token, footing) => self.plane.handle_footing(now, token, footing),
             Mail::Unreadable {
                 source,
                 token,
@@ -132,10 +133,12 @@ impl Node {
         sealing.unknown_messages = self.limits.unknown_messages;
         sealing.wrong_version = self.limits.wrong_versions;
         let store = hub.store.stats();
+        let mut control = self.plane.stats();
+        control.handovers_left += store.segments_to_rewrite;
         Snapshot {
             uptime: Duration::from_nanos(now),
             transport,
-            control: self.plane.stats(),
+            control,
             disk_failures: store.failures,
             store,
             uplink: uplink.into_iter().map(entry).collect(),

@@ -18,6 +18,7 @@ mod reserves;
 mod resources;
 mod restart;
 mod room;
+mod shared_files;
 mod shortfall;
 mod source;
 mod sources;
@@ -46,7 +47,7 @@ use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToStewa
 use super::record;
 use super::register::Ballot;
 use super::shares;
-use crate::io::{Output, SourceInfo, StoredFlow};
+use crate::io::{Footing, Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
 use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
@@ -89,6 +90,11 @@ impl Members {
             } else if let Key::Proofs(ticket, number) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
                     Some((member, page)) => member.restore_proofs(number, page),
+                    None => cx.erase(*key),
+                }
+            } else if let Key::Footing(ticket, first) = *key {
+                match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
+                    Some((member, footing)) => member.sources.restore_footing(first, footing),
                     None => cx.erase(*key),
                 }
             } else if let Key::Charge(ticket) = *key {
@@ -238,6 +244,7 @@ impl Members {
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);
         member.tell_digesting(cx);
+        member.tell_debt(cx);
         member.tell_summands(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
@@ -273,6 +280,16 @@ impl Members {
             ToMember::Witnessed { question, in_time } => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.on_witnessed(cx, all, net, question, in_time)
+                });
+            }
+            ToMember::DebtNoted(question) => {
+                self.with(cx, net, ticket, |member, cx, _, net| {
+                    member.sources.on_debt_noted(cx, net, question)
+                });
+            }
+            ToMember::Sealed => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.sources.seal(cx, (net, &mut all.tokens))
                 });
             }
             ToMember::Terms(terms) => {
@@ -410,6 +427,14 @@ impl Members {
         }
     }
 
+    pub fn on_footing(&mut self, cx: &mut Context, token: u64, footing: Footing) {
+        if let Some(first) = self.all.tokens.get(token)
+            && let Some(member) = self.members.get_mut(&first.ticket)
+        {
+            member.sources.on_footing(cx, first.flow, footing);
+        }
+    }
+
     pub fn on_reread(
         &mut self,
         cx: &mut Context,
@@ -463,9 +488,6 @@ impl Members {
     pub fn on_reset(&mut self, cx: &mut Context, net: &mut Port, peer: HostId) {
         let is_led = |_: &Context, member: &Member| member.term().is_some_and(|it| it.host == peer);
         self.each(cx, net, is_led, |member, cx| member.miss_orders(cx));
-        for member in self.members.values_mut().filter(|it| it.is_complete()) {
-            member.sources.forget_refusals(peer);
-        }
     }
 
     pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, term: Ballot) {

@@ -7,13 +7,16 @@ use minicbor::Encode;
 
 use super::*;
 use crate::codec::LaterFields;
+use crate::control::group_message::Successor;
+use crate::control::keeper::StoredTenure;
 use crate::control::member::Reservation;
+use crate::control::membership::{GroupId, HostList, Voters};
+use crate::control::positional;
 use crate::control::receipt::{Finish, Receipt};
 use crate::control::record::{Leases, Record, Saved, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
 use crate::control::sums::{SourceSums, Summands};
 use crate::control::tally::{ContentSum, Tally};
-use crate::control::{Lists, Roster, positional};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
 use crate::reroute::{Move, Reroute, SenderMove};
@@ -28,6 +31,7 @@ pub const TICKET: Ticket = Ticket {
 };
 pub const FLOW: FlowId = FlowId { batch: 4, index: 5 };
 pub const BALLOT: Ballot = Ballot {
+    generation: 0,
     round: 6,
     host: 7,
     nonce: 8,
@@ -45,7 +49,9 @@ pub const MARK: Mark = Mark {
     before_ms: 14,
     floor: 15,
     blank_ms: 46,
+    dropped_ms: 46,
 };
+pub const GROUP: GroupId = GroupId(700);
 pub const LEASES: Leases = Leases {
     ms: 20,
     complete_ms: Some(41),
@@ -67,6 +73,7 @@ pub fn error() -> Error {
 
 pub fn record() -> SharedRecord {
     SharedRecord::from(Record {
+        debtors: vec![9],
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],
@@ -113,9 +120,36 @@ pub fn last() -> Final {
     Final { record, round: 28 }
 }
 
-pub fn roster(hosts: &[HostId]) -> Roster {
-    let racks = [1, 300].map(|host| (host, "rack".into()));
-    Roster::new(hosts.into(), &Arc::new(racks.into()))
+pub fn successor() -> Successor {
+    let voters = Voters {
+        generation: 190,
+        epoch: 191,
+        hosts: vec![192, 193],
+    };
+    let holders = vec![(192, 194)];
+    Successor { voters, holders }
+}
+
+pub fn tenure() -> StoredTenure {
+    let next = Slot {
+        promised: BALLOT,
+        accepted: Some((VERSION, successor())),
+        blank: false,
+    };
+    StoredTenure {
+        voters: successor().voters,
+        is_stocked: true,
+        has_copy: false,
+        next,
+    }
+}
+
+pub fn roster(hosts: &[HostId]) -> HostList {
+    HostList::new(
+        hosts
+            .iter()
+            .map(|&host| (host, [1, 300].contains(&host).then_some("rack"))),
+    )
 }
 
 pub fn reroute() -> Reroute {
@@ -230,13 +264,11 @@ pub fn assert_golden(found: &[(&str, String)], file: &str) {
 pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
     use disk::{encode, encode_since};
     let hosts = StoredLists {
-        lists: Lists {
-            current: roster(&[0, 1, 300]),
-            previous: Some(roster(&[0, 1])),
-        },
+        current: roster(&[0, 1, 300]),
+        previous: Some(roster(&[0, 1])),
         under_repair: true,
     };
-    let (slot, placed) = (slot(), true);
+    let slot = slot();
     let charge = StoredCharge {
         tenant: "etl".into(),
         promise: Reservation {
@@ -252,13 +284,13 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
     vec![
         ("hosts", Key::Hosts, encode(&hosts)),
         ("draining", Key::Draining, encode(&())),
-        ("novice", Key::Novice, encode(&())),
+        ("group", Key::Group(GROUP), encode(&tenure())),
         ("gap", Key::Gap, encode(&())),
         ("mark", Key::Mark, encode_since(&MARK, 103)),
         (
             "slot",
             Key::Slot(ID),
-            encode_since(&StoredSlot { slot, placed }, 104),
+            encode_since(&StoredSlot { slot }, 104),
         ),
         logged("batch", 39, entry()),
         logged("reroute", 89, Entry::pack_reroute(91, &reroute()).unwrap()),
@@ -272,6 +304,14 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         logged("receipts", 111, Entry::pack_receipts(112, &[receipt()])),
         ("final", Key::Final(ID), encode_since(&last(), 113)),
         ("member", Key::Member(TICKET), encode_since(&ID, 114)),
+        (
+            "footing",
+            Key::Footing(TICKET, FLOW),
+            encode(&crate::io::Footing {
+                mounts: 1 << 40,
+                synced: Some(2 << 40),
+            }),
+        ),
         ("stamp", Key::Stamp(TICKET, FLOW), encode(&FINGERPRINT)),
         ("proofs", Key::Proofs(TICKET, 115), encode(&proofs)),
         ("charge", Key::Charge(TICKET), encode(&charge)),

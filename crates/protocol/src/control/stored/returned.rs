@@ -209,17 +209,16 @@ fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> 
 
 #[cfg(test)]
 mod tests {
-    use super::super::golden::{ID, TICKET, entry, last, roster, slot};
+    use super::super::golden::{ID, TICKET, entry, last, roster, slot, tenure};
     use super::*;
-    use crate::control::Lists;
 
     fn hosts(hosts: &[crate::HostId]) -> (Key, Vec<u8>) {
         let (current, previous, under_repair) = (roster(hosts), None, false);
-        let lists = Lists { current, previous };
         (
             Key::Hosts,
             disk::encode(&StoredLists {
-                lists,
+                current,
+                previous,
                 under_repair,
             }),
         )
@@ -245,14 +244,8 @@ mod tests {
 
     #[test]
     fn a_register_returns_without_its_running_time() {
-        let (key, placed) = (Key::Slot(ID).to_bytes(), true);
-        let stamped = disk::encode_since(
-            &StoredSlot {
-                slot: slot(),
-                placed,
-            },
-            86_400_000,
-        );
+        let key = Key::Slot(ID).to_bytes();
+        let stamped = disk::encode_since(&StoredSlot { slot: slot() }, 86_400_000);
         let missed = missed_records([].into_iter(), [(&key[..], &stamped[..])].into_iter());
         assert_eq!(missed, [(key, encode_slot(slot()))]);
     }
@@ -292,7 +285,7 @@ mod tests {
         let released = (Key::Final(ID), disk::encode(&last()));
         let long_past = tombstone(1, CoflowId([0xff; 16]));
         for ours in [
-            hosts(&[1, 3]),
+            (Key::Group(GroupId::of(ID)), disk::encode(&tenure())),
             register.clone(),
             released.clone(),
             tombstone(0, ID),
