@@ -184,7 +184,7 @@ impl Cluster {
         Machine::imagined(host.into(), rack)
     }
 
-    /// Has an operator make these changes at once, at the last host that is up and listed.
+    /// Has an operator make these changes at once, at the last listed host that is up.
     #[track_caller]
     pub fn propose_all(&mut self, changes: impl IntoIterator<Item = Change>) {
         let is_up = |host: &&HostId| self.hosts.get(host).is_some_and(|it| it.is_confirmed());

@@ -176,8 +176,8 @@ fn transient_hosts_come_and_go_with_no_move() {
         cluster.ok(7, id, Call::Wait).verdict,
         Some(Verdict::Complete)
     );
-    cluster.propose(Change::Leave(8));
     cluster.kill(8);
+    cluster.propose(Change::Leave(8));
     assert_eq!(
         cluster.ok(7, id, Call::Status).verdict,
         Some(Verdict::Complete)
@@ -256,11 +256,11 @@ fn wiped_former_voters_do_not_run_their_generation_again() {
 fn a_voter_that_has_forgotten_its_seal_admits_no_issued_id() {
     let mut cluster = Cluster::new(3);
     let backup = cluster.disks[&0].clone();
-    isolate(&mut cluster, &[2]);
+    cluster.kill(2);
     change_list(&mut cluster, 3..6);
     cluster.sleep(60 * SECOND);
-    cluster.network.cuts.clear();
     isolate(&mut cluster, &[0, 2]);
+    cluster.boot(2);
     cluster.disks.insert(0, backup);
     cluster.boot(0);
     cluster.sleep(5 * SECOND);

@@ -43,6 +43,7 @@ impl Keeper {
         if self.office(group).is_some() && lacks_witness(cx, group) {
             return;
         }
+        self.recall_group(cx, group);
         let is_heir =
             self.office(group).is_some() && self.unheard_forebears(cx, group).next().is_some();
         match message {

@@ -142,6 +142,9 @@ impl Keeper {
             self.become_sure(cx, group);
         }
         if is_new {
+            if self.office(group).is_some_and(|it| !it.recall.is_whole()) {
+                self.recall_soon(cx);
+            }
             self.retry_postponed(cx, group);
         }
     }
@@ -159,7 +162,7 @@ impl Keeper {
         let tenure = Tenure::new(cx, stored);
         let is_voter = tenure.is_voter;
         self.tenures.insert(group, tenure);
-        self.store_tenure(cx, group);
+        self.note_tenure(cx, group);
         self.changed.insert(group);
 
         let mut told = old.map_or_else(BTreeSet::new, |old| old.turned_away);
@@ -186,7 +189,6 @@ impl Keeper {
         if group == GroupId::ROOT && !is_voter {
             cx.retire_from_root();
         }
-        self.recall_soon(cx);
     }
 
     /// The generation names this boot, so no earlier one has voted in it, and the disk has its copy.
@@ -196,7 +198,7 @@ impl Keeper {
         };
         (tenure.recall, tenure.knows_next) = (Recall::whole(), true);
         if !std::mem::replace(&mut tenure.stored.is_stocked, true) {
-            self.store_tenure(cx, group);
+            self.note_tenure(cx, group);
         }
         for id in self.copies.ids_of(group) {
             self.on_caught_up(cx, id);
@@ -206,9 +208,15 @@ impl Keeper {
         }
     }
 
+    /// No answer leaves until this is synced.
     pub(super) fn store_tenure(&mut self, cx: &mut Context, group: GroupId) {
         let value = disk::encode(&self.tenures[&group].stored);
         cx.persist(Key::Group(group), Some(value), Some(self.next_token()));
+    }
+
+    /// The same for a change that no answer rests on, but for votes that write more behind it.
+    pub(super) fn note_tenure(&self, cx: &mut Context, group: GroupId) {
+        cx.store(Key::Group(group), &self.tenures[&group].stored);
     }
 
     /// Its tenure in the group, if it votes there.

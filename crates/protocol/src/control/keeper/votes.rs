@@ -39,6 +39,7 @@ impl Keeper {
             return;
         }
         let (group, is_prepare) = (GroupId::of(id), matches!(message, ToKeeper::Prepare(_)));
+        self.recall_group(cx, group);
         match self.fence(cx, from, group, ballot.generation) {
             Fence::Shut => return,
             Fence::Open if is_prepare && self.awaited_disk(cx, id).is_some() => return,

@@ -8,7 +8,7 @@ use crate::{HostId, Nanos};
 /// After so many peers have had nothing, a later epoch is forgotten until it is heard of again.
 const MOST_TRIES: u32 = 8;
 /// A host with no chain asks so many of its contacts at a time where they are.
-const CONTACTS_AT_ONCE: usize = 3;
+const CONTACTS_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 pub struct Pull {

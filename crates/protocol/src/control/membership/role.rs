@@ -290,7 +290,7 @@ impl Control {
         }
         this.catch_up_at = this.catch_up_at.min(cx.now() + cx.link().patience() / 10);
         cx.hasten_timer(Timer::Membership, cx.now());
-        self.follow_chain(net);
+        self.follow_chain(net, changes);
         if let Some((from, request)) = self.membership.early_write.take() {
             self.vote_on_root(from, request);
         }

@@ -22,9 +22,11 @@ use self::term::{End, Move};
 use super::context::{Context, Timer};
 use super::group_message::ToMover;
 use super::keeper::Keeper;
+use super::link::Watch;
 use super::membership::{Change, GroupId};
 use super::message::Message;
 use super::register::Ballot;
+use super::timers::Timers;
 use crate::{HostId, Nanos};
 
 /// The most groups that one host moves at once. The calls of each wait while it moves.
@@ -34,8 +36,6 @@ const MAX_MOVES: usize = 16;
 #[derive(Clone, Copy)]
 struct Duty {
     generation: u32,
-    /// Each voter leaves it to those before it for a time.
-    due_at: Nanos,
     /// The last pause after an attempt that failed.
     pause: Nanos,
     /// The highest round that has refused this host.
@@ -45,7 +45,11 @@ struct Duty {
 #[derive(Default)]
 pub struct Movers {
     duties: BTreeMap<GroupId, Duty>,
+    /// Each duty is either under way, or due at some time.
     moves: BTreeMap<GroupId, Move>,
+    due: Timers<GroupId>,
+    /// Silent hosts that moves have given up on.
+    awaited: BTreeSet<HostId>,
     /// The root's voters that an operator has declared destroyed. The chain cannot say so while it needs them.
     declared: BTreeSet<HostId>,
 }
@@ -84,7 +88,7 @@ impl Movers {
         }
     }
 
-    /// The chain, or these groups' generations or seals, have changed.
+    /// Something has changed that may call for these groups to move, or let them.
     pub fn review(
         &mut self,
         cx: &mut Context,
@@ -96,80 +100,118 @@ impl Movers {
             if (self.duties.get(&group)).is_some_and(|it| Some(it.generation) != generation) {
                 self.end_duty(cx, group);
             }
-            let plan = Plan::of(cx, keeper, group, &self.declared);
-            let Some(plan) = plan.filter(Plan::is_duty) else {
+            let Some(plan) = Plan::of(cx, keeper, group, &self.declared).filter(Plan::is_duty)
+            else {
                 self.end_duty(cx, group);
                 continue;
             };
             if (self.moves.get(&group)).is_some_and(|it| it.is_outdated(&plan)) {
                 self.end_move(cx, group);
             }
-            let due_at = cx.now() + plan.delay(cx);
             let duty = self.duties.entry(group).or_insert(Duty {
                 generation: plan.old.generation,
-                due_at,
                 pause: 0,
                 round: 0,
             });
-            // A change may have removed what held the move up.
-            if !plan.is_sealed || duty.due_at > due_at + 4 * cx.link().patience() {
-                duty.due_at = duty.due_at.min(due_at.max(cx.now() + duty.pause / 8));
+            if !self.moves.contains_key(&group) {
+                // Two movers that have deposed each other still pause.
+                let pause = duty.pause.min(cx.link().patience());
+                self.due.hasten(group, cx.now() + pause + plan.delay(cx));
             }
-            cx.hasten_timer(Timer::Moves, duty.due_at);
+        }
+        self.schedule(cx);
+    }
+
+    fn schedule(&self, cx: &mut Context) {
+        if let Some(at) = self.due.earliest().filter(|_| self.moves.len() < MAX_MOVES) {
+            cx.hasten_timer(Timer::Moves, at);
         }
     }
 
     fn end_duty(&mut self, cx: &mut Context, group: GroupId) {
-        self.end_move(cx, group);
-        if self.duties.remove(&group).is_some() && group == GroupId::ROOT {
-            self.declared.clear();
+        if self.duties.remove(&group).is_some() {
+            self.end_move(cx, group);
+            self.due.set(group, None);
+            if group == GroupId::ROOT {
+                self.declared.clear();
+            }
+            if self.duties.is_empty() {
+                for host in std::mem::take(&mut self.awaited) {
+                    cx.rewatch(Some(host), None, Watch::Loose);
+                }
+            }
         }
     }
 
     fn end_move(&mut self, cx: &mut Context, group: GroupId) {
         if let Some(ended) = self.moves.remove(&group) {
             ended.end(cx);
-            cx.hasten_timer(Timer::Moves, cx.now());
         }
     }
 
     pub fn on_timer(&mut self, cx: &mut Context, keeper: &mut Keeper) {
         for group in Vec::from_iter(self.moves.keys().copied()) {
-            self.with_move(cx, keeper, group, |it, cx, keeper| it.on_timer(cx, keeper));
-        }
-        for (group, duty) in Vec::from_iter(self.duties.iter().map(|(&group, &it)| (group, it))) {
-            if cx.now() < duty.due_at {
-                cx.hasten_timer(Timer::Moves, duty.due_at);
-            } else if !self.moves.contains_key(&group) && self.moves.len() < MAX_MOVES {
-                self.attend(cx, keeper, group, duty.round);
+            if self.moves[&group].is_due(cx) {
+                self.with_move(cx, keeper, group, Move::on_timer);
             }
         }
+        while self.moves.len() < MAX_MOVES
+            && let Some(group) = self.due.pop_due(cx.now())
+        {
+            self.attend(cx, keeper, group);
+        }
+        if let Some(at) = self.moves.values().map(|it| it.deadline(cx)).min() {
+            cx.hasten_timer(Timer::Moves, at);
+        }
+        self.schedule(cx);
     }
 
-    fn attend(&mut self, cx: &mut Context, keeper: &Keeper, group: GroupId, round: u32) {
+    fn attend(&mut self, cx: &mut Context, keeper: &Keeper, group: GroupId) {
         let Some(plan) = Plan::of(cx, keeper, group, &self.declared).filter(Plan::is_duty) else {
             return self.end_duty(cx, group);
         };
         let yields_until =
             (plan.mover_heard_at).map_or(0, |at| at + 3 * cx.link().patience() + plan.delay(cx));
         if cx.now() < yields_until {
-            self.postpone(cx, group, yields_until);
-        } else if plan.should_move() {
-            self.moves
-                .insert(group, Move::start(cx, group, plan, round));
-        } else {
+            self.due.set(group, yields_until);
+        } else if !plan.should_move() {
             if !plan.is_recorded {
                 let voters = plan.old;
                 cx.propose(Change::Moved { group, voters });
             }
-            self.postpone(cx, group, cx.now() + cx.config().host_timeout);
+            self.due.set(group, cx.now() + cx.config().host_timeout);
+        } else if !plan.is_sealed && plan.newcomers().any(|it| cx.link().is_suspect(it)) {
+            self.rest(cx, group, &plan);
+        } else {
+            let round = self.duties[&group].round;
+            self.moves
+                .insert(group, Move::start(cx, group, plan, round));
         }
     }
 
-    fn postpone(&mut self, cx: &mut Context, group: GroupId, until: Nanos) {
-        if let Some(duty) = self.duties.get_mut(&group) {
-            duty.due_at = until;
-            cx.hasten_timer(Timer::Moves, until);
+    /// Pauses after an attempt, for longer each time, unless a host that it lacked is heard again.
+    fn rest(&mut self, cx: &mut Context, group: GroupId, plan: &Plan) {
+        for host in plan.hosts() {
+            if cx.link().is_suspect(host) && self.awaited.insert(host) {
+                cx.rewatch(None, Some(host), Watch::Loose);
+                cx.listen_for(host);
+            }
+        }
+        let (patience, duty) = (cx.link().patience(), self.duties.get_mut(&group));
+        let duty = duty.expect("every attempt is for a duty");
+        let longest = match plan.is_sealed {
+            true => 2 * patience,
+            false => cx.config().host_timeout.max(patience),
+        };
+        duty.pause = (2 * duty.pause).clamp(patience / 2, longest);
+        self.due
+            .set(group, cx.now() + cx.rng().u64(duty.pause / 2..=duty.pause));
+    }
+
+    pub fn on_heard(&mut self, cx: &mut Context, keeper: &Keeper, peer: HostId) {
+        if self.awaited.remove(&peer) {
+            cx.rewatch(Some(peer), None, Watch::Loose);
+            self.review(cx, keeper, Vec::from_iter(self.duties.keys().copied()));
         }
     }
 
@@ -191,6 +233,7 @@ impl Movers {
         for group in Vec::from_iter(self.moves.keys().copied()) {
             self.with_move(cx, keeper, group, |it, cx, _| it.on_reset(cx, peer));
         }
+        self.on_heard(cx, keeper, peer);
     }
 
     /// Runs an event on a move, and all that follows from it.
@@ -209,18 +252,13 @@ impl Movers {
             return;
         };
         self.end_move(cx, group);
-        let is_sealed = keeper.office(group).is_some_and(|it| it.is_sealed());
-        let (patience, duty) = (cx.link().patience(), self.duties.get_mut(&group));
-        let duty = duty.expect("every move is for a duty");
-        let longest = match is_sealed {
-            true => 2 * patience,
-            false => cx.config().host_timeout.max(patience),
-        };
-        duty.pause = (2 * duty.pause).clamp(patience / 2, longest);
-        if let End::Deposed(by) = end {
+        if let (End::Deposed(by), Some(duty)) = (end, self.duties.get_mut(&group)) {
             duty.round = duty.round.max(by.round);
         }
-        let until = cx.now() + cx.rng().u64(duty.pause / 2..=duty.pause);
-        self.postpone(cx, group, until);
+        match Plan::of(cx, keeper, group, &self.declared) {
+            Some(plan) => self.rest(cx, group, &plan),
+            None => self.end_duty(cx, group),
+        }
+        self.schedule(cx);
     }
 }

@@ -72,10 +72,21 @@ impl Plan {
     }
 
     pub fn should_move(&self) -> bool {
-        let differs = BTreeSet::from_iter(&self.wanted) != BTreeSet::from_iter(&self.old.hosts);
+        let differs =
+            self.wanted.len() != self.old.hosts.len() || self.newcomers().next().is_some();
         let has_destroyed = self.counted.hosts.len() < self.old.hosts.len();
         (self.has_inherited)
             .unwrap_or(self.is_sealed || has_destroyed || (self.is_recorded && differs))
+    }
+
+    /// The old voters and the wanted ones.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.counted.hosts.iter().copied().chain(self.newcomers())
+    }
+
+    pub fn newcomers(&self) -> impl Iterator<Item = HostId> {
+        let wanted = self.wanted.iter().copied();
+        wanted.filter(|host| !self.counted.hosts.contains(host))
     }
 
     /// Where a sealed group goes if the wanted voters do not answer: to those that it has, without

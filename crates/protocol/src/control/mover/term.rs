@@ -100,10 +100,8 @@ impl Move {
             || (matches!(self.step, Step::Look(_)) && plan.wanted != self.plan.wanted)
     }
 
-    /// The old voters and the wanted ones.
-    fn hosts(&self) -> BTreeSet<HostId> {
-        let all = self.plan.counted.hosts.iter().chain(&self.plan.wanted);
-        all.copied().collect()
+    fn hosts(&self) -> Vec<HostId> {
+        self.plan.hosts().collect()
     }
 
     fn tell(&self, cx: &mut Context, to: HostId, message: ToVoter) {
@@ -121,7 +119,7 @@ impl Move {
     /// Sends the step's request to each host that has yet to answer it.
     fn repeat(&mut self, cx: &mut Context) {
         self.repeated_at = cx.now();
-        cx.hasten_timer(Timer::Moves, cx.now() + cx.link().patience());
+        cx.hasten_timer(Timer::Moves, self.deadline(cx));
         for host in self.hosts() {
             if !cx.link().is_suspect(host) {
                 self.repeat_to(cx, host);
@@ -160,11 +158,16 @@ impl Move {
         self.tell(cx, host, request);
     }
 
+    /// When to repeat its requests.
+    pub fn deadline(&self, cx: &Context) -> Nanos {
+        self.repeated_at + cx.link().patience()
+    }
+
+    pub fn is_due(&self, cx: &Context) -> bool {
+        self.deadline(cx) <= cx.now()
+    }
+
     pub fn on_timer(&mut self, cx: &mut Context, keeper: &Keeper) {
-        let due_at = self.repeated_at + cx.link().patience();
-        if cx.now() < due_at {
-            return cx.hasten_timer(Timer::Moves, due_at);
-        }
         let is_receiving = |&host: &HostId| {
             !cx.link().is_suspect(host)
                 && (keeper.is_supplying(host, self.group) || cx.link().is_congested(host))

@@ -1,8 +1,6 @@
 //! Pins the bytes of every stored record. If a test here fails, disks in use would be misread: see
 //! "Changing the format" in `docs/storage.md`.
 
-use std::sync::Arc;
-
 use minicbor::Encode;
 
 use super::*;
