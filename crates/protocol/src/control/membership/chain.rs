@@ -26,8 +26,9 @@ use super::{GroupId, HostList, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;
 
-/// Past this many seats of hosts that are not active, one is dropped for each new one.
+/// Past this many seats of hosts that are not active, some are dropped.
 const MAX_ABSENT: usize = 16_384;
+const DROPPED_AT_ONCE: usize = 1_024;
 pub(super) const MAX_TOKENS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,7 +39,7 @@ pub struct Chain {
     seats: BTreeMap<HostId, Arc<Seat>>,
     /// Numbers whose seats were dropped, and in which epoch.
     vacated: BTreeMap<HostId, Epoch>,
-    /// Numbers are lent in rotation, so each rests for as long as it can.
+    /// Where the search for a number that was never lent begins.
     next_number: HostId,
     /// By group. It is empty at epoch 0.
     groups: Arc<Vec<Voters>>,
@@ -52,9 +53,11 @@ pub struct Chain {
 /// What follows from the seats and the groups.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Index {
-    /// Active hosts, and those of them that are stable, in ascending order.
+    /// Active hosts, and those of them that may vote, in ascending order.
     active: Vec<HostId>,
     stable: Vec<HostId>,
+    /// The vacated numbers, oldest first.
+    resting: BTreeSet<(Epoch, HostId)>,
     /// How many groups name each voter.
     votes: BTreeMap<HostId, u16>,
 }
@@ -162,7 +165,7 @@ impl Chain {
         &self.index.active
     }
 
-    /// The active hosts that are stable, in ascending order.
+    /// The active hosts that may vote, in ascending order.
     pub fn stable(&self) -> &[HostId] {
         &self.index.stable
     }
@@ -200,10 +203,14 @@ impl Chain {
         self.seats.contains_key(&host) || self.vacated.contains_key(&host)
     }
 
-    /// The number for the next host to join.
+    /// The number for the next host to join: one that was never lent, or else the one that has
+    /// rested longest.
     pub fn free_number(&self) -> Option<HostId> {
-        let rotation = (self.next_number..HostId::MAX).chain(0..self.next_number);
-        rotation.into_iter().find(|n| !self.seats.contains_key(n))
+        if self.seats.len() + self.vacated.len() >= usize::from(HostId::MAX) {
+            return self.index.resting.first().map(|&(_, host)| host);
+        }
+        let mut numbers = (self.next_number..HostId::MAX).chain(0..self.next_number);
+        numbers.find(|&host| !self.has_lent(host))
     }
 
     /// The group's latest recorded generation. The group itself may be further on.
@@ -274,6 +281,9 @@ impl Chain {
                 }
             }),
             Change::SetStable { host, stable } => self.edit(host, |seat| seat.stable = stable),
+            Change::SetRetiring { host, retiring } => {
+                self.edit(host, |seat| seat.retiring = retiring)
+            }
             Change::Evict(host) => self.demote(host, Standing::Evicted),
             Change::Leave(host) => self.demote(host, Standing::Left),
             Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
@@ -302,7 +312,9 @@ impl Chain {
             joined: self.epoch(),
             changed: self.epoch(),
             vacated: self.vacated.remove(&host).unwrap_or(0),
+            retiring: false,
         };
+        self.index.resting.remove(&(seat.vacated, host));
         self.index.note(host, &seat);
         self.seats.insert(host, Arc::new(seat));
     }
@@ -324,10 +336,14 @@ impl Chain {
         let is_droppable = |&(other, seat): &(HostId, &Seat)| {
             seat.standing != Standing::Active && other != host && !self.depends_on(other)
         };
-        let worth = |(_, seat): &(HostId, &Seat)| (!seat.has_left(), seat.stable, seat.changed);
-        if let Some((dropped, _)) = self.seats().filter(is_droppable).min_by_key(worth) {
+        let worth =
+            |(host, seat): (HostId, &Seat)| (!seat.has_left(), seat.stable, seat.changed, host);
+        let mut droppable = Vec::from_iter(self.seats().filter(is_droppable).map(worth));
+        droppable.sort_unstable();
+        for (.., dropped) in droppable.into_iter().take(DROPPED_AT_ONCE) {
             self.seats.remove(&dropped);
             self.vacated.insert(dropped, self.epoch());
+            self.index.resting.insert((self.epoch(), dropped));
         }
     }
 
@@ -351,6 +367,7 @@ impl Chain {
         for (host, seat) in self.seats() {
             index.note(host, seat);
         }
+        (index.resting).extend(self.vacated.iter().map(|(&host, &epoch)| (epoch, host)));
         for &host in self.groups.iter().flat_map(|voters| &voters.hosts) {
             *index.votes.entry(host).or_default() += 1;
         }
@@ -397,7 +414,7 @@ impl Chain {
                 "a group has the wrong number of voters",
             ),
             (
-                self.seats().any(|(_, it)| it.stable && !it.has_left()),
+                self.seats().any(|(_, it)| it.may_vote() && !it.has_left()),
                 "every stable host has left",
             ),
             (!self.groups.iter().any(is_lost), "a quorum is destroyed"),
@@ -434,7 +451,7 @@ impl Index {
         let is_active = seat.standing == Standing::Active;
         for (list, belongs) in [
             (&mut self.active, is_active),
-            (&mut self.stable, is_active && seat.stable),
+            (&mut self.stable, is_active && seat.may_vote()),
         ] {
             match (list.binary_search(&host), belongs) {
                 (Err(at), true) => list.insert(at, host),
