@@ -1,5 +1,8 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
+use std::any::Any;
+use std::sync::Arc;
+
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
 pub use crate::transport::{Burst, ENVELOPE_BYTES, FlowCopy, Fresh, Piece, SourceRef, StoredFlow};
@@ -50,6 +53,8 @@ pub enum Output {
         writers: Writers,
         /// It can have a writer only if it is opened before its call is answered, so it goes first.
         urgent: bool,
+        /// Unless a sum or a declared CRC will show whether it has the bytes that were submitted.
+        history: Option<History>,
     },
     CloseSource {
         token: u64,
@@ -83,6 +88,26 @@ pub enum Writers {
     Allow,
 }
 
+/// What is known of a source's past. The driver opens it only if that shows that no power cut can
+/// have changed it since its call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct History {
+    /// When its call came, if that was made while this process ran.
+    pub heard_at: Option<Nanos>,
+    pub footing: Option<Footing>,
+}
+
+/// What the bytes of a source without digests rest on. It is stored, so no release may change its hashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
+pub struct Footing {
+    /// A hash of the machine's boot and the mounts of its files. It changes when the page cache is lost.
+    #[n(0)]
+    pub mounts: u64,
+    /// A hash of its files' versions, once they are all synced.
+    #[n(1)]
+    pub synced: Option<u64>,
+}
+
 /// An opened source.
 #[derive(Clone, Debug)]
 pub struct SourceInfo {
@@ -92,8 +117,6 @@ pub struct SourceInfo {
     pub opening: u64,
     /// One for each receiver. With none, the driver vouches for each read that it lets through.
     pub digests: Vec<Digest>,
-    /// What disk format 2 made of its files' times, if it is quiet and no write can have left them as they were.
-    pub format_2_stamp: Option<u64>,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
     /// Set if a file of it could hide a writer, and showed none.
@@ -109,14 +132,37 @@ pub enum Times {
 }
 
 /// A file as an opening found it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct FileState {
-    /// A hash of its path, and one that changes when the file may have.
+    /// A hash of its path, and one of its identity, length and times.
     pub path: u64,
     pub state: u64,
-    /// Then it can change and keep its `state`, as through a map.
-    pub has_writer: bool,
     pub length: u64,
+    /// The number of a watch that has seen no writer, if it has none now either.
+    pub watch: Option<i32>,
+    pub assurance: Assurance,
+}
+
+/// What will show a later opening that a file has not changed. Its state alone misses a store through a
+/// map, and a second write within one tick of the clock.
+#[derive(Clone, Debug)]
+pub enum Assurance {
+    /// Any write will move its times.
+    Settled,
+    /// The same [`FileState::watch`]. That lasts for as long as somebody has the `handle`.
+    Watched {
+        id: i32,
+        handle: Arc<dyn Any + Send + Sync>,
+    },
+    Nothing,
+}
+
+impl Assurance {
+    pub fn forget_watch(&mut self) {
+        if matches!(self, Self::Watched { .. }) {
+            *self = Self::Nothing;
+        }
+    }
 }
 
 /// What a host starts from. After a failed write or sync the driver drops its `Host`, recovers

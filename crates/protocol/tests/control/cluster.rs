@@ -184,7 +184,7 @@ impl Cluster {
         Machine::imagined(host.into(), rack)
     }
 
-    /// Has an operator make these changes at once, at the last host that is up and listed.
+    /// Has an operator make these changes at once, at the last listed host that is up.
     #[track_caller]
     pub fn propose_all(&mut self, changes: impl IntoIterator<Item = Change>) {
         let is_up = |host: &&HostId| self.hosts.get(host).is_some_and(|it| it.is_confirmed());
@@ -565,13 +565,16 @@ impl Cluster {
                     SourceInfo {
                         lengths,
                         opening: self.now,
-                        format_2_stamp: Some(version),
                         files: vec![tagflow_protocol::io::FileState {
                             path: path
                                 .bytes()
                                 .fold(0, |hash, byte| hash << 8 | u64::from(byte)),
                             state: version,
-                            has_writer: digest_time.is_some(),
+                            watch: None,
+                            assurance: match digest_time {
+                                Some(_) => io::Assurance::Nothing,
+                                None => io::Assurance::Settled,
+                            },
                             length: self.flow_bytes,
                         }],
                         digests,

@@ -163,7 +163,7 @@ fn after_a_power_cut_a_clients_own_id_waits_for_its_last_keeper() {
     let id = cluster.id();
     let error = cluster.refusal(0, id, open());
     assert_eq!(error.code, Code::Unavailable);
-    assert!(error.message.contains("remove host 5,"), "{error}");
+    assert!(error.message.contains("Start host 5,"), "{error}");
     let request = cluster.start(0, id, open());
     cluster.sleep(SECOND / 2);
     cluster.boot(5);

@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 pub use self::returned::missed_records;
-use super::context::{Context, Records};
+use super::context::Records;
 use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
 use super::keeper::{StoredTenure, TombstonePage};
 use super::member::{Fingerprint, ProofPage};
@@ -24,6 +24,7 @@ use super::message::{Final, Mark};
 use super::record::Entry;
 use crate::CoflowId;
 use crate::codec::{self, Owned, Skipped};
+use crate::io::Footing;
 use crate::request::{Code, Error};
 
 /// A disk's records, all in the present format.
@@ -102,10 +103,10 @@ impl Found {
 
     /// Rewrites the records of earlier formats. All the new ones are written before any old one is
     /// deleted, and the disk keeps that order, so a crash at any point loses none.
-    pub fn load(self, cx: &mut Context) -> Vec<(Key, Vec<u8>)> {
+    pub fn load(self, cx: &mut impl Records, running_ms: u64) -> Vec<(Key, Vec<u8>)> {
         let renewed = BTreeSet::from_iter(self.renewed);
         for (&key, value) in &self.named {
-            if let Some(value) = stamped(key, value, cx.running_ms()) {
+            if let Some(value) = stamped(key, value, running_ms) {
                 cx.persist(key, Some(value), None);
             } else if renewed.contains(&key) {
                 cx.persist(key, Some(value.clone()), None);
@@ -143,6 +144,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
         Key::Tombstones(_) => is::<TombstonePage>(value),
         Key::Charge(_) => is::<StoredCharge>(value),
+        Key::Footing(..) => is::<Footing>(value),
         Key::Stamp(..) => is::<Fingerprint>(value),
         Key::Proofs(..) => is::<ProofPage>(value),
     }
