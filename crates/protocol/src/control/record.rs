@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::config::MAX_BATCH_BYTES;
+use super::membership::Epoch;
 use super::packed::Packed;
 use super::positional;
 use super::receipt::Receipt;
@@ -28,7 +29,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 24;
+const RECORD_FIELDS: usize = 25;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -135,6 +136,9 @@ pub struct Record {
     /// In order, the senders that must check files which several of their sources name before it completes.
     #[n(23)]
     pub debtors: Vec<HostId>,
+    /// The chain's epoch at its admission. A host number in it means whoever had that number next.
+    #[n(24)]
+    pub epoch: Epoch,
     #[cbor(skip)]
     pub later: LaterFields,
 }

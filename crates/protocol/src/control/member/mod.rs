@@ -43,6 +43,7 @@ use self::unclaimed::{Refused, Unclaimed};
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key, StoredCharge};
 use super::footprint::Weights;
+use super::membership::lent_anew;
 use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
@@ -320,10 +321,14 @@ impl Members {
             None => {
                 let demand = Room::default().with(share.parts.iter(), |_| false);
                 let ledger = &self.all.ledger;
-                let admitted = ledger.admit(cx, &brief.tenant, None, demand);
-                if let Err(error) = admitted
-                    && !brief.again
-                {
+                let refusal = match cx.chain().was_lent_anew(cx.host(), brief.epoch) {
+                    true => Some(lent_anew(cx.host())),
+                    false => ledger
+                        .admit(cx, &brief.tenant, None, demand)
+                        .err()
+                        .filter(|_| !brief.again),
+                };
+                if let Some(error) = refusal {
                     let fault = Some(Box::new(error));
                     let refusal = ToSteward::Report(
                         ticket,

@@ -192,10 +192,10 @@ impl Chain {
         }
     }
 
-    /// Whether no other machine has held this number in `epoch` or since. If one has, something made
-    /// in that epoch may mean that machine.
-    pub fn is_sole_holder_since(&self, host: HostId, epoch: Epoch) -> bool {
-        self.seat(host).is_some_and(|seat| seat.vacated <= epoch)
+    /// Whether the number has passed from one machine to another since `epoch`, so that what was made
+    /// then may mean the earlier one.
+    pub fn was_lent_anew(&self, host: HostId, epoch: Epoch) -> bool {
+        self.seat(host).is_some_and(|seat| seat.vacated > epoch)
     }
 
     /// Whether the number is lent, or ever was.

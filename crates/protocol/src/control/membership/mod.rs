@@ -37,4 +37,5 @@ pub(super) use self::proposals::no_chain;
 pub(super) use self::replica::{Replica, unpack};
 pub(super) use self::role::Membership;
 pub(super) use self::root::{RootCopy, RootVoter};
+pub(super) use self::rules::lent_anew;
 pub use self::rules::{Proposal, has_left};

@@ -1,5 +1,6 @@
 //! Every host's part in the membership: it follows the chain, passes it on, and makes proposals.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -32,6 +33,8 @@ pub struct Membership {
     is_seated: bool,
     /// The root has answered in this boot.
     has_heard_root: bool,
+    /// Stewards whose shares came before there was a chain to show whom they were meant for.
+    put_off: BTreeSet<HostId>,
     rack_mates: Vec<HostId>,
     beat_at: Nanos,
     /// A datagram from an unknown host starts no search for later epochs before then.
@@ -60,6 +63,7 @@ impl Membership {
             machine: None,
             is_seated: false,
             has_heard_root: false,
+            put_off: BTreeSet::new(),
             rack_mates: Vec::new(),
             beat_at: cx.now(),
             curious_at: 0,
@@ -96,6 +100,10 @@ impl Membership {
             self.curious_at = cx.now() + cx.link().patience();
             self.pull.look_around(cx);
         }
+    }
+
+    pub fn put_off(&mut self, steward: HostId) {
+        self.put_off.insert(steward);
     }
 
     pub fn describe(&mut self, cx: &mut Context, machine: Machine) {
@@ -276,6 +284,9 @@ impl Control {
         let (cx, this) = (&mut self.cx, &mut self.membership);
         let (own, chain) = (cx.host(), cx.chain().clone());
         cx.publish_chain();
+        for steward in std::mem::take(&mut this.put_off) {
+            cx.ask_again(steward);
+        }
         this.neighbours.update(&chain, own, changes);
         for host in this.neighbours.hosts() {
             cx.send_casually(host, Message::At(chain.tip()).into());

@@ -263,6 +263,11 @@ pub fn has_left(host: HostId) -> Error {
     Error::new(Code::Forbidden, message).at(host)
 }
 
+pub fn lent_anew(host: HostId) -> Error {
+    let message = format!("host {host} has left, and its number is another machine's now");
+    Error::new(Code::HostLost, message).at(host)
+}
+
 fn conflict(message: String) -> Error {
     Error::new(Code::Conflict, message)
 }

@@ -101,6 +101,7 @@ pub fn record() -> SharedRecord {
         fits_readings: true,
         unpaged: vec![(FLOW, 131.into())],
         is_limited: true,
+        epoch: 9,
         later: LaterFields::default(),
     })
 }

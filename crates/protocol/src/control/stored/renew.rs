@@ -197,6 +197,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         fits_readings: added.fits_readings,
         unpaged: added.unpaged,
         is_limited: added.is_limited,
+        epoch: 1,
         later: LaterFields::default(),
     };
     Some(record.into())

@@ -1,7 +1,23 @@
 use super::network::{EVICT_AFTER, Network};
 use super::*;
-use crate::request::Code;
+use crate::manifest::{Batch, Group, Receiver, Sender, Source};
+use crate::request::{Call, Code, Response, Verdict};
 use crate::{MILLISECOND, SECOND};
+
+fn one_flow(host: HostId) -> Batch {
+    let (path, index, bytes) = ("data".into(), "index".into(), Some(1));
+    let (source, late) = (Source::Partitioned { path, index }, false);
+    let senders = vec![Sender {
+        host,
+        source,
+        late,
+        bytes,
+    }];
+    let receivers = vec![Receiver { host, bytes }];
+    Batch {
+        groups: vec![Group { senders, receivers }],
+    }
+}
 
 fn root(network: &Network, host: HostId) -> Vec<HostId> {
     let voters = network.chain(host).voters(GroupId::ROOT);
@@ -156,6 +172,65 @@ fn an_epoch_reaches_hundreds_of_hosts_at_once_beside_dead_ones_and_costs_each_li
     );
 }
 
+#[test]
+fn a_coflow_reaches_a_host_that_has_lost_its_disk_and_never_the_next_holder_of_its_number() {
+    for is_lent_anew in [false, true] {
+        let mut network = Network::new(0, 1);
+        let (witness, host) = (network.join(0, 100), network.join(0, 101));
+        network.crash(host);
+        let submit = Call::Submit {
+            whole: Some(one_flow(host)),
+            estimate: None,
+            lease_ms: None,
+        };
+        network.call(0, submit);
+        network.run(3 * SECOND);
+        if is_lent_anew {
+            // The root would take long to judge a whole round of numbers, so they come from a peer.
+            let mut chain = network.chain(0).clone();
+            let mut leaving = host;
+            for serial in 1_000.. {
+                let (next, stable) = (chain.free_number().unwrap(), false);
+                let machine = Machine::imagined(serial, None);
+                let join = Change::Join {
+                    host: next,
+                    machine,
+                    stable,
+                };
+                let (parent, changes) = (chain.tip(), vec![Change::Leave(leaving), join]);
+                chain.apply(&Entry {
+                    parent,
+                    id: 0,
+                    changes,
+                });
+                leaving = next;
+                if next == host {
+                    break;
+                }
+            }
+            network.nodes.get_mut(&witness).unwrap().disk.clear();
+            network.start_from(witness, Some(chain.into()));
+            network.run(3 * SECOND);
+        }
+        network.nodes.get_mut(&host).unwrap().disk.clear();
+        network.start(host);
+        network.run(5 * SECOND);
+        let joined = network.plane(host).stats().coflows_joined;
+        let status = network.call(0, Call::Status);
+        network.run(SECOND);
+        let Response::Status(status) = &network.answers[&status] else {
+            panic!("{:?}", network.answers);
+        };
+        let failure = Some(Verdict::Failed(lent_anew(host).into()));
+        let expected = if is_lent_anew {
+            (0, failure)
+        } else {
+            (1, None)
+        };
+        assert_eq!((joined, status.verdict.clone()), expected);
+    }
+}
+
 /// The network itself checks that no two hosts ever have different entries for one epoch.
 #[test]
 fn there_is_one_chain_and_it_has_every_granted_change_whatever_fails() {
@@ -196,4 +271,78 @@ fn there_is_one_chain_and_it_has_every_granted_change_whatever_fails() {
             assert!(chain.holder_of(key).is_some(), "seed {seed} lost {serial}");
         }
     }
+}
+
+#[test]
+#[ignore = "takes minutes, and several GB"]
+fn ten_thousand_hosts_follow_joins_and_leaves_beside_dead_ones() {
+    let mut network = Network::unstarted(0, 200);
+    network.evict_after = 300 * SECOND;
+    let join = |host: HostId| Change::Join {
+        host,
+        machine: Machine::imagined(host.into(), None),
+        stable: false,
+    };
+    let mut chain = Chain::clone(&network.first);
+    let changes = (200..10_000).map(join).chain([Change::AddToken(TOKEN)]);
+    let (parent, changes) = (chain.tip(), changes.collect());
+    chain.apply(&Entry {
+        parent,
+        id: 0,
+        changes,
+    });
+    let chain = std::sync::Arc::new(chain);
+    for host in 0..10_000 {
+        network.start_from(host, Some(chain.clone()));
+    }
+    network.run(10 * SECOND);
+    assert!((0..10_000).all(|host| network.plane(host).is_confirmed()));
+    println!("cold start: {} datagrams", network.datagrams);
+    (7..10_000).step_by(50).for_each(|host| network.crash(host));
+
+    let (began, before, mut longest) = (network.now, network.datagrams, 0);
+    let mut waiting = Vec::new();
+    for turn in 0..1_200 {
+        if turn % 6 == 0 && turn < 600 {
+            let (serial, leaving) = (20_000 + u32::from(turn), 1_000 + turn);
+            waiting.push((
+                network.now,
+                serial,
+                network.ask(turn % 7, admit(serial, false)),
+            ));
+            network.ask(0, Proposal::Change(Change::Leave(leaving)));
+            network.crash(leaving);
+        }
+        network.run(100 * MILLISECOND);
+        waiting.retain(|&(asked, serial, call)| {
+            let key = Machine::imagined(serial, None).key;
+            let Some((host, _)) = network.chain(0).holder_of(key) else {
+                return true;
+            };
+            if network.answer(call).is_some() {
+                network.start(host);
+            }
+            longest = longest.max(network.now - asked);
+            !network.live().contains(&host) || !network.plane(host).is_confirmed()
+        });
+        if turn >= 600 && waiting.is_empty() {
+            break;
+        }
+    }
+    network.run(2 * SECOND);
+    let rate = (network.datagrams - before) * SECOND / (network.now - began) / 10_000;
+    println!(
+        "longest join: {} ms; {rate} datagrams a second from each host",
+        longest / MILLISECOND
+    );
+    assert!(waiting.is_empty() && longest < 10 * SECOND && network.is_level());
+
+    let calls = Vec::from_iter((30_000..31_000).map(|serial| network.ask(1, admit(serial, false))));
+    network.run(3 * SECOND);
+    assert!(
+        calls
+            .into_iter()
+            .all(|call| network.answer(call).unwrap().is_ok())
+    );
+    assert!(network.is_level());
 }

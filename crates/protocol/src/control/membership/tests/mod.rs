@@ -1,4 +1,5 @@
 mod cluster;
+mod golden;
 mod network;
 mod rules;
 mod wanted;

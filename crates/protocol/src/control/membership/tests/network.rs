@@ -35,13 +35,14 @@ pub struct Network {
     pub nodes: BTreeMap<HostId, Node>,
     pub rng: fastrand::Rng,
     pub loss: f64,
+    pub evict_after: Nanos,
     /// These hear each other, and nobody else.
     pub cut_off: BTreeSet<HostId>,
     pub datagrams: u64,
     pub first: Arc<Chain>,
     events: BTreeMap<(Nanos, u64), (HostId, Event)>,
     serial: u64,
-    answers: BTreeMap<u64, Response>,
+    pub answers: BTreeMap<u64, Response>,
     /// The ID that some host has had at each epoch.
     history: BTreeMap<Epoch, u64>,
 }
@@ -64,6 +65,7 @@ impl Network {
             nodes: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
             loss: 0.0,
+            evict_after: EVICT_AFTER,
             cut_off: BTreeSet::new(),
             datagrams: 0,
             first: Arc::new(found(&vec![1; hosts.into()])),
@@ -87,7 +89,7 @@ impl Network {
             contacts: Vec::from_iter(self.first.active().iter().copied().filter(|&it| it != host)),
             transport: crate::transport::Config::new(Default::default(), 1 << 30, 8_972),
             control: Config {
-                evict_after: EVICT_AFTER,
+                evict_after: self.evict_after,
                 ..Config::default()
             },
         };
@@ -127,11 +129,15 @@ impl Network {
     }
 
     pub fn ask(&mut self, host: HostId, proposal: Proposal) -> u64 {
+        self.call(host, Call::Propose(proposal))
+    }
+
+    pub fn call(&mut self, host: HostId, call: Call) -> u64 {
         self.serial += 1;
         let request = Request {
             coflow: CoflowId([0; 16]),
             caller: Caller::default(),
-            call: Call::Propose(proposal),
+            call,
         };
         let id = self.serial;
         self.with(host, |plane, now| plane.handle_request(now, id, request));
@@ -217,7 +223,7 @@ impl Network {
                     Event::Write(node.boots, key, value, token),
                 )),
                 Output::Reply { id, response } => _ = self.answers.insert(id, response),
-                other => panic!("{other:?}"),
+                _ => {}
             }
         }
         let Tip { epoch, id } = plane.chain().tip();

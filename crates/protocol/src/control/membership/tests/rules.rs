@@ -148,10 +148,8 @@ fn numbers_go_round_and_a_new_holder_is_never_taken_for_the_old() {
     assert!(lent.iter().copied().eq((4..HostId::MAX).chain([4])));
     assert!(chain.is_member(evicted) && chain.seats().count() < 20_000);
     assert_eq!(join(&mut chain, 70_000), 5);
-    assert!(
-        !chain.is_sole_holder_since(5, began + 2) && chain.is_sole_holder_since(5, chain.epoch())
-    );
-    assert!(chain.is_sole_holder_since(evicted, 1));
+    assert!(chain.was_lent_anew(5, began + 2) && !chain.was_lent_anew(5, chain.epoch()));
+    assert!(!chain.was_lent_anew(evicted, 1));
     assert!(decide_as_of(&mut chain, &Proposal::Change(Change::Leave(5)), began + 2).is_err());
     let voters = Voters {
         generation: 1,
