@@ -136,7 +136,7 @@ pub struct Inventory {
     pub registers: Vec<Carried>,
     #[n(1)]
     pub mark: Mark,
-    #[n(2)]
+    #[cbor(n(2), decode_with = "crate::codec::strict")]
     pub root: Option<RootCopy>,
 }
 
@@ -192,7 +192,7 @@ pub struct Sealed {
     pub holdings: Holdings<Register>,
     #[n(6)]
     pub mark: Mark,
-    #[n(7)]
+    #[cbor(n(7), decode_with = "crate::codec::strict")]
     pub root: Option<RootCopy>,
 }
 

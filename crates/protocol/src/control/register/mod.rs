@@ -68,7 +68,7 @@ pub struct Version {
 pub struct Slot<V> {
     #[n(0)]
     pub promised: Ballot,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "crate::codec::strict", decode_bound = "V: Decode<'bytes, Ctx>")]
     pub accepted: Option<(Version, V)>,
     /// An earlier copy may have expired here, so finding nothing in this one means nothing.
     #[n(2)]
