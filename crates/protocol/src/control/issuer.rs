@@ -89,7 +89,9 @@ impl Control {
         let (prospect, id) = self.draw(unissued.id);
         let (boots, cx) = (self.boots(id), &mut self.cx);
         let is_late = unissued.until <= cx.now();
-        if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || is_late) {
+        // Where every group has the same voters, no answer could lead to a better draw.
+        let has_choice = cx.chain().stable().len() > cx.keepers_of(id).len();
+        if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !has_choice || is_late) {
             for (host, boot) in boots {
                 cx.tell_keeper(host, id, ToKeeper::Issued { boot });
             }
