@@ -41,7 +41,7 @@ impl Chaos<'_> {
             (_, Ids::Mixed) if self.rng.bool() => 0,
             _ => return self.ask(world, number, Ask::Issue),
         };
-        let id = u128::from_be_bytes(world.coflow_id(self.any_host()).0);
+        let id = u128::from_be_bytes(world.coflow_id(self.any_host(world.now)).0);
         self.jobs[number].id = CoflowId((id + (u128::from(ahead_ms) << 80)).to_be_bytes());
         self.begin_job(world, number);
     }
@@ -173,7 +173,7 @@ impl Chaos<'_> {
         }
         let host = match ask {
             Ask::Read(flow) => self.jobs[number].receiver_of(flow),
-            _ => self.any_host(),
+            _ => self.any_host(world.now),
         };
         if ask == Ask::Issue {
             self.jobs[number].id = world.coflow_id(host).as_issued();

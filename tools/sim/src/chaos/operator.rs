@@ -32,7 +32,7 @@ pub enum Task {
 }
 
 pub struct Operator {
-    /// The hosts that clients call.
+    /// The hosts that have started, and have not been destroyed.
     pub list: Vec<HostId>,
     /// Hosts from this number on are spares.
     pub first_spare: HostId,
@@ -160,9 +160,8 @@ impl Operator {
         self.changes_left > 0 || self.replacements_left > 0 || !self.is_settled
     }
 
-    /// The hosts that have not left.
-    pub fn members(&self) -> impl Iterator<Item = HostId> {
-        (0..self.first_spare).chain(self.joined.iter().copied())
+    pub fn is_member(&self, host: HostId) -> bool {
+        host < self.first_spare || self.joined.contains(&host)
     }
 }
 
@@ -222,7 +221,7 @@ impl Chaos<'_> {
                 if self.operator.has_settled(world) {
                     self.operator.replacements_left -= 1;
                     self.healed = self.healed.max(world.now);
-                    let host = self.any_host();
+                    let host = self.any_host(world.now);
                     self.inject(world, Fault::Crash(host));
                     self.inject(world, Fault::Restart(host, Disk::Empty));
                 }
@@ -291,6 +290,13 @@ impl Chaos<'_> {
         } else if let Change::Destroyed(_) = change {
             self.operator.list.retain(|&other| other != host);
             world.crash(host);
+        } else if let Change::Leave(_) = change {
+            // Nobody hears it once its groups have moved, so its callers must go elsewhere.
+            let calls = self.calls.iter().filter(|(_, call)| call.host == host);
+            for id in Vec::from_iter(calls.map(|(&id, _)| id)) {
+                let patience = spread(&mut self.rng, self.limits.host_timeout.min(4 * SECOND));
+                self.later(world, patience, Alarm::GiveUp(id));
+            }
         }
     }
 
@@ -320,12 +326,6 @@ impl Chaos<'_> {
             world.input(at, Input::Request(self.calls_made, Box::new(request)));
         }
         let operator = &mut self.operator;
-        if world.now > self.healed {
-            operator.list = operator
-                .members()
-                .filter(|&it| world.node(it).boots > 0)
-                .collect();
-        }
         operator.is_settled =
             operator.unseen.is_empty() && world.now > self.healed && operator.has_settled(world);
         if !operator.is_settled {
