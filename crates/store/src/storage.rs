@@ -7,25 +7,23 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use crate::buffer::{BUFFER_BYTES, Pool};
+use crate::buffer::Pool;
 use crate::era::Era;
 use crate::errand::Errands;
 use crate::index::Target;
-use crate::kin::Keys;
 use crate::latch::{Held, Latch};
 use crate::ledger::Ledger;
 use crate::queue::{Queue, TIDY_PERIOD};
 use crate::recent::Recent;
 use crate::seat::Part;
 use crate::stall::Stuck;
-use crate::volume::{UNSHARED, Volume, VolumeId};
+use crate::volume::{Volume, VolumeId};
 use crate::{Error, Event, Options, crew};
-
-/// This fraction of the space is never offered, since headers and padding take some too.
-pub const OVERHEAD_SHARE: u64 = 64;
 
 /// Free space is reported when it changes by this fraction, which the overhead's share covers.
 const REPORTED_SHARE: u64 = 256;
+/// Nothing is promised on the strength of the reserve, so it needs less precision.
+const REPORTED_RESERVE_SHARE: u64 = 4;
 
 /// The index goes to every copy of the journal at the latest after this long, and to one after
 /// this much flow data. Recovery reads whatever it lacks.
@@ -60,13 +58,13 @@ pub struct Outbox {
     pub events: Vec<Event>,
     /// The free space that the owner last heard of.
     pub free_bytes: u64,
+    pub reserve_bytes: u64,
 }
 
 /// The disks, with all that is known of them or waits for them. Locks are taken in the order of
 /// their fields.
 pub struct Storage {
     pub options: Options,
-    pub keys: Latch<Keys>,
     pub volumes: Vec<Volume>,
     pub ledger: Latch<Ledger>,
     pub queue: Latch<Queue>,
@@ -89,22 +87,6 @@ pub struct Storage {
 }
 
 impl Storage {
-    fn total(&self, of: impl Fn(&Volume) -> &AtomicU64) -> u64 {
-        self.volumes.iter().map(|it| of(it).load(Relaxed)).sum()
-    }
-
-    pub fn held_bytes(&self) -> u64 {
-        self.total(|volume| &volume.held_bytes)
-    }
-
-    fn moving_bytes(&self) -> u64 {
-        self.total(|volume| &volume.moving_bytes)
-    }
-
-    pub fn writing_bytes(&self) -> u64 {
-        self.total(|volume| &volume.writing_bytes)
-    }
-
     /// Asks the file systems afresh. An answer that takes longer than `patience` counts when it comes.
     pub fn measure(self: &Arc<Self>, patience: Duration) {
         let (deadline, mut asked) = (Instant::now() + patience, Vec::new());
@@ -133,100 +115,6 @@ impl Storage {
         crew::schedule(self, queue);
     }
 
-    /// What `max_bytes` leaves.
-    pub fn under_cap(&self) -> u64 {
-        let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        cap.saturating_sub(self.held_bytes() + self.moving_bytes())
-    }
-
-    /// Promised bytes fit, unless a compaction has borrowed their room.
-    pub fn is_under_cap(&self) -> bool {
-        match self.borrowed_bytes() {
-            0 => self.under_cap() > 0,
-            _ => self.under_cap() >= self.writing_bytes(),
-        }
-    }
-
-    /// Nobody reserves room for padding, so it counts as free. That holds because compactions win it
-    /// back once the rest of the room is no larger.
-    pub fn is_squeezed(&self) -> bool {
-        let padded = self.meters.padded_bytes.load(Relaxed);
-        padded > 0 && self.room() < padded + self.squeezing_bytes()
-    }
-
-    /// Whether writes must leave what is under the cap to those compactions.
-    pub fn awaits_squeeze(&self) -> bool {
-        self.meters.padded_bytes.load(Relaxed) > 0 && self.under_cap() < self.squeezing_bytes()
-    }
-
-    /// What one of them needs, with the writes that are under way.
-    fn squeezing_bytes(&self) -> u64 {
-        let segment = u64::from(self.options.segment_bytes) + BUFFER_BYTES as u64;
-        segment + self.writing_bytes()
-    }
-
-    /// What compactions hold twice, and are about to give back.
-    pub fn borrowed_bytes(&self) -> u64 {
-        self.moving_bytes() + self.meters.moved_bytes.load(Relaxed)
-    }
-
-    /// What a volume's file system may be promised.
-    pub fn offer_of(&self, volume: VolumeId) -> u64 {
-        let own = &self.volumes[volume];
-        let sharing = (0..self.volumes.len()).filter(|&other| self.share_space(volume, other));
-        let held = sharing.map(|other| self.volumes[other].held_bytes.load(Relaxed));
-        own.offer(&self.options, own.available_bytes.load(Relaxed), held.sum())
-    }
-
-    fn share_space(&self, a: VolumeId, b: VolumeId) -> bool {
-        let [first, second] = [a, b].map(|v| self.volumes[v].file_system.load(Relaxed));
-        a == b || (first == second && first != UNSHARED)
-    }
-
-    /// Sums `offer` over the file systems of the volumes that `count`, within `most`.
-    fn sum(
-        &self,
-        count: impl Fn(&Volume) -> bool,
-        offer: impl Fn(VolumeId) -> u64,
-        most: u64,
-    ) -> u64 {
-        let counted = (0..self.volumes.len()).filter(|&volume| count(&self.volumes[volume]));
-        let is_first = |&v: &VolumeId| counted.clone().find(|&o| self.share_space(v, o)) == Some(v);
-        let offers = counted.clone().filter(is_first).map(offer);
-        let room = offers.fold(0, u64::saturating_add).min(most);
-        room - room / OVERHEAD_SHARE
-    }
-
-    pub fn free_bytes(&self) -> u64 {
-        let (room, padded) = (self.room(), self.meters.padded_bytes.load(Relaxed));
-        let room = room + self.borrowed_bytes();
-        room + room.min(padded - padded / OVERHEAD_SHARE)
-    }
-
-    /// What could be written now.
-    fn room(&self) -> u64 {
-        // With no volume left, the failure may pass. The owner knows when to give up on that.
-        let any_up = self.volumes.iter().any(Volume::is_up);
-        let counts = |v: &Volume| !v.full.load(Relaxed) && (v.is_up() || !any_up);
-        let (under_cap, kept) = (self.under_cap(), self.options.compaction_bytes());
-        let room = self.sum(counts, |volume| self.offer_of(volume), under_cap);
-        room.min(under_cap.saturating_sub(kept))
-    }
-
-    /// What would be free if the file systems were empty.
-    pub fn capacity_bytes(&self) -> u64 {
-        let offer = |volume: VolumeId| {
-            let volume = &self.volumes[volume];
-            let total = Some(volume.total_bytes.load(Relaxed)).filter(|&total| total > 0);
-            volume.offer(&self.options, total.unwrap_or(u64::MAX), 0)
-        };
-        self.sum(
-            |_| true,
-            offer,
-            self.options.capacity_bytes.unwrap_or(u64::MAX),
-        )
-    }
-
     /// Leaves `events` for the owner, who hears of them at the next [`Storage::announce`].
     pub fn post(&self, events: Vec<Event>) {
         let saved = events.iter().map(|event| match event {
@@ -244,8 +132,14 @@ impl Storage {
     /// Notifies the owner of what was posted, and of the free space if that has changed much. Call
     /// it with no lock held.
     pub fn announce(&self) {
-        let (free, mut outbox) = (self.free_bytes(), self.outbox.lock());
-        if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / REPORTED_SHARE {
+        let (free, reserve) = (self.free_bytes(), self.reserve_bytes());
+        let mut outbox = self.outbox.lock();
+        let differs = |new: u64, old: u64, share| new.abs_diff(old) > new.min(old) / share;
+        if differs(reserve, outbox.reserve_bytes, REPORTED_RESERVE_SHARE) {
+            outbox.reserve_bytes = reserve;
+            outbox.events.push(Event::Reserve(reserve));
+        }
+        if differs(free, outbox.free_bytes, REPORTED_SHARE) {
             outbox.free_bytes = free;
             outbox.events.push(Event::FreeSpace(free));
         }
@@ -276,14 +170,14 @@ impl Storage {
             ledger.unjournaled_data_bytes > MOST_UNJOURNALED_BYTES || catalog.space.has_changed();
         let is_behind = |copy: &Option<Vec<u8>>| copy.as_ref().is_none_or(|copy| !copy.is_empty());
         let states = (ledger.unjournaled.iter().zip(0..))
-            .map(|(copy, volume)| (is_behind(copy), self.offer_of(volume) == 0));
+            .map(|(copy, volume)| (is_behind(copy), self.offer_of(volume)));
         let states: smallvec::SmallVec<[_; 16]> = states.collect();
         drop(ledger);
 
         let (catch_up_at, mut queue) = (Instant::now() + INDEX_LINGER, self.queue.lock());
-        for (seat, (behind, tight)) in queue.seats.iter_mut().zip(states) {
+        for (seat, (behind, offer)) in queue.seats.iter_mut().zip(states) {
             seat.catch_up_at = seat.catch_up_at.or(behind.then_some(catch_up_at));
-            seat.tight = tight;
+            seat.offer = offer;
         }
         queue.compaction_wanted |= squeezes;
         if urgent {
@@ -300,6 +194,14 @@ impl Storage {
         down.fetch_or(part == Part::Segments, Relaxed);
         if queue.seats[volume].fail(Instant::now(), part, error) {
             self.notice(volume, format_args!("has failed: {error}"));
+        }
+    }
+
+    /// Nothing more is awaited from a volume that the start may have missed.
+    pub fn note_read(&self, volume: VolumeId) {
+        let was_unread = self.volumes[volume].unread.swap(false, Relaxed);
+        if was_unread && !self.volumes.iter().any(|it| it.unread.load(Relaxed)) {
+            self.post(vec![Event::AllRead]);
         }
     }
 

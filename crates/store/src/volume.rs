@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use crate::Options;
 use crate::disk::Disk;
 use crate::doubt::Doubts;
+use crate::latch::Latch;
+use crate::removal::Leave;
 use crate::watch::Watch;
 
 /// A disk's place in the store's list. Nothing stored depends on it.
@@ -15,6 +17,9 @@ pub type VolumeId = usize;
 
 /// Flow data leaves this much of the file system for the journal to grow into.
 const JOURNAL_HEADROOM: u64 = 8 << 20;
+
+/// Padding may take this much of what a file system is to keep free. It is never promised.
+pub const PADDING_RESERVE: u64 = 1 << 20;
 
 /// By default, other programs are left this fraction of what the store could have taken, and at
 /// least the lesser of a fraction of the file system and a fixed amount.
@@ -30,11 +35,14 @@ pub struct Volume {
     pub total_bytes: AtomicU64,
     /// Equal for volumes that share their space, unless it is [`UNSHARED`].
     pub file_system: AtomicU64,
+    pub in_memory: AtomicBool,
     pub held_bytes: AtomicU64,
     pub bytes_written: AtomicU64,
     /// What compactions onto it are writing, and what its other writes under way will add.
     pub moving_bytes: AtomicU64,
     pub writing_bytes: AtomicU64,
+    /// The part of `moving_bytes` that has left the file system's free space.
+    pub copied_bytes: AtomicU64,
     /// Its last write was refused for lack of space.
     pub full: AtomicBool,
     /// Its segments cannot be written.
@@ -44,6 +52,11 @@ pub struct Volume {
     /// It had segments in use when it failed, and has not worked since.
     pub away: AtomicBool,
     pub doubts: Doubts,
+    /// Its [removal](crate::removal), if any. This is locked after the ledger, and before the queue.
+    pub leave: Latch<Option<Leave>>,
+    /// Whether it has one, and whether that has let go of the disk.
+    pub leaving: AtomicBool,
+    pub gone: AtomicBool,
     pub watch: Arc<Watch>,
     /// A thread is asking its file system for these figures.
     pub measuring: AtomicBool,
@@ -63,15 +76,20 @@ impl Volume {
             available_bytes: 0.into(),
             total_bytes: 0.into(),
             file_system: UNSHARED.into(),
+            in_memory: false.into(),
             held_bytes: 0.into(),
             bytes_written: 0.into(),
             moving_bytes: 0.into(),
             writing_bytes: 0.into(),
+            copied_bytes: 0.into(),
             full: false.into(),
             down: false.into(),
             unread: false.into(),
             away: false.into(),
             doubts: Doubts::default(),
+            leave: Latch::default(),
+            leaving: false.into(),
+            gone: false.into(),
             watch,
             measuring: false.into(),
             probing: false.into(),
@@ -90,6 +108,10 @@ impl Volume {
         self.unread.load(Relaxed) || self.away.load(Relaxed)
     }
 
+    pub fn is_absent(&self) -> bool {
+        self.is_missing() || self.watch.is_hung()
+    }
+
     /// Asks the file system afresh.
     pub fn measure(&self) {
         self.measure_free();
@@ -98,6 +120,7 @@ impl Volume {
         }
         let file_system = self.disk.file_system().unwrap_or(UNSHARED);
         self.file_system.store(file_system, Relaxed);
+        self.in_memory.store(self.disk.is_memory(), Relaxed);
     }
 
     pub fn measure_free(&self) {
@@ -109,7 +132,13 @@ impl Volume {
     /// Writes that were promised room may go on into the space that is kept free, since to stop
     /// them would free nothing.
     pub fn can_grow(&self) -> bool {
-        self.available_bytes.load(Relaxed) > JOURNAL_HEADROOM
+        self.available_bytes.load(Relaxed) > JOURNAL_HEADROOM - PADDING_RESERVE
+    }
+
+    /// A move of so many bytes onto it has ended, and the ledger counts them.
+    pub fn end_move(&self, bytes: u64) {
+        self.moving_bytes.fetch_sub(bytes, Relaxed);
+        self.copied_bytes.store(0, Relaxed);
     }
 
     /// What may be promised of `available` bytes, when the store has `held` more there.

@@ -38,6 +38,7 @@ impl From<(HostId, Packet)> for Input {
 pub struct Disk {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub flows: BTreeMap<FlowKey, StoredFlow>,
+    pub names: BTreeMap<Ticket, CoflowId>,
 }
 
 pub struct Cluster {
@@ -52,6 +53,8 @@ pub struct Cluster {
     /// What hosts start without.
     pub missing_disk: Option<String>,
     pub moved_journal: Option<String>,
+    /// The hosts that boot from copies of their directories.
+    pub copies: Vec<HostId>,
     pub limits: control::Config,
     pub transport: transport::Config,
     pub caller: Caller,
@@ -130,6 +133,7 @@ impl Cluster {
             unstarted: BTreeSet::new(),
             missing_disk: None,
             moved_journal: None,
+            copies: Vec::new(),
             limits,
             transport,
             caller: Caller::default(),
@@ -229,9 +233,11 @@ impl Cluster {
             seed: self.rng.u64(..),
             records: disk.records.into_iter().collect(),
             flows: disk.flows.into_values().collect(),
+            names: disk.names,
             founding: false,
             missing_disk: self.missing_disk.clone(),
             moved_journal: self.moved_journal.clone(),
+            is_copy: self.copies.contains(&host),
         };
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);
@@ -519,6 +525,7 @@ impl Cluster {
             }
             Output::Unknown { peer, sent } => _ = self.unknown.insert((host, peer, sent)),
             Output::Disputed(id) => _ = self.disputed.insert(id),
+            Output::Name(ticket, id) => _ = disk.names.insert(ticket, id),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
             Output::Reread(key) => {
@@ -526,6 +533,7 @@ impl Cluster {
             }
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
+                disk.names.remove(&ticket);
                 self.after_sync(host, Input::Freed);
             }
             Output::Reply { id, response } => assert!(self.replies.insert(id, response).is_none()),

@@ -13,7 +13,7 @@ use crate::segment::{self, Writer};
 use crate::space::Reclaim;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{crew, replace};
+use crate::{crew, removal, replace};
 
 /// A punch is slow and holds up the file's other I/O. So holes wait this many tidyings, in which
 /// most merge or go with their whole segment.
@@ -60,10 +60,10 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
         storage.volumes[volume].measure_free();
         storage.announce();
     }
-    removed.retain(|id| storage.ledger.lock().catalog.removing.contains(id));
+    removed.retain(|id| storage.ledger.lock().catalog.inherited.contains_key(id));
     if !removed.is_empty() && disk.sync().is_ok() {
-        let removing = &mut storage.ledger.lock().catalog.removing;
-        removed.iter().for_each(|id| _ = removing.remove(id));
+        let inherited = &mut storage.ledger.lock().catalog.inherited;
+        removed.iter().for_each(|id| _ = inherited.remove(id));
     }
     storage.queue.lock().seats[volume].reclaiming = false;
 }
@@ -92,6 +92,7 @@ pub fn tidy(storage: &Arc<Storage>) {
             drop(storage.settle(ledger));
             replace::probe(storage, number);
         }
+        removal::advance(storage, number);
         busy |= !volume.watch.is_idle();
         low |= volume.available_bytes.load(Relaxed) < LOW_SPACE;
     }

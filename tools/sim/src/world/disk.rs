@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Concern, Piece, StoredFlow};
 use tagflow_protocol::transport::Ranges;
 use tagflow_protocol::{
-    Checksums, Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket,
+    Checksums, CoflowId, Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket,
 };
 
 use super::{NEVER, Origin};
@@ -34,6 +34,8 @@ pub struct DiskSpeed {
 pub struct Image {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub flows: FxHashMap<Ticket, FxHashMap<FlowId, Replica>>,
+    /// The IDs that were written with the flows.
+    pub names: BTreeMap<Ticket, CoflowId>,
 }
 
 /// A receiver's copy of one flow.
@@ -99,8 +101,8 @@ pub enum Done {
 
 enum Entry {
     Record(Vec<u8>, Option<Vec<u8>>),
-    /// Copies are hidden at once, and come back if a crash loses the entry.
-    Discard(Vec<(FlowKey, Replica)>),
+    /// Copies and their ID are hidden at once, and come back if a crash loses the entry.
+    Discard(Vec<(FlowKey, Replica)>, Option<(Ticket, CoflowId)>),
 }
 
 struct Pending {
@@ -186,6 +188,10 @@ impl Disk {
         }
     }
 
+    pub fn name(&mut self, ticket: Ticket, id: CoflowId) {
+        self.image.names.insert(ticket, id);
+    }
+
     /// Queues a piece whose first bytes came at `since`, and whose last came `now`.
     pub fn append(&mut self, now: Nanos, since: Nanos, append: Append) {
         self.begin_writes(now);
@@ -229,7 +235,14 @@ impl Disk {
         let mut flows = self.image.flows.remove(&ticket).unwrap_or_default();
         let gone = flows.extract_if(|&flow, _| only.is_none_or(|only| only == flow));
         let gone = gone.map(|(flow, replica)| (FlowKey { ticket, flow }, replica));
-        self.enter(now, Concern::Coflow(ticket), Entry::Discard(gone.collect()));
+        let name = only
+            .is_none()
+            .then(|| self.image.names.remove_entry(&ticket));
+        self.enter(
+            now,
+            Concern::Coflow(ticket),
+            Entry::Discard(gone.collect(), name.flatten()),
+        );
         if !flows.is_empty() {
             self.image.flows.insert(ticket, flows);
         }
@@ -289,7 +302,8 @@ impl Disk {
             .map(|pending| self.image.write(pending.append, false))
             .collect();
         for (_, entry) in self.journal.drain(..).rev() {
-            if let Entry::Discard(gone) = entry {
+            if let Entry::Discard(gone, name) = entry {
+                self.image.names.extend(name);
                 for (key, replica) in gone {
                     let flows = self.image.flows.entry(key.ticket).or_default();
                     flows.insert(key.flow, replica);

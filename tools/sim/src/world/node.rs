@@ -209,9 +209,11 @@ impl World {
             seed: node.rng.u64(..),
             records: node.disk.image.records.clone().into_iter().collect(),
             flows,
+            names: node.disk.image.names.clone(),
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
             missing_disk: None,
             moved_journal: None,
+            is_copy: false,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);
@@ -420,6 +422,7 @@ impl World {
             Output::Persist { key, value, token } => {
                 return node.disk.persist(now, key, value, token);
             }
+            Output::Name(ticket, id) => return node.disk.name(ticket, id),
             Output::AppendEmpty(piece) => {
                 return node.disk.append(
                     now,

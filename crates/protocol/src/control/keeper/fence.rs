@@ -113,7 +113,8 @@ impl Keeper {
         group: GroupId,
         generation: u32,
     ) -> bool {
-        self.fence(cx, from, group, generation) == Fence::Open
+        // Copies could be a quorum of the root from before it moved.
+        self.fence(cx, from, group, generation) == Fence::Open && !cx.is_copy
     }
 
     /// Whether a live mate has yet to help stock this disk. A promise made meanwhile could be counted

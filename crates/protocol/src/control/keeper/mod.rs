@@ -138,6 +138,7 @@ impl Keeper {
                 keeper.become_sure(cx, group);
             }
         }
+        Self::ask_to_confirm(cx);
         keeper.check_stewards(cx, |_| true);
         keeper
     }
