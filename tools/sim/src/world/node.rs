@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
-use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
+use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo, SourceNews, Writers};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
@@ -457,9 +457,14 @@ impl World {
                 parts,
                 late,
                 check,
-                writers,
+                mut writers,
+                urgent,
                 ..
             } => {
+                if late && urgent {
+                    (process.host).handle_source_news(now, token, SourceNews::Absent);
+                    writers = Writers::Await;
+                }
                 process
                     .sources
                     .insert(token, SourceState::Opening(ticket, check));
@@ -540,7 +545,6 @@ impl Process {
                     // As long on the wire as the daemon's.
                     opening: u64::from(version) | 1 << 32,
                     files: Vec::new(),
-                    times: None,
                 }
             },
         );
