@@ -1,6 +1,7 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::manifest::Source;
@@ -32,6 +33,8 @@ pub enum Output {
         value: Option<Vec<u8>>,
         token: Option<u64>,
     },
+    /// Store this ID with every later piece of the ticket, until that is discarded. See [`Boot::names`].
+    Name(Ticket, CoflowId),
     /// Append an empty flow's only piece.
     AppendEmpty(Piece),
     /// Delete one copy of a flow.
@@ -82,10 +85,19 @@ pub enum Output {
 pub enum Writers {
     /// It fails at once, with `source_changed`. So it does where a writer could hide.
     Refuse,
-    /// It waits for the writer to go.
+    /// It waits for the writer to go. Where one could hide and no sum is known, it needs a call to `ready`.
     Await,
     /// It takes the file's digest. Something else must show that those are the right bytes.
     Allow,
+}
+
+/// What the driver says of a source that a call waits for, before it has opened it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceNews {
+    /// It takes long to open or to digest, and is being got through.
+    Working,
+    /// It is late, and is not there yet or has a writer. The driver goes on as for [`Writers::Await`].
+    Absent,
 }
 
 /// What is known of a source's past. The driver opens it only if that shows that no power cut can
@@ -119,16 +131,6 @@ pub struct SourceInfo {
     pub digests: Vec<Digest>,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
-    /// Set if a file of it could hide a writer, and showed none.
-    pub times: Option<Times>,
-}
-
-/// What became of such files' times and lengths while they were read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Times {
-    Still,
-    /// So there is a writer, and nothing will show when it has gone.
-    Moved,
 }
 
 /// A file as an opening found it.
@@ -175,13 +177,17 @@ pub struct Boot {
     pub seed: u64,
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
     pub flows: Vec<StoredFlow>,
+    /// The IDs that were stored with pieces. Those can reach the disk before any record, or outlast them all.
+    pub names: BTreeMap<Ticket, CoflowId>,
     /// Every host starts now, for the first time, so no keeper has anything to recall. Only a
     /// simulator can know that.
     pub founding: bool,
     /// One of its disks that could not be read, and so may have later records than these.
     pub missing_disk: Option<String>,
-    /// These records were copied away, and may have gone on elsewhere. To remove this file gives that up.
+    /// The files of a journal that has left its directory, and may have gone on elsewhere.
     pub moved_journal: Option<String>,
+    /// Its directories are copies, so the cluster may have had later host lists than they know.
+    pub is_copy: bool,
 }
 
 /// No later piece of what a record concerns is reported saved until the record is synced.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tagflow_protocol::HostId;
+use tagflow_protocol::{HostId, control};
 
 use crate::buffer::BUFFER_BYTES;
 
@@ -12,6 +12,12 @@ const COMPACTION_SHARE: u64 = 64;
 const MOST_SEGMENT_BYTES: u64 = 1 << 30;
 const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
 
+/// A key and a value.
+pub type Record<T> = (T, T);
+
+/// See [`Options::missed_records`].
+type MissedRecords = fn(&[Record<&[u8]>], &[Record<&[u8]>]) -> Vec<Record<Vec<u8>>>;
+
 /// How a store may use its disks and memory.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -19,6 +25,8 @@ pub struct Options {
     pub capacity_bytes: Option<u64>,
     /// The space to leave to each file system's other users. `None` is about a tenth.
     pub keep_free_bytes: Option<u64>,
+    /// The most that flow data may take of file systems that are memory, whatever size those claim.
+    pub memory_bytes: Option<u64>,
     /// The host whose directories they must be.
     pub host: HostId,
     /// Its public keys, present and former, in a form that can be part of a file's name.
@@ -42,6 +50,8 @@ pub struct Options {
     pub first_segment: u64,
     /// No peer can tell this host that its journal has gone back. So it always syncs the file that does.
     pub is_alone: bool,
+    /// Merges two histories: the records to write over the first's, for it to have what only the second has.
+    pub missed_records: MissedRecords,
     /// Called first by each of the store's threads, which would else inherit the priority of
     /// whichever thread happened to start it.
     pub on_thread_start: fn(),
@@ -67,6 +77,7 @@ impl Default for Options {
         Self {
             capacity_bytes: None,
             keep_free_bytes: None,
+            memory_bytes: None,
             host: 0,
             keys: Vec::new(),
             remembered_keys: Vec::new(),
@@ -78,6 +89,9 @@ impl Default for Options {
             segment_bytes: 128 << 20,
             first_segment: 0,
             is_alone: false,
+            missed_records: |ours, theirs| {
+                control::missed_records(ours.iter().copied(), theirs.iter().copied())
+            },
             on_thread_start: || {},
         }
     }

@@ -1,13 +1,9 @@
-//! Gives the catalog what a start has found in the segments beyond the journal's knowledge.
+//! Gives the catalog the frames that its own start wrote and did not live to index.
 //!
 //! After a crash that is the last second's frames. But a journal that is damaged, absent or behind
 //! may lack any number of them, and the discards between them. So where it is *doubted*, whatever
 //! the index does not take as it is goes to [spares](crate::spare), and nothing is freed for being
 //! unknown (`journal/bugs/damaged-journal-deletes-flows.md`).
-
-use std::collections::BTreeMap;
-
-use tagflow_protocol::FlowMeta;
 
 use crate::catalog::{Change, Entry};
 use crate::index::Extent;
@@ -17,9 +13,9 @@ use crate::spare::{self, Part, Parts};
 
 /// The journal's version has this `count`. Returns whether the journal is to be doubted, which the
 /// tails may show too.
-pub fn index(ledger: &mut Ledger, tails: Vec<Tail>, count: u64, doubted: bool) -> bool {
+pub fn index(ledger: &mut Ledger, tails: Vec<&mut Tail>, count: u64, doubted: bool) -> bool {
     let (mut frames, mut moved, mut parts) = (Vec::new(), Vec::new(), Parts::new());
-    for mut tail in tails {
+    for tail in tails {
         frames.append(&mut tail.frames);
         moved.append(&mut tail.moved);
     }
@@ -46,10 +42,6 @@ pub fn index(ledger: &mut Ledger, tails: Vec<Tail>, count: u64, doubted: bool) -
             }
         }
     }
-    for (_, frame) in moved {
-        let (id, end) = (frame.segment, frame.end);
-        ledger.record(Change::Segment { id, end });
-    }
     let doubted = doubted || !parts.is_empty();
     keep(ledger, parts);
     doubted
@@ -69,19 +61,11 @@ fn follow(ledger: &mut Ledger, &Entry { key, meta, .. }: &Entry, to: Extent) -> 
 }
 
 fn keep(ledger: &mut Ledger, parts: Parts) {
-    let mut coflows = BTreeMap::new();
     for (key, parts) in parts {
         for part in parts {
-            coflows.insert(key.ticket, (key, part.meta));
             if !(ledger.catalog.index.get(key)).is_some_and(|flow| part.makes(flow)) {
                 spare::keep(ledger, key, &part);
             }
         }
-    }
-    // A spare, even with no bytes, tells the owner at every start that it may have lost that coflow's
-    // records, and so must not take their absence for proof.
-    for (key, meta) in coflows.into_values() {
-        let length = meta.length.max(1);
-        spare::keep(ledger, key, &Part::new(FlowMeta { length, ..meta }, &[]));
     }
 }

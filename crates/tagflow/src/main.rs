@@ -90,6 +90,8 @@ subcommands! {
     List => operator::list,
     /// Have a host take no new coflows
     Drain => operator::drain,
+    /// List a host's disks, or remove or replace one while the host runs
+    Disk => operator::disk,
     /// Take a running host out of its cluster, once its coflows are released
     Leave => operator::leave,
     /// Show the cluster's hosts, remove some, or change which of them vote
@@ -98,6 +100,8 @@ subcommands! {
     Token => operator::token,
     /// Have a host read its configuration and host list again
     Reload => operator::reload,
+    /// Accept a host's copied or moved directories as they are, or mark a restored snapshot
+    Restore => operator::restore,
     /// Run a workload on simulated hosts
     Sim => sim,
     /// Run a workload through a fluid model of fair sharing and of central schedulers

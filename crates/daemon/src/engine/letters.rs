@@ -6,10 +6,11 @@ use tagflow_protocol::Nanos;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::Queued;
+use tagflow_store::Removal;
 
 use super::hub::Hub;
 use super::node::Node;
-use super::{Mail, QueueEntry, Reload, Snapshot, clock};
+use super::{DiskChange, Mail, QueueEntry, Reload, Snapshot, clock};
 
 impl Node {
     pub fn handle_mail(&mut self, now: Nanos, hub: &Hub, mail: Mail) {
@@ -28,20 +29,31 @@ impl Node {
                 let coflows = looks.lock().unwrap().take().unwrap_or_default();
                 let coflow_of = |ticket| self.plane.coflow_of(ticket);
                 self.sources
-                    .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
+                    .look(|ticket| coflows.get(&coflow_of(ticket)?).cloned());
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
             Mail::Reload(files, caller) => {
                 hub.store.add_keys(&files.identity.keys.names());
+                hub.store.look_for_acceptance();
                 self.reload(now, *files);
                 let _ = caller.send(());
             }
             Mail::Seeds(token, seeds) => self.knock_at(&token, seeds),
             Mail::Drain(draining) => self.plane.set_draining(draining),
+            Mail::Disk(directory, change, caller) => {
+                let promised = self.plane.stats().bytes_reserved;
+                let _ = caller.send(match change {
+                    DiskChange::Remove { give_up } => {
+                        hub.store.remove_disk(&directory, give_up, promised)
+                    }
+                    DiskChange::Add => hub.store.add_disk(&directory),
+                });
+            }
             Mail::Source { token, result } => {
                 let settled = self.sources.settle(hub, token, result);
                 self.report_source(now, hub, token, settled);
             }
+            Mail::SourceNews(token, news) => self.plane.handle_source_news(now, token, news),
             Mail::Footing(token, footing) => self.plane.handle_footing(now, token, footing),
             Mail::Unreadable {
                 source,
@@ -96,8 +108,11 @@ impl Node {
         let store = hub.store.stats();
         let mut met = (self.limits).met(&hub.outside.sockets, &store, path);
         met.extend(store.disks.iter().filter_map(|disk| {
-            let (path, cause) = (&disk.path, disk.fault.as_ref()?);
-            Some(format!("the disk of {path} is out of use: {cause}"))
+            let path = &disk.path;
+            Some(match &disk.removal {
+                Some(Removal::Waiting(cause)) => format!("the removal of {path} waits: {cause}"),
+                _ => format!("the disk of {path} is out of use: {}", disk.fault.as_ref()?),
+            })
         }));
         met.extend(self.disk.fault().map(|cause| {
             format!("the disk cannot be written, so this host receives nothing: {cause}")

@@ -7,7 +7,7 @@ use super::Control;
 use super::context::Pump;
 use super::membership::{Chain, Machine, Proposal};
 use crate::control;
-use crate::io::{Boot, Footing, Output, SourceInfo, StoredFlow};
+use crate::io::{Boot, Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
 use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -101,6 +101,12 @@ impl Plane {
         });
     }
 
+    pub fn handle_source_news(&mut self, now: Nanos, token: u64, news: SourceNews) {
+        self.control(now, |control, net| {
+            control.handle_source_news(net, token, news)
+        });
+    }
+
     /// Says what an open source's bytes rest on, if it was asked for with a history.
     pub fn handle_footing(&mut self, now: Nanos, token: u64, footing: Footing) {
         self.control(now, |control, _| control.handle_footing(token, footing));
@@ -126,9 +132,24 @@ impl Plane {
         self.control.cx.missing_disk = None;
     }
 
+    /// An operator has said that no later state of this host's disks is to be expected.
+    pub fn handle_restore_accepted(&mut self) {
+        (self.control.cx.is_copy, self.control.cx.moved_journal) = (false, None);
+    }
+
+    /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.
+    pub fn is_copy(&self) -> bool {
+        self.control.cx.is_copy
+    }
+
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
     pub fn handle_free_space(&mut self, now: Nanos, bytes: u64) {
         self.control(now, |control, net| control.handle_free_space(net, bytes));
+    }
+
+    /// What the disk can take beyond its free space, of bytes that have been promised room.
+    pub fn handle_disk_reserve(&mut self, now: Nanos, bytes: u64) {
+        self.control(now, |control, net| control.handle_disk_reserve(net, bytes));
     }
 
     /// The most flow data that the disk could take if it were empty.

@@ -14,9 +14,8 @@ use super::config::MAX_BATCH_BYTES;
 use super::membership::Epoch;
 use super::packed::Packed;
 use super::positional;
-use super::receipt::Receipt;
-use super::sums::{SourceSum, SourceSums};
-use super::tally::{ContentSum, Tally};
+use super::receipt::{Receipt, Reopening};
+use super::sums::{ContentSum, SourceSum, SourceSums};
 use crate::codec::{self, LaterFields, Owned};
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
@@ -29,7 +28,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 25;
+const RECORD_FIELDS: usize = 27;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -136,8 +135,15 @@ pub struct Record {
     /// In order, the senders that must check files which several of their sources name before it completes.
     #[n(23)]
     pub debtors: Vec<HostId>,
-    /// The chain's epoch at its admission. A host number in it means whoever had that number next.
+    /// The batches before this position are from a release that did not note [reopenings](Reopening),
+    /// so any of their sources may have been sent in several versions.
     #[n(24)]
+    pub unnoted_below: u32,
+    /// See [`Caller::awaits_senders`].
+    #[n(25)]
+    pub awaits_senders: bool,
+    /// The chain's epoch at its admission. A host number in it means whoever had that number next.
+    #[n(26)]
     pub epoch: Epoch,
     #[cbor(skip)]
     pub later: LaterFields,
@@ -296,12 +302,12 @@ impl Tip {
 const REROUTE: u64 = 1 << 32;
 /// The same for a page of [`SourceSums`].
 const SUMS: u64 = 2 << 32;
-/// The same for the kinds of notes: readings, senders' tallies and [receipts](super::receipt).
+/// The same for the kinds of notes: readings, reopenings and [receipts](super::receipt).
 const READINGS: u64 = 3 << 32;
-const TALLIES: u64 = 4 << 32;
+const REOPENINGS: u64 = 4 << 32;
 const RECEIPTS: u64 = 5 << 32;
 
-/// A flow that was read before the verdict, with its [`content_term`](super::tally::content_term).
+/// A flow that was read before the verdict, with its [`content_term`](super::sums::content_term).
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
 
@@ -335,8 +341,8 @@ impl Entry {
         Self::of_page(READINGS, number, &page)
     }
 
-    pub fn pack_tallies(number: u32, tallies: &[(HostId, Tally)]) -> Self {
-        Self::of_page(TALLIES, number, &tallies)
+    pub fn pack_reopenings(number: u32, page: &[Reopening]) -> Self {
+        Self::of_page(REOPENINGS, number, &page)
     }
 
     pub fn pack_receipts(number: u32, receipts: &[Receipt]) -> Self {
@@ -347,8 +353,8 @@ impl Entry {
         self.page(READINGS)
     }
 
-    pub fn unpack_tallies(&self) -> Option<Vec<(HostId, Tally)>> {
-        self.page(TALLIES)
+    pub fn unpack_reopenings(&self) -> Option<Vec<Reopening>> {
+        self.page(REOPENINGS)
     }
 
     pub fn unpack_receipts(&self) -> Option<Vec<Receipt>> {
@@ -410,7 +416,7 @@ impl Entry {
     }
 
     pub fn is_readings(&self) -> bool {
-        (READINGS..TALLIES).contains(&self.key)
+        (READINGS..REOPENINGS).contains(&self.key)
     }
 
     /// Whether it only records something, and gives no member work.
@@ -494,7 +500,7 @@ impl Log {
     }
 
     pub fn has_pages_of_readings(&self, count: usize) -> bool {
-        self.later.range(READINGS..TALLIES).take(count).count() == count
+        self.later.range(READINGS..REOPENINGS).take(count).count() == count
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {

@@ -25,6 +25,7 @@ pub enum Input {
     Persisted(u64),
     Reread(FlowKey),
     Freed,
+    Working(u64),
     Opened(u64, Result<SourceInfo, Error>),
 }
 
@@ -38,6 +39,7 @@ impl From<(HostId, Packet)> for Input {
 pub struct Disk {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub flows: BTreeMap<FlowKey, StoredFlow>,
+    pub names: BTreeMap<Ticket, CoflowId>,
 }
 
 pub struct Cluster {
@@ -52,6 +54,8 @@ pub struct Cluster {
     /// What hosts start without.
     pub missing_disk: Option<String>,
     pub moved_journal: Option<String>,
+    /// The hosts that boot from copies of their directories.
+    pub copies: Vec<HostId>,
     pub limits: control::Config,
     pub transport: transport::Config,
     pub caller: Caller,
@@ -63,8 +67,8 @@ pub struct Cluster {
     pub touched: BTreeSet<String>,
     /// Paths that have a writer for good, and how long their digests take.
     pub written: BTreeMap<String, Nanos>,
-    /// Those of them whose writers cannot be seen, and what their times show.
-    pub times: BTreeMap<String, io::Times>,
+    /// Those digests spend their time in one call to the disk.
+    pub hung_digests: bool,
     /// Paths whose openings take so long to begin.
     pub queued: BTreeMap<String, Nanos>,
     /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
@@ -130,6 +134,7 @@ impl Cluster {
             unstarted: BTreeSet::new(),
             missing_disk: None,
             moved_journal: None,
+            copies: Vec::new(),
             limits,
             transport,
             caller: Caller::default(),
@@ -138,8 +143,8 @@ impl Cluster {
             files: BTreeMap::new(),
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
+            hung_digests: false,
             queued: BTreeMap::new(),
-            times: BTreeMap::new(),
             record_times: BTreeMap::new(),
             partly_changed: BTreeSet::new(),
             last_changed: BTreeSet::new(),
@@ -229,9 +234,11 @@ impl Cluster {
             seed: self.rng.u64(..),
             records: disk.records.into_iter().collect(),
             flows: disk.flows.into_values().collect(),
+            names: disk.names,
             founding: false,
             missing_disk: self.missing_disk.clone(),
             moved_journal: self.moved_journal.clone(),
+            is_copy: self.copies.contains(&host),
         };
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);
@@ -406,6 +413,9 @@ impl Cluster {
             Input::Opened(token, result) => {
                 self.on(to, |host, now| host.handle_source(now, token, result))
             }
+            Input::Working(token) => self.on(to, |host, now| {
+                host.handle_source_news(now, token, io::SourceNews::Working)
+            }),
             Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
             Input::Saved(piece) => {
                 let stored = self.disks[&to].flows.get(&piece.key);
@@ -519,6 +529,7 @@ impl Cluster {
             }
             Output::Unknown { peer, sent } => _ = self.unknown.insert((host, peer, sent)),
             Output::Disputed(id) => _ = self.disputed.insert(id),
+            Output::Name(ticket, id) => _ = disk.names.insert(ticket, id),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
             Output::Reread(key) => {
@@ -526,6 +537,7 @@ impl Cluster {
             }
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
+                disk.names.remove(&ticket);
                 self.after_sync(host, Input::Freed);
             }
             Output::Reply { id, response } => assert!(self.replies.insert(id, response).is_none()),
@@ -540,6 +552,7 @@ impl Cluster {
                 late,
                 check,
                 writers,
+                urgent,
                 ..
             } => {
                 let digest_time = self.written.get(&path).copied();
@@ -578,7 +591,6 @@ impl Cluster {
                             length: self.flow_bytes,
                         }],
                         digests,
-                        times: self.times.get(&path).copied(),
                     }
                 });
                 let wait = self.queued.get(&path).copied();
@@ -590,6 +602,11 @@ impl Cluster {
                         (_, Writers::Allow) => (digest_time, Ok(info)),
                     };
                     let at = self.now + time.unwrap_or(0);
+                    if writers == Writers::Allow && !self.hung_digests {
+                        for at in (self.now..at).step_by(SECOND as usize).skip(1) {
+                            self.network.schedule(at, host, Input::Working(token));
+                        }
+                    }
                     (self.network).schedule(at, host, Input::Opened(token, result));
                 } else if result.is_some() || !late {
                     let result = result.ok_or(Error::new(Code::SourceMissing, path));
@@ -597,6 +614,9 @@ impl Cluster {
                         .get_mut(&host)
                         .unwrap()
                         .handle_source(self.now, token, result);
+                } else if urgent {
+                    let host = self.hosts.get_mut(&host).unwrap();
+                    host.handle_source_news(self.now, token, io::SourceNews::Absent);
                 }
             }
             Output::OpenSource { .. } | Output::CloseSource { .. } | Output::Blame { .. } => {}

@@ -1,6 +1,7 @@
 //! The commands that set up, watch and maintain hosts.
 
 pub mod check;
+pub mod disk;
 pub mod drain;
 pub mod fleet;
 pub mod hosts;
@@ -9,5 +10,6 @@ pub mod leave;
 pub mod list;
 pub mod rekey;
 pub mod reload;
+pub mod restore;
 pub mod token;
 pub mod top;

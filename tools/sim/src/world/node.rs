@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
-use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
+use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo, SourceNews, Writers};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
@@ -209,9 +209,11 @@ impl World {
             seed: node.rng.u64(..),
             records: node.disk.image.records.clone().into_iter().collect(),
             flows,
+            names: node.disk.image.names.clone(),
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
             missing_disk: None,
             moved_journal: None,
+            is_copy: false,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);
@@ -420,6 +422,7 @@ impl World {
             Output::Persist { key, value, token } => {
                 return node.disk.persist(now, key, value, token);
             }
+            Output::Name(ticket, id) => return node.disk.name(ticket, id),
             Output::AppendEmpty(piece) => {
                 return node.disk.append(
                     now,
@@ -454,9 +457,14 @@ impl World {
                 parts,
                 late,
                 check,
-                writers,
+                mut writers,
+                urgent,
                 ..
             } => {
+                if late && urgent {
+                    (process.host).handle_source_news(now, token, SourceNews::Absent);
+                    writers = Writers::Await;
+                }
                 process
                     .sources
                     .insert(token, SourceState::Opening(ticket, check));
@@ -537,7 +545,6 @@ impl Process {
                     // As long on the wire as the daemon's.
                     opening: u64::from(version) | 1 << 32,
                     files: Vec::new(),
-                    times: None,
                 }
             },
         );

@@ -39,7 +39,7 @@ pub use self::room::Reservation;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::state::{Admission, Tie};
-use self::unclaimed::{Refused, Unclaimed};
+use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key, StoredCharge};
 use super::footprint::Weights;
@@ -48,7 +48,7 @@ use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToStewa
 use super::record;
 use super::register::Ballot;
 use super::shares;
-use crate::io::{Footing, Output, SourceInfo, StoredFlow};
+use crate::io::{Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
 use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
@@ -60,7 +60,6 @@ pub struct Members {
     tickets: BTreeMap<CoflowId, SmallVec<[Ticket; 1]>>,
     all: Resources,
     unclaimed: Unclaimed,
-    refused: Refused,
     /// Since when the disk has had less free than is promised.
     short_since: Option<Nanos>,
 }
@@ -125,15 +124,6 @@ impl Members {
                 .push(flow);
         }
         this.restore_charges();
-        if this
-            .all
-            .stored
-            .keys()
-            .any(|ticket| !this.members.contains_key(ticket))
-        {
-            // A steward that still wants them notices the restart well before then.
-            cx.set_timer(Timer::Inquiry, cx.now() + cx.config().host_timeout);
-        }
         this
     }
 
@@ -143,7 +133,6 @@ impl Members {
         };
         self.with(cx, net, ticket, |member, cx, _, _| {
             member.on_proofs_synced(cx, token);
-            member.sources.on_synced(token);
         });
         true
     }
@@ -246,7 +235,7 @@ impl Members {
         member.store_proofs(cx, &mut self.all);
         member.tell_digesting(cx);
         member.tell_debt(cx);
-        member.tell_summands(cx);
+        member.tell_sums(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
@@ -320,13 +309,17 @@ impl Members {
             Some(_) => {}
             None => {
                 let demand = Room::default().with(share.parts.iter(), |_| false);
-                let ledger = &self.all.ledger;
-                let refusal = match cx.chain().was_lent_anew(cx.host(), brief.epoch) {
-                    true => Some(lent_anew(cx.host())),
-                    false => ledger
-                        .admit(cx, &brief.tenant, None, demand)
-                        .err()
-                        .filter(|_| !brief.again),
+                let admit = |this: &Self, cx: &Context| {
+                    (this.all.ledger).admit(cx, &brief.tenant, None, demand)
+                };
+                let refusal = if cx.chain().was_lent_anew(cx.host(), brief.epoch) {
+                    Some(lent_anew(cx.host()))
+                } else {
+                    let admitted = admit(self, cx).or_else(|_| {
+                        self.drop_refused_drafts(cx, net, brief.id);
+                        admit(self, cx)
+                    });
+                    admitted.err().filter(|_| !brief.again)
                 };
                 if let Some(error) = refusal {
                     let fault = Some(Box::new(error));
@@ -340,12 +333,16 @@ impl Members {
                     );
                     return cx.tell_steward(brief.ballot.host, brief.id, refusal);
                 }
+                self.ask_again(cx, brief.id);
                 let since_ms = cx.start_ageing();
                 cx.store_since(Key::Member(ticket), &brief.id, since_ms);
                 self.enrol(cx, brief.id, ticket).since_ms = since_ms;
             }
         }
         self.with(cx, net, ticket, |member, cx, all, net| {
+            if member.term().is_none() {
+                cx.output(Output::Name(ticket, brief.id));
+            }
             member.join(cx, all, net, brief, share)
         });
     }
@@ -428,6 +425,20 @@ impl Members {
         if let Some(first) = self.all.tokens.get(token) {
             self.with(cx, net, first.ticket, |member, cx, all, net| {
                 member.on_opened(cx, all, net, first.flow, result);
+            });
+        }
+    }
+
+    pub fn on_source_news(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        token: u64,
+        news: SourceNews,
+    ) {
+        if let Some(first) = self.all.tokens.get(token) {
+            self.with(cx, net, first.ticket, |member, cx, _, _| {
+                member.sources.on_news(cx, first.flow, news)
             });
         }
     }
@@ -560,9 +571,15 @@ impl Members {
     }
 
     /// Returns the coflow's ID, if it has readings to record.
-    pub fn start_readings(&mut self, cx: &Context, ticket: Ticket) -> Option<(CoflowId, Readings)> {
-        let member = self.members.get_mut(&ticket)?;
-        Some((member.id, member.start_readings(cx, &self.all)?))
+    pub fn start_readings(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        ticket: Ticket,
+    ) -> Option<(CoflowId, Readings)> {
+        self.with(cx, net, ticket, |member, cx, all, _| {
+            Some((member.id, member.start_readings(cx, all)?))
+        })?
     }
 
     pub fn end_readings(

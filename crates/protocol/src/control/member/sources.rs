@@ -9,12 +9,11 @@ use super::source::{Fingerprint, Phase, Source, Tokens};
 use super::summands::Untold;
 use super::witness::{Found, Witness};
 use crate::control::context::{Context, Records};
-use crate::control::disk::{self, Key};
-use crate::control::message::{Debt, Digesting};
+use crate::control::disk::Key;
+use crate::control::message::{Debt, DigestStage};
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
-use crate::control::tally::Tally;
-use crate::io::{FileState, Footing, SourceInfo};
+use crate::io::{FileState, Footing, SourceInfo, SourceNews};
 use crate::on_demand::{Blank, OnDemand};
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -43,6 +42,8 @@ struct Own {
     /// Fingerprints and footings found on disk, of sources that the steward has yet to name.
     stored: Sparse<BTreeMap<FlowId, Fingerprint>>,
     footings: Sparse<BTreeMap<FlowId, Footing>>,
+    /// The sums in the share that is being taken on.
+    expected: Sparse<BTreeMap<FlowId, Digest>>,
     /// Sources being checked, each after the length of log that came before it.
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
@@ -50,12 +51,10 @@ struct Own {
     witness: Option<Box<Witness>>,
     intake: Intake,
     flows: u32,
-    opened: Tally,
+    opened: u32,
     /// How many have flows to send, and how many the driver is opening for a second time.
     busy: u32,
     reopening: u32,
-    /// How many owe the steward a sum that they do not know yet.
-    unsummed: u32,
     /// Until the verdict.
     shared: SharedFiles,
     /// Sources that may have been written to, and when to open them again.
@@ -94,10 +93,46 @@ impl Sources {
         cx.store(key, &footing);
     }
 
-    pub fn complete(&mut self) {
+    pub fn complete(&mut self, cx: &mut Context, (net, tokens): Links) {
         self.phase = Phase::Complete;
         if let Some(own) = self.own.made() {
             own.shared = SharedFiles::default();
+        }
+        // The log takes no more sums, and a receiver that lacks a flow will ask for it.
+        for (first, _) in self.unnoted_sums() {
+            self.with(first, |source| source.close(cx, tokens, net));
+        }
+    }
+
+    /// Takes the sums that the steward knows, for the sources that are added next.
+    pub fn expect(&mut self, sums: Vec<SourceSum>) {
+        if !sums.is_empty() || !self.own.expected.is_empty() {
+            (self.own.expected).edit(|all| *all = sums.into_iter().collect());
+        }
+    }
+
+    fn unnoted_sums(&self) -> Vec<SourceSum> {
+        let sources = self.own.sources.iter();
+        Vec::from_iter(sources.filter_map(|(&first, it)| Some((first, it.unnoted_sum()?))))
+    }
+
+    /// Offers the flows of the later openings whose sums the log now has.
+    pub fn offer_noted(&mut self, cx: &Context, net: &mut Port, sums: Vec<SourceSum>) {
+        for (first, sum) in sums {
+            let noted = self.with(first, |it| it.on_noted(sum).then(|| it.parts()));
+            if let Some(parts) = noted.flatten() {
+                self.own.intake.push(first, parts);
+            }
+        }
+        self.offer_opened(cx, net);
+    }
+
+    /// Takes the flows on offer to these receivers as delivered.
+    pub fn spare(&mut self, cx: &mut Context, (net, tokens): Links, receivers: &[HostId]) {
+        let (ticket, sources) = (self.ticket, self.own.sources.values());
+        for flow in Vec::from_iter(sources.flat_map(|it| it.offered_to_any(receivers))) {
+            net.cancel(FlowKey { ticket, flow });
+            self.on_delivered(cx, (net, tokens), flow, None);
         }
     }
 
@@ -108,16 +143,12 @@ impl Sources {
         }
     }
 
-    /// Whether it knows all the sums that it speaks for.
-    pub fn has_wide_sums(&self) -> bool {
-        self.own.unsummed == 0 || self.untold.receivers_only
-    }
-
     /// Lists again the sums that this host speaks for.
     pub fn retell(&mut self) {
-        for (&first, source) in &self.own.sources {
-            (source.wide_sum()).inspect(|&sum| self.untold.add_sent(first, sum));
-        }
+        let (sources, unnoted) = (self.own.sources.iter(), self.unnoted_sums());
+        let firsts = sources.filter_map(|(&first, it)| Some((first, it.wide_sum()?)));
+        self.untold.firsts.edit(|all| all.extend(firsts));
+        self.untold.reopened.edit(|all| all.extend(unnoted));
     }
 
     /// Runs an event on one source, and keeps the totals.
@@ -126,15 +157,13 @@ impl Sources {
         let (before, old_sum) = (shares(source), source.wide_sum());
         let result = event(source);
         let (after, new_sum) = (shares(source), source.wide_sum());
-        self.own.unsummed =
-            self.own.unsummed + u32::from(old_sum.is_some()) - u32::from(new_sum.is_some());
-        if new_sum != old_sum && self.phase == Phase::Undecided {
-            let change = (new_sum.unwrap_or_default()).minus(old_sum.unwrap_or_default());
-            self.untold.add_sent(first, change);
+        if let Some(sum) = new_sum.filter(|_| new_sum != old_sum && self.phase == Phase::Undecided)
+        {
+            self.untold.firsts.edit(|all| all.push((first, sum)));
         }
         self.own.busy = self.own.busy + after.0 - before.0;
         self.own.reopening = self.own.reopening + after.1 - before.1;
-        self.own.opened = self.own.opened.minus(before.2).plus(after.2);
+        self.own.opened = self.own.opened + after.2 - before.2;
         Some(result)
     }
 
@@ -147,21 +176,21 @@ impl Sources {
         first.is_some_and(|first| self.own.sources.contains_key(&first))
     }
 
-    /// What the steward may count on. That is nothing while a source is being checked, or is about to be.
-    pub fn opened(&self) -> Tally {
+    /// How many flows the steward may count on: none while a source is being checked, or is about to be.
+    pub fn opened(&self) -> u32 {
         let owes_check = self.own.shaken.is_some() && self.phase == Phase::Undecided;
         match self.own.reopening {
             0 if !owes_check => self.own.opened,
-            _ => Tally::default(),
+            _ => 0,
         }
     }
 
     pub fn is_vouched_for(&self) -> bool {
-        self.opened().flows == self.own.flows
+        self.opened() == self.own.flows
     }
 
     fn has_opened_all(&self) -> bool {
-        self.own.opened.flows == self.own.flows
+        self.own.opened == self.own.flows
     }
 
     pub fn open_count(&self) -> usize {
@@ -175,8 +204,8 @@ impl Sources {
     /// Returns how many things it looked at.
     pub fn audit(&self) -> usize {
         let sources = || self.own.sources.values();
-        let add = |(a, b, c): (u32, u32, Tally), more: (_, _, _)| {
-            (a + more.0, b + more.1, c.plus(more.2))
+        let add = |(a, b, c): (u32, u32, u32), more: (u32, u32, u32)| {
+            (a + more.0, b + more.1, c + more.2)
         };
         let totals = sources()
             .map(|source| shares(source))
@@ -214,9 +243,7 @@ impl Sources {
 
     /// How much of a log of length `upto` has had its sources checked.
     pub fn checked(&self, upto: u32) -> u32 {
-        let checked = self.own.checking.first().map_or(upto, |first| first.0);
-        let unsynced = self.own.witness.as_ref().and_then(|it| it.first_unsynced());
-        checked.min(unsynced.unwrap_or(checked))
+        self.own.checking.first().map_or(upto, |first| first.0)
     }
 
     pub fn awaited(&self) -> BTreeSet<HostId> {
@@ -256,24 +283,28 @@ impl Sources {
                 };
                 let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.own.flows += source.parts() as u32;
-                self.own.unsummed += u32::from(source.is_wide());
+                let stored = self.own.stored.edit(|all| all.remove(&flow));
+                let expected = self.own.expected.get(&flow).copied();
+                let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
+                let call = part.call.filter(|_| !is_known);
                 if let Some(before) = start {
-                    match source.late {
-                        true => self.own.absent.edit(|all| all.insert(flow)),
-                        false => self.own.checking.edit(|all| all.insert((before, flow))),
-                    };
+                    if source.late {
+                        self.own.absent.edit(|all| all.insert(flow));
+                    }
+                    // A call waits for a late source only if that is there at the first look.
+                    if !source.late || call.is_some() {
+                        self.own.checking.edit(|all| all.insert((before, flow)));
+                    }
                 }
                 self.own.sources.insert(flow, Box::new(source));
-                let stored = self.own.stored.edit(|all| all.remove(&flow));
                 let footing = self.own.footings.edit(|all| all.remove(&flow));
                 self.with(flow, |source| {
+                    source.expected = expected;
                     source.history.footing = footing;
                     source.history.heard_at = is_current.then_some(cx.now());
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
                     if start.is_some() {
-                        // No call waits for a late source.
-                        let needs_call = !source.late && !source.declares_crc() && stored.is_none();
-                        source.call = part.call.filter(|_| needs_call);
+                        source.call = call;
                         source.named_at = cx.now();
                         source.open(cx, tokens, net, Phase::Undecided);
                     }
@@ -318,17 +349,21 @@ impl Sources {
         let pause = cx.link().patience() / 4;
         let is_slow = raced.is_some() || source.named_at + pause <= cx.now();
         if let Some(call) = source.call.filter(|_| is_slow) {
-            self.search_on(call, (before, first), (cx.now(), pause));
+            self.work_on(call, (before, first), (cx.now(), pause));
         }
         self.with(first, |source| {
             source.call = raced.filter(|_| result.is_ok())
         });
         if let Some(call) = raced {
-            let witness = self.own.witness.get_or_insert_default();
-            witness.end(call, first, result.as_ref().ok().cloned());
-            if result.is_ok() {
+            let source = &self.own.sources[&first];
+            // A file whose writer has just gone has no digests, and needs none.
+            let sum = result.as_ref().ok().and_then(|info| source.sum_of(info));
+            let taken = sum.zip(result.as_ref().ok().cloned());
+            (self.own.witness.get_or_insert_default()).end(call, first, taken);
+            if sum.is_some() {
                 return Ok(());
             }
+            self.with(first, |source| source.call = None);
         }
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
@@ -362,9 +397,11 @@ impl Sources {
         if let Some(files) = files {
             self.note_files(cx, tokens, first, files, is_free);
         }
-        match self.own.sources[&first].is_wanted() {
-            true => self.own.intake.push(first, parts),
-            false => {
+        let source = &self.own.sources[&first];
+        match source.unnoted_sum() {
+            Some(sum) => self.untold.reopened.edit(|all| all.push((first, sum))),
+            None if source.is_wanted() => self.own.intake.push(first, parts),
+            None => {
                 self.with(first, |source| source.close(cx, tokens, net));
                 self.close_if_delivered(cx, (net, tokens), first);
             }
@@ -381,8 +418,29 @@ impl Sources {
         self.own.shaken.get_or_insert_with(later).0.push(first);
     }
 
+    pub fn on_news(&mut self, cx: &Context, first: FlowId, news: SourceNews) {
+        let own = &mut *self.own;
+        let Some(source) = own.sources.get_mut(&first).filter(|it| it.is_opening()) else {
+            return;
+        };
+        match (news, source.call) {
+            (SourceNews::Working, Some(call)) => {
+                let times = (cx.now(), cx.link().patience() / 4);
+                (own.witness.get_or_insert_default()).work_on(call, times, || true);
+            }
+            (SourceNews::Working, None) => {}
+            (SourceNews::Absent, _) => {
+                if let Some((call, witness)) = source.races().zip(own.witness.as_mut()) {
+                    witness.end(call, first, None);
+                }
+                source.forgo_call();
+                own.checking.edit(|all| all.remove(&(source.before, first)));
+            }
+        }
+    }
+
     /// Holds the call of a source that is `done`, if another of its sources has yet to be looked at.
-    fn search_on(&mut self, call: u32, done: (u32, FlowId), times: (Nanos, Nanos)) {
+    fn work_on(&mut self, call: u32, done: (u32, FlowId), times: (Nanos, Nanos)) {
         let own = &mut *self.own;
         let is_unseen = |it: &Source| it.call == Some(call) && it.refuses_writers();
         let has_more = || {
@@ -392,7 +450,7 @@ impl Sources {
             (others.take_while(|it| it.0 == done.0))
                 .any(|it| *it != done && is_unseen(&own.sources[&it.1]))
         };
-        (own.witness.get_or_insert_default()).search_on(call, times, has_more);
+        (own.witness.get_or_insert_default()).work_on(call, times, has_more);
     }
 
     /// Has the digests of a source with a writer taken, if its call may still be unanswered.
@@ -411,7 +469,7 @@ impl Sources {
         }
     }
 
-    pub fn take_digesting(&mut self, cx: &mut Context) -> Vec<Digesting> {
+    pub fn take_digesting(&mut self, cx: &mut Context) -> Vec<(u32, DigestStage)> {
         let Some(own) = self.own.made() else {
             return Vec::new();
         };
@@ -419,63 +477,35 @@ impl Sources {
             .witness
             .as_mut()
             .map(|witness| witness.take_untold(|| cx.rng().u64(..)));
-        (own.witness).take_if(|it| own.checking.is_empty() && it.first_unsynced().is_none());
+        (own.witness).take_if(|_| own.checking.is_empty());
         untold.unwrap_or_default()
     }
 
-    /// Returns the openings that now count, and their call. The others start again, and wait for the writers that they saw.
+    /// Returns the openings that now count. The others start again, and wait for the writers that they saw.
     pub fn on_witnessed(
         &mut self,
         cx: &mut Context,
         (net, tokens): Links,
         question: u64,
         in_time: bool,
-    ) -> Option<(u32, Found)> {
-        let (call, mut found) = self.own.made()?.witness.as_mut()?.take_answered(question)?;
-        found.retain(|&(first, ref info)| {
+    ) -> Option<Found> {
+        let mut found = self.own.made()?.witness.as_mut()?.take_answered(question)?;
+        found.retain(|&(first, _)| {
             let raced = self.with(first, |source| source.races().and(source.call.take()));
             let stands = raced.flatten().is_some();
-            if !stands || in_time {
-                return stands;
+            if stands && !in_time {
+                self.race(cx, (net, tokens), first);
             }
-            let is_final = info.times.is_some() && self.phase == Phase::Undecided;
-            match is_final {
-                true => _ = self.with(first, Source::forgo_call),
-                false => self.race(cx, (net, tokens), first),
-            }
-            is_final
+            stands && in_time
         });
-        Some((call, found))
-    }
-
-    /// Holds a call until this source's sum is synced, and so those that were stored before it.
-    /// Returns false if it has none.
-    pub fn sync_sum(
-        &mut self,
-        cx: &mut Context,
-        call: u32,
-        first: FlowId,
-        token: impl FnOnce() -> u64,
-    ) -> bool {
-        let Some(fingerprint) = self.own.sources.get(&first).and_then(|it| it.fingerprint) else {
-            return false;
-        };
-        let (key, token) = (Key::Stamp(self.ticket, first), token());
-        cx.persist(key, Some(disk::encode(&fingerprint)), Some(token));
-        (self.own.witness.get_or_insert_default()).await_sync(call, token);
-        true
-    }
-
-    pub fn on_synced(&mut self, token: u64) {
-        let witness = self.own.made().and_then(|own| own.witness.as_mut());
-        witness.into_iter().for_each(|it| it.on_synced(token));
+        Some(found)
     }
 
     /// For a whole share, before it is taken on. Questions or their answers may have been lost, and only
     /// the calls that it names are still unanswered.
     pub fn review_calls(&mut self, cx: &mut Context, (net, tokens): Links, parts: &[Part]) {
         let Some(own) = self.own.made() else { return };
-        own.witness.iter_mut().for_each(|it| it.start_over());
+        own.witness = None;
         let calls = BTreeSet::from_iter(parts.iter().filter_map(|part| part.call));
         let leaving = BTreeSet::from_iter(parts.iter().flat_map(|part| {
             let (batch, changes) = (part.batch, part.change.iter());
@@ -484,6 +514,14 @@ impl Sources {
         let mut racing = Vec::new();
         for (&first, source) in &mut own.sources {
             racing.extend(source.races().map(|_| first));
+            // An earlier term has found its digests in time, and its answer was lost.
+            if let Some(&sum) = own
+                .expected
+                .get(&first)
+                .filter(|_| source.races().is_some())
+            {
+                (source.expected, source.again, source.call) = (Some(sum), true, None);
+            }
             (source.call).take_if(|call| !calls.contains(call) || leaving.contains(&first));
         }
         (racing.into_iter()).for_each(|first| self.race(cx, (net, tokens), first));
@@ -619,7 +657,6 @@ impl Sources {
         });
         if let Some(source) = self.own.sources.remove(&first) {
             self.own.flows -= source.parts() as u32;
-            self.own.unsummed -= u32::from(source.is_wide());
             self.own
                 .checking
                 .edit(|all| all.remove(&(source.before, first)));
@@ -745,12 +782,11 @@ impl Sources {
 }
 
 /// What a source adds to `busy`, `reopening` and `opened`.
-fn shares(source: &Source) -> (u32, u32, Tally) {
+fn shares(source: &Source) -> (u32, u32, u32) {
     let reopening = source.is_opening() && source.fingerprint.is_some();
-    let tally = source.fingerprint.map(|fingerprint| fingerprint.tally);
     (
         (source.is_open() && source.is_wanted()).into(),
         reopening.into(),
-        tally.unwrap_or_default(),
+        source.fingerprint.map_or(0, |_| source.parts() as u32),
     )
 }
