@@ -17,7 +17,7 @@ pub fn path(key_file: &Path) -> PathBuf {
 
 /// The founders are the listed hosts up to `last`.
 pub fn grant(key_file: &Path, last: HostId) -> Result<()> {
-    files::create(&path(key_file), &format!("{last}\n"))
+    files::replace(&path(key_file), &format!("{last}\n"), |_| 0o644)
 }
 
 /// The highest number among the founders, if this host may still found the cluster.

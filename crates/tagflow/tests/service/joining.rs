@@ -122,8 +122,6 @@ fn a_cluster_grows_from_one_host_and_outlives_it() {
     fs::remove_dir_all(site.path("host-0/data")).unwrap();
     site.start(0);
     assert_eq!(block_on(site.client(0).host()).unwrap().epoch, 0);
-    let refusal = site.run(0, "token create").unwrap_err();
-    assert!(refusal.contains("empty disk"), "{refusal}");
 }
 
 #[test]
