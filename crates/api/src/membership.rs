@@ -14,6 +14,10 @@ pub struct Membership {
     pub root: Vec<HostId>,
     /// Groups that do not have the voters that they should.
     pub groups_to_move: u32,
+    /// Silent hosts that may have records from before 0.5.0. No group moves until each has run or is declared destroyed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<u16>)]
+    pub upgrade_awaits: Vec<HostId>,
     /// In order, with those that are evicted or have lately left.
     pub hosts: Vec<Member>,
 }
@@ -30,7 +34,7 @@ pub struct Member {
     /// It is drained for removal, and gives its votes up.
     pub retiring: bool,
     pub standing: Standing,
-    /// The groups that it votes in.
+    /// The groups that it votes in, or that have yet to take over its records from before 0.5.0.
     pub groups: u32,
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tagflow_protocol::HostId;
 use tagflow_protocol::control::Past;
-use tagflow_protocol::control::membership::{Chain, Machine};
+use tagflow_protocol::control::membership::{Chain, Machine, lacks_hosts};
 
 use crate::config::{Config, HostList, Join, PrivateKey, PrivateKeys, files, founder};
 use crate::random::random;
@@ -99,10 +99,15 @@ impl Identity {
             Past::Chained => None,
             Past::Listed(hosts) => {
                 ensure!(
-                    config.join.is_none() && hosts == *ids,
-                    "this disk last ran with other hosts than the host list has. An upgrade takes \
-                     the list that every host had when the cluster was stopped"
+                    config.join.is_none(),
+                    "this disk is from a release that had host lists. Start it with `host` and \
+                     `hosts_file`, as it last ran"
                 );
+                let unlisted = hosts.into_iter().filter(|host| !ids.contains(host));
+                let unlisted = Vec::from_iter(unlisted);
+                if !unlisted.is_empty() {
+                    tracing::warn!("{}", lacks_hosts(&unlisted));
+                }
                 Some(HostId::MAX)
             }
             Past::Unknown => founder::read(&config.key_file)?.filter(|&last| self.host <= last),

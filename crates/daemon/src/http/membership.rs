@@ -47,19 +47,31 @@ pub async fn membership(
             membership::Standing::Left => Standing::Left,
             membership::Standing::Destroyed => Standing::Destroyed,
         },
-        groups: chain.votes_of(host) as u32,
+        groups: match chain.forebears().is_some_and(|list| list.contains(host)) {
+            true => GroupId::all()
+                .filter(|&it| chain.inherits(it))
+                .count()
+                .max(chain.votes_of(host)),
+            false => chain.votes_of(host),
+        } as u32,
     });
     let is_to_move = |&group: &GroupId| {
         let (recorded, wanted) = (chain.voters(group), chain.wanted(group));
-        recorded.is_some_and(|it| {
-            it.hosts.len() != wanted.len() || wanted.iter().any(|host| !it.hosts.contains(host))
-        })
+        chain.inherits(group)
+            || recorded.is_some_and(|it| {
+                it.hosts.len() != wanted.len() || wanted.iter().any(|host| !it.hosts.contains(host))
+            })
     };
+    let mut upgrade_awaits = chain.forebears().map_or(Vec::new(), |it| it.hosts.clone());
+    upgrade_awaits.retain(|&host| !chain.is_destroyed(host));
+    let running = fleet::answering(&app, &upgrade_awaits).await;
+    upgrade_awaits.retain(|host| !running.contains(host));
     let root = chain.voters(GroupId::ROOT);
     let answer = Membership {
         epoch: chain.epoch(),
         root: root.map(|it| it.hosts.clone()).unwrap_or_default(),
         groups_to_move: GroupId::all().filter(is_to_move).count() as u32,
+        upgrade_awaits,
         hosts: hosts.collect(),
     };
     long_answer(&app, &connection, &answer)

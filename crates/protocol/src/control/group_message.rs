@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
 
-use super::membership::{Epoch, GroupId, RootCopy, Voters};
+use super::membership::{Epoch, GroupId, HostList, RootCopy, Voters};
 use super::message::Mark;
 use super::register::{Ballot, Holdings, Memory, Slot, Version};
 use crate::{CoflowId, HostId};
@@ -214,15 +214,15 @@ pub struct Bequest {
 }
 
 /// What a disk from before the upgrade says of where registers were kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
 pub enum Lineage {
     /// Under the last list alone.
     #[n(0)]
     Settled,
-    /// Under another list too.
+    /// Under these, of which one is another than the last.
     #[n(1)]
-    Moving,
+    Moving(#[n(0)] Vec<HostList>),
     /// It cannot tell, as it was empty or had missed a list.
     #[n(2)]
     Unknown,

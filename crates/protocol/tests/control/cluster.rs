@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tagflow_protocol::control::membership::{Chain, Change, Machine, Proposal};
+use tagflow_protocol::control::{Past, check_boot};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow, Writers};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, Response, Status};
@@ -50,7 +51,11 @@ pub struct Cluster {
     pub rack_size: Option<HostId>,
     /// The first epoch, and the hosts that have yet to start from it.
     first: Arc<Chain>,
-    unstarted: BTreeSet<HostId>,
+    pub unstarted: BTreeSet<HostId>,
+    /// The first epochs that hosts make from their own host lists, if their disks are from before the upgrade.
+    pub listed: BTreeMap<HostId, Arc<Chain>>,
+    /// The hosts whose disks take so many more records, and then hang.
+    pub writes_left: BTreeMap<HostId, usize>,
     /// What hosts start without.
     pub missing_disk: Option<String>,
     pub moved_journal: Option<String>,
@@ -132,6 +137,8 @@ impl Cluster {
             rack_size: None,
             first: Arc::default(),
             unstarted: BTreeSet::new(),
+            listed: BTreeMap::new(),
+            writes_left: BTreeMap::new(),
             missing_disk: None,
             moved_journal: None,
             copies: Vec::new(),
@@ -220,7 +227,7 @@ impl Cluster {
 
     pub fn boot(&mut self, host: HostId) {
         self.kill(host);
-        let config = control::HostConfig {
+        let mut config = control::HostConfig {
             host,
             first: self.unstarted.remove(&host).then(|| self.first.clone()),
             contacts: self.list.iter().copied().filter(|&it| it != host).collect(),
@@ -228,6 +235,11 @@ impl Cluster {
             control: self.limits.clone(),
         };
         let disk = self.disks.entry(host).or_default().clone();
+        if let Some(first) = self.listed.get(&host)
+            && let Ok(Past::Listed(_)) = check_boot(&Vec::from_iter(disk.records.clone()))
+        {
+            config.first = Some(first.clone());
+        }
         let boot = Boot {
             now: self.now,
             unix_nanos: self.wall(host),
@@ -518,7 +530,9 @@ impl Cluster {
     fn carry_out(&mut self, host: HostId, output: Output) {
         let disk = self.disks.entry(host).or_default();
         match output {
+            Output::Persist { .. } if self.writes_left.get(&host) == Some(&0) => {}
             Output::Persist { key, value, token } => {
+                self.writes_left.entry(host).and_modify(|left| *left -= 1);
                 match value {
                     Some(value) => disk.records.insert(key, value),
                     None => disk.records.remove(&key),

@@ -74,7 +74,13 @@ pub fn run(
             println!("{outcome}");
         }
         outcomes.into_iter().collect::<Result<Vec<_>>>()?;
-        while chosen.wait && client.membership().await?.groups_to_move > 0 {
+        while chosen.wait {
+            let membership = client.membership().await?;
+            if membership.groups_to_move == 0 {
+                break;
+            } else if let Some(wait) = upgrade_wait(&membership) {
+                anyhow::bail!("no group can move yet: the upgrade {wait}");
+            }
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
         Ok(())
@@ -93,6 +99,15 @@ async fn change(client: &Client, command: &Command, host: HostId) -> Result<Stri
     };
     changed?;
     Ok(format!("Host {host} {outcome}."))
+}
+
+fn upgrade_wait(membership: &Membership) -> Option<String> {
+    (!membership.upgrade_awaits.is_empty()).then(|| {
+        format!(
+            "waits for {}. Start each, or run `tagflow hosts destroyed HOST` for one that will never run again",
+            host_ranges(&membership.upgrade_awaits)
+        )
+    })
 }
 
 /// Hosts of which the same is said share a line, since there may be thousands.
@@ -128,6 +143,9 @@ fn summary(membership: &Membership) -> String {
         host_ranges(&root),
         membership.groups_to_move
     );
+    if let Some(wait) = upgrade_wait(membership) {
+        text += &format!("upgrade   {wait}\n");
+    }
     for ((.., name, still_votes), hosts) in alike {
         let remark = if still_votes {
             ", still voting in some groups"

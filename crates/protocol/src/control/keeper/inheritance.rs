@@ -7,6 +7,7 @@
 //!
 //! A voter promises on an ID once all of the ID's old keepers have answered, as they all had to after
 //! a power cut. It seals once every forebear has. Only a destroyed host is excused.
+//! `journal/inheritance.md` has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,6 +35,29 @@ pub struct Inheritance {
     bequests: BTreeMap<HostId, Bequest>,
     /// Forebears that could not answer for every group, and are asked again after a pause.
     unready: BTreeSet<HostId>,
+}
+
+impl Inheritance {
+    /// Whether a forebear that kept the ID, by the lists that it ran with, may have dropped its release.
+    fn may_have_dropped(&self, last: &HostList, id: CoflowId) -> bool {
+        // Most hosts ran with the same lists, and finding keepers takes a hash for each host.
+        let mut keepers = BTreeMap::new();
+        for (host, bequest) in &self.bequests {
+            if id.created_ms() >= bequest.dropped_ms || bequest.held.contains(&id) {
+                continue;
+            }
+            let lists = match &bequest.lineage {
+                Lineage::Moving(lists) => lists,
+                Lineage::Settled | Lineage::Unknown => std::slice::from_ref(last),
+            };
+            for list in lists {
+                if (keepers.entry(list).or_insert_with(|| list.keepers(id))).contains(host) {
+                    return true;
+                }
+            }
+        }
+        false
+    }
 }
 
 /// The last host list, if this generation of the group has yet to bring in what was kept under it.
@@ -70,15 +94,29 @@ impl Keeper {
         let bequests = keepers
             .iter()
             .filter_map(|it| self.inheritance.bequests.get(it));
-        let lineages = Vec::from_iter(bequests.map(|it| it.lineage));
+        let lineages = Vec::from_iter(bequests.map(|it| &it.lineage));
         keepers.retain(|&host| self.is_unheard(cx, host));
         // Otherwise the register may be with its keepers under another list.
-        let is_placed =
-            lineages.contains(&Lineage::Settled) && !lineages.contains(&Lineage::Moving);
+        let settled = lineages.iter().filter(|it| matches!(it, Lineage::Settled));
+        let is_moving = lineages.iter().any(|it| matches!(it, Lineage::Moving(_)));
+        let is_placed = settled.count() >= list.quorum() && !is_moving;
         match is_placed || !keepers.is_empty() {
             true => keepers,
             false => self.unheard_forebears(cx, group).collect(),
         }
+    }
+
+    /// Some forebears that the ID's voters are likely to be waiting for. This host need not be one of those.
+    pub(super) fn absent_keepers(&self, cx: &Context, id: CoflowId) -> Vec<HostId> {
+        let Inheritance {
+            claims, unready, ..
+        } = &self.inheritance;
+        let mut hosts = self.unheard_keepers(cx, id);
+        hosts.retain(|host| {
+            claims.contains_key(host) || unready.contains(host) || !cx.chain().is_active(*host)
+        });
+        hosts.truncate(WINDOW);
+        hosts
     }
 
     /// Whether the ID is newer than the lists, or has a value that builds on all that was kept under them.
@@ -88,23 +126,18 @@ impl Keeper {
     }
 
     /// An inherited value is blank just if one of its old keepers may have dropped its release. What
-    /// this voter has dropped of other IDs says nothing of it.
+    /// this voter has dropped of other IDs says nothing of it. A bare promise may have come before the
+    /// marks that make it blank.
     pub(super) fn inherit_blank(&mut self, cx: &mut Context, id: CoflowId) {
-        let Some(list) = list_to_inherit(cx, GroupId::of(id)).filter(|_| !self.is_past_lists(id))
-        else {
+        let list = list_to_inherit(cx, GroupId::of(id)).filter(|_| !self.is_past_lists(id));
+        let Some((list, copy)) = list.zip(self.copies.get_mut(id)) else {
             return;
         };
-        let is_blank = |host: &HostId| {
-            let bequest = self.inheritance.bequests.get(host);
-            bequest.is_some_and(|it| id.created_ms() < it.dropped_ms && !it.held.contains(&id))
+        let is_blank = match copy.slot.accepted {
+            Some(_) => self.inheritance.may_have_dropped(list, id),
+            None => copy.slot.blank || self.archive.is_blank(cx, id),
         };
-        let is_blank = list.keepers(id).iter().any(is_blank);
-        if let Some(copy) = self
-            .copies
-            .get_mut(id)
-            .filter(|it| it.slot.accepted.is_some())
-            && std::mem::replace(&mut copy.slot.blank, is_blank) != is_blank
-        {
+        if std::mem::replace(&mut copy.slot.blank, is_blank) != is_blank {
             copy.store_slot(cx, id, None);
         }
     }
@@ -187,7 +220,13 @@ impl Keeper {
         let held = copies.filter(|(id, copy)| id.created_ms() < dropped_ms && !copy.slot.blank);
         let is_last = |list: &HostList| Some(list) == cx.chain().forebears();
         let lineage = match &self.inheritance.lists {
-            Some(it) if it.previous.is_some() || !is_last(&it.current) => Lineage::Moving,
+            Some(it) if it.previous.is_some() || !is_last(&it.current) => Lineage::Moving(
+                [&it.current]
+                    .into_iter()
+                    .chain(&it.previous)
+                    .cloned()
+                    .collect(),
+            ),
             Some(it) if !it.under_repair && !self.inheritance.has_gap => Lineage::Settled,
             _ => Lineage::Unknown,
         };

@@ -130,9 +130,6 @@ impl Keeper {
             cx.erase(Key::Batch(id, chain));
         }
         keeper.on_epoch(cx);
-        for group in BTreeSet::from_iter(keeper.copies.iter().map(|(id, _)| GroupId::of(id))) {
-            keeper.enter_latest(cx, group, &[]);
-        }
         if founding {
             for group in Vec::from_iter(keeper.groups()) {
                 keeper.become_sure(cx, group);

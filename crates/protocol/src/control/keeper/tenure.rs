@@ -95,9 +95,7 @@ impl Tenure {
 impl Keeper {
     /// The chain has a new epoch, or has been confirmed.
     pub fn on_epoch(&mut self, cx: &mut Context) {
-        let (chain, own) = (cx.chain().clone(), cx.host());
-        let groups = BTreeSet::from_iter(chain.groups_of(own).chain(self.tenures.keys().copied()));
-        for group in groups.into_iter().chain(cx.groups_ahead_of_chain()) {
+        for group in GroupId::all() {
             self.enter_latest(cx, group, &[]);
         }
         self.recall_soon(cx);

@@ -118,12 +118,21 @@ impl Chain {
         for voters in Arc::make_mut(&mut self.groups) {
             voters.generation = HostList::HEIR;
         }
-        (self.cluster, self.tip.id) = (!self.cluster, !self.cluster);
+        self.tip = self.tip.upgraded();
+        self.cluster = self.tip.id;
         self
     }
 
     pub fn forebears(&self) -> Option<&HostList> {
         self.forebears.as_deref()
+    }
+
+    /// Whether the group has yet to be recorded as having all that was kept under the last list.
+    pub fn inherits(&self, group: GroupId) -> bool {
+        let is_heir = |it: &Voters| it.generation == HostList::HEIR;
+        self.forebears.is_some()
+            && group != GroupId::ROOT
+            && self.voters(group).is_some_and(is_heir)
     }
 
     /// Whether the host may have the only copy of something: a group names it, or has yet to inherit from it.

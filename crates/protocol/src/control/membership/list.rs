@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::control::register::Keepers;
 use crate::{CoflowId, HostId};
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct HostList {
     /// In ascending order.
     #[n(0)]
@@ -38,6 +38,33 @@ impl HostList {
         self.hosts.binary_search(&host).is_ok()
     }
 
+    /// How many of a coflow's keepers chose each of its values.
+    pub fn quorum(&self) -> usize {
+        let count = Keepers::size_for(self.hosts.len());
+        Keepers::quorum_of(count).min(count)
+    }
+
+    /// Whether some coflow may have had a quorum of its keepers among these hosts.
+    pub fn has_quorum_among(&self, hosts: &[HostId]) -> bool {
+        let most_among = |hosts: &[HostId], share: usize| {
+            let mut racks = BTreeMap::<HostId, usize>::new();
+            for &host in hosts.iter().filter(|&&host| self.contains(host)) {
+                *racks.entry(self.rack_of(host)).or_default() += 1;
+            }
+            racks.values().map(|&size| size.min(share)).sum::<usize>()
+        };
+        let count = Keepers::size_for(self.hosts.len());
+        let mut share = (count / 3).max(1);
+        while most_among(&self.hosts, share) < count {
+            share += 1;
+        }
+        most_among(hosts, share) >= self.quorum()
+    }
+
+    fn rack_of(&self, host: HostId) -> HostId {
+        self.racks.get(&host).copied().unwrap_or(host)
+    }
+
     pub fn keepers(&self, id: CoflowId) -> Vec<HostId> {
         self.keepers_for(xxh3_64(&id.0))
     }
@@ -46,13 +73,14 @@ impl HostList {
     /// there are too few racks for that, the share rises.
     fn keepers_for(&self, key: u64) -> Vec<HostId> {
         let count = Keepers::size_for(self.hosts.len());
-        let rack_of = |host: HostId| self.racks.get(&host).copied().unwrap_or(host);
         let mut ranked = self.hosts.clone();
         ranked.sort_by_cached_key(|&host| !xxh3_64(&(key ^ u64::from(host)).to_le_bytes()));
         let (mut chosen, mut share) = (Vec::with_capacity(count), (count / 3).max(1));
         while chosen.len() < count {
             for &host in &ranked {
-                let mates = chosen.iter().filter(|&&it| rack_of(it) == rack_of(host));
+                let mates = chosen
+                    .iter()
+                    .filter(|&&it| self.rack_of(it) == self.rack_of(host));
                 if chosen.len() < count && !chosen.contains(&host) && mates.count() < share {
                     chosen.push(host);
                 }

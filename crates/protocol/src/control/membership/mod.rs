@@ -24,6 +24,7 @@ mod rules;
 mod steward;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod wanted;
 
 pub use self::chain::{Chain, Snapshot};
@@ -39,3 +40,4 @@ pub(super) use self::role::Membership;
 pub(super) use self::root::{RootCopy, RootVoter};
 pub(super) use self::rules::lent_anew;
 pub use self::rules::{Proposal, has_left};
+pub use self::upgrade::lacks_hosts;

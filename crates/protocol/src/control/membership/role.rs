@@ -11,9 +11,10 @@ use super::pull::Pull;
 use super::replica;
 use super::root::{self, Head};
 use super::steward::RootSteward;
-use super::{Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Snapshot, Standing};
+use super::upgrade::{Seconders, lacks_hosts};
+use super::{Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Snapshot, Standing, Tip};
 use crate::control::context::{Clients, Context, Epochs, Records, Timer};
-use crate::control::disk::Key;
+use crate::control::disk::{Key, StoredLists};
 use crate::control::mover::Movers;
 use crate::control::{Control, earlier};
 use crate::request::{RequestId, Response};
@@ -26,6 +27,10 @@ pub struct Membership {
     neighbours: Neighbours,
     proposals: Proposals,
     steward: RootSteward,
+    /// Only a disk from before the upgrade has them, until it is confirmed.
+    seconders: Option<Seconders>,
+    /// The hosts that such a disk last ran with, and that the host list lacks.
+    unlisted: Vec<HostId>,
     /// The last write to the root that this host's chain was too short for.
     early_write: Option<(HostId, ToVoter)>,
     /// What the driver says of this machine, and whether the latest epoch has been seen to say the same.
@@ -59,6 +64,8 @@ impl Membership {
             neighbours: Neighbours::default(),
             proposals: Proposals::new(cx.rng().u32(..)),
             steward: RootSteward::default(),
+            seconders: None,
+            unlisted: Vec::new(),
             early_write: None,
             machine: None,
             is_seated: false,
@@ -80,6 +87,39 @@ impl Membership {
         }
         if let Some(first) = first {
             self.replica.replace(cx, first);
+        }
+    }
+
+    /// Starts a disk from before the upgrade that is not yet confirmed.
+    pub fn begin_upgrade(
+        &mut self,
+        cx: &mut Context,
+        first: Option<Arc<Chain>>,
+        lists: &StoredLists,
+    ) {
+        self.seconders = Some(Seconders::default());
+        self.unlisted = lists.current.hosts.clone();
+        (self.unlisted).retain(|&host| first.as_ref().is_some_and(|it| it.seat(host).is_none()));
+        // They may have the only copy of a register, so only a disk that has seen them go begins without them.
+        let first = first.filter(|_| self.unlisted.is_empty());
+        let first = first.map(|first| Arc::new(Arc::unwrap_or_clone(first).upgraded()));
+        if cx.chain().epoch() == 0 {
+            self.begin(cx, first, false);
+        } else if let Some(first) =
+            first.filter(|it| cx.chain().epoch() == 1 && it.tip() != cx.chain().tip())
+        {
+            cx.retire_from_root();
+            self.begin(cx, Some(first), false);
+        }
+    }
+
+    /// Why a disk from before the upgrade takes no call yet, if it is one.
+    pub fn awaited_upgrade(&self, cx: &Context) -> Option<String> {
+        let seconders = self.seconders.as_ref()?;
+        match cx.chain().epoch() {
+            0 => Some(lacks_hosts(&self.unlisted)),
+            1 => Some(seconders.complaint(cx)),
+            _ => None,
         }
     }
 
@@ -157,6 +197,17 @@ impl Membership {
         })
     }
 
+    /// An empty disk may have founded a new cluster of the very hosts that are upgrading theirs.
+    fn join_upgrade(&mut self, cx: &mut Context, tip: Tip) -> Option<News> {
+        let own = cx.chain();
+        let is_new = own.epoch() == 1 && own.forebears().is_none() && !cx.is_confirmed();
+        (is_new && tip == own.tip().upgraded()).then(|| {
+            let first = Arc::new(Chain::clone(cx.chain()).upgraded());
+            self.replica.replace(cx, first);
+            News::Anything
+        })
+    }
+
     /// Makes the proposals that this host's own state calls for. Returns when to look again.
     fn propose_own(&mut self, cx: &mut Context) -> Option<Nanos> {
         for change in cx.take_proposals() {
@@ -217,6 +268,10 @@ impl Control {
                 this.neighbours
                     .on_heard(from, matches!(message, Message::Beat(_)));
                 this.proposals.spare(from);
+                news = this.join_upgrade(cx, tip);
+                if let Some(seconders) = &mut this.seconders {
+                    seconders.hear(cx, from, tip);
+                }
                 this.pull.hear(cx, from, tip);
                 if matches!(message, Message::Beat(_)) {
                     cx.send(from, Message::At(cx.chain().tip()).into());
@@ -310,7 +365,10 @@ impl Control {
 
     pub(in crate::control) fn on_membership_timer(&mut self, net: &mut Port) {
         self.membership.has_heard_root |= self.membership.proposals.settle(&mut self.cx);
-        if self.membership.has_heard_root && !self.cx.is_confirmed() {
+        let is_seconded =
+            (self.membership.seconders.as_ref()).is_some_and(|it| it.are_enough(&self.cx));
+        if (self.membership.has_heard_root || is_seconded) && !self.cx.is_confirmed() {
+            self.membership.seconders = None;
             self.cx.confirm();
             self.cx.erase(Key::Unconfirmed);
             self.on_epoch(net, None);
@@ -321,6 +379,7 @@ impl Control {
         }
         let due = [
             this.propose_own(cx),
+            this.seconders.as_mut().and_then(|it| it.advance(cx)),
             this.pull.advance(cx),
             this.proposals.advance(cx),
             this.steward.advance(cx),

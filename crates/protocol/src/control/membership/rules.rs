@@ -184,7 +184,18 @@ impl Chain {
                 self.check_quorum_left(group, voters, hosts)?;
             }
         }
-        Ok(())
+        let Some(list) = self.forebears() else {
+            return Ok(());
+        };
+        let mut lost = list.hosts.clone();
+        lost.retain(|host| self.is_destroyed(*host) || hosts.contains(host));
+        match list.has_quorum_among(&lost) {
+            false => Ok(()),
+            true => Err(conflict(format!(
+                "hosts {lost:?} may hold the only copies of a verdict from before the upgrade. Start \
+                 one of them again, if need be with an empty disk"
+            ))),
+        }
     }
 
     fn check_quorum_left(
