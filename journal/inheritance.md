@@ -53,7 +53,20 @@ The first version was written with the groups and had never run. Its outline hel
 | Blanks were judged by the keepers under the new list. After growth those are new hosts, so a stale value undid a release. After a change of racks they never had the register, so live coflows were disputed | Each forebear is judged by the lists that its disk ran with |
 | One disk's word that the list had settled was enough, though it might be a backup | It takes a quorum |
 | `tagflow hosts destroyed` checked only the groups' quorums, though any four hosts in different racks were some ID's quorum | It refuses those too |
+| An empty disk with a founder's file began a new cluster of the same hosts, and the root waited for it for ever | It takes the upgraded epoch when a peer shows that |
 | Only a voter of the group named the forebear that a call waited for, and nothing named the one that moves waited for | Any host does, and so does `tagflow hosts` |
+
+## How it is tested
+
+`tests/control/inheritance.rs` deals a cluster's records out by ID, each to a bare quorum, and gives the other keepers stale copies or none. It upgrades 1 to 30 hosts, with
+and without racks, with disks that hang after a random write and then crash, and with dead, wiped and restored hosts. `TAGFLOW_SEEDS` runs more seeds.
+Crashes are at sampled writes, since a host makes thousands. `stored/upgrades.rs` crashes the rewriting of records at every one.
+
+I took out nine safeguards, one at a time: the wait for old keepers, the wait under other lists, the three rules for blanks, that eviction excuses nobody, the majority, the check of the list, and
+the empty founder's mend. A test failed for eight. The test of a dead host missed the eviction, as no chosen value was with that host alone. The test of the one keeper that remembers now has it evicted.
+
+`upgrade_beside_dead_hosts.py` upgrades twelve daemons of 0.4.0 with two dead, and kills hosts seven times. In three runs of a debug build on three cores, 70% to 75% of
+the old coflows waited for the dead hosts, and none was wrong. The 1,024 moves ended 2 to 3 s after the last kill.
 
 ## Options that lost
 
@@ -68,4 +81,6 @@ The first version was written with the groups and had never run. Its outline hel
 - A forebear keeps the last records and tombstones that it had, beside those of its new groups, until they expire. So it may hold twice as many for one retention time.
 - A coflow that is older than every tombstone is disputed if one of its keepers lacks it and has dropped tombstones, as after a power cut under 0.4.0. A stop
   within seconds of a change of the list can cause that, which is why the steps begin with `handovers_left` at 0.
+- The first epoch does not know which numbers the old release had removed. If the highest host was, the first machine to join gets its number, as `init` allowed under 0.4.0.
+  A coflow from before the upgrade that still names that number then reaches the new machine.
 - If every host is given a list that is stale, and one disk is as stale, the cluster is founded without the hosts that were added since. No disk can tell that from a removal.

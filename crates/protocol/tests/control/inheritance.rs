@@ -13,6 +13,7 @@ use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND, Ticket};
 
 use crate::cluster::*;
+use crate::membership::change_list;
 use crate::moves::ask;
 use crate::restored::submit_issued;
 
@@ -56,10 +57,13 @@ struct Old {
     rng: Rng,
 }
 
+fn is_of_register(key: &[u8], id: CoflowId) -> bool {
+    REGISTER.contains(&key[1]) && key[2..].starts_with(&id.0)
+}
+
 fn records_of(cluster: &Cluster, id: CoflowId) -> Records {
     let all = cluster.disks.values().flat_map(|disk| &disk.records);
-    let is_its = |key: &[u8]| REGISTER.contains(&key[1]) && key[2..].starts_with(&id.0);
-    let its = all.filter(|(key, _)| is_its(key));
+    let its = all.filter(|(key, _)| is_of_register(key, id));
     its.map(|(key, it)| (key.clone(), it.clone())).collect()
 }
 
@@ -296,7 +300,7 @@ impl Old {
             let voters = &self.cluster.hosts[&0].chain().voters(group).unwrap().hosts;
             let holds = |host: &&HostId| {
                 let mut keys = self.cluster.disks[host].records.keys();
-                keys.any(|key| REGISTER.contains(&key[1]) && key[2..].starts_with(&id.0))
+                keys.any(|key| is_of_register(key, id))
             };
             let holders = BTreeSet::from_iter(self.cluster.hosts.keys().filter(holds));
             assert_eq!(holders, BTreeSet::from_iter(voters));
@@ -367,7 +371,7 @@ fn a_dead_host_holds_up_only_what_it_may_know_until_it_returns_or_is_destroyed()
                 Some(Verdict::Complete)
             );
         }
-        // It is evicted meanwhile, which excuses nothing.
+        // Time excuses nothing.
         old.cluster.sleep(200 * SECOND);
         assert_eq!(old.probe(0).len(), waiting.len());
         match returns {
@@ -383,25 +387,52 @@ fn a_dead_host_holds_up_only_what_it_may_know_until_it_returns_or_is_destroyed()
 }
 
 #[test]
-fn the_one_keeper_that_remembers_is_awaited() {
+fn the_one_keeper_that_remembers_is_awaited_though_it_is_evicted_or_removed() {
     for seed in seeds(2) {
         let mut old = Old::settled(16, None, seed);
-        let (list, coflow) = (old.cluster.list.clone(), old.rng.usize(..old.coflows.len()));
-        let mut keepers = old.host_list(&list).keepers(old.coflows[coflow].id);
-        keepers.sort_unstable();
-        let (dead, id) = (keepers.pop().unwrap(), old.coflows[coflow].id);
-        for host in [dead].into_iter().chain(keepers.clone()) {
-            let records = &mut old.cluster.disks.get_mut(&host).unwrap().records;
-            records.retain(|key, _| !(REGISTER.contains(&key[1]) && key[2..].starts_with(&id.0)));
-            records.remove(&vec![0x40, TOMBSTONES, coflow as u8]);
+        let (list, first) = (
+            old.host_list(&old.cluster.list),
+            old.cluster.listed[&0].clone(),
+        );
+        // Neither the root nor the coflow's group needs this keeper.
+        let candidate = |at: usize| {
+            let id = old.coflows[at].id;
+            let needed = [
+                first.wanted(GroupId::ROOT),
+                first.wanted(GroupId::of(id)),
+                vec![0, 1],
+            ];
+            let spare = list
+                .keepers(id)
+                .into_iter()
+                .find(|it| !needed.concat().contains(it));
+            Some((at, id, spare?))
+        };
+        let candidates = Vec::from_iter((0..old.coflows.len()).filter_map(candidate));
+        let (at, id, dead) = old.rng.choice(candidates).unwrap();
+        for disk in old.cluster.disks.values_mut() {
+            disk.records.retain(|key, _| !is_of_register(key, id));
+            disk.records.remove(&vec![0x40, TOMBSTONES, at as u8]);
         }
-        match old.coflows[coflow].stage {
-            Stage::Buried => old.bury(dead, coflow),
-            _ => old.put(dead, old.coflows[coflow].latest.clone()),
+        match old.coflows[at].stage {
+            Stage::Buried => old.bury(dead, at),
+            _ => old.put(dead, old.coflows[at].latest.clone()),
         }
         old.start(&[dead]);
         assert!(old.probe(0).contains_key(&id));
+        let is_removed = seed % 2 == 1;
+        match is_removed {
+            true => change_list(&mut old.cluster, (0..18).filter(|&host| host != dead)),
+            false => old.cluster.sleep(2 * old.cluster.limits.evict_after),
+        }
+        old.cluster.sleep(30 * SECOND);
+        assert!(!old.cluster.hosts[&0].chain().is_active(dead));
+        assert!(old.probe(0).contains_key(&id));
         old.cluster.boot(dead);
+        if is_removed {
+            old.cluster.sleep(60 * SECOND);
+            old.cluster.kill(dead);
+        }
         old.finish();
     }
 }
@@ -598,7 +629,7 @@ fn hosts_that_may_be_a_quorum_of_some_coflow_are_not_declared_destroyed() {
 /// The record of a keeper that has dropped the tombstones of all IDs up to this one.
 fn mark_after(id: CoflowId) -> [(Vec<u8>, Vec<u8>); 1] {
     let ms = id.created_ms() + 1;
-    [(vec![0x40, MARK], stored((0, 1, ms, ms)))]
+    [(vec![0x40, MARK], stored((0, 1, ms, ms, 0)))]
 }
 
 #[test]
