@@ -59,7 +59,7 @@ pub struct Operator {
 impl Operator {
     /// Draws the deadlines, limits and spares of a run. Most have deadlines short enough that
     /// faults often outlast them. The rest have the default, so that a recovery which leans on a
-    /// deadline shows as a long wait. With `moves`, a change of the list moves many registers.
+    /// deadline shows as a long wait. With `moves`, many spares join at once.
     pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize, aged: bool, moves: bool) -> Self {
         let host_timeout = match rng.u32(..5) {
             0 => control::Config::default().host_timeout,

@@ -186,7 +186,9 @@ impl Keeper {
         voters: Voters,
         (ballot, epoch): (Ballot, Epoch),
     ) {
-        if cx.chain().joined(cx.host()) > Some(epoch) {
+        // A host that has left may be stopped at any moment, unless a group still names it.
+        let is_leaving = !cx.chain().is_member(cx.host()) && !voters.hosts.contains(&cx.host());
+        if is_leaving || cx.chain().joined(cx.host()) > Some(epoch) {
             return;
         }
         if !self.tenures.contains_key(&group) {

@@ -371,9 +371,11 @@ impl Move {
         let Step::Install(holders) = &self.step else {
             return;
         };
-        let holds = |host: &HostId| holders.contains_key(host);
-        let is_awaited = |host: &HostId| !holds(host) && !cx.link().is_suspect(*host);
         let is_old = |host: &HostId| self.plan.old.hosts.contains(host);
+        let stays = |host: &HostId| is_old(host) || cx.chain().is_member(*host);
+        let holds = |host: &HostId| holders.contains_key(host) && stays(host);
+        let is_awaited =
+            |host: &HostId| !holds(host) && stays(host) && !cx.link().is_suspect(*host);
         let is_destroyed = |host: &HostId| is_old(host) && !self.plan.counted.hosts.contains(host);
         if self
             .target
