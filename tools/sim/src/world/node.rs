@@ -462,7 +462,11 @@ impl World {
                 ..
             } => {
                 if late && urgent {
-                    (process.host).handle_source_news(now, token, SourceNews::Absent);
+                    (process.host).handle_source_news(
+                        now - process.booted,
+                        token,
+                        SourceNews::Absent,
+                    );
                     writers = Writers::Await;
                 }
                 process
