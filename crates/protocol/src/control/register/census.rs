@@ -33,10 +33,18 @@ pub struct Holdings<K: Ord> {
     #[n(2)]
     pub has_recalled: bool,
     /// It may have dropped the tombstones of keys before this one.
-    #[n(3)]
+    #[cbor(
+        n(3),
+        decode_with = "crate::codec::strict",
+        decode_bound = "K: Decode<'bytes, Ctx>"
+    )]
     pub blank_before: Option<K>,
     /// It may have lost the tombstones of keys before this one, and not been sent them again.
-    #[n(4)]
+    #[cbor(
+        n(4),
+        decode_with = "crate::codec::strict",
+        decode_bound = "K: Decode<'bytes, Ctx>"
+    )]
     pub unsure_before: Option<K>,
 }
 

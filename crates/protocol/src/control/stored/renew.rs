@@ -196,6 +196,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         unpaged: added.unpaged,
         is_limited: added.is_limited,
         unnoted_below: len,
+        epoch: 1,
         later: LaterFields::default(),
     };
     Some(record.into())
