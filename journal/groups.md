@@ -88,8 +88,16 @@ that they admit is unused in the successor. Three and four voters have the same 
 the store now notices copied files. Such a host votes neither in the root, nor on a move, nor on any older ID, until an original has its chain. What is left is a block snapshot, and IDs that were issued on
 unconfirmed copies, or on a lone host without one of its disks.
 
+## What the soak found
+
+| Seed | Fault | Mend |
+|---|---|---|
+| 249 | The root moved onto two hosts. Before it had recorded that, it let them leave. No recorded group named them, so their keys went, and the root had no quorum for good | The root's first entry records its own move. A mover passes over a host that has left, or that leaves in the root's last entry |
+| 290 | While all clocks were fast, a move raised the blank mark over tombstones that recalls had held back. With the clocks put right, new IDs got `expired` | That part of the mark is kept apart, and counts only for IDs that are old by the present clock |
+
 ## Wrong guesses
 
 - We asked all mates at once, as there are at most about 110. Sixty hosts that started together on one starved relay then took 9.2 s for their first call. With the old window of two it is under 2 s.
 - Every generation's record waited for a sync, which made 2,050 events at each first start. Only seals, copies and votes need one.
 - Every timer went through all of a host's 1,024 duties. That was a third of the CPU of a growing cluster.
+- Voters that knew a move to be hopeless looked anyway: 600,000 times in one seed of the soak.

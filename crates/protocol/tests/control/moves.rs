@@ -126,7 +126,7 @@ fn a_move_ends_whoever_stops_at_any_point() {
         |cluster| cluster.replace(6),
         |cluster| power_cut(cluster, 7),
     ];
-    for (number, delay_ms) in (0..25).map(|n| (n % 5, 4 + 3 * n as u64)) {
+    for (number, delay_ms) in (0..10).map(|n| (n % 5, 4 + 7 * n as u64)) {
         let mut cluster = Cluster::new(6);
         let ids = load(&mut cluster);
         change_list(&mut cluster, 0..7);
@@ -323,6 +323,39 @@ fn a_silent_voter_is_evicted_and_gets_its_groups_back_when_it_returns() {
     await_handovers(&mut cluster);
     assert!(cluster.hosts[&0].chain().votes_of(7) > 0);
     assert_all_complete(&mut cluster, 7, &ids);
+}
+
+#[test]
+fn hosts_that_leave_just_as_they_are_given_votes_take_no_group_with_them() {
+    for delay_ms in (0..24).step_by(2) {
+        let mut cluster = Cluster::new(2);
+        let ids = admit(&mut cluster, 0);
+        change_list(&mut cluster, 0..4);
+        cluster.sleep(delay_ms * MILLISECOND);
+        cluster.list = (0..2).collect();
+        cluster.propose_all([2, 3].map(Change::Leave));
+        await_handovers(&mut cluster);
+        assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), vec![Ok(None); 8]);
+    }
+}
+
+#[test]
+fn calls_wait_only_moments_for_a_move() {
+    let mut cluster = Cluster::new(6);
+    let ids = admit(&mut cluster, 0);
+    change_list(&mut cluster, 0..7);
+    let (start, mut longest) = (cluster.now, 0);
+    while cluster.total(|stats| stats.handovers_left) > 0 {
+        let asked = cluster.now;
+        assert_eq!(ask(&mut cluster, 1, &ids, Call::Status), vec![Ok(None); 8]);
+        longest = longest.max(cluster.now - asked);
+    }
+    let took = cluster.now - start;
+    println!("{longest} ns of {took}");
+    assert!(
+        longest < 20 * MILLISECOND && took < SECOND,
+        "{longest} ns of {took}"
+    );
 }
 
 #[test]

@@ -213,10 +213,18 @@ impl Chaos<'_> {
         self.calls.insert(id, call);
         world.input(host, Input::Request(id, Box::new(request)));
         // Once all is healed a host must answer, so that a lost call cannot hide behind a retry.
-        if made <= self.healed {
+        if !self.operator.is_member(host) {
+            self.give_up_on_leaver(world, id);
+        } else if made <= self.healed {
             let patience = 4 * spread(&mut self.rng, self.limits.host_timeout).max(MILLISECOND);
             self.later(world, patience, Alarm::GiveUp(id));
         }
+    }
+
+    /// Nobody hears a host that has left once its groups have moved, so its callers must go elsewhere.
+    pub(super) fn give_up_on_leaver(&mut self, world: &mut World, id: RequestId) {
+        let patience = spread(&mut self.rng, self.limits.host_timeout.min(4 * SECOND));
+        self.later(world, patience.max(MILLISECOND), Alarm::GiveUp(id));
     }
 
     /// Ends a call that will get no answer.

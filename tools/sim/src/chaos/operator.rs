@@ -291,11 +291,9 @@ impl Chaos<'_> {
             self.operator.list.retain(|&other| other != host);
             world.crash(host);
         } else if let Change::Leave(_) = change {
-            // Nobody hears it once its groups have moved, so its callers must go elsewhere.
             let calls = self.calls.iter().filter(|(_, call)| call.host == host);
             for id in Vec::from_iter(calls.map(|(&id, _)| id)) {
-                let patience = spread(&mut self.rng, self.limits.host_timeout.min(4 * SECOND));
-                self.later(world, patience, Alarm::GiveUp(id));
+                self.give_up_on_leaver(world, id);
             }
         }
     }

@@ -115,11 +115,17 @@ impl Archive {
 
     /// IDs made before this time may have had tombstones here that are gone, as in [`Self::is_blank`].
     pub fn blank_before_ms(&self, cx: &Context) -> u64 {
-        if self.mark.blank_ms <= old_until_ms(cx) {
-            return self.mark.blank_ms;
-        }
-        let old_ms = old_until_ms(cx).max(self.tombstones.most_are_after_ms(cx));
-        self.mark.blank_ms.min(old_ms + 1)
+        let Mark {
+            blank_ms,
+            doubted_ms,
+            ..
+        } = self.mark;
+        let old_ms = old_until_ms(cx) + 1;
+        let sure_ms = match blank_ms <= old_ms {
+            true => blank_ms,
+            false => blank_ms.min(old_ms.max(self.tombstones.most_are_after_ms(cx) + 1)),
+        };
+        sure_ms.max(doubted_ms.min(old_ms))
     }
 
     /// Whether this disk itself may have dropped the ID's tombstone.
@@ -130,7 +136,8 @@ impl Archive {
     /// Whether the ID may have had a tombstone here that is gone. A clock that goes back does not hide that.
     /// Earlier releases let a fast clock raise the mark, so it is not trusted by itself.
     pub fn is_blank(&self, cx: &Context, id: CoflowId) -> bool {
-        id.created_ms() < self.mark.blank_ms && id.created_ms() < self.blank_before_ms(cx)
+        id.created_ms() < self.mark.blank_ms.max(self.mark.doubted_ms)
+            && id.created_ms() < self.blank_before_ms(cx)
     }
 
     /// The slot for an ID that this keeper has no copy or tombstone of.

@@ -244,6 +244,15 @@ fn draft(
     let (parent, id): (Tip, _) = (cx.chain().tip(), cx.rng().u64(..));
     let (mut next, mut changes, mut answers) = (Chain::clone(cx.chain()), Vec::new(), Vec::new());
     next.begin(id);
+    // The root's own move comes first. Or a voter could leave, and lose its key, before any group names it.
+    if let Some(voters) = cx.generation(GroupId::ROOT).cloned() {
+        let (group, seen) = (GroupId::ROOT, parent.epoch);
+        let moved = Proposal::Change(Change::Moved { group, voters });
+        if let Ok(Some(change)) = next.judge(&moved, seen, cx.wall_ms()) {
+            next.change(&change);
+            changes.push(change);
+        }
+    }
     for (&name, Queued { numbered, ready_at }) in queue {
         if !is_rested || cx.now() < *ready_at || changes.len() == MAX_CHANGES {
             continue;

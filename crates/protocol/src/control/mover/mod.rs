@@ -180,7 +180,7 @@ impl Movers {
                 cx.propose(Change::Moved { group, voters });
             }
             self.due.set(group, cx.now() + cx.config().host_timeout);
-        } else if !plan.is_sealed && plan.newcomers().any(|it| cx.link().is_suspect(it)) {
+        } else if plan.is_hopeless(cx) {
             self.rest(cx, group, &plan);
         } else {
             let round = self.duties[&group].round;

@@ -19,6 +19,8 @@ pub struct Plan {
     /// The highest round that this voter has promised on `next`.
     pub round: u32,
     pub mover_heard_at: Option<Nanos>,
+    /// The counted voters that this one's recall still waits for.
+    unheard: Vec<HostId>,
     /// The chain has this generation, so what it wants is no older than that.
     pub is_recorded: bool,
     /// The group has registers from before the upgrade to bring in, and whether this voter has them all.
@@ -56,6 +58,9 @@ impl Plan {
             is_recorded: chain.voters(group)?.generation == old.generation,
             has_inherited: list_to_inherit(cx, group)
                 .map(|_| keeper.unheard_forebears(cx, group).next().is_none()),
+            unheard: (tenure.unheard(cx.host()))
+                .filter(|it| counted.hosts.contains(it))
+                .collect(),
             old,
             counted,
             wanted,
@@ -84,7 +89,13 @@ impl Plan {
         self.counted.hosts.iter().copied().chain(self.newcomers())
     }
 
-    pub fn newcomers(&self) -> impl Iterator<Item = HostId> {
+    /// Whether a look would fail. If enough voters were sure, they would have ended this one's recall.
+    pub fn is_hopeless(&self, cx: &Context) -> bool {
+        let mut needed = self.newcomers().chain(self.unheard.iter().copied());
+        !self.is_sealed && needed.any(|host| cx.link().is_suspect(host))
+    }
+
+    fn newcomers(&self) -> impl Iterator<Item = HostId> {
         let wanted = self.wanted.iter().copied();
         wanted.filter(|host| !self.counted.hosts.contains(host))
     }

@@ -356,13 +356,16 @@ impl Move {
         {
             return None;
         }
-        let blank_ms = match self.census.blank_before() {
+        let doubted_ms = match self.census.blank_before() {
             Some(Register::Coflow(id)) => id.created_ms(),
             _ => 0,
         };
         Some(Inventory {
             registers,
-            mark: seal.mark.joined(Mark::blank_before(blank_ms)),
+            mark: seal.mark.joined(Mark {
+                doubted_ms,
+                ..Mark::default()
+            }),
             root: None,
         })
     }
@@ -372,7 +375,10 @@ impl Move {
             return;
         };
         let is_old = |host: &HostId| self.plan.old.hosts.contains(host);
-        let stays = |host: &HostId| is_old(host) || cx.chain().is_member(*host);
+        // The root could not record a generation that needs a host which nobody hears any more.
+        let is_leaving = |host| self.group == GroupId::ROOT && cx.root.copy().removes(host);
+        let stays =
+            |&host: &HostId| is_old(&host) || (cx.chain().is_member(host) && !is_leaving(host));
         let holds = |host: &HostId| holders.contains_key(host) && stays(host);
         let is_awaited =
             |host: &HostId| !holds(host) && stays(host) && !cx.link().is_suspect(*host);

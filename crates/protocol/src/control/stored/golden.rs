@@ -47,6 +47,7 @@ pub const MARK: Mark = Mark {
     floor: 15,
     blank_ms: 46,
     dropped_ms: 46,
+    doubted_ms: 0,
 };
 pub const GROUP: GroupId = GroupId(700);
 pub const LEASES: Leases = Leases {

@@ -68,6 +68,7 @@ pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
                 floor,
                 blank_ms,
                 dropped_ms: blank_ms,
+                doubted_ms: 0,
             };
             (Key::Mark, encode_since(&mark, since))
         }

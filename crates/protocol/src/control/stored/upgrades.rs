@@ -37,6 +37,8 @@ fn every_record_of_release_0_4_0_becomes_the_same_record_of_today() {
             assert_eq!((entry.digest, rows), (digest, Some(0)), "{name}");
             continue;
         }
+        // A novice's disk is now only one that may have missed a list.
+        let name = if name == "novice" { "gap" } else { name };
         let (_, expected_key, expected) = today.iter().find(|it| it.0 == name).unwrap();
         if let Key::Batch(..) = key {
             // A page keeps the digest of its first encoding, since the log is named by that.
