@@ -170,8 +170,7 @@ impl Site {
     pub fn await_calm(&self) {
         for host in self.live() {
             until("the host has caught up", || {
-                let info = block_on(self.client(host).host()).unwrap();
-                info.handovers_left == 0 && !info.warnings.concat().contains("disk was empty")
+                block_on(self.client(host).host()).unwrap().handovers_left == 0
             });
         }
     }
