@@ -26,6 +26,11 @@ One-way rings were the first draft, and fail in a cluster of three whose middle 
 
 Hosts tell only their tip, and the one behind pulls from one peer. That costs a round trip more than pushing, but a snapshot is sent once and not four times, and there is one path for every lag.
 
+A first run of 10,000 simulated hosts, 2% of them dead, left some hosts behind after 1,000 joined at once and did not start. With a ninth of a ring silent, about one host in 6,000 has no live neighbour, and waits for its next beats.
+So an epoch is also told to the neighbours from before it.
+
+A beat first went on the reliable link like any message. The link repeats for two host timeouts, so each of 57 hosts sent 32 bytes a second for each of three dead ones. A beat is now given up after four ticks, and one beat serves both ends.
+
 An observer that is cut off finds all of its neighbours silent, and its proposals arrive when the cut heals. So the root's steward listens for the host itself before it evicts.
 
 ## Eviction is not leaving

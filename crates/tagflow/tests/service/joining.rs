@@ -203,6 +203,21 @@ fn a_cluster_whose_hosts_all_start_at_new_addresses_finds_itself_through_its_see
 }
 
 #[test]
+fn a_host_that_returns_when_every_peer_is_new_keeps_its_flows() {
+    let mut site = Site::running(1, GBPS);
+    // Its seeds name a machine that has yet to come, as a name would.
+    site.ports.insert(2, 7_402);
+    site.join(1, true);
+    let check = site.save(0, 1);
+    site.stop(1, Signal::KILL);
+    site.join(2, false);
+    site.run(0, "leave --now").unwrap();
+    site.stop(0, Signal::TERM);
+    site.start(1);
+    check(&site);
+}
+
+#[test]
 fn deleting_a_line_of_the_host_list_removes_that_host_unless_it_runs() {
     let mut site = Site::running(1, GBPS);
     let first = fs::read_to_string(site.path("hosts.txt")).unwrap();

@@ -24,13 +24,14 @@ pub struct Neighbours {
 }
 
 impl Neighbours {
-    /// Follows these changes, or with `None` any at all. Returns the neighbours that are new.
+    /// Follows these changes, or with `None` any at all. Returns the hosts to tell of them:
+    /// its neighbours, and those that it had before, since a host that has just joined may not run yet.
     pub fn update(
         &mut self,
         chain: &Chain,
         own: HostId,
         changes: Option<&[Change]>,
-    ) -> Vec<HostId> {
+    ) -> BTreeSet<HostId> {
         let candidates = match changes {
             Some(changes) if self.hosts().all(|host| chain.is_active(host)) => {
                 let changed = changes.iter().filter_map(Change::host);
@@ -50,7 +51,8 @@ impl Neighbours {
                 self.unanswered.insert(host, beats);
             }
         }
-        self.hosts().filter(|it| !before.contains_key(it)).collect()
+        let former = before.into_keys().filter(|&host| chain.is_active(host));
+        self.hosts().chain(former).collect()
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {

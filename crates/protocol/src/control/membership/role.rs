@@ -287,8 +287,7 @@ impl Control {
         for steward in std::mem::take(&mut this.put_off) {
             cx.ask_again(steward);
         }
-        this.neighbours.update(&chain, own, changes);
-        for host in this.neighbours.hosts() {
+        for host in this.neighbours.update(&chain, own, changes) {
             cx.send_casually(host, Message::At(chain.tip()).into());
         }
         let is_near = |host| chain.share_a_rack(own, host) || this.rack_mates.contains(&host);
