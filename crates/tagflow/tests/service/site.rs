@@ -47,6 +47,7 @@ impl Site {
     pub fn running(hosts: HostId, gbps: f64) -> Self {
         let mut site = Self::new(hosts, gbps);
         site.start_all();
+        site.await_calm();
         site
     }
 
