@@ -359,6 +359,19 @@ fn calls_wait_only_moments_for_a_move() {
 }
 
 #[test]
+fn a_recall_that_cannot_end_soon_leaves_the_dead_alone() {
+    let mut cluster = Cluster::new(6);
+    power_cut(&mut cluster, 5);
+    cluster.limits.evict_after *= 1_000;
+    (0..5).for_each(|host| cluster.boot(host));
+    cluster.sleep(300 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.peers_silent), 0);
+    cluster.boot(5);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+}
+
+#[test]
 fn an_empty_disk_that_hears_nobody_is_never_done() {
     let mut cluster = Cluster::new(6);
     isolate(&mut cluster, &[0]);

@@ -275,6 +275,10 @@ impl Chaos<'_> {
             }
         };
         let host = change.host().expect("it is about a host");
+        // The root may need the declaration before it can take any other change.
+        if let (Change::Destroyed(_), Some(unseen)) = (&change, operator.unseen.get_mut(&host)) {
+            unseen.retain(|it| matches!(it, Change::Join { .. }));
+        }
         operator
             .unseen
             .entry(host)

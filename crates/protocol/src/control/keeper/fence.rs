@@ -121,10 +121,7 @@ impl Keeper {
     /// long after, together with that of the next host to lose its disk.
     pub(super) fn awaits_stock(&self, cx: &Context, group: GroupId) -> bool {
         let lacking = self.office(group).filter(|it| !it.stored.is_stocked);
-        lacking.is_some_and(|it| {
-            it.unheard(cx.host())
-                .any(|mate| !cx.link().is_suspect(mate))
-        })
+        lacking.is_some_and(|it| it.unheard(cx.host()).any(|mate| !self.is_down(cx, mate)))
     }
 
     pub(super) fn retry_postponed(&mut self, cx: &mut Context, group: GroupId) {

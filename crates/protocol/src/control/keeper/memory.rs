@@ -144,6 +144,7 @@ impl Keeper {
     }
 
     pub fn on_in_boot(&mut self, cx: &mut Context, from: HostId, number: u64, boot: u32) {
+        self.on_found(cx, from);
         if number >> 32 == u64::from(self.boot.name) {
             cx.greetings.on_heard(from);
         }

@@ -68,6 +68,7 @@ impl Keeper {
     }
 
     pub fn on_silence(&mut self, cx: &mut Context) {
+        self.give_up_on_lost(cx);
         self.retry_all_postponed(cx);
         for (id, copy) in self.copies.iter() {
             if copy
