@@ -598,7 +598,7 @@ fn hosts_that_may_be_a_quorum_of_some_coflow_are_not_declared_destroyed() {
 /// The record of a keeper that has dropped the tombstones of all IDs up to this one.
 fn mark_after(id: CoflowId) -> [(Vec<u8>, Vec<u8>); 1] {
     let ms = id.created_ms() + 1;
-    [(vec![0x40, MARK], stored((0, 1, ms, ms)))]
+    [(vec![0x40, MARK], stored((0, 1, ms, ms, 0)))]
 }
 
 #[test]

@@ -278,7 +278,7 @@ impl Move {
         if self.hosts().iter().any(is_awaited) && !self.has_waited(cx, LOOK_PATIENCES) {
             return;
         }
-        if !(can_count && can_install) && !self.plan.is_sealed {
+        if !(self.plan.is_sealed || (can_count && can_install)) {
             return self.end = Some(End::Resigned);
         }
         if !can_install {

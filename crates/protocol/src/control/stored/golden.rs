@@ -101,7 +101,7 @@ pub fn record() -> SharedRecord {
         unpaged: vec![(FLOW, 131.into())],
         is_limited: true,
         unnoted_below: TIP.len,
-        epoch: 9,
+        epoch: 1,
         later: LaterFields::default(),
     })
 }
