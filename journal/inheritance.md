@@ -63,10 +63,11 @@ and without racks, with disks that hang after a random write and then crash, and
 Crashes are at sampled writes, since a host makes thousands. `stored/upgrades.rs` crashes the rewriting of records at every one.
 
 I took out nine safeguards, one at a time: the wait for old keepers, the wait under other lists, the three rules for blanks, that eviction excuses nobody, the majority, the check of the list, and
-the empty founder's mend. A test failed for eight. The test of a dead host missed the eviction, as no chosen value was with that host alone. The test of the one keeper that remembers now has it evicted.
+the empty founder's mend. A test failed for eight. The test of a dead host missed the eviction, as no chosen value was with that host alone. The test of the one keeper that remembers now has it evicted, and catches that.
 
 `upgrade_beside_dead_hosts.py` upgrades twelve daemons of 0.4.0 with two dead, and kills hosts seven times. In three runs of a debug build on three cores, 70% to 75% of
 the old coflows waited for the dead hosts, and none was wrong. The 1,024 moves ended 2 to 3 s after the last kill.
+`upgrade_within_a_change_of_the_list.py` stops a cluster of 0.4.0 as it grows from three hosts to nine, and starts one host with the old list.
 
 ## Options that lost
 
