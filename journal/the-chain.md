@@ -52,7 +52,7 @@ Now a group keeps its present size only, and fills it with its own evicted voter
 
 The mark is spent at the second epoch, and not at the first start. Until then, founding again gives the very same chain, so a lone host that is wiped starts as it always has. It is emptied and not deleted, because the packaged daemon cannot write `/etc/tagflow`.
 
-The cost is that a new cluster needs all of the root's voters up once.
+The cost is that a new cluster needs every founder up once.
 
 ## Tokens
 
@@ -82,3 +82,22 @@ Deleting a line and reloading still removes a host. But a removal is now final, 
 Host numbers have 16 bits in the envelope, in tickets and in the store. Widening them would change all three. They are lent instead, and a coflow records its epoch.
 Plain rotation was the first draft, but its cursor can reach a number just after a long-lived host has given it up. So the number that has rested longest goes first.
 That protects every coflow. It does not protect a client that keeps a number for longer than it rests, which only a wider number in the API could.
+
+## Measurements
+
+All are single runs of a development build, on three shared cores.
+
+| Run | Result |
+|---|---|
+| 10,000 control planes in one process, 200 stable and 2% dead, with 100 joins and 100 leaves in a minute | The longest join took 2.1 s. Each host sent 8 datagrams a second. The cold start took 32 for each host. |
+| The same, with 1,000 admitted at once | Every running host had them within 3 s. |
+| 100 real daemons, two dead, with 250 joins in 150 s. One in ten was stable, and one in five vanished | A host had completed a stage 1.2 s after its start at the median, and 4.1 s at worst. All 3,674 stages and reads were right. |
+| 57 real daemons at rest beside three dead | 22 bytes a second for each dead host, against a target of 10. Two thirds of that is the recall of one group that had all three as voters. |
+| A transient daemon at rest, in a cluster of four | 26 MiB resident. |
+
+## Left open: a founder that never starts
+
+A new cluster is like one after a power cut: no voter is sure, so each group needs all of its voters once. That takes 60 ms among 30 hosts, and for ever beside a machine that is dead on arrival, until it is declared destroyed.
+
+One way to end it is untried. A founder with an unspent mark would become sure of generation 0 once most of a group's other voters have recorded this as its first start. Two starts cannot both get that, unless a recorder has forgotten too.
+It would allow two absent founders of six, one of four, and none of three.
