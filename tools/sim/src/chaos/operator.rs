@@ -59,7 +59,7 @@ pub struct Operator {
 impl Operator {
     /// Draws the deadlines, limits and spares of a run. Most have deadlines short enough that
     /// faults often outlast them. The rest have the default, so that a recovery which leans on a
-    /// deadline shows as a long wait. With `moves`, a change of the list moves many registers.
+    /// deadline shows as a long wait. With `moves`, many spares join at once.
     pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize, aged: bool, moves: bool) -> Self {
         let host_timeout = match rng.u32(..5) {
             0 => control::Config::default().host_timeout,
@@ -291,11 +291,9 @@ impl Chaos<'_> {
             self.operator.list.retain(|&other| other != host);
             world.crash(host);
         } else if let Change::Leave(_) = change {
-            // Nobody hears it once its groups have moved, so its callers must go elsewhere.
             let calls = self.calls.iter().filter(|(_, call)| call.host == host);
             for id in Vec::from_iter(calls.map(|(&id, _)| id)) {
-                let patience = spread(&mut self.rng, self.limits.host_timeout.min(4 * SECOND));
-                self.later(world, patience, Alarm::GiveUp(id));
+                self.give_up_on_leaver(world, id);
             }
         }
     }
