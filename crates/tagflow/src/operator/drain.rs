@@ -10,9 +10,9 @@ use crate::client::connect::Connect;
 
 /// How many of the coflows that hold up a drain are named, oldest first.
 const SHOWN: usize = 5;
-const POLL: Duration = Duration::from_millis(100);
+pub const POLL: Duration = Duration::from_millis(100);
 /// So many polls pass before it says whom the groups may be waiting for.
-const QUIET_POLLS: u32 = 50;
+pub const QUIET_POLLS: u32 = 50;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,19 +59,24 @@ pub async fn await_moves(client: &Client, is_done: impl Fn(&HostInfo) -> bool) -
         }
         ensure!(info.draining, "the drain was cancelled");
         if polls == QUIET_POLLS {
-            let fleet = client.fleet(&[]).await?.into_iter();
-            let down = fleet.filter(|peer| peer.condition <= Condition::Faulty);
-            let down = Vec::from_iter(down.map(|peer| peer.host));
             println!("Host {} still votes in {} groups.", info.host, info.groups);
-            if !down.is_empty() {
-                println!(
-                    "They may wait for {}. Start those, or run `tagflow hosts remove`, or `tagflow \
-                     hosts destroyed` for any that can never run again.",
-                    host_ranges(&down)
-                );
-            }
+            name_hosts_down(client).await?;
         }
         tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+pub async fn name_hosts_down(client: &Client) -> Result<()> {
+    let fleet = client.fleet(&[]).await?.into_iter();
+    let down = fleet.filter(|peer| peer.condition <= Condition::Faulty);
+    let down = Vec::from_iter(down.map(|peer| peer.host));
+    if !down.is_empty() {
+        println!(
+            "They may wait for {}. Start those, or run `tagflow hosts remove`, or `tagflow \
+             hosts destroyed` for any that can never run again.",
+            host_ranges(&down)
+        );
     }
     Ok(())
 }

@@ -1,12 +1,12 @@
 //! `tagflow hosts`: shows and changes who is in the cluster.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::Result;
 use tagflow_api::{Client, HostId, Member, Membership, Standing};
 use tagflow_daemon::ops::host_ranges;
 
+use super::drain::{POLL, QUIET_POLLS, name_hosts_down};
 use crate::client::connect::Connect;
 use crate::output::plain;
 
@@ -74,17 +74,28 @@ pub fn run(
             println!("{outcome}");
         }
         outcomes.into_iter().collect::<Result<Vec<_>>>()?;
-        while chosen.wait {
-            let membership = client.membership().await?;
-            if membership.groups_to_move == 0 {
-                break;
-            } else if let Some(wait) = upgrade_wait(&membership) {
-                anyhow::bail!("no group can move yet: the upgrade {wait}");
-            }
-            tokio::time::sleep(Duration::from_millis(200)).await;
+        if chosen.wait {
+            await_moves(client).await?;
         }
         Ok(())
     })
+}
+
+async fn await_moves(client: &Client) -> Result<()> {
+    for polls in 1.. {
+        let membership = client.membership().await?;
+        let left = membership.groups_to_move;
+        if left == 0 {
+            break;
+        } else if let Some(wait) = upgrade_wait(&membership) {
+            anyhow::bail!("no group can move yet: the upgrade {wait}");
+        } else if polls == QUIET_POLLS {
+            println!("{left} groups have yet to move.");
+            name_hosts_down(client).await?;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
 }
 
 async fn change(client: &Client, command: &Command, host: HostId) -> Result<String> {
