@@ -88,6 +88,8 @@ that they admit is unused in the successor. Three and four voters have the same 
 the store now notices copied files. Such a host votes neither in the root, nor on a move, nor on any older ID, until an original has its chain. What is left is a block snapshot, and IDs that were issued on
 unconfirmed copies, or on a lone host without one of its disks.
 
+A seventh host joins six, with hops of 0.1 ms and syncs of 1 ms, and eight coflows are asked about all the while. All groups have moved after 78 ms, and the longest call takes 6.4 ms.
+
 ## What the soak found
 
 | Seed | Fault | Mend |
