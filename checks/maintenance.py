@@ -12,7 +12,6 @@ from .stories import together
 
 # These only keep records, since the load never names them.
 ADDED = [6, 7, 8]
-REFUSALS = 4
 
 
 class Maintenance:
@@ -88,32 +87,19 @@ class Maintenance:
         self.reload(HOSTS + ADDED)
 
     def replace(self) -> None:
-        """The new machine has the old one's sources."""
+        """The new machine has the old one's key and sources, at another address."""
         daemons, host, start = self.daemons, self.rng.choice(HOSTS), time.time()
         daemons.running[host].kill()
-        daemons.addresses[host] = f"{free_address()} rack=r{host // 3}"
-        daemons.init(self.binary, f"--replace={host}", "--old-machines-destroyed")
-        for other in HOSTS + ADDED:
-            if other != host:
-                self.at(other, "reload")
+        old, new = daemons.addresses[host].split()[0], free_address()
+        daemons.addresses[host] = f"{new} rack=r{host // 3}"
+        path = daemons.data / "hosts.txt"
+        path.write_text(path.read_text().replace(f" {old} ", f" {new} "))
         daemons.restart(host, self.binary, keep_disk=False)
         fault = Fault("disk", [host], start, time.time(), "replaced")
         self.client.recorder.write("fault", fault)
 
-    def expect_shut_gate(self, host: int) -> None:
-        """Drains a host that the keepers need. Once it is empty, it must say so several times in a row."""
-        end, refusals = time.time() + 90, 0
-        while refusals < REFUSALS:
-            said = self.at(host, "drain")
-            if "can be removed" in said or time.time() > end:
-                raise RuntimeError(f"the gate of host {host} should be shut: {said}")
-            refusals = refusals + 1 if "too few keepers" in said else 0
-            time.sleep(0.5)
-
     def remove(self) -> None:
-        """The list from before the racks still counts, so the last host's gate must stay shut for the retention time."""
-        together(*[partial(self.at, host, "drain", "--wait") for host in ADDED[:-1]])
-        self.expect_shut_gate(ADDED[-1])
+        together(*[partial(self.at, host, "drain", "--wait") for host in ADDED])
         start, path = time.time(), self.daemons.data / "hosts.txt"
         for _ in ADDED:
             daemon = self.daemons.running.pop()

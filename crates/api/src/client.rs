@@ -332,6 +332,53 @@ impl Client {
         self.call(Method::GET, "/v1/hosts", None).await
     }
 
+    /// Drains this host, and has groups take their votes from it. For operators.
+    pub async fn retire(&self) -> Result<(), Error> {
+        let path = "/v1/host/drain?retire=true";
+        self.send(Method::PUT, path, None).await.map(drop)
+    }
+
+    /// Every host's standing and votes. For operators and monitors.
+    pub async fn membership(&self) -> Result<Membership, Error> {
+        self.call(Method::GET, "/v1/membership", None).await
+    }
+
+    /// Removes a host for good. Say that it is `destroyed` only if it can never run again. For operators.
+    pub async fn remove_host(&self, host: HostId, destroyed: bool) -> Result<(), Error> {
+        let path = format!("/v1/hosts/{host}?destroyed={destroyed}");
+        self.send(Method::DELETE, &path, None).await.map(drop)
+    }
+
+    /// Has groups give a host votes, or take them away. For operators.
+    pub async fn set_stable(&self, host: HostId, stable: bool) -> Result<(), Error> {
+        let method = if stable { Method::PUT } else { Method::DELETE };
+        let path = format!("/v1/hosts/{host}/stable");
+        self.send(method, &path, None).await.map(drop)
+    }
+
+    /// Makes a token that admits transient hosts, and perhaps `stable` ones. With no time to live it
+    /// never expires. For operators.
+    pub async fn create_token(
+        &self,
+        stable: bool,
+        ttl: Option<Duration>,
+    ) -> Result<NewToken, Error> {
+        let ttl_ms = ttl.map_or(0, |ttl| ttl.as_millis().max(1));
+        let path = format!("/v1/tokens?stable={stable}&ttl_ms={ttl_ms}");
+        self.call(Method::POST, &path, None).await
+    }
+
+    /// For operators.
+    pub async fn tokens(&self) -> Result<Vec<TokenInfo>, Error> {
+        self.call(Method::GET, "/v1/tokens", None).await
+    }
+
+    /// For operators.
+    pub async fn revoke_token(&self, id: u32) -> Result<(), Error> {
+        let path = format!("/v1/tokens/{id:08x}");
+        self.send(Method::DELETE, &path, None).await.map(drop)
+    }
+
     /// What the daemon cannot read under its roots. For operators.
     pub async fn survey(&self) -> Result<Survey, Error> {
         self.call(Method::GET, "/v1/host/roots", None).await

@@ -41,15 +41,8 @@ pub struct Vitals {
     pub uptime_ms: u64,
     /// Its wall clock, in microseconds since the Unix epoch.
     pub clock_micros: u64,
-    /// A digest of its host list.
-    pub host_list: String,
-    /// A digest of the list before that, while coflows need a quorum under both.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub previous_list: Option<String>,
-    /// Those lists in full, the present one first. Only a draining host asks for them, and of one
-    /// host among those that count the same.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub lists: Vec<Vec<ListedHost>>,
+    /// How far it has followed the membership.
+    pub epoch: u64,
     pub draining: bool,
     pub disk_bound: bool,
     /// Why it can write no flow bytes.
@@ -68,23 +61,6 @@ pub struct Vitals {
     pub slow_hosts: Vec<HostId>,
     /// Limits of the machine that it has met and is working around.
     pub warnings: Vec<String>,
-}
-
-impl Vitals {
-    /// Equal for hosts that count the same lists.
-    pub fn list_digests(&self) -> (&str, Option<&str>) {
-        (&self.host_list, self.previous_list.as_deref())
-    }
-}
-
-/// An entry of a host list, as far as it decides which hosts keep a coflow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ListedHost {
-    #[schema(value_type = u16)]
-    pub host: HostId,
-    /// The lowest host of its rack.
-    #[schema(value_type = u16)]
-    pub rack: HostId,
 }
 
 /// Which coflows to find.

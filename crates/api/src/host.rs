@@ -10,6 +10,12 @@ use crate::{CoflowId, HostId, Ticket};
 pub struct HostInfo {
     #[schema(value_type = u16)]
     pub host: HostId,
+    /// How far it has followed the membership. It is 0 until an empty disk has heard from its cluster.
+    pub epoch: u64,
+    /// The groups that it votes in.
+    pub groups: u32,
+    /// It takes no more part in the cluster, and can be stopped.
+    pub has_left: bool,
     pub version: String,
     pub pid: u32,
     /// Counters start from zero when this does.
@@ -29,7 +35,7 @@ pub struct HostInfo {
     pub live_coflows: u64,
     /// Coflows whose admission and verdict this host keeps, released ones included.
     pub kept_coflows: u64,
-    /// Records still to pass to other keepers, after a drain or a change of the host list, and work left from an upgrade.
+    /// Records and peers that it has yet to catch up on, or to pass on, and work left from an upgrade.
     pub handovers_left: u64,
     pub calls_in_progress: u64,
     /// Peers that this host has keys for, having talked to them lately.
@@ -115,7 +121,7 @@ pub struct Held {
     pub bytes: u64,
 }
 
-/// An entry of the cluster's host list.
+/// An active host of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Peer {
     #[schema(value_type = u16)]

@@ -12,6 +12,7 @@ pub mod frame;
 mod host;
 pub mod limits;
 mod manifest;
+mod membership;
 mod read;
 mod reroute;
 mod status;
@@ -26,6 +27,7 @@ pub use error::{Code, Error, Problem};
 pub use fleet::*;
 pub use host::*;
 pub use manifest::*;
+pub use membership::*;
 pub use read::{FlowReader, FlowsReader, Position};
 pub use reroute::*;
 pub use status::*;
@@ -33,7 +35,7 @@ pub use status::*;
 /// A coflow's name: a version 7 UUID that the client has before it submits, so that any call can be repeated.
 pub type CoflowId = uuid::Uuid;
 
-/// A host's number in the cluster's host list.
+/// A host's number in its cluster.
 pub type HostId = u16;
 
 /// The header that carries an application's secret.

@@ -1,8 +1,10 @@
 //! `tagflow cluster`: starts, disturbs and stops a local cluster.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tagflow_daemon::ops::host_ranges;
 use tagflow_fabric::model::{Cut, Faults, HostId};
 use tagflow_fabric::relay::Status;
 use tagflow_lab::cluster::{self, Cluster, Options, State};
@@ -32,6 +34,16 @@ enum Command {
     },
     /// Print the path of a host's API socket
     Socket { host: HostId },
+    /// Start new hosts that join with a token, and print their numbers
+    Join {
+        #[arg(value_name = "N")]
+        count: usize,
+        /// They are given no votes
+        #[arg(long)]
+        transient: bool,
+    },
+    /// Remove hosts, live or dead, with any flows that they hold. Each is stopped once no group needs it
+    Leave(Hosts),
     /// Kill hosts with SIGKILL
     Kill(Hosts),
     /// Start hosts again, killing any that still run
@@ -61,6 +73,9 @@ struct Start {
     /// How many hosts to run
     #[arg(long, value_name = "N", default_value_t = 4)]
     hosts: HostId,
+    /// How many more may have joined at any one time
+    #[arg(long, value_name = "N", default_value_t = 1_024)]
+    room: HostId,
     /// Each host's rate in each direction
     #[arg(long, value_name = "GBPS", default_value_t = 1.0)]
     link_gbps: f64,
@@ -99,6 +114,17 @@ pub fn run(Args { name, command }: Args) -> Result<()> {
             println!("{}", cluster.socket(host).display());
             Ok(())
         }),
+        Command::Join { count, transient } => {
+            for host in block_on(open()?.join(count, transient))? {
+                println!("{host}");
+            }
+            Ok(())
+        }
+        Command::Leave(Hosts { hosts }) => {
+            let cluster = open()?;
+            cluster.check_local(&hosts)?;
+            block_on(cluster.leave(&hosts))
+        }
         Command::Kill(Hosts { hosts }) => each(&open()?, &hosts, Cluster::kill),
         Command::Restart(Hosts { hosts }) => {
             let cluster = open()?;
@@ -113,12 +139,17 @@ pub fn run(Args { name, command }: Args) -> Result<()> {
         }
         Command::Partition { side, one_way } => {
             let cluster = open()?;
-            let count = cluster.options().hosts;
-            if let Some(host) = side.hosts.iter().find(|&&host| host >= count) {
-                anyhow::bail!("there is no host {host}, only 0 to {}", count - 1);
-            }
+            let (options, joined) = (cluster.options(), cluster.states()?.ports);
+            let port_of = |&host: &HostId| {
+                let port = joined.get(&host).copied();
+                let port = port.or((host < options.hosts).then_some(host));
+                port.with_context(|| format!("there is no host {host}"))
+            };
+            let ports = side.hosts.iter().map(port_of).collect::<Result<Vec<_>>>()?;
             let mut faults = cluster.fabric_status()?.faults;
-            faults.cuts.extend(Cut::around(&side.hosts, count, one_way));
+            faults
+                .cuts
+                .extend(Cut::around(&ports, options.spare_ports().end, one_way));
             cluster.set_faults(faults)
         }
         Command::Heal => open()?.set_faults(Faults::default()),
@@ -131,6 +162,7 @@ fn start(name: &str, args: Start) -> Result<()> {
         name: Some(name.to_owned()),
         policy: args.policy,
         roots: args.roots,
+        room: args.room,
         ..args.cluster.options(args.hosts, args.link_gbps)
     })?;
     describe(&cluster);
@@ -150,10 +182,13 @@ fn each(
     hosts: &[HostId],
     act: fn(&Cluster, HostId) -> Result<()>,
 ) -> Result<()> {
-    hosts
-        .iter()
-        .try_for_each(|&host| cluster.options().check_local(host))?;
+    cluster.check_local(hosts)?;
     hosts.iter().try_for_each(|&host| act(cluster, host))
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().build()?.block_on(work)
 }
 
 fn describe(cluster: &Cluster) {
@@ -190,7 +225,11 @@ fn print_fabric(Status { faults, counters }: &Status) {
     print!("  loss {loss}, duplicate {duplicate}, reorder {reorder}, ");
     println!("corrupt {corrupt}, delay {delay_ms} ms");
     for Cut { from, to } in &faults.cuts {
-        println!("  cut from {from:?} to {to:?}");
+        let [from, to] = [from, to].map(|side| {
+            let ports = Vec::from_iter(BTreeSet::from_iter(side.iter().copied()));
+            host_ranges(&ports)
+        });
+        println!("  cut from {from} to {to}");
     }
     for (name, links) in [
         ("uplinks", counters.uplinks),

@@ -88,10 +88,16 @@ subcommands! {
     Fleet => operator::fleet,
     /// List the coflows that a host or the fleet holds, with their tenants, ages, bytes and labels
     List => operator::list,
-    /// Have a host take no new coflows, so that it can be removed
+    /// Have a host take no new coflows
     Drain => operator::drain,
     /// List a host's disks, or remove or replace one while the host runs
     Disk => operator::disk,
+    /// Take a running host out of its cluster, once its coflows are released
+    Leave => operator::leave,
+    /// Show the cluster's hosts, remove some, or change which of them vote
+    Hosts => operator::hosts,
+    /// Make, list or revoke the tokens that machines join with
+    Token => operator::token,
     /// Have a host read its configuration and host list again
     Reload => operator::reload,
     /// Accept a host's copied or moved directories as they are, or mark a restored snapshot

@@ -2,7 +2,7 @@
 """`tagflow check` fails if this host cannot work, and a reload refuses a change to a key that it does not apply.
 
 Before a first start, the host's UDP port is taken, or its `api.listen`, or `storage.dir` names one directory twice. With none of those the
-check must pass. A running host is then reloaded with another `joins`, and with another `hosts_file`."""
+check must pass. A running host is then reloaded with another `key_file`, and with another `hosts_file`."""
 
 import os
 import socket
@@ -38,7 +38,7 @@ with Cluster(1) as c:
         reload(used.replace(*edit))
         for edit in [
             ("", ""),
-            ("hosts_file =", "joins = true\nhosts_file ="),
+            ('"host.key"', '"../host-0/host.key"'),
             ("../hosts.txt", "../../c/hosts.txt"),
         ]
     ]

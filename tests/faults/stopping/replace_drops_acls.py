@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What `init` and `rekey` write "keeps its mode": whoever could read a file still can, and nobody else.
 
-An ACL lets one user read a host's key and configuration, and the host list. The host is replaced, and keys are added."""
+An ACL lets one user read a host's key and configuration, and the host list. A host is added, and keys are replaced."""
 
 import os
 import struct
@@ -28,9 +28,9 @@ with Cluster(2) as c:
     ]
     for path in paths:
         os.setxattr(path, NAME, ACL)
-    replace = ["init", c.dir + "/addresses", "--root", c.root, "--replace", "1"]
-    replace.append("--old-machines-destroyed")
-    for words in replace, ["rekey", "add"]:
+    open(c.dir + "/addresses", "a").write("127.0.0.1:9\n")
+    add = ["init", c.dir + "/addresses", "--root", c.root]
+    for words in add, ["rekey", "add"], ["rekey", "switch"]:
         line = [BINARY, *words, "--dir", c.dir + "/c"]
         subprocess.run(line, check=True, capture_output=True)
     changed = [

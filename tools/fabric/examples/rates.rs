@@ -42,6 +42,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let claim = Claim::loopback()?;
         let attachments: Vec<_> = (0..count).map(|h| attachment(claim.address, h)).collect();
         let relay = Relay::start(Config {
+            spares: 0,
             topology: Topology::flat(rate * 8.0),
             hosts: attachments.clone(),
             local: 0..count,

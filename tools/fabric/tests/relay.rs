@@ -22,6 +22,7 @@ impl Network {
         let claim = Claim::loopback().unwrap();
         let hosts: Vec<_> = (0..HOSTS).map(|h| attachment(claim.address, h)).collect();
         let relays = parts.into_iter().map(|local| Config {
+            spares: 0,
             topology,
             hosts: hosts.clone(),
             local,

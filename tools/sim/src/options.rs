@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tagflow_fabric::model::{Racks, Topology, standard_queue_bytes};
 use tagflow_measure::report::{Conditions, STANDARD_DATAGRAM_BYTES};
 use tagflow_measure::workload::Workload;
+use tagflow_protocol::control::membership::{Chain, Machine};
 use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos, control};
 
@@ -128,11 +129,13 @@ impl Options {
         let window = (u64::from(self.round_trip_us) * MICROSECOND / 2).max(1);
         let threads = self.threads.min(useful_threads(workload, &wire, window));
         let hosts: Arc<[HostId]> = (0..workload.hosts).map(|host| host as HostId).collect();
-        let named = |&host: &HostId| Some((host, (host / self.racks?.hosts_per_rack).to_string()));
-        let racks = hosts.iter().filter_map(named).collect();
+        let machine = |&host: &HostId| {
+            let rack = self.racks.map(|it| (host / it.hosts_per_rack).to_string());
+            (host, Machine::imagined(host.into(), rack))
+        };
         Setup {
             seed: self.seed,
-            listed: hosts.clone(),
+            first: Arc::new(Chain::found(hosts.iter().map(machine))),
             hosts,
             shards: threads.clamp(1, workload.hosts) as u16,
             in_step: false,
@@ -145,10 +148,7 @@ impl Options {
                 sync: nanos(self.sync_ms),
             },
             transport,
-            control: control::Config {
-                racks: Arc::new(racks),
-                ..control::Config::default()
-            },
+            control: control::Config::default(),
             mix: self.mix,
             bug: None,
             most_stale: nanos(self.stale_ms),
@@ -163,7 +163,7 @@ impl Options {
             let node = &mut world.nodes[index];
             node.clock_offset = (nanos(self.clock_skew_ms) as f64 * (node.rng.f64() - 0.5)) as i64;
             let host = node.id;
-            if node.list.binary_search(&host).is_ok() {
+            if node.is_founder {
                 world.boot(host);
             }
         }

@@ -1,4 +1,4 @@
-//! The host list: one line for each host, the same file on all of them.
+//! A list of hosts, one on each line. A cluster is founded from one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -8,9 +8,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use aws_lc_rs::digest::{Context as Sha256, SHA256};
 use tagflow_protocol::HostId;
-use tagflow_protocol::control::{Racks, Roster};
+use tagflow_protocol::control::membership::{Chain, Machine, Standing};
 
 use super::PublicKey;
 
@@ -22,6 +21,16 @@ pub struct HostEntry {
     pub key: PublicKey,
 }
 
+impl HostEntry {
+    pub fn of(host: HostId, machine: &Machine) -> Self {
+        Self {
+            host,
+            address: machine.address,
+            key: machine.key.into(),
+        }
+    }
+}
+
 impl FromStr for HostEntry {
     type Err = anyhow::Error;
 
@@ -29,7 +38,7 @@ impl FromStr for HostEntry {
         let [host, address, key] = line.split_whitespace().collect::<Vec<_>>()[..] else {
             bail!("expected a host number, an address and a public key");
         };
-        let bad_host = |_| anyhow!("{host:?} is not a host number from 0 to 65535");
+        let bad_host = |_| anyhow!("{host:?} is not a host number from 0 to 65534");
         let bad_address = |_| anyhow!("{address:?} is not an IP address and port");
         Ok(Self {
             host: host.parse().map_err(bad_host)?,
@@ -45,16 +54,15 @@ impl fmt::Display for HostEntry {
     }
 }
 
-/// The cluster's hosts, in ascending order. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The rack of each host that has one.
+pub type Racks = BTreeMap<HostId, String>;
+
+/// Hosts in ascending order. Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HostList {
     entries: Arc<[HostEntry]>,
-    racks: Racks,
-    is_first: bool,
+    racks: Arc<Racks>,
 }
-
-/// Starts the comment that marks a cluster's first list.
-pub(super) const FIRST_LIST: &str = "# first list ";
 
 impl HostList {
     pub fn load(path: &Path) -> Result<Self> {
@@ -79,22 +87,53 @@ impl HostList {
         self.entries.iter().map(|entry| entry.host).collect()
     }
 
-    /// Whether it is marked as the cluster's first, and still has those hosts and racks.
-    pub fn is_first(&self) -> bool {
-        self.is_first
+    pub fn machine(&self, host: HostId) -> Option<Machine> {
+        let entry = self.get(host)?;
+        Some(Machine {
+            key: entry.key.into(),
+            address: entry.address,
+            rack: self.racks.get(&host).cloned(),
+        })
     }
 
-    /// The line that would mark it so. It covers all that decides who a coflow's keepers are.
-    pub(super) fn first_mark(&self) -> String {
-        let roster = Roster::new(self.ids(), &self.racks);
-        let mut digest = Sha256::new(&SHA256);
-        for &host in roster.hosts.iter() {
-            digest.update(format!("{host} {}\n", roster.rack_of(host)).as_bytes());
+    /// The hosts that a chain expects to answer: the active ones, and any other that still has a vote.
+    pub fn of(chain: &Chain) -> Self {
+        let (mut entries, mut racks) = (Vec::new(), Racks::new());
+        for (host, seat) in chain.seats() {
+            if seat.standing == Standing::Active || chain.is_peer(host) && chain.depends_on(host) {
+                entries.push(HostEntry::of(host, &seat.machine));
+                racks.extend(seat.machine.rack.clone().map(|name| (host, name)));
+            }
         }
-        format!(
-            "{FIRST_LIST}{}",
-            hex::encode(&digest.finish().as_ref()[..8])
-        )
+        Self::from_iter(entries).with_racks(racks)
+    }
+
+    pub fn with_racks(mut self, racks: Racks) -> Self {
+        self.racks = racks.into();
+        self
+    }
+}
+
+impl FromIterator<HostEntry> for HostList {
+    fn from_iter<T: IntoIterator<Item = HostEntry>>(entries: T) -> Self {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_key(|entry| entry.host);
+        Self {
+            entries: entries.into(),
+            racks: Arc::default(),
+        }
+    }
+}
+
+impl fmt::Display for HostList {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for entry in self.entries() {
+            match self.racks.get(&entry.host) {
+                Some(name) => writeln!(f, "{entry} rack={name}")?,
+                None => writeln!(f, "{entry}")?,
+            }
+        }
+        Ok(())
     }
 }
 
@@ -115,6 +154,7 @@ impl FromStr for HostList {
                 *first_family.get_or_insert(family) == family,
                 "{address} mixes IPv4 and IPv6 in one host list: use the same for every host"
             );
+            ensure!(host < HostId::MAX, "host numbers end at 65534");
             let repeated = entries.insert(host, entry).is_some();
             ensure!(!repeated, "host {host} is listed twice");
             ensure!(addresses.insert(address), "{address} is listed twice");
@@ -128,15 +168,14 @@ impl FromStr for HostList {
             }
         }
         ensure!(!entries.is_empty(), "the host list is empty");
-        let mut list = Self {
-            entries: entries.into_values().collect(),
-            racks: racks.into(),
-            is_first: false,
-        };
-        let mark = list.first_mark();
-        list.is_first = text.lines().any(|line| line.trim() == mark);
-        Ok(list)
+        Ok(Self::from_iter(entries.into_values()).with_racks(racks))
     }
+}
+
+/// A stray mark would make two racks of one, and so put too many of a group's voters in it.
+pub fn is_plain_rack_name(name: &str) -> bool {
+    let plain = |c: char| c.is_alphanumeric() || "-_.:/".contains(c);
+    name.chars().all(plain) && name.trim_matches(|c: char| !c.is_alphanumeric()) == name
 }
 
 /// Takes `rack=NAME` off the end of a line. Names are not case-sensitive.
@@ -164,7 +203,7 @@ mod tests {
         let text = format!("# hosts\r\n\r\n7\t[::1]:9 {b} Rack=B2 # spare\r\n2 [::2]:9 {a}");
         let list: HostList = text.parse().unwrap();
         assert_eq!(*list.ids(), [2, 7]);
-        assert_eq!(**list.racks(), [(7, "b2".into())].into());
+        assert_eq!(*list.racks(), [(7, "b2".into())].into());
         assert_eq!(list.get(7).unwrap().key, PublicKey([0xcd; 32]));
     }
 

@@ -9,12 +9,24 @@ use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::agreement::{self, X25519};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid, getgroups};
-use tagflow_protocol::HostId;
+use tagflow_protocol::control::membership;
 
 use super::files;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PublicKey(pub [u8; 32]);
+
+impl From<membership::PublicKey> for PublicKey {
+    fn from(key: membership::PublicKey) -> Self {
+        Self(key.0)
+    }
+}
+
+impl From<PublicKey> for membership::PublicKey {
+    fn from(key: PublicKey) -> Self {
+        Self(key.0)
+    }
+}
 
 impl fmt::Display for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -83,18 +95,8 @@ impl PrivateKey {
 #[derive(Clone)]
 pub struct PrivateKeys {
     own: Vec<PrivateKey>,
-    /// Those of the machines that this one replaces, latest first. They make no session.
-    former: Vec<PrivateKey>,
-    /// The hosts that were replaced together with this one.
-    pub(crate) mates: Vec<HostId>,
 }
 
-/// Begins the line of a former key.
-const FORMER: &str = "former ";
-/// Of the file beside the keys that lists their mates. 0.3.0 would refuse such a line in the key file.
-const MATES: &str = "mates";
-/// A replacement may itself be replaced before its line has reached every host.
-const MOST_FORMER: usize = 2;
 /// The bits of mode that a key file of root's must not have.
 const NOT_LENT: u32 = 0o037;
 
@@ -113,18 +115,7 @@ impl From<[PrivateKey; 2]> for PrivateKeys {
 
 impl PrivateKeys {
     pub(crate) fn new(own: Vec<PrivateKey>) -> Self {
-        let (former, mates) = Default::default();
-        Self { own, former, mates }
-    }
-
-    /// The keys of a machine that replaces this one, which is `listed` under one of them.
-    pub(crate) fn succeeded_by(self, key: PrivateKey, listed: PublicKey) -> Self {
-        let listed = self.own.into_iter().filter(|own| own.public() == listed);
-        let former = listed.chain(self.former).take(MOST_FORMER).collect();
-        Self {
-            former,
-            ..key.into()
-        }
+        Self { own }
     }
 
     /// Reads a key file, which only its owner may be able to read. One of root's may also be read
@@ -147,44 +138,21 @@ impl PrivateKeys {
         let (text, name) = (super::read_text(path)?, path.display());
         let lines = (1..).zip(text.lines().map(str::trim));
         let mut keys = Self::new(Vec::new());
-        for (at, line) in lines.filter(|(_, line)| !line.is_empty()) {
-            let (kind, key) = match line.strip_prefix(FORMER) {
-                Some(key) => (&mut keys.former, key),
-                None => (&mut keys.own, line),
-            };
-            kind.push(PrivateKey(
-                decode(key).with_context(|| format!("{name}: line {at}"))?,
-            ));
+        // Key files of 0.4.0 may have `former` lines, which mean nothing now.
+        for (at, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with("former "))
+        {
+            let key = decode(line).with_context(|| format!("{name}: line {at}"))?;
+            keys.own.push(PrivateKey(key));
         }
         ensure!(
             matches!(keys.own.len(), 1 | 2),
             "{name} must hold one key, or two on a line each"
         );
-        let mates = path.with_extension(MATES);
-        if !keys.former.is_empty() && mates.exists() {
-            let text = super::read_text(&mates)?;
-            let hosts: Result<_, _> = text.split_whitespace().map(str::parse).collect();
-            keys.mates = hosts.with_context(|| mates.display().to_string())?;
-        }
         Ok(keys)
     }
 
-    /// Records beside a key file which other hosts are replaced with its own.
-    pub(crate) fn replace_mates(&self, path: &Path) -> Result<()> {
-        let path = path.with_extension(MATES);
-        if self.mates.is_empty() && !path.exists() {
-            return Ok(());
-        }
-        let lines = self.mates.iter().map(|host| format!("{host}\n"));
-        files::replace(&path, &String::from_iter(lines), |_| 0o644)
-    }
-
     pub(crate) fn replace_file(&self, path: &Path) -> Result<()> {
-        let former = self
-            .former
-            .iter()
-            .map(|key| FORMER.to_owned() + &key.line());
-        let lines = self.iter().map(PrivateKey::line).chain(former);
+        let lines = self.iter().map(PrivateKey::line);
         files::replace(path, &String::from_iter(lines), |old| {
             // The daemon may read root's file by its group.
             let lent = old.filter(|old| old.uid() == 0 && old.mode() & NOT_LENT == 0);
@@ -196,14 +164,9 @@ impl PrivateKeys {
         self.own.iter()
     }
 
-    pub fn former(&self) -> &[PrivateKey] {
-        &self.former
-    }
-
-    /// The starts of the public keys, present and former, by which the host's directories are known.
+    /// The starts of the public keys, by which the host's directories are known.
     pub(crate) fn names(&self) -> Vec<String> {
-        let all = self.iter().chain(self.former());
-        Vec::from_iter(all.map(|key| hex::encode(&key.public().0[..8])))
+        Vec::from_iter(self.iter().map(|key| hex::encode(&key.public().0[..8])))
     }
 
     pub fn has(&self, public: PublicKey) -> bool {

@@ -1,8 +1,10 @@
-//! A host's configuration: one TOML file, the cluster's host list, and the host's private key.
+//! A host's configuration: one TOML file, the host's private key, and a host list or a token.
 
 mod directories;
 pub(crate) mod files;
+pub(crate) mod founder;
 mod hosts;
+mod join;
 mod keys;
 mod provision;
 mod range;
@@ -21,7 +23,8 @@ use tagflow_protocol::{HostId, MILLISECOND};
 pub use directories::{Directories, state_directories};
 pub use files::copy_acl;
 pub(crate) use hosts::split_rack;
-pub use hosts::{HostEntry, HostList};
+pub use hosts::{HostEntry, HostList, Racks, is_plain_rack_name};
+pub use join::{DEFAULT_PORT, Join, JoinToken};
 pub(crate) use keys::key_pair;
 pub use keys::{PrivateKey, PrivateKeys, PublicKey};
 pub(crate) use provision::write_host_list;
@@ -38,15 +41,16 @@ const YEAR_MS: u64 = 365 * 86_400_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// This host's number in the host list.
-    pub host: HostId,
-    /// It was added to a running cluster, or took another machine's place in one.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub joins: bool,
-    pub hosts_file: PathBuf,
+    /// This host's number in the host list. A machine that has `join` has neither.
+    pub host: Option<HostId>,
+    pub hosts_file: Option<PathBuf>,
+    /// Files that 0.4.0 wrote may have it. It means nothing now.
+    #[serde(default, skip_serializing)]
+    joins: bool,
     pub key_file: PathBuf,
     /// Sources may be read only from under these directories.
     pub roots: Vec<PathBuf>,
+    pub join: Option<Join>,
     #[serde(default)]
     pub link: Link,
     #[serde(default)]
@@ -161,6 +165,8 @@ impl Default for Api {
 pub struct Limits {
     #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
     pub host_timeout_ms: u64,
+    #[serde(deserialize_with = "within::<_, _, 1_000, YEAR_MS>")]
+    pub evict_after_ms: u64,
     #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
     pub call_timeout_ms: u64,
     #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
@@ -196,6 +202,7 @@ impl Default for Limits {
         let control = control::Config::default();
         Self {
             host_timeout_ms: control.host_timeout / MILLISECOND,
+            evict_after_ms: control.evict_after / MILLISECOND,
             call_timeout_ms: control.call_timeout / MILLISECOND,
             lease_ms: control.lease / MILLISECOND,
             complete_lease_ms: control.complete_lease.map(|lease| lease / MILLISECOND),
@@ -252,9 +259,10 @@ impl Config {
     /// The defaults, for a file that sits in the host's own directory beside the host list's.
     pub fn new(host: HostId) -> Self {
         Self {
-            host,
+            host: Some(host),
+            hosts_file: Some(Path::new("..").join(HOSTS_FILE)),
             joins: false,
-            hosts_file: Path::new("..").join(HOSTS_FILE),
+            join: None,
             key_file: "host.key".into(),
             roots: Vec::new(),
             link: Link::default(),
@@ -270,18 +278,17 @@ impl Config {
         let mut config = Self::load_as_written(path)?;
         let path = std::path::absolute(path)?;
         let base = path.parent().unwrap_or(&path);
-        let fixed = [
-            &mut config.hosts_file,
-            &mut config.key_file,
-            &mut config.api.socket,
-        ];
+        let of_join =
+            (config.join.iter_mut()).flat_map(|it| [&mut it.token_file, &mut it.rack_file]);
+        let optional = of_join.chain([&mut config.hosts_file]).flatten();
+        let fixed = optional.chain([&mut config.key_file, &mut config.api.socket]);
         let narrowed = config
             .tenants
             .iter_mut()
             .flat_map(|t| &mut t.roots)
             .flatten();
         let listed = config.roots.iter_mut().chain(&mut config.storage.dir.0);
-        for path in fixed.into_iter().chain(listed).chain(narrowed) {
+        for path in fixed.chain(listed).chain(narrowed) {
             *path = base.join(&path);
         }
         Ok(config)
@@ -302,8 +309,18 @@ impl Config {
         Ok(config)
     }
 
+    /// This host's number and its host list, unless it joins with a token.
+    pub fn listed(&self) -> Option<(HostId, &Path)> {
+        self.host.zip(self.hosts_file.as_deref())
+    }
+
     /// The checks that span several keys.
     fn check(&self) -> Result<()> {
+        match (&self.join, self.host, &self.hosts_file) {
+            (Some(join), None, None) => join.check()?,
+            (None, Some(_), Some(_)) => {}
+            _ => bail!("set either both of host and hosts_file, or [join]"),
+        }
         ensure!(
             self.limits.lease_ms <= self.limits.max_lease_ms,
             "limits.lease_ms is more than limits.max_lease_ms"
@@ -328,7 +345,7 @@ impl Config {
     }
 
     /// The control plane's part.
-    pub fn control(&self, hosts: &HostList) -> control::Config {
+    pub fn control(&self) -> control::Config {
         let limits = &self.limits;
         let quota = |bytes: Option<u64>, coflows: Option<u64>| Quota {
             bytes: bytes.or(limits.tenant_bytes),
@@ -338,6 +355,7 @@ impl Config {
         #[allow(clippy::needless_update)] // Not every limit has to be a key of the file.
         control::Config {
             host_timeout: limits.host_timeout_ms * MILLISECOND,
+            evict_after: limits.evict_after_ms * MILLISECOND,
             call_timeout: limits.call_timeout_ms * MILLISECOND,
             lease: limits.lease_ms * MILLISECOND,
             complete_lease: limits.complete_lease_ms.map(|ms| ms * MILLISECOND),
@@ -347,9 +365,6 @@ impl Config {
             max_records: limits.max_records,
             max_host_flows: limits.max_host_flows,
             max_calls: limits.max_calls,
-            racks: hosts.racks().clone(),
-            joins: self.joins,
-            first_list: hosts.is_first(),
             default_quota: quota(None, None),
             quotas: tenants
                 .map(|t| (t.name.clone(), quota(t.max_bytes, t.max_coflows)))
@@ -395,6 +410,7 @@ mod tests {
                  [[tenants]]\nname='b'\nprevious_token='0123456789abcdef'",
                 "tenant \"b\" has a token that",
             ),
+            ("[join]\nseeds = ['a']\ntoken = 'b'", "set either both of"),
             ("[api]\nlisten = '127.0.0.1:1'", "api.listen is set, but"),
         ] {
             let message = refusal(rest);
@@ -412,9 +428,6 @@ mod tests {
         let config = Config::load(&plain).unwrap();
         assert_eq!(config, Config::load(&windows).unwrap());
         assert_eq!(config.roots, [dir.path().join("in")]);
-        let hosts = format!("1 127.0.0.1:1 {}", "ab".repeat(32))
-            .parse()
-            .unwrap();
-        assert_eq!(config.control(&hosts), control::Config::default());
+        assert_eq!(config.control(), control::Config::default());
     }
 }

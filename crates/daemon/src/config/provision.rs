@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tagflow_protocol::HostId;
 
-use super::hosts::FIRST_LIST;
-use super::{Config, HostEntry, HostList, PrivateKey, files};
+use super::{Config, HostEntry, HostList, PrivateKey, files, founder};
 
 /// The host list's name in a provisioned directory.
 pub const HOSTS_FILE: &str = "hosts.txt";
@@ -18,7 +17,7 @@ pub fn config_path(dir: &Path, host: HostId) -> PathBuf {
 }
 
 /// Gives each host a directory under `dir` with a new key and a configuration, and adds the hosts
-/// to `dir`'s host list. `adjust` edits each host's [`Config::new`]. Returns the configurations'
+/// to `dir`'s host list. If there was none, they may found a cluster. `adjust` edits each host's [`Config::new`]. Returns the configurations'
 /// paths. Nothing is written if a host is already listed or a configuration is invalid.
 pub fn provision(
     dir: &Path,
@@ -60,48 +59,23 @@ pub fn provision_as(
         let home = path.parent().unwrap_or(dir);
         files::create_dir(home)?;
         private.save(&home.join("host.key"))?;
+        if let Some(last) = hosts.iter().map(|it| it.0).max().filter(|_| !has_list) {
+            founder::grant(&home.join("host.key"), last)?;
+        }
         // A configuration may hold tokens.
         files::create(path, text)?;
     }
-    write_host_list(dir, &list, !has_list)?;
+    write_host_list(dir, &list)?;
     Ok(homes.into_iter().map(|(path, ..)| path).collect())
 }
 
-/// Marks it as the first if no host can have had other hosts or racks: the cluster `is_new`, or the
-/// list that it replaces was the first, and had the same.
-pub(crate) fn write_host_list(dir: &Path, list: &str, is_new: bool) -> Result<()> {
-    let (path, mark) = (dir.join(HOSTS_FILE), list.parse::<HostList>()?.first_mark());
-    let is_same = |old: HostList| old.is_first() && old.first_mark() == mark;
-    let is_first = is_new || is_same(HostList::load(&path)?);
-    let lines = list.lines().filter(|line| !line.starts_with(FIRST_LIST));
-    let lines = is_first.then_some(&*mark).into_iter().chain(lines);
-    let text = String::from_iter(lines.flat_map(|line| [line, "\n"]));
-    files::replace(&path, &text, files::same_mode)
+pub(crate) fn write_host_list(dir: &Path, list: &str) -> Result<()> {
+    files::replace(&dir.join(HOSTS_FILE), list, files::same_mode)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_list_is_the_first_until_its_hosts_or_racks_change() {
-        let dir = tempfile::tempdir().unwrap();
-        let host = |host: HostId| (host, SocketAddr::from(([127, 0, 0, 1], 7_000 + host)));
-        provision(dir.path(), &[host(0), host(1)], |_| {}).unwrap();
-        let text = || std::fs::read_to_string(dir.path().join(HOSTS_FILE)).unwrap();
-        let is_first = |text: &str| text.parse::<HostList>().unwrap().is_first();
-        let first = text();
-        let racked = first.replace('\n', " rack=a\n").replacen(" rack=a", "", 1);
-        assert!(is_first(&first) && !is_first(&racked));
-        assert!(!is_first(&first.replace("\n1 ", "\n2 ")));
-
-        write_host_list(dir.path(), &first.replace(":7001", ":7009"), false).unwrap();
-        assert!(is_first(&text()));
-        for list in [racked, first] {
-            write_host_list(dir.path(), &list, false).unwrap();
-            assert!(!is_first(&text()));
-        }
-    }
 
     #[test]
     fn hosts_can_be_added_but_not_replaced() {
@@ -112,10 +86,13 @@ mod tests {
         provision(dir.path(), &host(1), |_| {}).unwrap_err();
 
         let config = Config::load(&paths[0]).unwrap();
-        let list = HostList::load(&config.hosts_file).unwrap();
+        let list = HostList::load(config.listed().unwrap().1).unwrap();
         let keys = crate::config::PrivateKeys::load(&config.key_file).unwrap();
         assert_eq!(config.link.bytes_per_s(), 12_500_000);
         assert_eq!(*list.ids(), [0, 1]);
+        let first_key = dir.path().join("host-0/host.key");
+        let founders = [&first_key, &config.key_file].map(|key| founder::read(key).unwrap());
+        assert_eq!(founders, [Some(0), None]);
         assert!(keys.has(list.get(1).unwrap().key));
     }
 }

@@ -1,6 +1,5 @@
 //! What the control plane does with each kind of mail.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tagflow_protocol::Nanos;
@@ -11,9 +10,7 @@ use tagflow_store::Removal;
 
 use super::hub::Hub;
 use super::node::Node;
-use super::{DiskChange, Mail, QueueEntry, Snapshot, clock};
-use crate::config::{Config, HostList, PrivateKeys};
-use crate::source::Confined;
+use super::{DiskChange, Mail, QueueEntry, Reload, Snapshot, clock};
 
 impl Node {
     pub fn handle_mail(&mut self, now: Nanos, hub: &Hub, mail: Mail) {
@@ -35,11 +32,13 @@ impl Node {
                     .look(|ticket| coflows.get(&coflow_of(ticket)?).cloned());
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
-            Mail::Reload(config, hosts, keys, confined, caller) => {
-                hub.store.add_keys(&keys.names());
+            Mail::Reload(files, caller) => {
+                hub.store.add_keys(&files.identity.keys.names());
                 hub.store.look_for_acceptance();
-                drop(caller.send(self.reload(now, config, hosts, keys, confined)))
+                self.reload(now, *files);
+                let _ = caller.send(());
             }
+            Mail::Seeds(token, seeds) => self.knock_at(&token, seeds),
             Mail::Drain(draining) => self.plane.set_draining(draining),
             Mail::Disk(directory, change, caller) => {
                 let promised = self.plane.stats().bytes_reserved;
@@ -85,25 +84,23 @@ impl Node {
         }
     }
 
-    fn reload(
-        &mut self,
-        now: Nanos,
-        config: Arc<Config>,
-        hosts: HostList,
-        keys: PrivateKeys,
-        confined: Confined,
-    ) -> Result<(), Error> {
-        let control = config.control(&hosts);
-        let list = tagflow_protocol::control::Roster::new(hosts.ids(), &control.racks);
-        self.plane.check_list(&list)?;
-        self.plane.reconfigure(now, hosts.ids(), control)?;
-        self.peers.reload(keys, hosts.clone());
-        tracing::info!(hosts = hosts.entries().len(), "reloaded");
+    fn reload(&mut self, now: Nanos, files: Reload) {
+        let Reload {
+            config,
+            identity,
+            confined,
+            ..
+        } = files;
+        self.plane.set_limits(config.control());
+        self.plane.describe(now, identity.machine.clone());
+        self.peers.edit(|it| it.list = identity.list.clone());
+        self.peers.set_keys(identity.keys.clone());
+        *self.environment.identity.write().unwrap() = identity;
+        tracing::info!("reloaded");
         // A new tenant is confined before its token is accepted.
         let environment = &self.environment;
         environment.confined.write().unwrap().replace(confined);
-        *environment.settings.write().unwrap() = (config, hosts);
-        Ok(())
+        *environment.config.write().unwrap() = config;
     }
 
     pub fn limits_met(&self, hub: &Hub) -> Vec<String> {
@@ -152,7 +149,6 @@ impl Node {
             uptime: Duration::from_nanos(now),
             transport,
             control,
-            previous_list: self.plane.previous_list().cloned(),
             disk_failures: store.failures,
             store,
             uplink: uplink.into_iter().map(entry).collect(),
@@ -163,7 +159,9 @@ impl Node {
             sent,
             received,
             sealing,
-            limits_met: self.limits_met(hub),
+            limits_met: (self.limits_met(hub).into_iter())
+                .chain(self.belonging_warnings())
+                .collect(),
         }
     }
 }

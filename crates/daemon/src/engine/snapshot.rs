@@ -13,8 +13,6 @@ pub struct Snapshot {
     pub uptime: Duration,
     pub transport: Counters,
     pub control: control::Stats,
-    /// The host list before this one, while it counts.
-    pub previous_list: Option<control::Roster>,
     pub store: tagflow_store::Stats,
     /// The best-ranked coflows on each link, in order.
     pub uplink: Vec<QueueEntry>,

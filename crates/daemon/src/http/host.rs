@@ -1,5 +1,6 @@
 //! The calls about the host itself.
 
+use std::cmp::Reverse;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Json;
@@ -15,7 +16,7 @@ use super::auth::{Known, Operator};
 use super::connections::Connection;
 use super::extract::Query;
 use super::shares::holding;
-use super::{App, Refusal, convert, list};
+use super::{App, Refusal, convert, list, membership};
 use crate::engine::{QueueEntry, Snapshot};
 use crate::ops::survey::survey;
 
@@ -49,7 +50,10 @@ pub async fn host(
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default();
     let mut info = HostInfo {
-        host: config.host,
+        host: app.engine.host(),
+        epoch: app.engine.chain().epoch(),
+        groups: app.engine.chain().votes_of(app.engine.host()) as u32,
+        has_left: app.engine.dismissal().is_some(),
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),
         uptime_ms: snapshot.uptime.as_millis() as u64,
@@ -77,13 +81,9 @@ pub async fn host(
         downlink: snapshot.downlink.iter().map(queued).collect(),
         warnings: snapshot.limits_met,
     };
-    if snapshot.control.joining {
-        let message = "no host of the cluster has accepted this one yet: roll out the host list";
-        // Applications learn the host's number here. Elsewhere it may still mean a dead machine.
-        if !caller.operator {
-            return Err(Refusal::new(Code::Unavailable, message));
-        }
-        info.warnings.push(message.into());
+    if !caller.operator {
+        // Applications learn the host's number here, and must not name one that cannot serve.
+        check_serving(&app)?;
     }
     if caller.operator {
         list::label_queues(&app, &mut info).await?;
@@ -147,17 +147,33 @@ fn queued(entry: &QueueEntry) -> Queued {
     }
 }
 
-/// Get the cluster's host list
+fn check_serving(app: &App) -> Result<(), Refusal> {
+    let no_chain = "this host has an empty disk, and has yet to hear from its cluster";
+    let waiting = (app.engine.chain().epoch() == 0).then(|| no_chain.into());
+    match app.engine.dismissal().or(waiting) {
+        Some(why) => Err(Refusal::new(Code::Unavailable, why)),
+        None => Ok(()),
+    }
+}
+
+/// Get the cluster's active hosts
 #[utoipa::path(get, path = "/v1/hosts", responses((status = 200, description = "The hosts", body = Vec<Peer>)))]
 pub async fn hosts(
     State(app): State<App>,
     _: Known,
     connection: Connection,
 ) -> Result<Response, Refusal> {
-    let list = app.engine.hosts();
-    let peers = list.entries().iter().map(|entry| Peer {
-        host: entry.host,
-        address: entry.address.to_string(),
+    check_serving(&app)?;
+    let chain = app.engine.chain();
+    let active = chain.active().iter();
+    let mut seats = Vec::from_iter(active.filter_map(|&host| Some((host, chain.seat(host)?))));
+    // A machine may have the address of a dead one that has yet to be evicted.
+    seats.sort_by_key(|(_, seat)| (seat.machine.address, Reverse(seat.changed)));
+    seats.dedup_by_key(|(_, seat)| seat.machine.address);
+    seats.sort_by_key(|(host, _)| *host);
+    let peers = seats.into_iter().map(|(host, seat)| Peer {
+        host,
+        address: seat.machine.address.to_string(),
     });
     long_answer(&app, &connection, &peers.collect::<Vec<_>>())
 }
@@ -173,16 +189,36 @@ pub async fn roots(State(app): State<App>, _: Operator) -> Result<Json<Survey>, 
         .map_err(|error| Refusal::busy(format!("{error:#}")))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Drain {
+    /// Also has groups take their votes from it, so that it can be removed.
+    #[serde(default)]
+    #[param(required = false)]
+    retire: bool,
+}
+
 /// Have this host take part in no new coflow (operators only)
-#[utoipa::path(put, path = "/v1/host/drain", responses((status = 204, description = "Draining")))]
-pub async fn drain(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
-    set_draining(&app, true).await
+#[utoipa::path(put, path = "/v1/host/drain", params(Drain), responses((status = 204, description = "Draining")))]
+pub async fn drain(
+    State(app): State<App>,
+    _: Operator,
+    Query(Drain { retire }): Query<Drain>,
+) -> Result<StatusCode, Refusal> {
+    let status = set_draining(&app, true).await?;
+    if retire {
+        membership::set_retiring(&app, true).await?;
+    }
+    Ok(status)
 }
 
 /// Have this host take part in new coflows again (operators only)
 #[utoipa::path(delete, path = "/v1/host/drain", responses((status = 204, description = "Serving")))]
 pub async fn undrain(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
-    set_draining(&app, false).await
+    let status = set_draining(&app, false).await?;
+    membership::set_retiring(&app, false).await?;
+    Ok(status)
 }
 
 async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> {
@@ -232,6 +268,9 @@ pub async fn reload(
 #[utoipa::path(get, path = "/healthz", security(()),
     responses((status = 200, description = "Serving", body = String, content_type = "text/plain")))]
 pub async fn health(State(app): State<App>) -> Result<&'static str, Refusal> {
+    if let Some(why) = app.engine.dismissal() {
+        return Err(Refusal::new(Code::Unavailable, why));
+    }
     match app.engine.snapshot(0).await?.disk_fault {
         None => Ok("ok\n"),
         Some(cause) => {

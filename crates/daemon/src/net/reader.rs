@@ -109,7 +109,12 @@ mod tests {
     fn a_socket_that_has_only_messages_is_read_in_short_batches() {
         let (key, any) = (PrivateKey::generate(), "127.0.0.1:0".parse().unwrap());
         let hosts: HostList = format!("0 127.0.0.1:1 {}", key.public()).parse().unwrap();
-        let peers = Peers::new(Settings::new(0, 1_472, 1), key.into(), hosts.clone(), 0);
+        let peers = Peers::new(
+            Settings::new((0, any), 1_472, 1),
+            key.into(),
+            hosts.clone(),
+            0,
+        );
         for (data_sockets, full_batches) in [(0, 1), (1, 4)] {
             let sockets = Sockets::bind(any, &Link::default(), data_sockets, &hosts).unwrap();
             let own = UdpSocket::from(sockets.listening(0).try_clone_to_owned().unwrap());

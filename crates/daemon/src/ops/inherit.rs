@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::path::{Component, Path};
 
 use anyhow::Result;
+use tagflow_protocol::HostId;
 
-use crate::config::{self, Config, HostEntry, config_path, files};
+use crate::config::{Config, HostEntry, config_path};
 
 pub struct Model {
     config: Config,
+    host: HostId,
     address: SocketAddr,
 }
 
@@ -16,15 +18,21 @@ impl Model {
     pub fn load(dir: &Path, entry: &HostEntry) -> Result<Self> {
         Ok(Self {
             config: Config::load_as_written(&config_path(dir, entry.host))?,
+            host: entry.host,
             address: entry.address,
         })
     }
 
     /// Gives the new host at `address` every setting but those that only fit the old one.
-    pub fn pass_on(&self, new: &mut Config, address: SocketAddr, mut warn: impl FnMut(String)) {
+    pub fn pass_on(
+        &self,
+        new: &mut Config,
+        (host, address): (HostId, SocketAddr),
+        mut warn: impl FnMut(String),
+    ) {
         let own = std::mem::replace(new, self.config.clone());
         new.host = own.host;
-        let (host, model) = (new.host, self.config.host);
+        let model = self.host;
         for (key, flag, same) in [
             ("roots", "--root", own.roots == new.roots),
             ("link.gbps", "--gbps", own.link.gbps == new.link.gbps),
@@ -82,47 +90,11 @@ impl Model {
         };
         let same_machine = address.ip() == self.address.ip() || address.ip().is_loopback();
         let port = match same_machine && ip == old.ip() {
-            true => old.port().checked_add(host - self.config.host)?,
+            true => old.port().checked_add(host - self.host)?,
             false => old.port(),
         };
         Some((ip, port).into())
     }
-}
-
-/// Marks a replacement as one that must hear from the cluster before it serves, and has what listens
-/// at its listed address follow that to a new one. The rest of its file stays as it was written.
-pub fn hand_over(
-    path: &Path,
-    (from, to): (SocketAddr, SocketAddr),
-    mut warn: impl FnMut(String),
-) -> Result<()> {
-    let (config, mut text) = (Config::load_as_written(path)?, config::read_text(path)?);
-    for (key, old) in [
-        ("api.listen", config.api.listen),
-        ("link.bind", config.link.bind),
-    ] {
-        let Some(old) = old.filter(|_| from != to) else {
-            continue;
-        };
-        if old.ip() == from.ip() {
-            let is_listed = key == "link.bind" && old == from;
-            let new = SocketAddr::new(to.ip(), if is_listed { to.port() } else { old.port() });
-            let name = key.rsplit('.').next().unwrap_or(key);
-            let moved = |line: &str| match line.contains(name) {
-                true => line.replace(&old.to_string(), &new.to_string()),
-                false => line.into(),
-            };
-            text = text.split_inclusive('\n').map(moved).collect();
-        } else if !old.ip().is_unspecified() && !old.ip().is_loopback() {
-            let host = config.host;
-            warn(format!(
-                "host {host}'s {key} is still {old}: set it by hand for the new machine"
-            ));
-        }
-    }
-    let is_other = |line: &&str| line.split('=').next().map(str::trim) != Some("joins");
-    let rest: String = text.split_inclusive('\n').filter(is_other).collect();
-    files::replace(path, &format!("joins = true\n{rest}"), files::same_mode)
 }
 
 #[cfg(test)]
@@ -143,11 +115,12 @@ mod tests {
             config.link.realtime = false;
             let model = Model {
                 config,
+                host: 3,
                 address: "192.0.2.1:7400".parse().unwrap(),
             };
-            model.pass_on(&mut new, address.parse().unwrap(), |_| warned = true);
+            model.pass_on(&mut new, (5, address.parse().unwrap()), |_| warned = true);
             assert_eq!(new.api.listen, expected.map(|text| text.parse().unwrap()));
-            assert_eq!((new.host, warned), (5, expected.is_none()));
+            assert_eq!((new.host, warned), (Some(5), expected.is_none()));
             assert!(!new.link.realtime && new.api.socket == Config::new(5).api.socket);
         }
     }

@@ -1,21 +1,18 @@
 //! Turns a list of addresses into a directory of configurations and keys.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::User;
 use tagflow_protocol::HostId;
-use tagflow_protocol::control::Roster;
 
-use super::inherit::{Model, hand_over};
+use super::inherit::Model;
 use crate::config::{
-    self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, PrivateKeys, Tenant, config_path,
+    self, Config, DEFAULT_PORT, HOSTS_FILE, HostList, Racks, Tenant, config_path,
+    is_plain_rack_name,
 };
-
-const DEFAULT_PORT: u16 = 7_400;
 
 /// What the new hosts have in common.
 pub struct Plan {
@@ -26,17 +23,9 @@ pub struct Plan {
     pub in_place: bool,
     /// Beside those that new hosts inherit from the last of the old ones.
     pub tenants: Vec<Tenant>,
-    pub replace: Option<Replace>,
-}
-
-/// The hosts that get new keys, and perhaps new addresses.
-pub enum Replace {
-    Host(HostId),
-    Rack(String),
 }
 
 type Addresses = Vec<(HostId, SocketAddr)>;
-type RackNames = BTreeMap<HostId, String>;
 
 /// Provisions the hosts of the `addresses` file that `dir` lacks, and returns them.
 pub fn init(
@@ -45,25 +34,23 @@ pub fn init(
     plan: &Plan,
     mut warn: impl FnMut(String),
 ) -> Result<Addresses> {
-    let (wanted, mut racks) =
-        parse(&config::read_text(addresses)?).with_context(|| addresses.display().to_string())?;
     let list_path = dir.join(HOSTS_FILE);
     let list = list_path
         .exists()
         .then(|| HostList::load(&list_path))
         .transpose()?;
     let known = list.as_ref().map_or(&[][..], HostList::entries);
+    let was_removed =
+        |host| config_path(dir, host).exists() && known.iter().all(|it| it.host != host);
+    let parsed = parse(&config::read_text(addresses)?, |host| {
+        list.is_some() && was_removed(host)
+    });
+    let (wanted, mut racks) = parsed.with_context(|| addresses.display().to_string())?;
     let unchanged = known
         .iter()
         .filter(|entry| wanted.iter().all(|line| line.0 != entry.host));
     let unchanged = unchanged.map(|entry| (entry.host, entry.address));
     check_reach(wanted.iter().copied().chain(unchanged))?;
-    let replaced = match (&plan.replace, &list) {
-        (None, _) => Vec::new(),
-        (Some(Replace::Host(host)), _) => vec![*host],
-        (Some(Replace::Rack(name)), Some(list)) => hosts_of_rack(list, name)?,
-        (Some(_), None) => bail!("{} does not exist", list_path.display()),
-    };
     // Hosts that are no longer in the addresses stay as they are.
     let unlisted = |(host, _): &(&HostId, &String)| wanted.iter().all(|line| line.0 != **host);
     let old_racks = list.iter().flat_map(|list| list.racks().iter());
@@ -76,30 +63,18 @@ pub fn init(
     let mut new = Addresses::new();
     for &(host, address) in &wanted {
         match known.iter().find(|entry| entry.host == host) {
-            Some(entry) if entry.address == address || replaced.contains(&host) => {}
+            Some(entry) if entry.address == address => {}
             Some(entry) => bail!(
-                "host {host} is at {}, not {address}: keep each host's number, or pass --replace {host}",
+                "host {host} is at {}, not {address}: keep each host's number. To move a host, \
+                 change its address in {HOSTS_FILE} too",
                 entry.address
             ),
-            // A host that starts with an empty disk asks low-numbered ones about the previous list.
+            // The founders are the hosts up to some number, and a number is not used again.
             None if known.last().is_some_and(|last| last.host > host) => {
                 bail!("host {host} is new, and needs a higher number than every host in the list")
             }
             None => new.push((host, address)),
         }
-    }
-    if !replaced.is_empty() {
-        ensure!(
-            new.is_empty(),
-            "replace a host or add hosts, but not both at once"
-        );
-        let line = |host: &HostId| {
-            let line = wanted.iter().find(|(listed, _)| listed == host).copied();
-            line.with_context(|| format!("{} has no host {host}", addresses.display()))
-        };
-        let lines = replaced.iter().map(line).collect::<Result<_>>()?;
-        replace(dir, known, &racks, &lines, warn)?;
-        return Ok(lines);
     }
     if !new.is_empty() {
         let headers = wanted
@@ -113,27 +88,29 @@ pub fn init(
             .find(|entry| config_path(dir, entry.host).exists());
         let model = model.map(|entry| Model::load(dir, entry)).transpose()?;
         let address_of = BTreeMap::from_iter(new.iter().copied());
-        if list.is_some() {
-            (new.iter()).try_for_each(|&(host, _)| set_aside(dir, host, &mut warn))?;
+        if let Some((host, _)) = new.iter().find(|it| config_path(dir, it.0).exists()) {
+            bail!(
+                "there has been a host {host}, and its number is not used again: give the new one another"
+            );
         }
         config::provision(dir, &new, |config| {
             if !plan.in_place {
-                config.hosts_file = HOSTS_FILE.into();
+                config.hosts_file = Some(HOSTS_FILE.into());
                 config.storage.dir = "/var/lib/tagflow".into();
                 config.api.socket = tagflow_api::DEFAULT_SOCKET.into();
             }
             config.roots.clone_from(&plan.roots);
             (config.link.gbps, config.link.datagram_bytes) = (plan.gbps, datagram_bytes);
             if let Some(model) = &model {
-                model.pass_on(config, address_of[&config.host], &mut warn);
+                let host = config.host.unwrap_or_default();
+                model.pass_on(config, (host, address_of[&host]), &mut warn);
             }
-            config.joins = !known.is_empty();
             add_tenants(config, plan)
         })?;
     }
-    let (is_new, list) = (list.is_none(), HostList::load(&list_path)?);
-    if **list.racks() != racks {
-        config::write_host_list(dir, &list_text(list.entries(), &racks), is_new)?;
+    let list = HostList::load(&list_path)?;
+    if *list.racks() != racks {
+        config::write_host_list(dir, &list.with_racks(racks).to_string())?;
     }
     Ok(new)
 }
@@ -154,26 +131,18 @@ fn check_reach(hosts: impl Iterator<Item = (HostId, SocketAddr)>) -> Result<()> 
 
 /// Whether the list names racks, but too few for every coflow to outlast the loss of one.
 pub fn has_too_few_racks(list: &HostList) -> bool {
-    !list.racks().is_empty() && !Roster::new(list.ids(), list.racks()).survives_a_rack()
-}
-
-fn hosts_of_rack(list: &HostList, name: &str) -> Result<Vec<HostId>> {
-    let mut racks = (**list.racks()).clone();
-    racks.retain(|_, rack| *rack == name.to_lowercase());
-    ensure!(!racks.is_empty(), "the host list has no rack {name:?}");
-    ensure!(
-        !has_too_few_racks(list),
-        "with so few racks, one may hold all that is known of a coflow: replace its hosts in turn"
-    );
-    Ok(racks.into_keys().collect())
-}
-
-pub(super) fn list_text(entries: &[HostEntry], racks: &RackNames) -> String {
-    let line = |entry: &HostEntry| match racks.get(&entry.host) {
-        Some(name) => format!("{entry} rack={name}\n"),
-        None => format!("{entry}\n"),
+    let (hosts, mut sizes) = (list.entries().len(), BTreeMap::<_, usize>::new());
+    for name in list.racks().values() {
+        *sizes.entry(name).or_default() += 1;
+    }
+    // A group has up to six voters, and can do without a third of them.
+    let (voters, spare) = if hosts >= 6 {
+        (6, 2)
+    } else {
+        (hosts.min(4), 1)
     };
-    entries.iter().map(line).collect()
+    let spread = hosts - list.racks().len() + sizes.values().map(|&n| n.min(spare)).sum::<usize>();
+    !sizes.is_empty() && (hosts < 3 || spread < voters)
 }
 
 /// Reads `NAME=USER,USER`, where a user is a name or an ID.
@@ -209,71 +178,12 @@ fn add_tenants(config: &mut Config, plan: &Plan) {
     }
 }
 
-/// A new host can have the number of one that was removed, whose directory may still have its data.
-fn set_aside(dir: &Path, host: HostId, mut warn: impl FnMut(String)) -> Result<()> {
-    let config = config_path(dir, host);
-    let Some(home) = config.parent().filter(|_| config.exists()) else {
-        return Ok(());
-    };
-    let mut names = (1..).map(|count| home.with_extension(format!("removed-{count}")));
-    let aside = names.find(|name| !name.exists()).expect("names do not end");
-    fs::rename(home, &aside).with_context(|| format!("cannot rename {}", home.display()))?;
-    warn(format!(
-        "the files of an earlier host {host} are now in {}",
-        aside.display()
-    ));
-    Ok(())
-}
-
-/// The old machines' keys are dropped from the list, so that they cannot come back as these hosts.
-fn replace(
-    dir: &Path,
-    known: &[HostEntry],
-    racks: &RackNames,
-    hosts: &Addresses,
-    mut warn: impl FnMut(String),
-) -> Result<()> {
-    let (mut entries, mut keys, mut moves) = (known.to_vec(), Vec::new(), Vec::new());
-    for &(host, address) in hosts {
-        let (private, path) = (PrivateKey::generate(), config_path(dir, host));
-        let key_path = path.with_file_name("host.key");
-        let mut own = PrivateKeys::from(private.clone());
-        if let Some(entry) = entries.iter_mut().find(|entry| entry.host == host) {
-            // The old key may be lost, which is a reason to replace it.
-            if let Ok(old) = PrivateKeys::load_at_any_mode(&key_path) {
-                own = old.succeeded_by(private.clone(), entry.key);
-            }
-            if own.former().iter().all(|key| key.public() != entry.key) {
-                warn(format!(
-                    "{} lacks host {host}'s old key, so roll out the host list before any work \
-                     names the new machine",
-                    key_path.display()
-                ));
-            }
-            moves.push((path, entry.address, address));
-            (entry.address, entry.key) = (address, private.public());
-        }
-        own.mates = Vec::from_iter(hosts.iter().map(|it| it.0).filter(|&mate| mate != host));
-        keys.push((key_path, own));
-    }
-    let list = list_text(&entries, racks);
-    list.parse::<HostList>().context("the new host list")?;
-    for (path, own) in keys {
-        own.replace_mates(&path)?;
-        own.replace_file(&path)?;
-    }
-    for (path, from, to) in moves {
-        hand_over(&path, (from, to), &mut warn)?;
-    }
-    config::write_host_list(dir, &list, false)
-}
-
 /// A line is an address, after the host's number if that is not one more than the last, and before
-/// its rack if it has one.
-fn parse(text: &str) -> Result<(Addresses, RackNames)> {
-    let mut racks = RackNames::new();
+/// its rack if it has one. The count passes over the numbers of hosts that were removed.
+fn parse(text: &str, was_removed: impl Fn(HostId) -> bool) -> Result<(Addresses, Racks)> {
+    let mut racks = Racks::new();
     let (mut hosts, mut seen) = (BTreeMap::new(), BTreeSet::new());
-    let mut next = Some(0);
+    let mut next = 0;
     let mut add = |line: &str| {
         let (line, rack) = config::split_rack(line)?;
         if let Some(name) = rack.as_ref().filter(|name| !is_plain_rack_name(name)) {
@@ -284,11 +194,14 @@ fn parse(text: &str) -> Result<(Addresses, RackNames)> {
         }
         let (host, address) = match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] if rack.is_none() => return Ok(()),
-            [address] => (next.context("host numbers end at 65535")?, address),
+            [address] => {
+                let host = (next..HostId::MAX).find(|&host| !was_removed(host));
+                (host.context("host numbers end at 65534")?, address)
+            }
             [host, address] => (
                 host.parse()
                     .ok()
-                    .with_context(|| format!("{host:?} is not a host number from 0 to 65535"))?,
+                    .with_context(|| format!("{host:?} is not a host number from 0 to 65534"))?,
                 address,
             ),
             _ => bail!("expected an address, or a host number and an address"),
@@ -300,7 +213,7 @@ fn parse(text: &str) -> Result<(Addresses, RackNames)> {
         );
         ensure!(seen.insert(address), "{address} is listed twice");
         racks.extend(rack.map(|name| (host, name)));
-        next = HostId::checked_add(host, 1);
+        next = HostId::saturating_add(host, 1);
         Ok(())
     };
     for (at, line) in text.lines().enumerate() {
@@ -314,12 +227,6 @@ fn parse(text: &str) -> Result<(Addresses, RackNames)> {
 /// What IP and UDP add to a datagram.
 pub(super) fn header_bytes(address: &SocketAddr) -> u32 {
     if address.is_ipv4() { 28 } else { 48 }
-}
-
-/// A stray mark would make two racks of one, and so put too many of a coflow's keepers in it.
-pub fn is_plain_rack_name(name: &str) -> bool {
-    let plain = |c: char| c.is_alphanumeric() || "-_.:/".contains(c);
-    name.chars().all(plain) && name.trim_matches(|c: char| !c.is_alphanumeric()) == name
 }
 
 fn resolve(text: &str) -> Result<SocketAddr> {
@@ -354,9 +261,11 @@ fn resolve(text: &str) -> Result<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
-    fn run(dir: &Path, text: &str, replace: Option<HostId>) -> Result<Vec<HostId>, String> {
+    fn run(dir: &Path, text: &str) -> Result<Vec<HostId>, String> {
         let plan = Plan {
             roots: vec![dir.into()],
             gbps: 1.0,
@@ -365,7 +274,6 @@ mod tests {
             tenants: ["etl=root, 7", "etl=8"]
                 .map(|it| parse_tenant(it).unwrap())
                 .into(),
-            replace: replace.map(Replace::Host),
         };
         fs::write(dir.join("addresses"), text).unwrap();
         let written =
@@ -379,12 +287,12 @@ mod tests {
         let dir = temp.path();
         let list = || HostList::load(&dir.join(HOSTS_FILE)).unwrap();
         assert_eq!(
-            run(dir, "\u{feff}127.0.0.1\r\n\r\n127.0.0.2:9 # b\r\n", None),
+            run(dir, "\u{feff}127.0.0.1\r\n\r\n127.0.0.2:9 # b\r\n"),
             Ok(vec![0, 1])
         );
         let first = list();
         assert_eq!(
-            run(dir, "127.0.0.1\n127.0.0.2:9\n7 127.0.0.3\n127.0.0.4", None),
+            run(dir, "127.0.0.1\n127.0.0.2:9\n7 127.0.0.3\n127.0.0.4"),
             Ok(vec![7, 8])
         );
         assert_eq!(list().entries()[..2], *first.entries());
@@ -397,19 +305,24 @@ mod tests {
         );
 
         assert!(
-            run(dir, "3 127.0.0.9", None)
+            run(dir, "3 127.0.0.9")
                 .unwrap_err()
                 .contains("higher number")
         );
         let moved = "127.0.0.1\n127.0.0.5";
-        assert!(run(dir, moved, None).unwrap_err().contains("--replace 1"));
-        assert_eq!(run(dir, moved, Some(1)), Ok(vec![1]));
-        let keys = PrivateKeys::load(&dir.join("host-1/host.key")).unwrap();
-        let key = keys.iter().last().unwrap().public();
-        assert_ne!(key, first.get(1).unwrap().key);
-        assert_eq!(
-            (list().get(1).unwrap().key, list().entries().len()),
-            (key, 4)
+        assert!(
+            run(dir, moved)
+                .unwrap_err()
+                .contains("keep each host's number")
+        );
+        let without_last = HostList::from_iter(list().entries()[..3].iter().copied());
+        config::write_host_list(dir, &without_last.to_string()).unwrap();
+        assert_eq!(run(dir, "7 127.0.0.3\n127.0.0.10"), Ok(vec![9]));
+        config::write_host_list(dir, &without_last.to_string()).unwrap();
+        assert!(
+            run(dir, "8 127.0.0.9")
+                .unwrap_err()
+                .contains("not used again")
         );
     }
 
@@ -418,7 +331,7 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let dir = temp.path();
         let load = |host| Config::load_as_written(&config_path(dir, host)).unwrap();
-        run(dir, "[fd00::3]", None).unwrap();
+        run(dir, "[fd00::3]").unwrap();
         let mut first = load(0);
         assert_eq!(first.tenants[0].users, [0, 7, 8]);
         first.tenants[0].roots = Some(vec![dir.join("etl")]);
@@ -426,63 +339,56 @@ mod tests {
         (first.link.gbps, first.link.datagram_bytes) = (0.5, 1_400);
         first.roots.push("/second".into());
         fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
-        run(dir, "fd00::3\n[fd00::4]", None).unwrap();
+        run(dir, "fd00::3\n[fd00::4]").unwrap();
         assert_eq!(
             (load(1).tenants, load(1).limits),
             (first.tenants, first.limits)
         );
         assert_eq!((load(1).link, load(1).roots), (first.link, first.roots));
-        let mixed = run(dir, "fd00::3\nfd00::4\n10.0.0.1", None).unwrap_err();
+        let mixed = run(dir, "fd00::3\nfd00::4\n10.0.0.1").unwrap_err();
         assert!(mixed.contains("mixes IPv4 and IPv6"), "{mixed}");
     }
 
     #[test]
     fn a_loopback_address_among_remote_ones_is_refused() {
         let temp = tempfile::tempdir().unwrap();
-        let refusal = run(temp.path(), "192.0.2.1\n127.0.1.1", None).unwrap_err();
+        let refusal = run(temp.path(), "192.0.2.1\n127.0.1.1").unwrap_err();
         assert!(refusal.starts_with("host 1 has the loopback"), "{refusal}");
-        run(temp.path(), "192.0.2.1", None).unwrap();
-        assert!(run(temp.path(), "1 127.0.1.1", None).is_err());
+        run(temp.path(), "192.0.2.1").unwrap();
+        assert!(run(temp.path(), "1 127.0.1.1").is_err());
     }
 
     #[test]
-    fn the_apis_listener_follows_hosts_that_are_added_or_replaced() {
+    fn the_apis_listener_follows_hosts_that_are_added() {
         let temp = tempfile::tempdir().unwrap();
         let dir = temp.path();
         let load = |host| Config::load_as_written(&config_path(dir, host)).unwrap();
-        run(dir, "192.0.2.1", None).unwrap();
+        run(dir, "192.0.2.1").unwrap();
         let mut first = load(0);
         first.tenants[0].token = Some("0123456789abcdef".into());
         first.api.listen = "192.0.2.1:7401".parse().ok();
         fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
-        run(dir, "192.0.2.1\n192.0.2.2", None).unwrap();
+        run(dir, "192.0.2.1\n192.0.2.2").unwrap();
         assert_eq!(load(1).api.listen, "192.0.2.2:7401".parse().ok());
-        let mut second = load(1);
-        second.link.bind = "192.0.2.2:7400".parse().ok();
-        fs::write(config_path(dir, 1), toml::to_string(&second).unwrap()).unwrap();
-        run(dir, "192.0.2.1\n192.0.2.9", Some(1)).unwrap();
-        assert_eq!(load(1).api.listen, "192.0.2.9:7401".parse().ok());
-        assert_eq!(load(1).link.bind, "192.0.2.9:7400".parse().ok());
     }
 
     #[test]
-    fn racks_can_be_named_later_and_outlast_a_replacement() {
+    fn racks_can_be_named_later() {
         let temp = tempfile::tempdir().unwrap();
         let dir = temp.path();
         let list = || HostList::load(&dir.join(HOSTS_FILE)).unwrap();
-        run(dir, "127.0.0.1\n127.0.0.2", None).unwrap();
+        run(dir, "127.0.0.1\n127.0.0.2").unwrap();
         let first = list();
         run(
             dir,
             "127.0.0.1 rack=A\n127.0.0.2\track=a\r\n5 127.0.0.3 rack=b",
-            None,
         )
         .unwrap();
         assert_eq!(list().entries()[..2], *first.entries());
-        run(dir, "127.0.0.9 rack=a", Some(0)).unwrap();
+        run(dir, "127.0.0.1 rack=a").unwrap();
         let racks = [(0, "a".into()), (1, "a".into()), (5, "b".into())];
-        assert_eq!(**list().racks(), racks.into());
-        assert!(has_too_few_racks(&list()) && hosts_of_rack(&list(), "a").is_err());
+        assert_eq!(*list().racks(), racks.into());
+        assert!(has_too_few_racks(&list()));
     }
 
     #[test]
@@ -499,7 +405,10 @@ mod tests {
             ("127.0.0.010", "\"127.0.0.010\" is not an IP address"),
             ("127.0.0.2 127.0.0.3", "\"127.0.0.2\" is not a host number"),
         ] {
-            let message = format!("{:#}", parse(&format!("127.0.0.1\n{line}")).unwrap_err());
+            let message = format!(
+                "{:#}",
+                parse(&format!("127.0.0.1\n{line}"), |_| false).unwrap_err()
+            );
             assert!(
                 message.starts_with(&format!("line 2: {cause}")),
                 "{message}"

@@ -6,7 +6,6 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use tagflow_protocol::HostId;
 
-use super::init::list_text;
 use crate::config::{self, HOSTS_FILE, HostList, PrivateKey, PrivateKeys, config_path};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +55,8 @@ pub fn rekey(dir: &Path, hosts: &[HostId], step: Step) -> Result<usize> {
         PrivateKeys::new(keys.clone()).replace_file(path)?;
     }
     if switched > 0 {
-        config::write_host_list(dir, &list_text(&entries, list.racks()), false)?;
+        let list = HostList::from_iter(entries).with_racks(list.racks().clone());
+        config::write_host_list(dir, &list.to_string())?;
     }
     Ok(files.len() + switched)
 }

@@ -37,21 +37,29 @@ pub enum Kind {
     Message,
     /// Ignored. It confirms a session.
     Padding,
-    /// A handshake that makes no session: a machine that replaces another says so, and is answered.
-    Notice,
-    Noted,
+    /// Tells a host that it has left. It is the first message of a handshake, and makes no session.
+    Dismissal,
+    /// The two messages of the [gate](super::gate).
+    Knock,
+    Answer,
 }
 
 impl Kind {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Hello,
         Self::Welcome,
         Self::Data,
         Self::Message,
         Self::Padding,
-        Self::Notice,
-        Self::Noted,
+        Self::Dismissal,
+        Self::Knock,
+        Self::Answer,
     ];
+
+    /// Whether it goes between a seed and a machine that may have no number.
+    pub fn is_of_gate(self) -> bool {
+        matches!(self, Self::Knock | Self::Answer)
+    }
 
     pub fn is_sealed(self) -> bool {
         matches!(self, Self::Data | Self::Message | Self::Padding)
@@ -127,6 +135,6 @@ mod tests {
         assert_eq!(hex::encode(header.encode()), "0201040304931413121124232221");
         let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
-        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7]);
+        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7, 8]);
     }
 }

@@ -2,6 +2,7 @@
 //! which they also agree on a wire version.
 
 use std::fmt;
+use std::net::SocketAddr;
 
 use snow::{Builder, HandshakeState};
 use tagflow_protocol::HostId;
@@ -11,10 +12,10 @@ use super::envelope::{HEADER_BYTES, Header, Kind, WIRE_VERSION};
 use crate::config::{HostEntry, PrivateKey, PrivateKeys};
 
 const PATTERN: &str = "Noise_KK_25519_AESGCM_SHA256";
-pub const MAX_MESSAGE_BYTES: usize = 256;
+pub const MAX_MESSAGE_BYTES: usize = 1_200;
 
-/// Either message: the header, an ephemeral key, and sealed, the sender's number for the session
-/// and its [`Versions`]. A later version may add to those.
+/// Either message: the header, an ephemeral key, and sealed, the sender's number for the session,
+/// its [`Versions`], its cluster and its address. A later version may add to those.
 pub type Message = Vec<u8>;
 
 /// The wire versions that a host speaks.
@@ -57,6 +58,8 @@ impl fmt::Display for Versions {
 pub struct Agreed {
     pub peer_id: u32,
     pub version: u8,
+    /// Where the peer listens, by its own word.
+    pub address: SocketAddr,
     pub sealing: [u8; 32],
     pub opening: [u8; 32],
 }
@@ -68,15 +71,26 @@ pub enum Refusal {
     Keys,
     /// It is, and the peer speaks only these.
     Versions(Versions),
-    /// It is, and another machine has taken the place of the one that this host lists.
-    Replaced,
+    /// It is, and the two hosts began from different host lists.
+    Cluster,
 }
 
 pub struct Identity {
     pub host: HostId,
-    /// Peers may list any of them. The one that this host lists is the likeliest, and is first.
+    /// Peers may list any of them. The one that the chain has is the likeliest, and is first.
     pub keys: PrivateKeys,
     pub versions: Versions,
+    pub address: SocketAddr,
+    /// 0 if it is not known.
+    pub cluster: u64,
+}
+
+/// What a peer says in its message.
+struct Payload {
+    id: u32,
+    versions: Versions,
+    cluster: u64,
+    address: SocketAddr,
 }
 
 /// A handshake that this host has begun, once under each key that it has tried.
@@ -116,41 +130,54 @@ impl Identity {
     ) -> Option<(Result<Agreed, Refusal>, Message)> {
         self.keys.iter().find_map(|key| {
             let mut state = begin(key, peer, &hello[..HEADER_BYTES], false)?;
-            let (peer_id, versions) = read(&mut state, hello)?;
-            let welcome = self.write(&mut state, self.header(peer, Kind::Welcome, peer_id), id)?;
-            Some((self.conclude(&mut state, peer_id, versions), welcome))
+            let said = read(&mut state, hello)?;
+            let welcome = self.write(&mut state, self.header(peer, Kind::Welcome, said.id), id)?;
+            Some((self.conclude(&mut state, said), welcome))
         })
+    }
+
+    /// Whether the peer made this first message of a handshake. It may be a replay.
+    pub fn is_from(&self, peer: &HostEntry, message: &[u8]) -> bool {
+        self.keys.iter().any(|key| {
+            let state = begin(key, peer, &message[..HEADER_BYTES], false);
+            state.is_some_and(|mut state| read_message(&mut state, message).is_some())
+        })
+    }
+
+    pub fn dismissal(&self, peer: &HostEntry) -> Option<Message> {
+        let header = self.header(peer, Kind::Dismissal, 0);
+        let mut state = begin(self.keys.iter().next()?, peer, &header, true)?;
+        write_message(&mut state, &header, &[])
     }
 
     /// Takes a `Welcome`. After a forged one the real one is still accepted.
     pub fn finish(&self, begun: &mut Initiation, welcome: &[u8]) -> Result<Agreed, Refusal> {
         for (_, state) in &mut begun.tries {
-            if let Some((peer_id, versions)) = read(state, welcome) {
-                return self.conclude(state, peer_id, versions);
+            if let Some(said) = read(state, welcome) {
+                return self.conclude(state, said);
             }
         }
         Err(Refusal::Keys)
     }
 
-    fn conclude(
-        &self,
-        state: &mut HandshakeState,
-        peer_id: u32,
-        versions: Versions,
-    ) -> Result<Agreed, Refusal> {
+    fn conclude(&self, state: &mut HandshakeState, said: Payload) -> Result<Agreed, Refusal> {
+        if ![0, self.cluster].contains(&said.cluster) && self.cluster != 0 {
+            return Err(Refusal::Cluster);
+        }
         let (mut sealing, mut opening) = state.dangerously_get_raw_split();
         if !state.is_initiator() {
             std::mem::swap(&mut sealing, &mut opening);
         }
         Ok(Agreed {
-            peer_id,
-            version: self.versions.agree(versions)?,
+            peer_id: said.id,
+            address: said.address,
+            version: self.versions.agree(said.versions)?,
             sealing,
             opening,
         })
     }
 
-    pub(super) fn header(&self, peer: &HostEntry, kind: Kind, session: u32) -> [u8; HEADER_BYTES] {
+    fn header(&self, peer: &HostEntry, kind: Kind, session: u32) -> [u8; HEADER_BYTES] {
         let header = Header {
             from: self.host,
             to: peer.host,
@@ -175,13 +202,23 @@ impl Identity {
         } else {
             b""
         };
-        let payload = [&id.to_le_bytes()[..], &[oldest, newest], added].concat();
+        let (address, cluster) = (self.address.to_string(), self.cluster.to_le_bytes());
+        let (start, length) = (id.to_le_bytes(), [address.len() as u8]);
+        let payload = [
+            &start[..],
+            &[oldest, newest],
+            &cluster,
+            &length,
+            address.as_bytes(),
+            added,
+        ]
+        .concat();
         write_message(state, &header, &payload)
     }
 }
 
 /// The `Hello`'s header is the prologue, which binds the keys to both hosts.
-pub(super) fn begin(
+fn begin(
     key: &PrivateKey,
     peer: &HostEntry,
     prologue: &[u8],
@@ -214,10 +251,19 @@ pub(super) fn read_message(state: &mut HandshakeState, message: &[u8]) -> Option
     Some(payload[..length.ok()?].to_vec())
 }
 
-fn read(state: &mut HandshakeState, message: &[u8]) -> Option<(u32, Versions)> {
+fn read(state: &mut HandshakeState, message: &[u8]) -> Option<Payload> {
     let payload = read_message(state, message)?;
-    let (&id, &[oldest, newest, ..]) = payload.split_first_chunk()? else {
-        return None;
-    };
-    Some((u32::from_le_bytes(id), Versions { oldest, newest }))
+    let (&id, rest) = payload.split_first_chunk()?;
+    let (&[oldest, newest], rest) = rest.split_first_chunk()?;
+    let (&cluster, rest) = rest.split_first_chunk()?;
+    let (&length, rest) = rest.split_first()?;
+    Some(Payload {
+        id: u32::from_le_bytes(id),
+        versions: Versions { oldest, newest },
+        cluster: u64::from_le_bytes(cluster),
+        address: str::from_utf8(rest.get(..length.into())?)
+            .ok()?
+            .parse()
+            .ok()?,
+    })
 }

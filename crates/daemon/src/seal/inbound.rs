@@ -241,7 +241,7 @@ impl Keyring {
     /// The error is the item to report for a datagram that is not sealed for this host.
     fn sealed_header(&self, datagram: &[u8]) -> Result<Header, Item> {
         let header = match Header::decode(datagram) {
-            Ok(header) if header.to == self.host => header,
+            Ok(header) if header.to == self.host || header.kind.is_of_gate() => header,
             Err(Unreadable::Version { from, version }) => {
                 return Err(Item::WrongVersion { from, version });
             }

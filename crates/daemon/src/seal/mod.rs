@@ -3,7 +3,9 @@
 
 mod cipher;
 mod curve;
+mod directory;
 mod envelope;
+pub mod gate;
 mod handshake;
 mod inbound;
 mod keyring;
@@ -12,16 +14,14 @@ mod refusals;
 mod replay;
 mod session;
 mod settings;
-mod succession;
 #[cfg(test)]
 mod tests;
-mod vigil;
 pub mod way;
 
 pub use envelope::{DATA_OVERHEAD, KIND_AT, Kind, STRIPES, WIRE_VERSION};
 pub use handshake::Versions;
 pub use inbound::{Inbound, Item, Signal};
 pub use keyring::Keyring;
-pub use peers::{Peers, SealingCounters};
+pub use peers::{Event, Peers, SealingCounters};
 pub use session::Session;
 pub use settings::Settings;

@@ -5,22 +5,23 @@
 //!
 //! `journal/sealing.md` has the measurements behind its numbers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
+use tagflow_protocol::control::membership::Machine;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
-use super::envelope::{Header, Kind};
+use super::directory::Directory;
+use super::envelope::Kind;
 use super::handshake::{Agreed, Identity, Initiation, Message, Refusal};
 use super::inbound::Signal;
 use super::keyring::Keyring;
 use super::refusals::{Refusals, describe};
 use super::session::Session;
 use super::settings::Settings;
-use super::succession::{self, Succession};
 use super::way::Way;
 use crate::config::{HostEntry, HostList, PrivateKeys};
 use crate::latch::Latch;
@@ -41,8 +42,20 @@ const MAX_HELD_IN_ALL: usize = 32_768;
 const HOLD: Nanos = 2 * SECOND;
 /// The most handshakes a second that unauthenticated datagrams can make this host compute.
 const HANDSHAKES_PER_S: u32 = 4_000;
-/// Hosts in one complaint.
-const MOST_NAMED: usize = 16;
+
+/// What a handshake has shown of the membership.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    /// It named a host or a key that the chain lacks, and that a later epoch may have.
+    Stranger,
+    /// A host that the operator has listed has shown its key.
+    Newcomer(HostId, Machine),
+    /// A peer says that this host has left.
+    Dismissed,
+    /// Datagrams of the [gate](super::gate), not yet opened.
+    Knock(Message),
+    Answer(Message),
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SealingCounters {
@@ -82,7 +95,7 @@ struct Offer {
 pub struct Peers {
     settings: Settings,
     identity: Identity,
-    hosts: HostList,
+    directory: Directory,
     peers: FxHashMap<HostId, Peer>,
     keyring: Keyring,
     next_id: u32,
@@ -91,28 +104,23 @@ pub struct Peers {
     /// A second of the clock, and the handshakes that peers caused in it.
     budget: (u64, u32),
     next_sweep: Nanos,
+    next_dismissal: Nanos,
     counters: SealingCounters,
     refusals: Refusals,
-    succession: Succession,
-    /// Peers that have had a session since this start, under their present lines.
-    met: FxHashSet<HostId>,
-    /// Peers that have just shown that they run, though one of the two has the other's old line.
-    awaiting_list: Vec<HostId>,
+    events: VecDeque<Event>,
     is_unheard: bool,
 }
 
 impl Peers {
     /// `seed` is random, so that session numbers from before a restart are not reused.
     pub fn new(settings: Settings, keys: PrivateKeys, hosts: HostList, seed: u32) -> Self {
-        let host = settings.host;
+        let (host, directory) = (settings.host, Directory::new(hosts));
         Self {
             settings,
-            succession: Succession::new(host, &keys),
-            met: FxHashSet::default(),
-            awaiting_list: Vec::new(),
+            events: VecDeque::new(),
             is_unheard: false,
-            identity: settings.identity(keys, &hosts),
-            hosts,
+            identity: settings.identity(keys, &directory),
+            directory,
             peers: FxHashMap::default(),
             keyring: Keyring {
                 host,
@@ -123,6 +131,7 @@ impl Peers {
             held: 0,
             budget: (0, 0),
             next_sweep: 0,
+            next_dismissal: 0,
             counters: SealingCounters::default(),
             refusals: Refusals::default(),
         }
@@ -132,14 +141,40 @@ impl Peers {
         &self.keyring
     }
 
-    /// Takes up new keys and a new host list. A host that left it, or has a new key, loses its
-    /// sessions.
-    pub fn reload(&mut self, keys: PrivateKeys, hosts: HostList) {
-        self.identity = self.settings.identity(keys, &hosts);
-        (self.peers.values_mut()).for_each(|peer| peer.initiation = None);
-        let old = std::mem::replace(&mut self.hosts, hosts.clone());
-        self.retain(|host, _| old.get(host) == hosts.get(host));
-        self.met.retain(|&host| old.get(host) == hosts.get(host));
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// Changes what is known of the hosts. One that is out, or has a new key, loses its sessions. So
+    /// does one that has a new address, unless its sessions are already there.
+    pub fn edit(&mut self, edit: impl FnOnce(&mut Directory)) {
+        let known = |directory: &Directory, host| (host, directory.get(host));
+        let before = FxHashMap::from_iter(self.peers.keys().map(|&it| known(&self.directory, it)));
+        let own = known(&self.directory, self.settings.host);
+        edit(&mut self.directory);
+        let is_stale = |host: HostId, peer: &Peer| match (before[&host], self.directory.get(host)) {
+            (Some(old), Some(new)) if old.key == new.key => {
+                let is_there = |session: &Arc<Session>| session.address == new.address;
+                old.address != new.address && !peer.sessions.last().is_some_and(is_there)
+            }
+            _ => true,
+        };
+        let stale = self
+            .peers
+            .iter()
+            .filter(|(host, peer)| is_stale(**host, peer));
+        let stale = BTreeSet::from_iter(stale.map(|(&host, _)| host));
+        self.retain(|host, _| !stale.contains(&host));
+        if own != known(&self.directory, own.0) || self.identity.cluster != self.directory.cluster {
+            self.set_keys(self.identity.keys.clone());
+        }
+    }
+
+    pub fn set_keys(&mut self, keys: PrivateKeys) {
+        self.identity = self.settings.identity(keys, &self.directory);
+        for peer in self.peers.values_mut() {
+            peer.initiation = None;
+        }
     }
 
     pub fn counters(&self) -> SealingCounters {
@@ -154,18 +189,6 @@ impl Peers {
 
     /// Says why, if handshakes with some peers keep failing.
     pub fn complaint(&self, now: Nanos) -> Option<String> {
-        if let Some(vigil) = &self.succession.vigil
-            && let awaited = vigil.awaited(&self.hosts)
-            && !awaited.is_empty()
-        {
-            let (count, first) = (awaited.len(), &awaited[..awaited.len().min(MOST_NAMED)]);
-            return Some(format!(
-                "this machine replaces another, which {count} hosts may still list, among them \
-                 {first:?}. Make sure that the old machine is off. Then roll out the host list, and \
-                 start, replace or remove hosts that are down. If every host has had that list, \
-                 delete the key file's `former` lines and restart"
-            ));
-        }
         let mut refused = self.refusals.current(now);
         let (peer, cause) = refused.next()?;
         let first = describe(peer, cause, self.settings.versions);
@@ -181,36 +204,25 @@ impl Peers {
     }
 
     pub fn next_deadline(&self) -> Option<Nanos> {
-        let sweep = (!self.peers.is_empty()).then_some(self.next_sweep);
-        sweep.into_iter().chain(self.succession.due).min()
+        (!self.peers.is_empty()).then_some(self.next_sweep)
     }
 
-    /// Sends the notices that are due, if this machine replaces another.
-    pub fn announce(&mut self, now: Nanos, host_timeout: Nanos, joining: impl Fn() -> bool) {
-        while let Some(peer) = self
-            .succession
-            .next_peer(now, &self.hosts, host_timeout, &joining)
-        {
-            if (self.peers.get(&peer.host)).is_none_or(|known| known.sessions.is_empty()) {
-                let notices = self.succession.notices(&self.identity, &self.hosts, &peer);
-                self.ready
-                    .extend(notices.into_iter().map(|notice| (peer.address, notice)));
-            }
-        }
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
     }
 
-    /// A peer that is alive, and out of reach until a host list has been rolled out.
-    pub fn poll_awaiting_list(&mut self) -> Option<HostId> {
-        self.awaiting_list.pop()
+    /// Sends a datagram of the gate.
+    pub fn send_raw(&mut self, to: SocketAddr, datagram: Message) {
+        self.ready.push_back((to, datagram));
+    }
+
+    pub fn count_rejected(&mut self) {
+        self.counters.rejected += 1;
     }
 
     /// Whether a peer has been heard that does not hear this host, since this was last asked.
     pub fn take_unheard(&mut self) -> bool {
         std::mem::take(&mut self.is_unheard)
-    }
-
-    pub fn hosts(&self) -> &HostList {
-        &self.hosts
     }
 
     pub fn handle_timeout(&mut self, now: Nanos) {
@@ -240,7 +252,7 @@ impl Peers {
     /// The keys for a peer, if there are any. It asks for new ones where they are missing or worn.
     pub fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
         if !self.peers.contains_key(&to) {
-            self.hosts.get(to)?;
+            self.directory.get(to)?;
         }
         let peer = self.peers.entry(to).or_default();
         peer.used_at = now;
@@ -274,12 +286,15 @@ impl Peers {
         match signal {
             Signal::Handshake(header, message) => {
                 let accepted = match header.kind {
-                    Kind::Hello if self.succession.vigil.is_some() => Some(()),
+                    _ if self.directory.is_closed => None,
                     Kind::Hello => self.handle_hello(now, header.from, message),
-                    Kind::Notice => self.handle_notice(now, header, &message),
-                    Kind::Noted => (self.succession.take_answer(now, header.from, &message))
-                        .then(|| self.awaiting_list.push(header.from)),
-                    _ => self.handle_welcome(now, header.from, header.session, &message),
+                    Kind::Welcome => {
+                        self.handle_welcome(now, header.from, header.session, &message)
+                    }
+                    _ if !self.spend_budget(now) => None,
+                    Kind::Knock => self.note(Event::Knock(message)),
+                    Kind::Answer => self.note(Event::Answer(message)),
+                    _ => self.handle_dismissal(header.from, &message),
                 };
                 self.counters.rejected += u64::from(accepted.is_none());
             }
@@ -294,6 +309,7 @@ impl Peers {
                 });
                 if calm && self.spend_budget(now) {
                     self.greet(now, from);
+                    self.dismiss(now, from);
                 }
             }
             Signal::Refused { replayed: true } => self.counters.replayed += 1,
@@ -320,19 +336,22 @@ impl Peers {
 
     /// Starts a handshake, or repeats its `Hello` and adds one under this host's other key.
     fn greet(&mut self, now: Nanos, to: HostId) {
-        let Some(entry) = self.hosts.get(to).copied() else {
+        let Some(entry) = self.directory.get(to) else {
             return;
         };
         let id = self.fresh_id();
         let peer = self.peers.entry(to).or_default();
-        if now < peer.next_hello || to == self.settings.host || self.succession.vigil.is_some() {
+        if now < peer.next_hello || to == self.settings.host {
             return;
         }
         peer.next_hello = now + HELLO_INTERVAL;
         peer.used_at = now;
         let begun = (peer.initiation).get_or_insert_with(|| Box::new(Initiation::new(id)));
         self.identity.try_next_key(&entry, begun);
-        (self.ready).extend(begun.hellos().map(|hello| (entry.address, hello.clone())));
+        let hint = self.directory.hints.get(&to).copied();
+        for address in [entry.address].into_iter().chain(hint) {
+            (self.ready).extend(begun.hellos().map(|hello| (address, hello.clone())));
+        }
     }
 
     fn refuse<T>(&mut self, now: Nanos, peer: HostId, cause: Refusal) -> Option<T> {
@@ -341,12 +360,14 @@ impl Peers {
     }
 
     fn handle_hello(&mut self, now: Nanos, from: HostId, hello: Message) -> Option<()> {
-        let entry = *self.hosts.get(from)?;
+        let Some(entry) = self.directory.get(from) else {
+            return self.handle_outsider(now, from, &hello);
+        };
         let offers = self.peers.get(&from).map_or(&[][..], |peer| &peer.offers);
-        let welcome = match offers.iter().find(|offer| offer.hello == hello) {
+        let answer = match offers.iter().find(|offer| offer.hello == hello) {
             Some(offer) => {
                 self.is_unheard |= now >= offer.session.begun_at + UNHEARD;
-                offer.welcome.clone()
+                (offer.session.address, offer.welcome.clone())
             }
             None => {
                 self.spend_budget(now).then_some(())?;
@@ -357,7 +378,10 @@ impl Peers {
                         self.ready.push_back((entry.address, welcome));
                         return self.refuse(now, from, cause);
                     }
-                    None => return self.refuse(now, from, Refusal::Keys),
+                    None => {
+                        self.note(Event::Stranger);
+                        return self.refuse(now, from, Refusal::Keys);
+                    }
                 };
                 let session = self.begin_session(now, &entry, id, agreed);
                 let peer = self.peers.entry(from).or_default();
@@ -366,34 +390,51 @@ impl Peers {
                     let oldest = peer.offers.remove(0).session;
                     self.keyring.sessions.lock().opening.remove(&oldest.id);
                 }
+                let address = session.address;
                 peer.offers.reserve_exact(1);
                 peer.offers.push(Offer {
                     session,
                     hello,
                     welcome: welcome.clone(),
                 });
-                welcome
+                (address, welcome)
             }
         };
-        self.ready.push_back((entry.address, welcome));
+        self.ready.push_back(answer);
         Some(())
     }
 
-    fn handle_notice(&mut self, now: Nanos, header: Header, notice: &[u8]) -> Option<()> {
-        let from = header.from;
-        let payload = match self.succession.vigil {
-            Some(_) => succession::IS_NEW,
-            None if self.met.contains(&from) => succession::HAS_MET,
-            None => &[],
-        };
-        let entry = *self.hosts.get(from)?;
+    /// A `Hello` that names a host which may have no session.
+    fn handle_outsider(&mut self, now: Nanos, from: HostId, hello: &[u8]) -> Option<()> {
         self.spend_budget(now).then_some(())?;
-        let answer = succession::answer(&self.identity, &entry, notice, payload)?;
-        self.ready.push_back(answer);
-        self.awaiting_list.push(from);
-        if header.session != succession::BY_OWN_KEY {
-            (self.refusals).note(now, from, Refusal::Replaced, self.settings.versions);
+        self.dismiss(now, from);
+        let Some(entry) = self.directory.newcomer(from) else {
+            self.note(Event::Stranger);
+            return None;
+        };
+        self.identity.is_from(&entry, hello).then_some(())?;
+        self.note(Event::Newcomer(from, self.directory.list.machine(from)?))
+    }
+
+    /// Tells the host if it has left. Only its key can read that, at the address that it had.
+    fn dismiss(&mut self, now: Nanos, host: HostId) {
+        if let Some(entry) = self.directory.departed(host)
+            && now >= self.next_dismissal
+        {
+            self.next_dismissal = now + HELLO_INTERVAL;
+            let dismissal = self.identity.dismissal(&entry);
+            self.ready.extend(dismissal.map(|it| (entry.address, it)));
         }
+    }
+
+    fn handle_dismissal(&mut self, from: HostId, message: &[u8]) -> Option<()> {
+        let entry = self.directory.get(from)?;
+        self.identity.is_from(&entry, message).then_some(())?;
+        self.note(Event::Dismissed)
+    }
+
+    fn note(&mut self, event: Event) -> Option<()> {
+        self.events.push_back(event);
         Some(())
     }
 
@@ -409,7 +450,7 @@ impl Peers {
             Ok(agreed) => agreed,
             Err(cause) => return self.refuse(now, from, cause),
         };
-        let entry = *self.hosts.get(from)?;
+        let entry = self.directory.get(from)?;
         let session = self.begin_session(now, &entry, id, agreed);
         session.confirmed.store(true, Relaxed);
         self.adopt(now, session.clone());
@@ -449,7 +490,13 @@ impl Peers {
         self.counters.handshakes += 1;
         let to = session.peer;
         self.refusals.clear(to);
-        self.met.insert(to);
+        if self
+            .directory
+            .get(to)
+            .is_some_and(|it| it.address != session.address)
+        {
+            self.directory.hints.insert(to, session.address);
+        }
         let peer = self.peers.entry(to).or_default();
         if peer.sessions.len() == MAX_SESSIONS {
             let oldest = peer.sessions.remove(0);

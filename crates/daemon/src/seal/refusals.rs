@@ -69,11 +69,11 @@ pub fn describe(peer: HostId, cause: Refusal, own: Versions) -> String {
     match cause {
         Refusal::Keys => format!(
             "handshakes that name host {peer} fail: that host or this one lacks the key that the \
-             other's host list has for it. Copy the host list to both, and reload them"
+             cluster has for it. Put its key file back, or let its machine join as a new host"
         ),
-        Refusal::Replaced => format!(
-            "host {peer} has been replaced, and its coflows wait for this host to list the new \
-             machine. Copy the host list here, and reload"
+        Refusal::Cluster => format!(
+            "handshakes with host {peer} fail: it and this host began from different host lists, and \
+             so are of two clusters. Start one of them with the other's list and an empty disk"
         ),
         Refusal::Versions(theirs) => format!(
             "handshakes with host {peer} fail: it speaks wire {theirs}, and this host {own}. \

@@ -85,7 +85,9 @@ mod tests {
 
     #[test]
     fn a_batch_may_come_20_ms_late_at_25_gbps_in_small_datagrams() {
-        let span = super::super::Settings::new(0, 1_472, 25_000_000_000 / 8).replay_span;
+        let span =
+            super::super::Settings::new((0, ([127, 0, 0, 1], 1).into()), 1_472, 25_000_000_000 / 8)
+                .replay_span;
         let mut window = ReplayWindow::new(span);
         assert!((44..42_500).all(|number| window.accept(number)));
         assert!((0..44).all(|number| window.accept(number) && !window.accept(number)));

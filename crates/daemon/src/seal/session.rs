@@ -59,7 +59,7 @@ impl Session {
         Self {
             host: settings.host,
             peer: peer.host,
-            address: peer.address,
+            address: agreed.address,
             way,
             id,
             peer_id: agreed.peer_id,

@@ -2,14 +2,16 @@
 
 use std::iter::from_fn;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use proptest::prelude::*;
+use tagflow_protocol::control::membership::{Chain, Change, Entry, Proposal, Token};
 use tagflow_protocol::transport::{DataHeader, News};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::HEADER_BYTES;
 use super::*;
-use crate::config::{HostEntry, HostList, PrivateKey, PrivateKeys};
+use crate::config::{HostEntry, HostList, JoinToken, PrivateKey, PrivateKeys};
 
 const DATAGRAM_BYTES: usize = 8_972;
 
@@ -17,10 +19,44 @@ fn key(number: u16) -> PrivateKey {
     PrivateKey::from([8 * (number as u8 + 1); 32])
 }
 
+/// The wire delivers by the port alone.
+fn address(host: HostId) -> SocketAddr {
+    ([127, 0, 0, 1], 1 + host).into()
+}
+
+fn chain(keys: [u16; 2]) -> Chain {
+    Chain::found([0, 1].map(|host| (host, hosts(keys).machine(host).unwrap())))
+}
+
+fn changed(mut chain: Chain, change: Change) -> Chain {
+    let (parent, id, changes) = (chain.tip(), 0, vec![change]);
+    chain.apply(&Entry {
+        parent,
+        id,
+        changes,
+    });
+    chain
+}
+
+impl Peers {
+    fn follow(&mut self, chain: Chain) {
+        self.edit(|directory| directory.follow(Arc::new(chain), 0));
+    }
+
+    fn reload(&mut self, keys: PrivateKeys, listed: [u16; 2]) {
+        self.set_keys(keys);
+        self.follow(chain(listed));
+    }
+
+    fn events(&mut self) -> Vec<Event> {
+        from_fn(|| self.poll_event()).collect()
+    }
+}
+
 fn hosts(keys: [u16; 2]) -> HostList {
     let line = |host: HostId| HostEntry {
         host,
-        address: SocketAddr::from(([127, 0, 0, 1], 1 + host)),
+        address: address(host),
         key: key(keys[host as usize]).public(),
     };
     format!("{}\n{}", line(0), line(1)).parse().unwrap()
@@ -29,7 +65,7 @@ fn hosts(keys: [u16; 2]) -> HostList {
 fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
     let settings = Settings {
         rotate_datagrams,
-        ..Settings::new(host, DATAGRAM_BYTES, 1_000_000)
+        ..Settings::new((host, address(host)), DATAGRAM_BYTES, 1_000_000)
     };
     Peers::new(settings, key(host).into(), hosts([0, 1]), seed)
 }
@@ -155,87 +191,110 @@ fn the_first_message_waits_one_round_trip_and_is_unreadable_on_the_wire() {
 }
 
 #[test]
-fn only_the_listed_key_announces_a_replacement_and_it_makes_no_session() {
-    for former in [1, 7] {
+fn a_host_that_has_left_is_told_so_and_nothing_else() {
+    for has_session in [false, true] {
         let mut pair = Pair::new(1_000);
-        let keys = PrivateKeys::from(key(former)).succeeded_by(key(2), key(former).public());
-        let settings = Settings::new(1, DATAGRAM_BYTES, 1_000_000);
-        pair.hosts[1] = Peers::new(settings, keys, hosts([0, 2]), 1);
-        // Counts the notices that each end has taken in a minute.
-        let minute = |pair: &mut Pair, joining| {
-            for _ in 0..240 {
-                pair.now += SECOND / 4;
-                // One that is joining at its start keeps a vigil, which has its own test.
-                let joining = joining && pair.now > SECOND / 4;
-                pair.hosts[1].announce(pair.now, 60 * SECOND, || joining);
-                pair.settle();
-            }
-            (pair.hosts.each_mut()).map(|host| from_fn(|| host.poll_awaiting_list()).count())
-        };
-        let expected = if former == 1 { [8, 8] } else { [0, 0] };
-        assert_eq!(minute(&mut pair, true), expected);
-        assert_eq!(minute(&mut pair, false), expected);
-        assert!(!pair.say(0, b"hello") && !pair.say(1, b"hello"));
-
-        pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
-        assert_eq!(minute(&mut pair, false), [0, 0]);
-        pair.hosts[1].handle_timeout(pair.now);
-        assert_eq!(pair.hosts[1].next_deadline(), None);
-        assert!(pair.say(0, b"hello"));
-    }
-}
-
-/// Starts host 1 on an empty disk, with key 2 in place of `former`, and lets its vigil run.
-/// Returns whether anything was sent to it.
-fn keep_vigil(pair: &mut Pair, former: u16) -> bool {
-    let keys = PrivateKeys::from(key(former)).succeeded_by(key(2), key(former).public());
-    let settings = Settings::new(1, DATAGRAM_BYTES, 1_000_000);
-    pair.hosts[1] = Peers::new(settings, keys, hosts([0, 2]), pair.recorded.len() as u32);
-    pair.recorded.clear();
-    for _ in 0..240 {
-        pair.now += SECOND / 4;
-        pair.hosts[1].announce(pair.now, 60 * SECOND, || true);
-        pair.settle();
-    }
-    assert!(!pair.recorded.is_empty());
-    pair.recorded.iter().any(|(to, _)| *to == 1)
-}
-
-#[test]
-fn in_a_vigil_a_wrong_former_key_gets_no_answer_and_no_session_is_made() {
-    for former in [1, 7] {
-        let mut pair = Pair::new(1_000);
-        // A session with the old machine says nothing for the new one.
-        assert!(pair.say(0, b"hello"));
-        assert_eq!(keep_vigil(&mut pair, former), former == 1);
-        assert_eq!(pair.hosts[0].poll_awaiting_list().is_some(), former == 1);
-        assert!(!pair.say(0, b"hello") && !pair.say(1, b"hello"));
-
-        // Even a peer that lists it gets none, until it has answered a notice.
-        pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
-        assert!(!pair.say(0, b"hello") && !pair.say(1, b"hello"));
-        assert!(pair.hosts.iter().all(|host| host.counters().peers == 0));
+        assert!(!has_session || pair.say(1, b"hello"));
+        pair.hosts[0].follow(changed(chain([0, 1]), Change::Destroyed(1)));
+        assert!(!pair.say(1, b"let me in") && !pair.say(0, b"secret"));
+        assert_eq!(pair.hosts[1].events(), [Event::Dismissed]);
+        assert_eq!(pair.hosts[0].counters().peers, 0);
     }
 }
 
 #[test]
-fn only_a_session_under_its_own_key_spares_a_replacement_the_vigil() {
-    for has_met in [false, true] {
+fn a_host_that_the_chain_lacks_gets_nothing_and_is_proposed_only_with_its_listed_key() {
+    for (listed, is_proposed) in [(1, true), (2, false)] {
         let mut pair = Pair::new(1_000);
-        assert!(pair.say(0, b"to the old machine"));
-        pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
-        if has_met {
-            keep_vigil(&mut pair, 1);
-            assert!(pair.say(1, b"hello"));
+        pair.hosts[0].edit(|directory| directory.list = hosts([0, listed]));
+        pair.hosts[0].follow(Chain::found([(0, hosts([0, 1]).machine(0).unwrap())]));
+        assert!(!pair.say(1, b"hello") && pair.recorded.iter().all(|(to, _)| *to == 0));
+        let proposal = Event::Newcomer(1, hosts([0, 1]).machine(1).unwrap());
+        assert_eq!(pair.hosts[0].events().contains(&proposal), is_proposed);
+    }
+}
+
+#[test]
+fn a_host_is_answered_at_its_new_address_and_keeps_that_session_when_the_chain_has_it() {
+    let (mut pair, mut machine) = (Pair::new(1_000), hosts([0, 1]).machine(1).unwrap());
+    machine.address.set_ip([127, 0, 0, 9].into());
+    let settings = Settings::new((1, machine.address), DATAGRAM_BYTES, 1_000_000);
+    pair.hosts[0].follow(chain([0, 1]));
+    pair.hosts[1] = Peers::new(settings, key(1).into(), hosts([0, 1]), 9);
+    assert!(pair.say(1, b"I have moved"));
+    let (host, address) = (1, machine.address);
+    pair.hosts[0].follow(changed(chain([0, 1]), Change::Update { host, machine }));
+    assert_eq!(
+        pair.hosts[0].keyring().sealing(0, 1).unwrap().address,
+        address
+    );
+}
+
+#[test]
+fn hosts_of_two_clusters_say_so_unless_one_is_unsure_of_its_own() {
+    for (clusters, meet) in [
+        ([5, 5], true),
+        ([5, 0], true),
+        ([0, 5], true),
+        ([5, 6], false),
+    ] {
+        let mut pair = Pair::new(1_000);
+        for (host, cluster) in pair.hosts.iter_mut().zip(clusters) {
+            host.edit(|directory| directory.cluster = cluster);
         }
-        let keys = PrivateKeys::from(key(1)).succeeded_by(key(2), key(1).public());
-        let settings = Settings::new(1, DATAGRAM_BYTES, 1_000_000);
-        pair.hosts[1] = Peers::new(settings, keys, hosts([0, 2]), 99);
-        // The vigil's own rule is only applied at the end of a round.
-        pair.hosts[1].announce(0, 60 * SECOND, || true);
-        pair.settle();
-        assert_eq!(pair.say(1, b"again"), has_met);
+        assert_eq!(pair.say(0, b"hello"), meet);
+        let complains = |host: &Peers| host.complaint(pair.now).is_some();
+        assert_eq!(pair.hosts.each_ref().map(complains), [!meet; 2]);
     }
+}
+
+#[test]
+fn the_gate_answers_only_a_token_of_the_chain_and_only_its_holder_can_read_that() {
+    let token = JoinToken { secret: [1; 32] };
+    let terms = Token {
+        id: token.id(),
+        secret: token.secret,
+        expires_ms: Some(100),
+        admits_voters: false,
+        revoked: false,
+    };
+    let chain = changed(chain([0, 1]), Change::AddToken(terms));
+    let (own, machine) = (
+        *hosts([0, 1]).get(0).unwrap(),
+        hosts([0, 5]).machine(1).unwrap(),
+    );
+    let knock = gate::Knock::new(&machine, gate::Purpose::Join { stable: false });
+    let ask = |chain: &Chain, token: &JoinToken, wall_ms| {
+        let mut visit = gate::Visit::new(token, &knock).unwrap();
+        visit.datagram[6..10].copy_from_slice(&chain.tokens()[0].id.to_le_bytes());
+        let reception = gate::receive(chain, own, wall_ms, &visit.datagram)?;
+        let mut other = gate::Visit::new(token, &knock).unwrap();
+        assert!(reception.to == machine.address && other.take(&reception.datagram).is_none());
+        Some((visit.take(&reception.datagram).unwrap(), reception.proposal))
+    };
+    assert_eq!(ask(&chain, &JoinToken { secret: [2; 32] }, 0), None);
+    assert!(matches!(
+        ask(&chain, &token, 100),
+        Some((gate::Answer::Refused(_), None))
+    ));
+    let Some((gate::Answer::Wait, Some(admit @ Proposal::Admit { .. }))) = ask(&chain, &token, 0)
+    else {
+        panic!("it is not proposed");
+    };
+    let join = chain.judge(&admit, 2, 0).unwrap().unwrap();
+    let chain = changed(chain, join);
+    let Some((gate::Answer::Member(list), None)) = ask(&chain, &token, 100) else {
+        panic!("it is not told its number");
+    };
+    assert_eq!(
+        list.parse::<HostList>().unwrap().get(2).unwrap().key,
+        key(5).public()
+    );
+    let chain = changed(chain, Change::Leave(2));
+    assert!(matches!(
+        ask(&chain, &token, 0),
+        Some((gate::Answer::Refused(_), None))
+    ));
 }
 
 #[test]
@@ -322,7 +381,7 @@ fn replays_change_nothing_even_after_a_restart() {
 fn a_host_without_the_listed_key_is_not_heard() {
     let mut pair = Pair::new(1_000);
     assert!(pair.say(0, b"listed"));
-    pair.hosts[1].reload(key(1).into(), hosts([2, 1]));
+    pair.hosts[1].reload(key(1).into(), [2, 1]);
     assert!(!pair.say(0, b"with the old session"));
     assert!(!pair.say(1, b"to the old key"));
     assert_eq!(pair.hosts[1].counters().peers, 0);
@@ -331,7 +390,7 @@ fn a_host_without_the_listed_key_is_not_heard() {
 #[test]
 fn a_stale_key_is_named_by_both_hosts_until_it_is_put_right() {
     let mut pair = Pair::new(1_000);
-    pair.hosts[1].reload(key(2).into(), hosts([0, 2]));
+    pair.hosts[1].reload(key(2).into(), [0, 2]);
     for _ in 0..5 {
         assert!(!pair.say(0, b"a") && !pair.say(1, b"b"));
     }
@@ -339,7 +398,7 @@ fn a_stale_key_is_named_by_both_hosts_until_it_is_put_right() {
         let complaint = pair.hosts[host].complaint(pair.now).unwrap();
         assert!(complaint.contains(&format!("host {peer} fail")) && complaint.contains("key"));
     }
-    pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
+    pair.hosts[0].reload(key(0).into(), [0, 2]);
     pair.now += 2 * SECOND;
     assert!(pair.say(0, b"c"));
     assert!(pair.hosts.iter().all(|h| h.complaint(pair.now).is_none()));
@@ -351,8 +410,8 @@ fn hosts_with_both_keys_meet_whichever_each_lists() {
     let lists = [[0, 1], [2, 1], [0, 3], [2, 3]];
     for (first, second) in lists.into_iter().flat_map(|a| lists.map(|b| (a, b))) {
         let mut pair = Pair::new(1_000);
-        pair.hosts[0].reload([0, 2].map(key).into(), hosts(first));
-        pair.hosts[1].reload([1, 3].map(key).into(), hosts(second));
+        pair.hosts[0].reload([0, 2].map(key).into(), first);
+        pair.hosts[1].reload([1, 3].map(key).into(), second);
         assert_eq!(pair.say(0, b"a"), first[0] == second[0]);
         pair.say(0, b"a repeat");
         assert!(pair.messages[1].contains(&b"a repeat".to_vec()));
@@ -367,7 +426,7 @@ fn speaking(versions: [(u8, u8); 2]) -> Pair {
         let (oldest, newest) = versions[usize::from(host)];
         let settings = Settings {
             versions: Versions { oldest, newest },
-            ..Settings::new(host, DATAGRAM_BYTES, 1_000_000)
+            ..Settings::new((host, address(host)), DATAGRAM_BYTES, 1_000_000)
         };
         Peers::new(settings, key(host).into(), hosts([0, 1]), 0)
     };

@@ -12,6 +12,7 @@ impl Concern {
             Some(Key::Batch(..) | Key::Slot(_) | Key::Final(_) | Key::Stamp(..)) => Self::Nothing,
             Some(Key::Footing(..)) => Self::Nothing,
             Some(Key::Mark | Key::Tombstones(_) | Key::Proofs(..)) => Self::Nothing,
+            Some(Key::Epoch(_) | Key::Root | Key::Group(_)) => Self::Nothing,
             // It follows `Member`, which the bytes have waited for.
             Some(Key::Admitted(_)) => Self::Nothing,
             _ => Self::All,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Racks;
+use super::membership::Chain;
 use crate::{HostId, Nanos, SECOND, transport};
 
 /// The most flows in one coflow.
@@ -26,6 +26,8 @@ pub const HOST_FLOWS: u64 = 2_000_000;
 pub struct Config {
     /// How long a host may be silent before the coflows that wait for it fail.
     pub host_timeout: Nanos,
+    /// How long a host may be silent before it is evicted.
+    pub evict_after: Nanos,
     /// How long a call tries to reach a quorum of keepers before it answers `Unavailable`.
     pub call_timeout: Nanos,
     /// How long a coflow outlives its owner's last call, unless the owner asks for another lease:
@@ -52,21 +54,16 @@ pub struct Config {
     /// The quota of a tenant that `quotas` does not name.
     pub default_quota: Quota,
     pub quotas: BTreeMap<String, Quota>,
-    /// Keepers are spread over them. They change as the host list does.
-    pub racks: Racks,
-    /// This host was added to a running cluster, or took another's place in it. With an empty disk it
-    /// must hear from that cluster, and cannot take silence to mean that there is none.
-    pub joins: bool,
-    /// The cluster has had no other hosts or racks than it has now. It changes as the host list does.
-    pub first_list: bool,
 }
 
 /// What both halves of a host are made from.
 #[derive(Clone, Debug)]
 pub struct HostConfig {
     pub host: HostId,
-    /// Every host of the cluster, in ascending order.
-    pub hosts: Arc<[HostId]>,
+    /// The cluster's first epoch, for a disk that has no chain. Give it only to a founder at its first
+    /// start, or with a disk from before there were chains. Any other empty disk must ask its `contacts`.
+    pub first: Option<Arc<Chain>>,
+    pub contacts: Vec<HostId>,
     pub transport: transport::Config,
     pub control: Config,
 }
@@ -75,6 +72,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             host_timeout: 60 * SECOND,
+            evict_after: 300 * SECOND,
             call_timeout: 20 * SECOND,
             lease: 600 * SECOND,
             complete_lease: None,
@@ -87,9 +85,6 @@ impl Default for Config {
             max_calls: 100_000,
             default_quota: Quota::default(),
             quotas: BTreeMap::new(),
-            racks: Racks::default(),
-            joins: false,
-            first_list: false,
         }
     }
 }
@@ -119,8 +114,8 @@ pub struct Stats {
     pub coflows_kept: u64,
     /// Unreleased coflows that this host is steward of.
     pub coflows_stewarded: u64,
-    /// Registers that must move because the host list changed, peers that this host has yet to
-    /// catch up from, and saved flows that it has yet to read back.
+    /// Groups that this host has yet to move or recall, coflows that it has yet to catch up on, and saved
+    /// flows that it has yet to read back.
     pub handovers_left: u64,
     pub calls_in_progress: u64,
     /// Disk space promised to coflows and not yet written.
@@ -128,9 +123,9 @@ pub struct Stats {
     /// Peers that this host is waiting for and that do not answer.
     pub peers_silent: u64,
     pub draining: bool,
-    /// It is to join a cluster, and no host of that has accepted it yet.
+    /// Its disk was empty, and the root has yet to confirm its chain.
     pub joining: bool,
-    /// Whether the drain and the host list, as they now stand, would survive a crash.
+    /// Whether the drain, as it now stands, would survive a crash.
     pub settings_synced: bool,
     /// Admissions and verdicts that this host decided, and calls that it refused.
     pub admitted: u64,

@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::member::Reservation;
-use super::placement::Lists;
+use super::membership::{Epoch, GroupId, HostList};
 use super::positional;
 use super::record::Value;
 use super::register::Slot;
@@ -20,7 +20,7 @@ const KEY_MARK: u8 = 0x40;
 /// by position, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
-    /// The current and previous host lists.
+    /// The host lists that a disk of formats 1 to 3 had.
     Hosts,
     Draining,
     /// The low-water mark of expired IDs.
@@ -41,14 +41,22 @@ pub enum Key {
     Admitted(Ticket),
     /// A numbered page of released tickets whose records have expired.
     Tombstones(u32),
-    /// The disk was empty, and its keeper has neither voted nor been accepted since.
-    Novice,
-    /// There may have been a host list that this disk does not know of.
+    /// A keeper's standing in a group.
+    Group(GroupId),
+    /// There may have been a host list that a disk of format 3 did not know of.
     Gap,
     /// A numbered page of a receiver's proofs.
     Proofs(Ticket, u32),
     /// What the bytes of a source rest on, under its first flow.
     Footing(Ticket, FlowId),
+    /// A snapshot of the chain.
+    Chain,
+    /// The entry that made an epoch after that snapshot.
+    Epoch(Epoch),
+    /// The disk was empty, and the root has yet to confirm its chain.
+    Unconfirmed,
+    /// A voter's copy of the root's register.
+    Root,
 }
 
 impl Key {
@@ -65,9 +73,12 @@ impl Key {
 #[derive(Encode, Decode)]
 pub struct StoredLists {
     #[n(0)]
-    pub lists: Lists,
-    /// An empty disk was still being repaired, so a restart begins that again.
+    pub current: HostList,
+    /// The list before it, if registers may still have been kept under that.
     #[n(1)]
+    pub previous: Option<HostList>,
+    /// The disk had been empty, and was still being repaired.
+    #[n(2)]
     pub under_repair: bool,
 }
 
@@ -76,9 +87,6 @@ pub struct StoredLists {
 pub struct StoredSlot {
     #[n(0)]
     pub slot: Slot<Value>,
-    /// A term had written to this keeper, while it knew the lists that the disk has now.
-    #[n(1)]
-    pub placed: bool,
 }
 
 /// The value under [`Key::Charge`].

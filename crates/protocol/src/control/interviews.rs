@@ -35,8 +35,8 @@ impl Interviews {
 
     pub fn take(&mut self, cx: &mut Context, request: RequestId, step: Interview) {
         match step {
-            Interview::Ask(host, _) if !cx.placement().contains(host) => {
-                let error = Error::new(Code::NotFound, format!("host {host} is not listed"));
+            Interview::Ask(host, _) if !cx.chain().is_peer(host) => {
+                let error = Error::new(Code::NotFound, format!("the cluster has no host {host}"));
                 cx.reply(request, Response::Error(error));
             }
             Interview::Ask(host, text) => {

@@ -1,15 +1,29 @@
-//! Issues IDs. Their keepers are told that they are new, which no keeper can tell by itself after a
-//! power cut while another is still down.
+//! Issues IDs, from groups whose voters all answer if there are any. After a power cut, a group with
+//! a voter down takes no new ID.
 //!
-//! Nobody else knows the ID yet, so a boot that this host has heard of began before any vote on it.
+//! The voters are told that the ID is new, which no date can show. Nobody else knows it yet, so a
+//! boot that this host has heard of began before any vote on it.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Control;
 use super::context::{Clients, Timer};
+use super::membership::GroupId;
 use super::message::ToKeeper;
 use crate::request::{Code, Error, RequestId, Response};
-use crate::{CoflowId, Nanos};
+use crate::{CoflowId, HostId, Nanos};
+
+/// With one voter of seven down, so many draws miss every group without it once in 20,000 times.
+const DRAWS: usize = 64;
+/// The bytes of an ID between its variant and its mark.
+const RANDOM_BYTES: std::ops::Range<usize> = 9..13;
+
+/// How many of a group's voters seem to be down, and how many more have yet to name their boots.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Prospect {
+    absent: u8,
+    unheard: u8,
+}
 
 impl CoflowId {
     /// The same ID with the mark of one that a daemon issues: its last three bytes are a hash of the rest.
@@ -43,27 +57,61 @@ impl Control {
         }
     }
 
-    fn try_issue(&mut self, unissued: Unissued) {
-        let (cx, id) = (&mut self.cx, unissued.id);
-        let (mut known, mut enough) = (Vec::new(), true);
-        for set in cx.placement().sets(id) {
-            let boot = |&host| Some((host, self.keeper.boot_of(cx, host)?));
-            let boots = Vec::from_iter(set.hosts.iter().filter_map(boot));
-            enough &= boots.len() >= set.quorum();
-            known.extend(boots);
+    /// The ID, or another of its date whose voters are more likely to answer.
+    fn draw(&mut self, mut id: CoflowId) -> (Prospect, CoflowId) {
+        let mut best = (self.prospect(id), id);
+        for _ in 0..DRAWS {
+            if best.0 == Prospect::default() {
+                break;
+            }
+            self.cx.rng().fill(&mut id.0[RANDOM_BYTES]);
+            id = id.as_issued();
+            best = std::cmp::min_by_key(best, (self.prospect(id), id), |it| it.0);
         }
-        if enough {
-            for (host, boot) in known {
+        best
+    }
+
+    fn prospect(&self, id: CoflowId) -> Prospect {
+        let (cx, mut prospect) = (&self.cx, Prospect::default());
+        for &host in cx.keepers_of(id) {
+            if cx.link().is_doubtful(host) || !cx.is_peer(host) {
+                prospect.absent += 1;
+            } else if !self.keeper.knows_boot_of(cx, host) {
+                prospect.unheard += 1;
+            }
+        }
+        prospect
+    }
+
+    fn try_issue(&mut self, unissued: Unissued) {
+        // Asking about the ID as it came spreads this host's IDs over all groups in time.
+        self.boots(unissued.id);
+        let (prospect, id) = self.draw(unissued.id);
+        let (boots, cx) = (self.boots(id), &mut self.cx);
+        let is_late = unissued.until <= cx.now();
+        // Where every group has the same voters, no answer could lead to a better draw.
+        let has_choice = cx.chain().stable().len() > cx.keepers_of(id).len();
+        if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !has_choice || is_late) {
+            for (host, boot) in boots {
                 cx.tell_keeper(host, id, ToKeeper::Issued { boot });
             }
-            cx.reply(unissued.request, Response::Issued);
-        } else if unissued.until <= cx.now() {
+            cx.reply(unissued.request, Response::Issued(id));
+        } else if is_late {
             let message = "too few hosts have answered to keep a new coflow";
             let error = Error::new(Code::Unavailable, message).retry_after(100);
             cx.reply(unissued.request, Response::Error(error));
         } else if cx.is_waiting(unissued.request) {
-            cx.hasten_timer(Timer::Issue, unissued.until);
-            self.unissued.push(unissued);
+            let again_at = cx.now() + cx.link().doubt_time();
+            cx.hasten_timer(Timer::Issue, again_at.min(unissued.until));
+            self.unissued.push(Unissued { id, ..unissued });
         }
+    }
+
+    /// The boots of the ID's voters, if a quorum's are known. The others are asked.
+    fn boots(&mut self, id: CoflowId) -> Option<Vec<(HostId, u32)>> {
+        let keepers = self.cx.generation(GroupId::of(id))?.keepers();
+        let boot = |&host| Some((host, self.keeper.boot_of(&mut self.cx, host)?));
+        let boots = Vec::from_iter(keepers.hosts.iter().filter_map(boot));
+        (boots.len() >= keepers.quorum()).then_some(boots)
     }
 }

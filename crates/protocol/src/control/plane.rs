@@ -1,9 +1,11 @@
 //! The control plane as a driver sees it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::Control;
 use super::context::Pump;
+use super::membership::{Chain, Machine, Proposal};
 use crate::control;
 use crate::io::{Boot, Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Error, Request, RequestId};
@@ -20,8 +22,8 @@ pub struct Plane {
 
 impl Plane {
     pub fn new(config: crate::HostConfig, boot: Boot) -> Self {
-        let (mut control, mut port) = (Control::new(config, boot), Port::default());
-        port.set_rack(rack_mates(&control));
+        let mut port = Port::default();
+        let mut control = Control::new(config, boot, &mut port);
         control.settle(&mut port);
         Self { control, port }
     }
@@ -31,10 +33,45 @@ impl Plane {
         self.control(now, |control, _| control.handle_datagram(from, bytes));
     }
 
-    /// The peer is known to run, but one of the two has yet to get the other's line of the host list.
-    /// Its silence so far fails no coflow.
-    pub fn handle_awaited_list(&mut self, peer: HostId) {
-        self.control.cx.await_list(peer);
+    /// A handshake has come from a host that the chain lacks, so there may be a later epoch.
+    pub fn handle_stranger(&mut self, now: Nanos) {
+        self.control(now, |it, _| it.membership.on_stranger(&mut it.cx));
+    }
+
+    /// Hosts that a seed has named. They are asked for later epochs, though this chain may lack them.
+    pub fn add_contacts(&mut self, now: Nanos, contacts: &[HostId]) {
+        self.control(now, |it, _| {
+            it.membership.add_contacts(&mut it.cx, contacts)
+        });
+    }
+
+    /// This machine's key, address and rack. The host proposes them until the chain has them.
+    pub fn describe(&mut self, now: Nanos, machine: Machine) {
+        self.control(now, |it, _| it.membership.describe(&mut it.cx, machine));
+    }
+
+    /// Makes a proposal that no call waits for. It is repeated until it is granted or refused.
+    pub fn propose(&mut self, now: Nanos, proposal: Proposal) {
+        self.control(now, |it, _| it.membership.propose(&mut it.cx, proposal));
+    }
+
+    pub fn chain(&self) -> &Arc<Chain> {
+        self.control.cx.chain()
+    }
+
+    /// The address of another machine that has started as this host, since this one did.
+    pub fn displaced_by(&self) -> Option<SocketAddr> {
+        self.control.membership.displaced_by(&self.control.cx)
+    }
+
+    /// Whether it hears from its cluster. If not, its chain may have old addresses.
+    pub fn is_in_touch(&self) -> bool {
+        self.control.membership.is_in_touch()
+    }
+
+    /// Whether the disk was not empty, or the root has since confirmed its chain.
+    pub fn is_confirmed(&self) -> bool {
+        self.control.cx.is_confirmed()
     }
 
     /// Takes in what the last exchange brought.
@@ -142,54 +179,19 @@ impl Plane {
         self.control.abandon_request(id);
     }
 
-    /// Takes up a new host list, in ascending order. Change it on every host, and wait until
-    /// `handovers_left` is 0 on all of them before the next change.
-    pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) -> Result<(), Error> {
-        self.control(now, |control, net| {
-            control.set_hosts(hosts)?;
-            net.set_rack(rack_mates(control));
-            Ok(())
-        })
-    }
-
-    /// Refuses another list while the last change is unfinished. Call it before [`Self::reconfigure`].
-    pub fn check_list(&self, list: &control::Roster) -> Result<(), Error> {
-        let lists = self.control.cx.placement().lists();
-        lists.check_one_change_at_a_time(list)
-    }
-
-    /// Takes up a host list, racks and limits together. An error changes nothing.
-    pub fn reconfigure(
-        &mut self,
-        now: Nanos,
-        hosts: Arc<[HostId]>,
-        config: control::Config,
-    ) -> Result<(), Error> {
-        self.control(now, |control, net| {
-            control.reconfigure(hosts, config)?;
-            net.set_rack(rack_mates(control));
-            Ok(())
-        })
-    }
-
-    /// Takes up new limits, deadlines and quotas. New racks wait for the next host list.
+    /// Takes up new limits, deadlines and quotas.
     pub fn set_limits(&mut self, config: control::Config) {
         self.control.set_limits(config);
     }
 
     /// A draining host refuses to send or receive for new coflows. This survives a restart
-    /// once `settings_synced` is true. The host can leave the list once `coflows_joined` is 0.
+    /// once `settings_synced` is true. The host can leave once `coflows_joined` is 0.
     pub fn set_draining(&mut self, draining: bool) {
         self.control.set_draining(draining);
     }
 
     pub fn stats(&self) -> control::Stats {
         self.control.stats()
-    }
-
-    /// The host list before this one, while coflows need a quorum under that too.
-    pub fn previous_list(&self) -> Option<&control::Roster> {
-        self.control.cx.placement().previous()
     }
 
     /// The ID of a coflow that this host sends or receives for.
@@ -243,12 +245,4 @@ impl Plane {
         self.control.settle(&mut self.port);
         result
     }
-}
-
-/// The other hosts of this one's rack.
-fn rack_mates(control: &Control) -> Vec<HostId> {
-    let (own, roster) = (control.cx.host(), control.cx.placement().roster());
-    let rack = roster.rack_of(own);
-    let is_mate = |&host: &HostId| host != own && roster.rack_of(host) == rack;
-    roster.hosts.iter().copied().filter(is_mate).collect()
 }

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::config::MAX_BATCH_BYTES;
+use super::membership::Epoch;
 use super::packed::Packed;
 use super::positional;
 use super::receipt::{Receipt, Reopening};
@@ -27,7 +28,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 26;
+const RECORD_FIELDS: usize = 27;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -141,6 +142,9 @@ pub struct Record {
     /// See [`Caller::awaits_senders`].
     #[n(25)]
     pub awaits_senders: bool,
+    /// The chain's epoch at its admission. A host number in it means whoever had that number next.
+    #[n(26)]
+    pub epoch: Epoch,
     #[cbor(skip)]
     pub later: LaterFields,
 }

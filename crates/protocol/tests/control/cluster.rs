@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tagflow_protocol::control::membership::{Chain, Change, Machine, Proposal};
+use tagflow_protocol::control::{Past, check_boot};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow, Writers};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, Response, Status};
@@ -43,9 +45,17 @@ pub struct Disk {
 
 pub struct Cluster {
     pub now: Nanos,
+    /// The hosts that have joined and not left.
     pub list: Arc<[HostId]>,
-    /// The hosts and racks of the first boot.
-    first_list: Option<(Arc<[HostId]>, control::Racks)>,
+    /// So many hosts in a row share a rack.
+    pub rack_size: Option<HostId>,
+    /// The first epoch, and the hosts that have yet to start from it.
+    first: Arc<Chain>,
+    pub unstarted: BTreeSet<HostId>,
+    /// The first epochs that hosts make from their own host lists, if their disks are from before the upgrade.
+    pub listed: BTreeMap<HostId, Arc<Chain>>,
+    /// The hosts whose disks take so many more records, and then hang.
+    pub writes_left: BTreeMap<HostId, usize>,
     /// What hosts start without.
     pub missing_disk: Option<String>,
     pub moved_journal: Option<String>,
@@ -122,7 +132,11 @@ impl Cluster {
         let mut cluster = Self {
             now: 0,
             list: (0..hosts).collect(),
-            first_list: None,
+            rack_size: None,
+            first: Arc::default(),
+            unstarted: BTreeSet::new(),
+            listed: BTreeMap::new(),
+            writes_left: BTreeMap::new(),
             missing_disk: None,
             moved_journal: None,
             copies: Vec::new(),
@@ -160,21 +174,69 @@ impl Cluster {
             counter: 0,
             rng: fastrand::Rng::with_seed(1),
         };
-        (0..hosts).for_each(|host| cluster.boot(host));
+        cluster.found(hosts);
         cluster
+    }
+
+    /// Starts so many hosts, in a cluster that had none.
+    pub fn found(&mut self, hosts: HostId) {
+        if hosts > 0 {
+            let machines = (0..hosts).map(|host| (host, self.machine(host)));
+            self.first = Arc::new(Chain::found(machines));
+        }
+        (self.list, self.unstarted) = ((0..hosts).collect(), (0..hosts).collect());
+        (0..hosts).for_each(|host| self.boot(host));
+    }
+
+    pub fn machine(&self, host: HostId) -> Machine {
+        let rack = self.rack_size.map(|size| format!("r{}", host / size));
+        Machine::imagined(host.into(), rack)
+    }
+
+    /// Has an operator make these changes at once, at the last listed host that is up.
+    #[track_caller]
+    pub fn propose_all(&mut self, changes: impl IntoIterator<Item = Change>) {
+        let is_up = |host: &&HostId| self.hosts.get(host).is_some_and(|it| it.is_confirmed());
+        let at = *self.list.iter().rfind(is_up).expect("some host is up");
+        let call = |change| Call::Propose(Proposal::Change(change));
+        let start = |change| self.start(at, CoflowId([0; 16]), call(change));
+        for request in Vec::from_iter(changes.into_iter().map(start)) {
+            let response = self.finish(request);
+            assert!(!matches!(response, Response::Error(_)), "{response:?}");
+        }
+    }
+
+    #[track_caller]
+    pub fn propose(&mut self, change: Change) {
+        self.propose_all([change]);
+    }
+
+    #[track_caller]
+    pub fn join(&mut self, host: HostId, stable: bool) {
+        let machine = self.machine(host);
+        self.propose(Change::Join {
+            host,
+            machine,
+            stable,
+        });
+        self.list = self.list.iter().copied().chain([host]).collect();
     }
 
     pub fn boot(&mut self, host: HostId) {
         self.kill(host);
-        let list = (self.list.clone(), self.limits.racks.clone());
-        self.limits.first_list = *self.first_list.get_or_insert(list.clone()) == list;
-        let config = control::HostConfig {
+        let mut config = control::HostConfig {
             host,
-            hosts: self.list.clone(),
+            first: self.unstarted.remove(&host).then(|| self.first.clone()),
+            contacts: self.list.iter().copied().filter(|&it| it != host).collect(),
             transport: self.transport.clone(),
             control: self.limits.clone(),
         };
         let disk = self.disks.entry(host).or_default().clone();
+        if let Some(first) = self.listed.get(&host)
+            && let Ok(Past::Listed(_)) = check_boot(&Vec::from_iter(disk.records.clone()))
+        {
+            config.first = Some(first.clone());
+        }
         let boot = Boot {
             now: self.now,
             unix_nanos: self.wall(host),
@@ -465,7 +527,9 @@ impl Cluster {
     fn carry_out(&mut self, host: HostId, output: Output) {
         let disk = self.disks.entry(host).or_default();
         match output {
+            Output::Persist { .. } if self.writes_left.get(&host) == Some(&0) => {}
             Output::Persist { key, value, token } => {
+                self.writes_left.entry(host).and_modify(|left| *left -= 1);
                 match value {
                     Some(value) => disk.records.insert(key, value),
                     None => disk.records.remove(&key),

@@ -274,13 +274,12 @@ fn so_does_one_that_has_just_started_and_is_sent_its_share_twice() {
         let mut cluster = Cluster::new(6);
         cluster.network.deaf_to_control.extend([1, 2]);
         if !has_met {
-            (0..6).for_each(|host| cluster.kill(host));
+            (0..3).for_each(|host| cluster.kill(host));
             cluster.network.cuts.extend([(1, 0), (2, 0)]);
-            (0..6).for_each(|host| cluster.boot(host));
+            (0..3).for_each(|host| cluster.boot(host));
             cluster.sleep(10 * HOP);
         }
-        let (id, batch) = (cluster.id().as_issued(), shuffle(&[1], &[2]));
-        cluster.call(0, id, Call::Issue);
+        let (id, batch) = (crate::restored::issue(&mut cluster, 0), shuffle(&[1], &[2]));
         if is_open {
             cluster.ok(0, id, open());
             cluster.start(0, id, Call::Add { number: 0, batch });

@@ -49,24 +49,14 @@ fn the_direct_path_is_used_again_when_it_heals() {
 }
 
 #[test]
-fn a_host_list_rolled_out_in_the_wrong_order_blames_no_one() {
+fn a_member_that_has_yet_to_hear_of_a_new_host_is_not_blamed() {
     let mut cluster = Cluster::new(8);
-    // Host 8 starts while host 1, a member of its coflow, has yet to hear of it.
-    cluster.list = (0..9).collect();
-    let list = cluster.list.clone();
-    for host in (0..8).filter(|&host| host != 1) {
-        let reload = cluster.on(host, |host, now| host.set_hosts(now, list.clone()));
-        reload.unwrap();
-    }
+    cluster.kill(1);
+    cluster.join(8, true);
     cluster.boot(8);
     cluster.sleep(5 * SECOND);
+    cluster.boot(1);
     assert!(run(&mut cluster, 8, 8) < 4 * SECOND);
-
-    // Then host 1 drops host 7, which keeps running, long before the others do.
-    let shorter = (0..7).collect();
-    let reload = cluster.on(1, |host, now| host.set_hosts(now, shorter));
-    reload.unwrap();
-    assert!(run(&mut cluster, 7, 7) < 4 * SECOND);
 }
 
 #[test]
@@ -92,58 +82,10 @@ fn a_healed_path_is_used_again_though_traffic_never_pauses() {
     assert_eq!(keep_calling(&mut cluster, 100 * MILLISECOND), 0);
 }
 
-/// Has these hosts take up the cluster's list.
-fn reload(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>) {
-    let list = cluster.list.clone();
-    for host in hosts {
-        let reload = cluster.on(host, |host, now| host.set_hosts(now, list.clone()));
-        reload.unwrap();
-    }
-}
-
-/// Adds host 8, and has all but host 1 list it. Daemons would pass nothing between those two.
-fn add_a_host_unknown_to_one(cluster: &mut Cluster) {
-    cluster.list = (0..9).collect();
-    reload(cluster, (0..8).filter(|&host| host != 1));
-    cluster.network.cuts.extend([(1, 8), (8, 1)]);
-    cluster.boot(8);
-}
-
 #[test]
-fn a_flow_waits_for_a_host_list_however_long_its_ends_have_been_idle() {
-    for idle in [0, 20, 45, 70] {
-        let mut cluster = Cluster::new(8);
-        crate::membership::load(&mut cluster);
-        add_a_host_unknown_to_one(&mut cluster);
-        cluster.sleep((10 + idle) * SECOND);
-        let id = cluster.submit(0, shuffle(&[1], &[2, 8]));
-        cluster.sleep(300 * SECOND);
-        assert_eq!(cluster.ok(0, id, Call::Status).verdict, None, "{idle} s");
-
-        reload(&mut cluster, [1]);
-        cluster.network.cuts.clear();
-        let verdict = cluster.ok(0, id, Call::Wait).verdict;
-        assert_eq!(verdict, Some(Verdict::Complete));
-    }
-}
-
-#[test]
-fn a_cut_is_noticed_once_both_ends_have_the_list() {
-    let mut cluster = Cluster::new(8);
-    add_a_host_unknown_to_one(&mut cluster);
-    let id = cluster.submit(0, shuffle(&[1], &[8]));
-    cluster.sleep(100 * SECOND);
-    reload(&mut cluster, [1]);
-    cluster.sleep(150 * SECOND);
-    let verdict = cluster.ok(0, id, Call::Status).verdict;
-    assert!(matches!(verdict, Some(Verdict::Failed(_))), "{verdict:?}");
-}
-
-#[test]
-fn hosts_started_long_before_the_others_list_them_blame_no_one() {
+fn hosts_started_long_before_they_join_blame_no_one() {
     const OLD: HostId = 200;
     let mut cluster = Cluster::new(OLD);
-    cluster.list = (0..OLD + 10).collect();
     (OLD..OLD + 10).for_each(|host| cluster.boot(host));
     // Clients keep calling one, so it has tried most hosts in vain for longer than the timeout.
     let mut calls = Vec::new();
@@ -153,9 +95,8 @@ fn hosts_started_long_before_the_others_list_them_blame_no_one() {
         cluster.sleep(250 * MILLISECOND);
         calls.push((id, call));
     }
-    reload(&mut cluster, (0..OLD).step_by(2));
-    cluster.sleep(100 * SECOND);
-    reload(&mut cluster, 0..OLD);
+    (OLD..OLD + 10).for_each(|host| cluster.join(host, true));
+    cluster.sleep(10 * SECOND);
     for (id, call) in calls {
         cluster.ok(OLD, id, call);
         let verdict = cluster.ok(OLD, id, Call::Wait).verdict;

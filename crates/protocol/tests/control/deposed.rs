@@ -52,6 +52,9 @@ fn a_watch_goes_on_if_its_trouble_has_passed_when_the_quorum_is_back() {
     let watch = cluster.start(0, id, Call::Watch(Vec::new()));
     cluster.network.deaf_to_control.extend([1, 3, 5]);
     cluster.sleep(3 * SECOND);
+    // The member is the first to be back, and makes the quorum.
+    cluster.network.deaf_to_control.remove(&3);
+    cluster.sleep(SECOND);
     cluster.network.deaf_to_control.clear();
     cluster.sleep(20 * SECOND);
     let answer = cluster.take_reply(watch);

@@ -150,7 +150,7 @@ fn a_vanished_client_leaves_nothing_and_its_id_expires() {
         ..Config::default()
     };
     let mut cluster = Cluster::with(8, limits);
-    let baseline = cluster.disks[&2].records.len();
+    let baseline = cluster.disks.clone();
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     // A lease runs an eighth longer, for reads that a receiver has yet to tell of.
     cluster.sleep(665 * SECOND);
@@ -166,18 +166,16 @@ fn a_vanished_client_leaves_nothing_and_its_id_expires() {
         cluster.total(|s| s.coflows_kept + s.coflows_joined + s.coflows_stewarded),
         0
     );
-    assert!(
-        cluster
-            .hosts
-            .values()
-            .all(|host| host.next_deadline().is_none())
-    );
+    // Nothing is left but each host's beats to its four neighbours: two messages and their acknowledgements.
+    cluster.datagrams.clear();
+    cluster.sleep(cluster.limits.evict_after);
+    assert!(cluster.datagrams.len() <= cluster.hosts.len() * 4 * 10 * 4);
     // The low-water mark and a tombstone stay.
     assert!(
         cluster
             .disks
-            .values()
-            .all(|disk| disk.records.len() <= baseline + 2)
+            .iter()
+            .all(|(host, disk)| disk.records.len() <= baseline[host].records.len() + 2)
     );
     (0..8).for_each(|host| cluster.boot(host));
     assert_eq!(

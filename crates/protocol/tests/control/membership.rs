@@ -1,10 +1,12 @@
 //! Draining, adding, removing and replacing hosts.
 
+use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Call, Code, Verdict};
-use tagflow_protocol::{CoflowId, HostId, SECOND};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
+use crate::moves::ask;
 
 /// Open coflows with a saved flow, half of them then completed and released.
 pub fn load(cluster: &mut Cluster) -> Vec<CoflowId> {
@@ -44,47 +46,49 @@ pub fn assert_all_complete(cluster: &mut Cluster, at: HostId, ids: &[CoflowId]) 
     }
 }
 
+/// Has stable hosts join and start, and others leave. Those go on running.
+#[track_caller]
 pub fn change_list(cluster: &mut Cluster, list: impl IntoIterator<Item = HostId>) {
-    cluster.list = list.into_iter().collect();
-    let list = cluster.list.clone();
-    cluster.hosts.retain(|host, _| list.contains(host));
-    for &host in list.iter() {
-        if cluster.hosts.contains_key(&host) {
-            cluster
-                .on(host, |host, now| host.set_hosts(now, list.clone()))
-                .unwrap();
-        } else {
-            cluster.boot(host);
-        }
-    }
+    let (old, list) = (cluster.list.clone(), Vec::from_iter(list));
+    let added = Vec::from_iter(list.iter().copied().filter(|host| !old.contains(host)));
+    let join = |&host: &HostId| Change::Join {
+        host,
+        machine: cluster.machine(host),
+        stable: true,
+    };
+    let joins = Vec::from_iter(added.iter().map(join));
+    let removed = old.iter().filter(|host| !list.contains(host));
+    cluster.propose_all(
+        joins
+            .into_iter()
+            .chain(removed.map(|&host| Change::Leave(host))),
+    );
+    cluster.list = old.iter().chain(&added).copied().collect();
+    added.into_iter().for_each(|host| cluster.boot(host));
+    cluster.list = list.into();
 }
 
+#[track_caller]
+pub fn destroy(cluster: &mut Cluster, host: HostId) {
+    cluster.kill(host);
+    cluster.propose(Change::Destroyed(host));
+    cluster.list = cluster
+        .list
+        .iter()
+        .copied()
+        .filter(|&it| it != host)
+        .collect();
+}
+
+/// Waits until every group is where the chain wants it, and stops the hosts that have left.
+#[track_caller]
 pub fn await_handovers(cluster: &mut Cluster) {
     cluster.sleep(30 * SECOND);
+    let list = cluster.list.clone();
+    cluster.hosts.retain(|host, _| list.contains(host));
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
-}
-
-#[test]
-fn a_handover_ends_though_a_peers_copy_outruns_the_new_terms_write() {
-    let mut cluster = Cluster::new(6);
-    let id = cluster.submit(0, shuffle(&[0], &[1]));
-    cluster.ok(0, id, Call::Wait);
-    cluster.kill(2);
-    cluster.kill(5);
-    cluster.list = (0..5).collect();
-    for host in [0, 1, 3, 4] {
-        let list = cluster.list.clone();
-        cluster
-            .on(host, |host, now| host.set_hosts(now, list))
-            .unwrap();
-    }
-    cluster.sleep(10 * SYNC);
-    // The late host hears from every keeper before it hears from the steward.
-    cluster.network.cuts.insert((0, 2));
-    cluster.boot(2);
-    cluster.sleep(SECOND / 10);
-    cluster.network.cuts.clear();
-    await_handovers(&mut cluster);
+    let chain = cluster.hosts.values().next().unwrap().chain();
+    assert!(chain.all_voters().all(|host| list.contains(&host)));
 }
 
 #[test]
@@ -153,10 +157,12 @@ fn an_empty_disk_is_restocked_with_more_than_a_link_can_queue() {
 }
 
 #[test]
-fn removing_too_many_hosts_at_once_is_refused() {
+fn any_number_of_hosts_may_leave_at_once() {
     let mut cluster = Cluster::new(12);
-    let refusal = cluster.on(0, |host, now| host.set_hosts(now, (0..9).collect()));
-    assert_eq!(refusal.unwrap_err().code, Code::Conflict);
+    let ids = load(&mut cluster);
+    change_list(&mut cluster, 0..2);
+    await_handovers(&mut cluster);
+    assert_all_complete(&mut cluster, 1, &ids);
 }
 
 #[test]
@@ -187,20 +193,12 @@ fn added_hosts_that_start_too_early_form_no_cluster_of_their_own() {
     for (old, all) in [(1, 10), (3, 40)] {
         let mut cluster = Cluster::new(old);
         let ids = Vec::from_iter((0..10).map(|_| cluster.submit(0, shuffle(&[0], &[0]))));
-        (cluster.list, cluster.limits.joins) = ((0..all).collect(), true);
         (old..all).for_each(|host| cluster.boot(host));
         for &id in &ids[..3] {
             assert_eq!(cluster.refusal(all - 1, id, open()).code, Code::Unavailable);
         }
         assert_eq!(cluster.total(|s| s.joining.into()), u64::from(all - old));
-        // The guide that most of them ask never gets the list.
-        if old > 1 {
-            cluster.kill(0);
-        }
-        for host in old.min(2) - 1..old {
-            let list = cluster.list.clone();
-            (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
-        }
+        (old..all).for_each(|host| cluster.join(host, true));
         cluster.sleep(20 * SECOND);
         assert_eq!(cluster.total(|s| s.joining.into()), 0);
         for id in ids {
@@ -211,50 +209,26 @@ fn added_hosts_that_start_too_early_form_no_cluster_of_their_own() {
 
 #[test]
 fn an_old_host_that_has_lost_its_disk_vouches_for_no_added_one() {
-    let mut cluster = Cluster::new(2);
-    let id = cluster.submit(0, shuffle(&[0], &[0]));
-    cluster.kill(0);
-    cluster.list = (0..11).collect();
-    cluster.replace(1);
-    cluster.sleep(5 * SECOND);
-    cluster.limits.joins = true;
-    (2..11).for_each(|host| cluster.boot(host));
-    assert_eq!(cluster.refusal(1, id, open()).code, Code::Unavailable);
-    cluster.boot(0);
-    cluster.sleep(10 * SECOND);
-    assert_eq!(cluster.refusal(1, id, open()).code, Code::Conflict);
-}
-
-#[test]
-fn nor_does_it_if_released_records_were_handed_to_it_without_the_previous_list() {
-    // The only host with a past dies at each point of its handover.
-    for steps in 0..40 {
+    // The only host with a past dies at each point of the growth.
+    for delay_ms in (0..40).step_by(4) {
         let mut cluster = Cluster::new(2);
-        let [id, released] = [(); 2].map(|()| cluster.submit(0, shuffle(&[0], &[0])));
-        cluster.ok(0, released, Call::Release);
-        cluster.sleep(10 * SECOND);
-        cluster.list = (0..8).collect();
-        cluster.network.cuts.insert((1, 0));
-        cluster.replace(1);
-        let list = cluster.list.clone();
-        (cluster.on(0, |host, now| host.set_hosts(now, list))).unwrap();
-        (0..steps).for_each(|_| _ = cluster.step(cluster.now + SECOND));
+        let ids = Vec::from_iter((0..20).map(|_| cluster.submit(0, shuffle(&[0], &[0]))));
+        change_list(&mut cluster, 0..8);
+        cluster.sleep(delay_ms * MILLISECOND);
         cluster.kill(0);
-        cluster.network.cuts.clear();
-        cluster.sleep(100 * SECOND);
-        if steps % 2 == 0 {
-            cluster.boot(1);
+        cluster.replace(1);
+        cluster.sleep(5 * SECOND);
+        for answer in ask(&mut cluster, 2, &ids, open()) {
+            assert!(
+                matches!(answer, Err(Code::Unavailable | Code::Conflict)),
+                "{answer:?}"
+            );
         }
-        cluster.limits.joins = true;
-        (2..8).for_each(|host| cluster.boot(host));
-        assert_eq!(cluster.refusal(2, id, open()).code, Code::Unavailable);
+        cluster.boot(0);
+        cluster.sleep(10 * SECOND);
+        assert_eq!(
+            ask(&mut cluster, 2, &ids, open()),
+            vec![Err(Code::Conflict); 20]
+        );
     }
-}
-
-#[test]
-fn hosts_that_were_added_before_the_cluster_first_ran_join_once_all_have_answered() {
-    let mut cluster = Cluster::new(2);
-    (cluster.list, cluster.limits.joins) = ((0..20).collect(), true);
-    (0..20).for_each(|host| cluster.replace(host));
-    cluster.submit(19, shuffle(&[0], &[1]));
 }

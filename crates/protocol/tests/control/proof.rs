@@ -1,8 +1,7 @@
 //! Saved bytes go only on proof of a release or of a lapsed lease, however long ago that was.
 
-use std::sync::Arc;
-
 use tagflow_protocol::control::Config;
+use tagflow_protocol::control::membership::{Change, Machine};
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, Nanos, SECOND};
 
@@ -64,7 +63,7 @@ pub fn raise_marks(cluster: &mut Cluster) {
 }
 
 #[track_caller]
-fn assert_readable(cluster: &mut Cluster, ids: &[CoflowId]) {
+pub fn assert_readable(cluster: &mut Cluster, ids: &[CoflowId]) {
     assert_eq!(cluster.stored_bytes(1), ids.len() as u64 * FLOW_BYTES);
     cluster.boot(1);
     for &id in ids {
@@ -77,11 +76,12 @@ fn assert_readable(cluster: &mut Cluster, ids: &[CoflowId]) {
 fn name_racks(cluster: &mut Cluster) {
     let racks = "ccbb".chars().chain(std::iter::repeat('a'));
     let names = (cluster.list.iter().copied().rev()).zip(racks.map(String::from));
-    cluster.limits.racks = Arc::new(names.collect());
-    for host in Vec::from_iter(cluster.hosts.keys().copied()) {
-        let (list, limits) = (cluster.list.clone(), cluster.limits.clone());
-        (cluster.on(host, |host, now| host.reconfigure(now, list, limits))).unwrap();
-    }
+    let update = |(host, rack): (HostId, String)| Change::Update {
+        host,
+        machine: Machine::imagined(host.into(), Some(rack)),
+    };
+    let changes = Vec::from_iter(names.map(update));
+    cluster.propose_all(changes);
 }
 
 #[test]
@@ -105,12 +105,12 @@ fn coflows_older_than_the_retention_outlast_changes_of_the_host_list() {
 }
 
 #[test]
-fn a_register_that_had_no_quorum_while_the_previous_list_counted_is_not_lost() {
+fn a_register_that_had_no_quorum_when_it_was_to_move_is_not_lost() {
     let mut cluster = brisk(24);
     let ids = complete(&mut cluster, 20);
     raise_marks(&mut cluster);
-    (2..14).for_each(|host| cluster.kill(host));
     name_racks(&mut cluster);
+    (2..14).for_each(|host| cluster.kill(host));
     cluster.sleep(150 * SECOND);
     for &id in &ids {
         match cluster.call(23, id, Call::Status) {
@@ -145,9 +145,9 @@ fn a_host_that_missed_a_release_frees_its_bytes_long_after_the_record_expired() 
         raise_marks(&mut cluster);
         (2..8).for_each(|host| cluster.boot(host));
         cluster.disks.insert(1, backup);
-        match grown {
-            true => change_list(&mut cluster, 0..40),
-            false => cluster.boot(1),
+        cluster.boot(1);
+        if grown {
+            change_list(&mut cluster, 0..40);
         }
         cluster.sleep(30 * SECOND);
         assert_readable(&mut cluster, &ids[..1]);
@@ -163,10 +163,11 @@ fn bytes_whose_every_keeper_is_lost_stay_until_an_operator_releases_them() {
         (0..12).for_each(|host| cluster.kill(host));
         (0..12).filter(|&h| h != 1).for_each(|h| cluster.replace(h));
         cluster.sleep(20 * SECOND);
+        // Empty disks found no cluster, so they wait for this host's chain.
+        cluster.boot(1);
         if old {
             raise_marks(&mut cluster);
         }
-        cluster.boot(1);
         cluster.sleep(300 * SECOND);
         assert_eq!(cluster.stored_bytes(1), 10 * FLOW_BYTES);
         let known =

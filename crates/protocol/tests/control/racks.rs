@@ -1,26 +1,20 @@
 //! Whole racks that die, leave, or are replaced.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use tagflow_protocol::control::{Config, Racks};
+use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::request::{Call, Verdict};
 use tagflow_protocol::{HostId, SECOND};
 
 use crate::cluster::*;
 use crate::membership::{assert_all_complete, await_handovers, change_list, load};
 
-fn racks_of(size: HostId) -> Racks {
-    let names = (0..400).map(|host| (host, format!("r{}", host / size)));
-    Arc::new(names.collect())
-}
-
 fn racked(racks: HostId, size: HostId) -> Cluster {
-    let limits = Config {
-        racks: racks_of(size),
-        ..Config::default()
-    };
-    Cluster::with(racks * size, limits)
+    let mut cluster = Cluster::new(0);
+    cluster.rack_size = Some(size);
+    cluster.found(racks * size);
+    cluster.sleep(SECOND);
+    cluster
 }
 
 fn kill(cluster: &mut Cluster, hosts: Range<HostId>) {
@@ -66,28 +60,20 @@ fn a_call_does_not_wait_to_learn_that_a_keeper_is_dead() {
 
 #[test]
 fn registers_placed_before_racks_were_named_are_still_found() {
-    for by_restart in [false, true] {
-        let mut cluster = Cluster::new(12);
-        let ids = load(&mut cluster);
-        cluster.limits.racks = racks_of(4);
-        for host in 0..12 {
-            let (list, limits) = (cluster.list.clone(), cluster.limits.clone());
-            match by_restart {
-                true => cluster.boot(host),
-                false => {
-                    (cluster.on(host, |host, now| host.reconfigure(now, list, limits))).unwrap()
-                }
-            }
-        }
-        assert_all_complete(&mut cluster, 11, &ids);
-        await_handovers(&mut cluster);
-        // Once the old list no longer counts, the new keepers alone have every live register.
-        cluster.sleep(3_600 * SECOND);
-        kill(&mut cluster, 4..8);
-        assert_prompt(&mut cluster);
-        let live: Vec<_> = ids.into_iter().skip(1).step_by(2).collect();
-        assert_all_complete(&mut cluster, 11, &live);
-    }
+    let mut cluster = Cluster::new(12);
+    let ids = load(&mut cluster);
+    cluster.rack_size = Some(4);
+    let machines = Vec::from_iter((0..12).map(|host| (host, cluster.machine(host))));
+    cluster.propose_all(
+        machines
+            .into_iter()
+            .map(|(host, machine)| Change::Update { host, machine }),
+    );
+    assert_all_complete(&mut cluster, 11, &ids);
+    await_handovers(&mut cluster);
+    kill(&mut cluster, 4..8);
+    assert_prompt(&mut cluster);
+    assert_all_complete(&mut cluster, 11, &ids);
 }
 
 #[test]
@@ -106,12 +92,7 @@ fn handovers_end_while_a_rack_is_dead() {
     let mut cluster = racked(4, 4);
     let ids = load(&mut cluster);
     kill(&mut cluster, 4..8);
-    cluster.list = (0..20).collect();
-    for host in (0..4).chain(8..16) {
-        let list = cluster.list.clone();
-        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
-    }
-    (16..20).for_each(|host| cluster.boot(host));
+    change_list(&mut cluster, 0..20);
     cluster.sleep(40 * SECOND);
     await_handovers(&mut cluster);
     assert_all_complete(&mut cluster, 19, &ids);

@@ -1,5 +1,6 @@
 //! Keepers that may have forgotten, and how they tell a new ID from one that they have.
 
+use tagflow_protocol::control::membership::GroupId;
 use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
@@ -9,9 +10,15 @@ use crate::overload::dated;
 
 pub fn issue(cluster: &mut Cluster, host: HostId) -> CoflowId {
     let id = cluster.id().as_issued();
-    let answer = cluster.call(host, id, Call::Issue);
-    assert!(matches!(answer, Response::Issued), "{answer:?}");
-    id
+    issue_as(cluster, host, id)
+}
+
+/// Issues an ID of the same date as this one.
+pub fn issue_as(cluster: &mut Cluster, host: HostId, id: CoflowId) -> CoflowId {
+    match cluster.call(host, id, Call::Issue) {
+        Response::Issued(id) => id,
+        other => panic!("{other:?}"),
+    }
 }
 
 pub fn submit_issued(cluster: &mut Cluster, host: HostId, batch: Batch) -> CoflowId {
@@ -133,7 +140,7 @@ fn an_id_from_the_future_needs_only_a_quorum() {
         assert!(is_prompt(&mut cluster, id));
         cluster.clock_jumps.insert(0, 3_600 * SECOND as i64);
         let id = dated(&mut cluster, 3_600_000).as_issued();
-        cluster.call(0, id, Call::Issue);
+        let id = issue_as(&mut cluster, 0, id);
         assert!(is_prompt(&mut cluster, id));
     }
 }
@@ -156,7 +163,7 @@ fn after_a_power_cut_a_clients_own_id_waits_for_its_last_keeper() {
     let id = cluster.id();
     let error = cluster.refusal(0, id, open());
     assert_eq!(error.code, Code::Unavailable);
-    assert!(error.message.contains("remove host 5,"), "{error}");
+    assert!(error.message.contains("Start host 5,"), "{error}");
     let request = cluster.start(0, id, open());
     cluster.sleep(SECOND / 2);
     cluster.boot(5);
@@ -165,7 +172,7 @@ fn after_a_power_cut_a_clients_own_id_waits_for_its_last_keeper() {
 
 #[test]
 fn issued_ids_do_not_wait_after_a_power_cut_whatever_the_clocks() {
-    for (size, back) in [(3, 2), (4, 3), (6, 4), (40, 38)] {
+    for (size, back) in [(3, 3), (7, 6), (12, 10), (40, 38)] {
         let mut cluster = Cluster::new(size);
         let error = |host| (i64::from(host) % 5 - 2) * 600 * SECOND as i64;
         cluster.clock_jumps = (0..size).map(|host| (host, error(host))).collect();
@@ -226,9 +233,21 @@ fn a_peer_that_was_cut_off_for_long_is_recalled_from_when_it_can_be() {
 
 #[test]
 fn new_coflows_do_not_wait_after_a_power_cut_with_a_host_still_down() {
-    for size in [4, 5, 6] {
+    // With fewer hosts, every group has that one.
+    for size in [5, 7, 12] {
         let mut cluster = Cluster::new(size);
-        let old = cluster.submit(0, shuffle(&[0], &[1]));
+        let chain = cluster.hosts[&0].chain().clone();
+        let has_last = |id: &CoflowId| {
+            chain
+                .voters(GroupId::of(*id))
+                .unwrap()
+                .hosts
+                .contains(&(size - 1))
+        };
+        let old = std::iter::repeat_with(|| cluster.id())
+            .find(has_last)
+            .unwrap();
+        cluster.ok(0, old, whole(shuffle(&[0], &[1])));
         power_cut(&mut cluster, size - 1);
         let start = cluster.now;
         submit_issued(&mut cluster, 0, shuffle(&[0], &[1]));
@@ -246,8 +265,8 @@ fn new_coflows_do_not_wait_after_a_power_cut_with_a_host_still_down() {
         );
         assert!(cluster.total(|stats| stats.handovers_left) > 0);
 
-        // The host never returns, and the operator removes it.
-        crate::membership::change_list(&mut cluster, 0..size - 1);
+        // The host never returns, and the operator says so.
+        crate::membership::destroy(&mut cluster, size - 1);
         let read = cluster.call(1, old, locate(0, 0));
         assert!(matches!(read, Response::Located { .. }), "{read:?}");
     }
@@ -357,7 +376,7 @@ fn among_three_clients_own_ids_wait_only_for_a_host_that_is_unheard_since_a_star
     let mends: [fn(&mut Cluster); 3] = [
         |cluster| cluster.boot(2),
         |cluster| cluster.replace(2),
-        |cluster| crate::membership::change_list(cluster, 0..2),
+        |cluster| crate::membership::destroy(cluster, 2),
     ];
     for mend in mends {
         power_cut(&mut cluster, 2);

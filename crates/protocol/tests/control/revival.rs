@@ -145,8 +145,7 @@ fn a_keeper_that_drops_its_copy_for_a_tombstone_keeps_the_tombstone() {
     cluster.disks.insert(0, backup);
     cluster.boot(0);
     cluster.sleep(5 * SECOND);
-    cluster.kill(1);
-    change_list(&mut cluster, 0..1);
+    crate::membership::destroy(&mut cluster, 1);
     assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
 }
 
@@ -215,7 +214,7 @@ fn an_expired_id_is_not_admitted_again_whatever_its_date_or_the_clocks() {
 
         // An issued ID is new, whatever its date.
         let new = dated(&mut cluster, back / MILLISECOND as i64).as_issued();
-        cluster.call(0, new, Call::Issue);
+        let new = crate::restored::issue_as(&mut cluster, 0, new);
         cluster.sleep(HOP);
         cluster.ok(0, new, open());
     }

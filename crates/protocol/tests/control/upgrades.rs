@@ -10,7 +10,7 @@ const ADDED: &[u8] = b"from the next version";
 
 fn restart_as(cluster: &mut Cluster, host: HostId, next: bool) {
     let records = Vec::from_iter(cluster.disks[&host].records.clone());
-    check_boot(&records, &cluster.list).unwrap();
+    check_boot(&records).unwrap();
     cluster.transport.as_next_version = next;
     cluster.boot(host);
     cluster.sleep(SECOND);

@@ -13,11 +13,16 @@ fn a_new_term_stores_the_value_that_it_found_and_a_repeat_stores_nothing() {
     let id = cluster.id();
     cluster.ok(0, id, open());
     cluster.sleep(SECOND);
+    let register = |cluster: &Cluster| {
+        let mut records = cluster.disks[&5].records.clone();
+        records.retain(|key, _| key.ends_with(&id.0));
+        records
+    };
     let writes_for_status = |cluster: &mut Cluster| {
-        let mut states = vec![cluster.disks[&5].records.clone()];
+        let mut states = vec![register(cluster)];
         let (call, until) = (cluster.start(1, id, Call::Status), cluster.now + SECOND);
         while cluster.step(until) {
-            states.push(cluster.disks[&5].records.clone());
+            states.push(register(cluster));
             states.dedup();
         }
         assert!(matches!(cluster.finish(call), Response::Status(_)));

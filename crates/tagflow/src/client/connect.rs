@@ -20,19 +20,19 @@ pub const STALLED: &str =
 #[command(next_help_heading = "Connection")]
 pub struct Connect {
     /// The daemon's socket, or http://HOST:PORT [default: /run/tagflow/api.sock, or else the local cluster]
-    #[arg(long, env = "TAGFLOW_SOCKET", value_name = "PATH", value_parser = endpoint)]
+    #[arg(long, global = true, env = "TAGFLOW_SOCKET", value_name = "PATH", value_parser = endpoint)]
     socket: Option<Endpoint>,
     /// Talk to this host of the local cluster
-    #[arg(long, value_name = "N")]
+    #[arg(long, global = true, value_name = "N")]
     host: Option<HostId>,
     /// The local cluster's name
-    #[arg(long, env = "TAGFLOW_CLUSTER", value_name = "NAME")]
+    #[arg(long, global = true, env = "TAGFLOW_CLUSTER", value_name = "NAME")]
     cluster: Option<String>,
     /// The application's secret
-    #[arg(long, env = "TAGFLOW_KEY", hide_env_values = true)]
+    #[arg(long, global = true, env = "TAGFLOW_KEY", hide_env_values = true)]
     key: Option<String>,
     /// A tenant's token, which TCP needs
-    #[arg(long, env = "TAGFLOW_TOKEN", hide_env_values = true)]
+    #[arg(long, global = true, env = "TAGFLOW_TOKEN", hide_env_values = true)]
     token: Option<String>,
 }
 
@@ -110,7 +110,7 @@ impl Connect {
                 .context("no host of the local cluster is running")?
                 .0);
         };
-        cluster.options().check_local(host)?;
+        cluster.check_local(&[host])?;
         Ok(host)
     }
 

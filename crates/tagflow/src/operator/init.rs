@@ -2,10 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use tagflow_api::HostId;
+use anyhow::Result;
 use tagflow_daemon::config::{HOSTS_FILE, HostList, Tenant, config_path};
-use tagflow_daemon::ops::init::{Plan, Replace, has_too_few_racks, init, parse_tenant};
+use tagflow_daemon::ops::init::{Plan, has_too_few_racks, init, parse_tenant};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,15 +29,9 @@ pub struct Args {
     /// Keep each host's data and socket in its directory, to run it from there without installing
     #[arg(long)]
     in_place: bool,
-    /// Give this host a new key, and the address on its line, for a machine that takes its place
-    #[arg(long, value_name = "HOST")]
-    replace: Option<HostId>,
-    /// The same for every host of this rack
-    #[arg(long, value_name = "NAME", conflicts_with = "replace")]
-    replace_rack: Option<String>,
-    /// Declares that the replaced machines will never run again. If one does, a coflow can get two verdicts
-    #[arg(long)]
-    old_machines_destroyed: bool,
+    /// Only so that a script for 0.4.0 is told what to do.
+    #[arg(long, alias = "replace-rack", hide = true)]
+    replace: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -51,16 +44,11 @@ pub fn run(args: Args) -> Result<()> {
         mtu,
         in_place,
         replace,
-        replace_rack,
-        old_machines_destroyed,
     } = args;
-    let replace = replace
-        .map(Replace::Host)
-        .or(replace_rack.map(Replace::Rack));
-    ensure!(
-        replace.is_none() || old_machines_destroyed,
-        "a machine that may still run keeps its number, so remove it and add a new host; \
-         if it will never run again, pass --old-machines-destroyed"
+    anyhow::ensure!(
+        replace.is_none(),
+        "a number is never given to another machine. Run `tagflow hosts remove` for the old host, \
+         and add the new machine as a new host"
     );
     let roots = roots
         .iter()
@@ -75,7 +63,6 @@ pub fn run(args: Args) -> Result<()> {
             mtu,
             in_place,
             tenants,
-            replace,
         },
         |warning| eprintln!("warning: {warning}"),
     )?;
@@ -96,7 +83,7 @@ pub fn run(args: Args) -> Result<()> {
             dir.join(HOSTS_FILE).display()
         ),
         false => println!(
-            "Every host needs {}, and its own tagflow.toml and host.key.",
+            "Every host needs {}, and its own tagflow.toml and host.* files.",
             dir.join(HOSTS_FILE).display()
         ),
     }

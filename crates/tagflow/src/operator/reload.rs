@@ -11,7 +11,7 @@ const SETTLING: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Wait until the host has passed on the records that a new host list puts elsewhere
+    /// Wait until the host has caught up, and has no records to pass on
     #[arg(long)]
     wait: bool,
     #[command(flatten)]

@@ -69,7 +69,7 @@ fn a_sender_that_does_not_list_a_tenant_sends_it_nothing() {
     let mut site = Site::new(2, 1.0);
     make(&site, "in/a", 0o644, None);
     site.configure(|config| {
-        if config.host == 0 {
+        if config.host == Some(0) {
             config.tenants = with_token(&site, Some("in"));
         }
     });

@@ -76,21 +76,28 @@ fn check_fails_for_a_host_that_is_cut_off_or_stopped_but_not_for_a_new_one() {
 #[test]
 fn check_fails_where_messages_pass_and_data_does_not() {
     let mut site = Site::new(2, 1.0);
-    // Host 1's listed address is a filter's, which passes only short datagrams on to it.
+    // Host 1's listed address is a filter's, which passes only short datagrams on to it once the two have met.
     let filter = UdpSocket::bind((site.claim.address, site.ports[&1])).unwrap();
     let behind = SocketAddr::from((site.claim.address, 7_399));
-    site.configure(|config| config.link.bind = (config.host == 1).then_some(behind));
+    site.configure(|config| config.link.bind = (config.host == Some(1)).then_some(behind));
     let pause = Duration::from_millis(100);
     filter.set_read_timeout(Some(pause)).unwrap();
     site.start_all();
     let (own, all) = std::thread::scope(|scope| {
-        let own = scope.spawn(|| site.run(0, CHECK));
-        let all = scope.spawn(|| site.run(0, &format!("{CHECK} --peers")));
         let mut datagram = vec![0; 1 << 16];
-        while !own.is_finished() || !all.is_finished() {
-            if let Ok(length @ ..1_000) = filter.recv(&mut datagram) {
+        let mut pass_under = |limit| {
+            if let Some(length) = filter.recv(&mut datagram).ok().filter(|&it| it < limit) {
                 filter.send_to(&datagram[..length], behind).unwrap();
             }
+        };
+        let meeting = scope.spawn(|| site.await_calm());
+        while !meeting.is_finished() {
+            pass_under(usize::MAX);
+        }
+        let own = scope.spawn(|| site.run(0, CHECK));
+        let all = scope.spawn(|| site.run(0, &format!("{CHECK} --peers")));
+        while !own.is_finished() || !all.is_finished() {
+            pass_under(1_000);
         }
         (own.join().unwrap(), all.join().unwrap())
     });
@@ -118,7 +125,7 @@ fn the_filler_has_the_bytes_that_the_manual_says() {
 #[test]
 fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
     let mut site = Site::new(7, 1.0);
-    site.configure(|config| config.link.offload = config.host != 2);
+    site.configure(|config| config.link.offload = config.host != Some(2));
     site.start_all();
     site.source("a", 2_500);
     let submit = |host, label| {
@@ -136,10 +143,6 @@ fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
     );
     site.run(4, "drain").unwrap();
     (5..7).for_each(|host| site.stop(host, Signal::KILL));
-    let mut list = fs::read_to_string(site.path("hosts.txt")).unwrap();
-    list += &format!("7 {}:9 {:064x}\n", site.claim.address, 9);
-    fs::write(site.path("hosts.txt"), list).unwrap();
-    site.run(3, "reload").unwrap();
 
     let fleet = block_on(site.client(0).fleet(&[])).unwrap();
     let answered = fleet.iter().map(|host| host.condition != Condition::Silent);
@@ -153,14 +156,12 @@ fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
         "1 draining, 2 silent",
         "silent    hosts 5-6: no answer",
         "draining  host 4: 0 coflows left",
-        "has another host list",
         "warning   host 2: link.offload is off",
     ];
     assert_says(&site.run(1, "fleet").unwrap(), &lines);
     assert_says(&site.run(0, "fleet 9").unwrap_err(), &["no host \"9\""]);
 
     assert_eq!(site.run(0, "list --ids").unwrap(), "");
-    // Host 3's list may have left its coflow with no quorum, and so with no steward.
     let found = site.run(0, "list --fleet --label y&50%").unwrap();
     let rows: Vec<_> = found.lines().skip(1).map(|row| &row[..36]).collect();
     assert_eq!(rows, [&ids[0], &ids[2]]);

@@ -8,6 +8,7 @@ mod cuts;
 mod fleet;
 mod hogs;
 mod http;
+mod joining;
 mod leases;
 mod load;
 mod logging;

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use tagflow_api::{Code, Error, Flow, State, Submission, new_id};
+use tagflow_api::{Code, Error, Flow, Standing, State, Submission, new_id};
 use tagflow_daemon::config::Tenant;
 
 use crate::load::Load;
@@ -33,44 +33,50 @@ fn a_host_drains_and_leaves() {
     load.await_draining_refusal();
     load.use_hosts((0..6).collect());
     let mut drain = site
-        .command(6, "drain --wait")
+        .command(6, "leave")
         .stdout(Stdio::null())
         .spawn()
         .unwrap();
-    until("the host is drained", || {
+    until("the host has left", || {
         load.release_kept_on(6);
         drain.try_wait().unwrap().is_some()
     });
     assert!(drain.wait().unwrap().success());
 
-    let list = fs::read_to_string(site.path("hosts.txt")).unwrap();
-    let others: Vec<_> = list
-        .lines()
-        .filter(|line| !line.starts_with("6 "))
-        .collect();
-    fs::write(site.path("hosts.txt"), others.join("\n")).unwrap();
-    load.advance();
     site.stop(6, Signal::TERM);
-    site.reload();
+    load.advance();
     load.finish(&site);
 }
 
 #[test]
-fn a_dead_host_is_replaced_by_one_with_a_new_address_key_and_disk() {
+fn a_dead_host_is_replaced_by_one_with_a_new_number_key_and_disk() {
+    let mut site = Site::running(6, GBPS);
+    let load = Load::start(&site);
+    load.use_hosts(vec![0, 1, 3, 4, 5]);
+    load.vacate(2);
+    site.stop(2, Signal::KILL);
+    site.join(6, false);
+    site.run(0, "hosts remove 2 --wait").unwrap();
+    load.use_hosts(site.live());
+    load.advance();
+    load.finish(&site);
+}
+
+#[test]
+fn a_dead_host_goes_on_with_its_key_at_a_new_address_on_an_empty_disk() {
     let mut site = Site::running(6, GBPS);
     let load = Load::start(&site);
     load.advance();
     site.stop(2, Signal::KILL);
     fs::remove_dir_all(site.path("host-2/data")).unwrap();
-    site.ports.insert(2, 7_500);
-    site.init("--replace 2 --old-machines-destroyed");
-    site.reload();
+    let list = fs::read_to_string(site.path("hosts.txt")).unwrap();
+    fs::write(site.path("hosts.txt"), list.replace(":7402", ":7500")).unwrap();
     site.start(2);
     load.finish(&site);
 }
 
 #[test]
-fn a_replacement_offers_itself_to_no_application_until_the_cluster_accepts_it() {
+fn an_added_host_offers_itself_to_no_application_until_the_cluster_accepts_it() {
     const TOKEN: &str = "a-token-for-an-application";
     let mut site = Site::running(4, GBPS);
     site.configure(|config| {
@@ -80,16 +86,18 @@ fn a_replacement_offers_itself_to_no_application_until_the_cluster_accepts_it() 
             ..Tenant::default()
         }];
     });
-    site.stop(2, Signal::KILL);
-    fs::remove_dir_all(site.path("host-2/data")).unwrap();
-    site.init("--replace 2 --old-machines-destroyed");
-    site.start(2);
+    site.ports.insert(4, 7_404);
+    site.init("");
+    site.start(4);
     let ask = || {
-        let client = site.client(2).with_token(TOKEN);
+        let client = site.client(4).with_token(TOKEN);
         block_on(client.with_patience(Duration::ZERO).host())
     };
     let refusal = ask().unwrap_err().to_string();
-    assert!(refusal.contains("roll out the host list"), "{refusal}");
+    assert!(
+        refusal.contains("yet to hear from its cluster"),
+        "{refusal}"
+    );
     site.reload();
     until("it is accepted", || ask().is_ok());
 }
@@ -102,8 +110,10 @@ fn hosts_are_added() {
     site.init("");
     site.reload();
     (4..8).for_each(|host| site.start(host));
+    (4..8).for_each(|host| site.await_standing(host, Standing::Active));
     load.use_hosts(site.live());
-    site.await_handovers();
+    site.await_moves();
+    load.advance();
     load.finish(&site);
 }
 

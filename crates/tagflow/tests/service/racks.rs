@@ -1,12 +1,10 @@
 //! The procedures of `docs/operating.md` for a whole rack.
 
-use std::fs;
 use std::ops::Range;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustix::process::Signal;
-use tagflow_api::HostId;
+use tagflow_api::{HostId, Standing};
 
 use crate::load::Load;
 use crate::site::Site;
@@ -16,6 +14,7 @@ fn racks(count: HostId, hosts_each: HostId) -> Site {
     site.rack_hosts = Some(hosts_each);
     site.init("");
     site.start_all();
+    site.await_calm();
     site
 }
 
@@ -30,21 +29,18 @@ fn kill(site: &mut Site, rack: HostId) {
 }
 
 fn remove(site: &mut Site, rack: HostId) {
-    hosts_of(site, rack).for_each(|host| _ = site.ports.remove(&host));
-    let list = fs::read_to_string(site.path("hosts.txt")).unwrap();
-    let others = (list.lines()).filter(|line| !line.ends_with(&format!("rack=r{rack}")));
-    fs::write(site.path("hosts.txt"), Vec::from_iter(others).join("\n")).unwrap();
-    site.reload();
+    let hosts = Vec::from_iter(hosts_of(site, rack).map(|host| host.to_string()));
+    let line = format!("hosts remove --wait {}", hosts.join(" "));
+    site.run(site.live()[0], &line).unwrap();
 }
 
-fn replace(site: &mut Site, rack: HostId) {
-    for host in hosts_of(site, rack) {
-        fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
-        site.ports.insert(host, 8_400 + host);
-    }
-    site.init(&format!("--replace-rack r{rack} --old-machines-destroyed"));
+fn add(site: &mut Site, racks: Range<HostId>) {
+    let hosts = hosts_of(site, racks.start).start..hosts_of(site, racks.end).start;
+    (site.ports).extend(hosts.clone().map(|host| (host, 7_400 + host)));
+    site.init("");
     site.reload();
-    hosts_of(site, rack).for_each(|host| site.start(host));
+    hosts.clone().for_each(|host| site.start(host));
+    hosts.for_each(|host| site.await_standing(host, Standing::Active));
 }
 
 #[test]
@@ -59,61 +55,34 @@ fn a_dead_rack_holds_up_no_one_and_is_removed_in_one_step() {
 }
 
 #[test]
-fn a_rack_is_replaced_in_one_step() {
+fn a_rack_is_replaced_by_adding_one_and_removing_the_other() {
     let mut site = racks(3, 3);
     let load = Load::start(&site);
     load.advance();
+    load.use_hosts((3..9).collect());
+    (0..3).for_each(|host| load.vacate(host));
     kill(&mut site, 0);
-    replace(&mut site, 0);
+    add(&mut site, 3..4);
+    remove(&mut site, 0);
+    load.use_hosts(site.live());
+    // Every group again outlasts a rack.
+    load.advance();
+    load.use_hosts((6..12).collect());
+    (3..6).for_each(|host| load.vacate(host));
+    kill(&mut site, 1);
+    load.advance();
     load.finish(&site);
 }
 
 #[test]
-fn a_rack_that_gets_work_before_its_host_list_is_out_fails_none() {
-    const HOST_TIMEOUT_MS: u64 = 3_000;
-    let mut site = Site::new(6, 0.05);
-    site.rack_hosts = Some(2);
-    site.init("");
-    site.configure(|config| config.limits.host_timeout_ms = HOST_TIMEOUT_MS);
-    site.start_all();
-    kill(&mut site, 2);
-    // One of the new machines has the old one's address.
-    site.ports.insert(5, 8_405);
-    site.init("--replace-rack r2 --old-machines-destroyed");
-    for host in hosts_of(&site, 2) {
-        fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
-        site.start(host);
-    }
-    let (_, bytes) = site.source("a", 100_000);
-    let submit = |front, flow| {
-        site.run(front, &format!("submit --flow {flow}:in/a"))
-            .unwrap()
-    };
-    let outlast = || thread::sleep(Duration::from_millis(2 * HOST_TIMEOUT_MS));
-    let mut ids = vec![(submit(0, "1:4"), 4), (submit(0, "5:2"), 2)];
-    outlast();
-    // The new machines can now reach the others by way of host 3, but not send them bytes.
-    site.run(3, "reload").unwrap();
-    ids.extend([(submit(3, "5:1"), 1), (submit(3, "2:5"), 5)]);
-    outlast();
-    site.reload();
-    for (id, receiver) in ids {
-        site.run(0, &format!("wait {id}")).unwrap();
-        site.run(receiver, &format!("read {id} 0 -o out-{receiver}"))
-            .unwrap();
-        assert!(fs::read(site.path(&format!("out-{receiver}"))).unwrap() == bytes);
-    }
-}
-
-#[test]
 #[ignore = "runs 360 daemons for over a minute"]
-fn racks_of_forty_are_removed_replaced_and_added() {
+fn racks_of_forty_are_removed_and_added() {
     let mut site = racks(4, 40);
     let load = Load::start(&site);
     let mut step = |name: &str, change: &dyn Fn(&mut Site)| {
         let (start, before) = (Instant::now(), load.completed());
         change(&mut site);
-        site.await_handovers();
+        site.await_moves();
         let stages = load.completed() - before;
         println!("{name} in {:.0?}, beside {stages} stages", start.elapsed());
     };
@@ -125,16 +94,8 @@ fn racks_of_forty_are_removed_replaced_and_added() {
         load.advance();
         remove(site, 3);
     });
-    step("replaced 40", &|site| {
-        kill(site, 0);
-        replace(site, 0);
-    });
     step("added 240", &|site| {
-        site.ports
-            .extend((160..400).map(|host| (host, 7_400 + host)));
-        site.init("");
-        site.reload();
-        (160..400).for_each(|host| site.start(host));
+        add(site, 4..10);
         load.use_hosts(site.live());
     });
     load.finish(&site);

@@ -47,6 +47,7 @@ impl Site {
     pub fn running(hosts: HostId, gbps: f64) -> Self {
         let mut site = Self::new(hosts, gbps);
         site.start_all();
+        site.await_calm();
         site
     }
 
@@ -166,13 +167,13 @@ impl Site {
         }
     }
 
-    /// Runs `reload --wait` on every running host at once.
-    pub fn await_handovers(&self) {
-        std::thread::scope(|scope| {
-            for host in self.live() {
-                scope.spawn(move || self.run(host, "reload --wait").unwrap());
-            }
-        });
+    /// Waits until every running host has heard from those that it keeps records with.
+    pub fn await_calm(&self) {
+        for host in self.live() {
+            until("the host has caught up", || {
+                block_on(self.client(host).host()).unwrap().handovers_left == 0
+            });
+        }
     }
 }
 

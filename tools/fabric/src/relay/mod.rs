@@ -4,6 +4,9 @@
 //! datagrams that start with the sender's and the receiver's number (`u16`, little-endian), and
 //! gets everything from it. Links charge UDP payload bytes. A relay may hold only some of the
 //! ports, and then passes datagrams on to the relays that hold the others.
+//!
+//! A host has the port of its own number, unless it joined later and has a *spare* one. As a switch
+//! does, the relay learns who is at a spare port from what comes in there. Faults name ports.
 
 mod inbox;
 mod port;
@@ -13,7 +16,7 @@ mod worker;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -36,6 +39,9 @@ pub struct Config {
     pub hosts: Vec<Attachment>,
     /// The hosts whose ports this relay holds.
     pub local: Range<HostId>,
+    /// So many of the last ports are spare.
+    #[serde(default)]
+    pub spares: HostId,
     pub threads: usize,
     /// Seeds the faults.
     #[serde(default)]
@@ -88,6 +94,8 @@ struct Crossbar {
     config: Config,
     started: Instant,
     stopping: AtomicBool,
+    /// By host number.
+    ports: Vec<AtomicU16>,
     /// One of each for every thread.
     inboxes: Vec<Inbox>,
     switches: Vec<Mutex<Switch>>,
@@ -103,6 +111,7 @@ impl Relay {
         let crossbar = Arc::new(Crossbar {
             started: Instant::now(),
             stopping: AtomicBool::new(false),
+            ports: (0..=HostId::MAX).map(AtomicU16::new).collect(),
             inboxes: (threads.clone().map(|_| Inbox::new())).collect::<io::Result<_>>()?,
             switches: (threads.clone())
                 .map(|thread| Mutex::new(Switch::new(&config, thread)))
@@ -158,6 +167,18 @@ impl Crossbar {
         self.started.elapsed().as_nanos() as Nanos
     }
 
+    /// The ports of a datagram's sender and receiver, given the port that it came in at.
+    fn ports_of(&self, came_in: HostId, datagram: &[u8]) -> Option<(HostId, HostId)> {
+        let &[a, b, c, d] = datagram.first_chunk()?;
+        let [from, to] = [[a, b], [c, d]].map(|bytes| usize::from(HostId::from_le_bytes(bytes)));
+        let first_spare = self.config.hosts.len() - usize::from(self.config.spares);
+        if from >= first_spare && usize::from(came_in) >= first_spare {
+            self.ports[from].store(came_in, Ordering::Relaxed);
+        }
+        let [from, to] = [from, to].map(|host| self.ports[host].load(Ordering::Relaxed));
+        (usize::from(from.max(to)) < self.config.hosts.len()).then_some((from, to))
+    }
+
     fn switch(&self, thread: usize) -> MutexGuard<'_, Switch> {
         self.switches[thread].lock().expect("a relay thread failed")
     }
@@ -177,6 +198,8 @@ impl Config {
         let is_last = usize::from(end) == self.hosts.len();
         if self.local.is_empty() || usize::from(end) > self.hosts.len() {
             Err("the local hosts must be some of the listed hosts")
+        } else if usize::from(self.spares) > self.hosts.len() {
+            Err("there are more spare ports than ports")
         } else if !(1..=256).contains(&self.threads) {
             Err("a relay has from 1 to 256 threads")
         } else if !start.is_multiple_of(rack) || !(is_last || end.is_multiple_of(rack)) {

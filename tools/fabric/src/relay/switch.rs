@@ -6,7 +6,7 @@ use std::collections::{BinaryHeap, HashMap};
 
 use fastrand::Rng;
 
-use super::{Config, Counters};
+use super::{Config, Counters, Crossbar};
 use crate::model::{Fate, Faults, Hop, HostId, Link, Nanos};
 
 /// A thread's cap on datagrams in flight. Link queues keep far below it, but a long delay on fast
@@ -50,12 +50,10 @@ impl Switch {
         }
     }
 
-    /// Takes a datagram that reached the port of host `port` at time `at`.
-    pub fn receive(&mut self, config: &Config, port: HostId, at: Nanos, datagram: &[u8]) {
-        let hosts = datagram
-            .first_chunk()
-            .map(|&[a, b, c, d]| (HostId::from_le_bytes([a, b]), HostId::from_le_bytes([c, d])));
-        match hosts.filter(|&(from, to)| usize::from(from.max(to)) < config.hosts.len()) {
+    /// Takes a datagram that reached `port` at time `at`.
+    pub fn receive(&mut self, crossbar: &Crossbar, port: HostId, at: Nanos, datagram: &[u8]) {
+        let config = &crossbar.config;
+        match crossbar.ports_of(port, datagram) {
             Some((from, to)) if from == port => self.enter_uplink(config, at, from, to, datagram),
             Some((from, to)) if to == port && !config.local.contains(&from) => {
                 // The sender's relay has taken it as far as the core.

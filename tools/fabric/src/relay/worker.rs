@@ -137,7 +137,7 @@ impl Worker {
                 let age = age.filter(|age| *age < MAX_AGE).unwrap_or_default();
                 // A batch has one stamp, and its datagrams must stay in order.
                 *latest = now.saturating_sub(age.as_nanos() as Nanos).max(*latest + 1);
-                switch.receive(&crossbar.config, host, *latest, datagram);
+                switch.receive(crossbar, host, *latest, datagram);
             });
         }
     }

@@ -2,16 +2,17 @@
 
 use std::fs;
 use std::net::IpAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
-use tagflow_daemon::config::{Config, PrivateKey, provision_as};
+use tagflow_daemon::config::{Config, Join, PrivateKey, provision_as};
 use tagflow_fabric::address::attachment;
 use tagflow_fabric::model::HostId;
 use tagflow_fabric::relay::{self, Attachment};
 use toml::{Table, Value};
 
 use super::Options;
-use super::layout::Layout;
+use super::layout::{self, Layout};
 
 /// `own_address` is this machine's.
 pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr) -> Result<()> {
@@ -19,10 +20,12 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
         Some(span) => span.machines[options.machine_of(host)],
         None => own_address,
     };
-    let attachments: Vec<Attachment> = (0..options.hosts)
+    let attachments: Vec<Attachment> = (0..options.spare_ports().end)
         .map(|host| attachment(address_of(host), host))
         .collect();
-    let listed: Vec<_> = (0..).zip(attachments.iter().map(|at| at.host)).collect();
+    let listed: Vec<_> = (0..options.hosts)
+        .zip(attachments.iter().map(|at| at.host))
+        .collect();
     let template = template(options, layout)?;
     let key_of = |host: HostId| match &options.span {
         Some(span) => {
@@ -35,9 +38,9 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
     let rack_of = |host| (options.racks).map(|_| format!("r{}", topology.rack_of(host)));
     let key_and_rack = |host| (key_of(host), rack_of(host));
     provision_as(&layout.dir, &listed, key_and_rack, |config| {
-        let host = config.host;
+        let host = config.host.expect("it is listed");
         *config = template.clone();
-        config.host = host;
+        config.host = Some(host);
         config.link.relay = (options.fabric).then(|| attachments[usize::from(host)].port);
         let directories = layout.directories(host, options.directories);
         config.storage.dir = directories
@@ -45,15 +48,38 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
             .expect("a cluster has a few for each host");
         config.api.socket = layout.socket(host);
     })?;
+    let spares = options.spare_ports().len() as HostId;
     let fabric = relay::Config {
         topology,
         hosts: attachments,
-        local: options.local_hosts(),
+        local: options.local_hosts().start..options.local_hosts().end + spares,
+        spares,
         threads: options.relay_threads(),
         seed: options.seed,
     };
     let fabric = serde_json::to_vec_pretty(&fabric)?;
     Ok(fs::write(layout.fabric_config(), fabric)?)
+}
+
+/// Writes the configuration of a machine that joins at a spare `port`, and returns its path.
+pub(super) fn write_newcomer(
+    options: &Options,
+    layout: &Layout,
+    (serial, port): (u32, HostId),
+    at: Attachment,
+    mut join: Join,
+) -> Result<PathBuf> {
+    let mut config = template(options, layout)?;
+    join.address = Some(at.host);
+    join.rack = (options.racks).map(|_| format!("r{}", options.topology().rack_of(port)));
+    (config.host, config.hosts_file, config.join) = (None, None, Some(join));
+    config.link.relay = options.fabric.then_some(at.port);
+    let directories = layout::within(layout.newcomer_disk(serial), options.directories);
+    config.storage.dir = (directories.try_into()).expect("a cluster has a few for each host");
+    let path = layout.newcomer(serial).join("tagflow.toml");
+    fs::create_dir(layout.newcomer(serial))?;
+    fs::write(&path, toml::to_string(&config)?)?;
+    Ok(path)
 }
 
 /// What all hosts' configurations have in common.

@@ -91,10 +91,37 @@ impl Layout {
 
     /// That one, or so many within it.
     pub fn directories(&self, host: HostId, count: usize) -> Vec<PathBuf> {
-        match count {
-            1 => vec![self.disk(host)],
-            _ => Vec::from_iter((0..count).map(|at| self.disk(host).join(at.to_string()))),
+        within(self.disk(host), count)
+    }
+
+    /// The directory of a machine that joins, which has no number until it has started.
+    pub fn newcomer(&self, serial: u32) -> PathBuf {
+        self.dir.join(format!("joined-{serial}"))
+    }
+
+    pub fn newcomer_disk(&self, serial: u32) -> PathBuf {
+        self.data().join(format!("joined-{serial}"))
+    }
+
+    /// Has the host's paths lead to that machine's files.
+    pub fn name(&self, serial: u32, host: HostId) -> Result<()> {
+        symlink(self.newcomer(serial), self.home(host))?;
+        Ok(symlink(self.newcomer_disk(serial), self.disk(host))?)
+    }
+
+    /// Deletes the files of a host that has left.
+    pub fn forget(&self, host: HostId) -> Result<()> {
+        for path in [self.home(host), self.disk(host)] {
+            if let Ok(target) = path.read_link() {
+                fs::remove_dir_all(target)?;
+            }
+            fs::remove_dir_all(path)?;
         }
+        Ok(())
+    }
+
+    fn home(&self, host: HostId) -> PathBuf {
+        self.config(host).with_file_name("").components().collect()
     }
 
     pub fn config(&self, host: HostId) -> PathBuf {
@@ -123,6 +150,14 @@ impl Layout {
 
     pub fn fabric_log(&self) -> PathBuf {
         self.dir.join("fabric.log")
+    }
+}
+
+/// That directory, or so many within it.
+pub(super) fn within(disk: PathBuf, count: usize) -> Vec<PathBuf> {
+    match count {
+        1 => vec![disk],
+        _ => Vec::from_iter((0..count).map(|at| disk.join(at.to_string()))),
     }
 }
 

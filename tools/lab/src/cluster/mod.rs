@@ -3,6 +3,7 @@
 //! A supervisor process owns everything, so a cluster outlives neither the [`Cluster`] that
 //! started it nor that process, however it ends. All calls block, most for under a millisecond.
 
+mod churn;
 pub(crate) mod configure;
 mod disk;
 mod layout;
@@ -158,9 +159,21 @@ impl Cluster {
         self.call(&Request::States)
     }
 
+    /// Fails unless each of these hosts is on this machine.
+    pub fn check_local(&self, hosts: &[HostId]) -> Result<()> {
+        let here = self.states()?.hosts;
+        match hosts.iter().find(|host| !here.contains_key(host)) {
+            Some(host) => bail!(
+                "there is no host {host} here, only {}",
+                tagflow_daemon::ops::host_ranges(&Vec::from_iter(here.into_keys()))
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// Fails, with the end of its log, if any process has ended unasked.
     pub fn check(&self) -> Result<()> {
-        let States { fabric, hosts } = self.states()?;
+        let States { fabric, hosts, .. } = self.states()?;
         if let Some(State::Exited(how)) = fabric {
             bail!("the fabric ended with {how}");
         }

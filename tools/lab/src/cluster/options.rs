@@ -14,6 +14,8 @@ use tagflow_protocol::transport::Policy;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Options {
     pub hosts: HostId,
+    /// How many more may have joined at any one time.
+    pub room: HostId,
     /// Each host's rate in each direction, in 10^9 bits a second.
     pub link_gbps: f64,
     pub policy: Policy,
@@ -73,6 +75,7 @@ impl Options {
     pub fn new(hosts: HostId) -> Self {
         Self {
             hosts,
+            room: 0,
             link_gbps: 0.1,
             policy: Policy::default(),
             datagram_bytes: Link::default().datagram_bytes,
@@ -105,15 +108,10 @@ impl Options {
         self.first_host(machine)..self.first_host(machine + 1)
     }
 
-    /// Fails unless `host` runs on this machine.
-    pub fn check_local(&self, host: HostId) -> Result<()> {
-        let local = self.local_hosts();
-        let (first, last) = (local.start, local.end - 1);
-        ensure!(
-            local.contains(&host),
-            "there is no host {host} here, only {first} to {last}"
-        );
-        Ok(())
+    /// The fabric's ports for hosts that join.
+    pub fn spare_ports(&self) -> Range<HostId> {
+        let room = self.span.as_ref().map_or(self.room, |_| 0);
+        self.hosts..self.hosts.saturating_add(room).min(MAX_HOSTS)
     }
 
     /// The position of the machine that runs `host`.

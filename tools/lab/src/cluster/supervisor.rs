@@ -4,16 +4,21 @@
 //! the start went. When the input ends, because the parent has closed it or died in any way at
 //! all, the supervisor removes the cluster. A second line of input detaches it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::net::UnixListener;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tagflow_fabric::address::Claim;
+use tagflow_api::Client;
+use tagflow_daemon::config::Join;
+use tagflow_fabric::address::{Claim, attachment};
 use tagflow_fabric::control;
 use tagflow_fabric::model::HostId;
 
@@ -26,6 +31,17 @@ pub(super) enum Request {
     Options,
     States,
     Host(HostId, Action),
+    /// Starts machines that join with this token. Answered with their serial numbers.
+    Spawn {
+        count: usize,
+        transient: bool,
+        token: String,
+    },
+    LookAtNewcomer(u32),
+    /// The machine has joined as this host.
+    Name(u32, HostId),
+    /// Ends these hosts, and deletes their files.
+    Forget(Vec<HostId>),
     Stop,
 }
 
@@ -43,6 +59,8 @@ pub(super) enum Action {
 pub struct States {
     pub fabric: Option<State>,
     pub hosts: BTreeMap<HostId, State>,
+    /// The fabric's port of each host that has joined. Any other has that of its own number.
+    pub ports: BTreeMap<HostId, HostId>,
 }
 
 struct Supervisor {
@@ -56,7 +74,15 @@ struct Supervisor {
 struct Children {
     fabric: Option<Process>,
     hosts: BTreeMap<HostId, Process>,
+    ports: BTreeMap<HostId, HostId>,
+    /// Machines that have no number yet, by serial number, each with its port.
+    newcomers: BTreeMap<u32, (HostId, Process)>,
+    last_serial: u32,
 }
+
+/// A new machine is given so many hosts as its seeds.
+const SEEDS: usize = 4;
+const LONGEST_MEETING: Duration = Duration::from_secs(30);
 
 /// The body of `tagflow cluster supervise`.
 pub fn supervise() -> Result<()> {
@@ -119,9 +145,36 @@ impl Supervisor {
             wait_for(&self.layout.socket(host), || self.act(host, Action::Look))
                 .with_context(|| format!("host {host} did not start"))?;
         }
+        if self.options.span.is_none() && self.options.faults.cuts.is_empty() {
+            self.await_meeting()?;
+        }
         report(Ok(()))?;
-        let answer = |request| self.answer(request).map_err(|error| format!("{error:#}"));
+        let answer = |request| {
+            self.answer(request, claim.address)
+                .map_err(|error| format!("{error:#}"))
+        };
         Err(control::serve(&listener, answer).into())
+    }
+
+    /// A new cluster does without a host only once all have heard from each other. Network faults can
+    /// draw that out, and then the cluster is handed over as it is.
+    fn await_meeting(&self) -> Result<()> {
+        let meeting = async {
+            for host in self.options.local_hosts() {
+                let client = Client::unix(self.layout.socket(host));
+                while client.host().await?.handovers_left > 0 {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            }
+            Ok(())
+        };
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let in_time = async { tokio::time::timeout(LONGEST_MEETING, meeting).await };
+        builder
+            .enable_all()
+            .build()?
+            .block_on(in_time)
+            .unwrap_or(Ok(()))
     }
 
     fn start_fabric(&self) -> Result<()> {
@@ -137,14 +190,70 @@ impl Supervisor {
     }
 
     fn start_host(&self, host: HostId) -> Result<()> {
+        let mut children = self.children();
+        let process = self.daemon(self.layout.config(host), self.layout.disk(host))?;
+        children.hosts.entry(host).or_insert(process).restart()
+    }
+
+    fn daemon(&self, config: PathBuf, disk: PathBuf) -> Result<Process> {
         let mut command = self.command("daemon")?;
-        command.arg("--config").arg(self.layout.config(host));
+        command.arg("--config").arg(&config);
         command.args(self.options.has_switches().then_some("--fault-switches"));
         command.args(self.options.debug_log.then_some("--log-level=debug"));
+        Disk(disk).prepare(&self.options)?;
+        Ok(Process::new(command, config.with_file_name("log")))
+    }
+
+    fn spawn(&self, count: usize, address: IpAddr, mut join: Join) -> Result<Vec<u32>> {
+        let children = &mut *self.children();
+        (children.newcomers).retain(|_, it| matches!(it.1.state(), State::Running { .. }));
+        let starting = children.newcomers.values().map(|it| it.0);
+        let taken = BTreeSet::from_iter(children.ports.values().copied().chain(starting));
+        let free = self.options.spare_ports().filter(|it| !taken.contains(it));
+        let free = Vec::from_iter(free.take(count));
+        ensure!(
+            free.len() == count,
+            "only {} more hosts fit: start the cluster with a larger --room",
+            free.len()
+        );
+        for (host, process) in &mut children.hosts {
+            if join.seeds.len() < SEEDS && matches!(process.state(), State::Running { .. }) {
+                let port = *children.ports.get(host).unwrap_or(host);
+                join.seeds.push(attachment(address, port).host.to_string());
+            }
+        }
+        let mut serials = Vec::new();
+        for port in free {
+            children.last_serial += 1;
+            let (serial, at) = (children.last_serial, attachment(address, port));
+            let (options, layout) = (&self.options, &self.layout);
+            let config =
+                configure::write_newcomer(options, layout, (serial, port), at, join.clone())?;
+            let mut process = self.daemon(config, layout.newcomer_disk(serial))?;
+            process.restart()?;
+            children.newcomers.insert(serial, (port, process));
+            serials.push(serial);
+        }
+        Ok(serials)
+    }
+
+    fn name(&self, serial: u32, host: HostId) -> Result<()> {
         let mut children = self.children();
-        Disk(self.layout.disk(host)).prepare(&self.options)?;
-        let process = Process::new(command, self.layout.log(host));
-        children.hosts.entry(host).or_insert(process).restart()
+        let (port, process) = children.newcomers.remove(&serial).context("it has ended")?;
+        children.hosts.insert(host, process);
+        children.ports.insert(host, port);
+        self.layout.name(serial, host)
+    }
+
+    fn forget(&self, hosts: &[HostId]) -> Result<()> {
+        let mut children = self.children();
+        for host in hosts {
+            children.ports.remove(host);
+            if children.hosts.remove(host).is_some() {
+                self.layout.forget(*host)?;
+            }
+        }
+        Ok(())
     }
 
     fn command(&self, subcommand: &str) -> Result<Command> {
@@ -153,7 +262,7 @@ impl Supervisor {
         Ok(command)
     }
 
-    fn answer(&self, request: Request) -> Result<serde_json::Value> {
+    fn answer(&self, request: Request, address: IpAddr) -> Result<serde_json::Value> {
         Ok(match request {
             Request::Options => serde_json::to_value(&self.options)?,
             Request::States => {
@@ -161,18 +270,41 @@ impl Supervisor {
                 let fabric = children.fabric.as_mut().map(Process::state);
                 let hosts = children.hosts.iter_mut();
                 let hosts = hosts.map(|(&host, child)| (host, child.state())).collect();
-                serde_json::to_value(States { fabric, hosts })?
+                let ports = children.ports.clone();
+                serde_json::to_value(States {
+                    fabric,
+                    hosts,
+                    ports,
+                })?
             }
             Request::Host(host, action) => serde_json::to_value(self.act(host, action)?)?,
+            Request::Spawn {
+                count,
+                transient,
+                token,
+            } => {
+                let join = Join {
+                    transient,
+                    token: Some(token),
+                    ..Join::default()
+                };
+                serde_json::to_value(self.spawn(count, address, join)?)?
+            }
+            Request::LookAtNewcomer(serial) => {
+                let mut children = self.children();
+                let newcomer = children.newcomers.get_mut(&serial);
+                serde_json::to_value(newcomer.context("it has ended")?.1.state())?
+            }
+            Request::Name(serial, host) => serde_json::to_value(self.name(serial, host)?)?,
+            Request::Forget(hosts) => serde_json::to_value(self.forget(&hosts)?)?,
             Request::Stop => self.stop(),
         })
     }
 
     fn act(&self, host: HostId, action: Action) -> Result<State> {
         let mut children = self.children();
-        self.options.check_local(host)?;
         let process = children.hosts.get_mut(&host);
-        let process = process.with_context(|| format!("host {host} has not started yet"))?;
+        let process = process.with_context(|| format!("there is no host {host} here"))?;
         match action {
             Action::Look => Ok(()),
             Action::Kill => {
@@ -195,8 +327,18 @@ impl Supervisor {
     fn remove(&self) -> MutexGuard<'_, Children> {
         let mut guard = self.children();
         for end in [Process::begin_kill, Process::kill] {
-            let Children { fabric, hosts } = &mut *guard;
-            hosts.values_mut().chain(fabric).for_each(end);
+            let Children {
+                fabric,
+                hosts,
+                newcomers,
+                ..
+            } = &mut *guard;
+            let newcomers = newcomers.values_mut().map(|it| &mut it.1);
+            hosts
+                .values_mut()
+                .chain(newcomers)
+                .chain(fabric)
+                .for_each(end);
         }
         // Whoever stopped the cluster tries again, and can report the error.
         let _ = self.layout.remove();

@@ -14,8 +14,8 @@ pub enum Ids {
     Ahead(u64),
 }
 
-/// Draws the faults, and IDs that will then look new to the keepers. If the host list `moves` meanwhile,
-/// they also aim at the previous one: no disk that is up has it, or the blackout outlasts it.
+/// Draws the faults, and IDs that will then look new to the keepers. If the operator `moves` groups meanwhile,
+/// the hosts come back with empty disks, or the blackout is a long one.
 pub fn draw(rng: &mut Rng, budget: &Budget, host_timeout: Nanos, moves: bool) -> (Plan, Ids) {
     let mut hosts = Vec::from_iter(0..budget.hosts);
     rng.shuffle(&mut hosts);

@@ -41,7 +41,7 @@ impl Chaos<'_> {
             (_, Ids::Mixed) if self.rng.bool() => 0,
             _ => return self.ask(world, number, Ask::Issue),
         };
-        let id = u128::from_be_bytes(world.coflow_id(self.any_host()).0);
+        let id = u128::from_be_bytes(world.coflow_id(self.any_host(world.now)).0);
         self.jobs[number].id = CoflowId((id + (u128::from(ahead_ms) << 80)).to_be_bytes());
         self.begin_job(world, number);
     }
@@ -173,7 +173,7 @@ impl Chaos<'_> {
         }
         let host = match ask {
             Ask::Read(flow) => self.jobs[number].receiver_of(flow),
-            _ => self.any_host(),
+            _ => self.any_host(world.now),
         };
         if ask == Ask::Issue {
             self.jobs[number].id = world.coflow_id(host).as_issued();
@@ -213,10 +213,18 @@ impl Chaos<'_> {
         self.calls.insert(id, call);
         world.input(host, Input::Request(id, Box::new(request)));
         // Once all is healed a host must answer, so that a lost call cannot hide behind a retry.
-        if made <= self.healed {
+        if !self.operator.is_member(host) {
+            self.give_up_on_leaver(world, id);
+        } else if made <= self.healed {
             let patience = 4 * spread(&mut self.rng, self.limits.host_timeout).max(MILLISECOND);
             self.later(world, patience, Alarm::GiveUp(id));
         }
+    }
+
+    /// Nobody hears a host that has left once its groups have moved, so its callers must go elsewhere.
+    pub(super) fn give_up_on_leaver(&mut self, world: &mut World, id: RequestId) {
+        let patience = spread(&mut self.rng, self.limits.host_timeout.min(4 * SECOND));
+        self.later(world, patience.max(MILLISECOND), Alarm::GiveUp(id));
     }
 
     /// Ends a call that will get no answer.
@@ -247,7 +255,10 @@ impl Chaos<'_> {
             self.wrong(world.now, &call, answer);
         }
         let answered = match (response, call.ask) {
-            (Response::Issued, _) => return self.begin_job(world, call.job),
+            (Response::Issued(id), _) => {
+                self.jobs[call.job].id = id;
+                return self.begin_job(world, call.job);
+            }
             (response, Ask::Sweep) => self.swept(world.now, &call, response),
             (Response::Status(status), _) => self.status(world.now, &call, status),
             (Response::Located { key, length, .. }, Ask::Read(id)) => {

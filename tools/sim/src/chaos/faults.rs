@@ -17,6 +17,7 @@ impl Chaos<'_> {
             Fault::Crash(host) => world.crash(host),
             Fault::Restart(host, disk) => {
                 self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
+                world.node_mut(host).is_founder &= disk != Disk::Empty;
                 world.boot(host);
             }
             Fault::Snapshot(host) => {

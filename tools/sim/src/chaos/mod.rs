@@ -262,8 +262,11 @@ impl<'a> Chaos<'a> {
         self.alarms.set(world, 0, world.now + pause, alarm);
     }
 
-    fn any_host(&mut self) -> HostId {
-        self.operator.list[self.rng.usize(..self.operator.list.len())]
+    /// Until all is healed, it may be one that has left.
+    fn any_host(&mut self, now: Nanos) -> HostId {
+        let mut hosts = self.operator.list.clone();
+        hosts.retain(|&host| now <= self.healed || self.operator.is_member(host));
+        hosts[self.rng.usize(..hosts.len())]
     }
 
     fn trace(&mut self, world: &World, host: HostId, what: fmt::Arguments) {
@@ -293,7 +296,11 @@ impl<'a> Chaos<'a> {
                 self.free_drafts(world)
             }
             Alarm::End => {
-                for node in &world.nodes[..self.operator.list.len()] {
+                for node in world
+                    .nodes
+                    .iter()
+                    .filter(|it| self.operator.is_member(it.id))
+                {
                     for what in faults::leftovers(node) {
                         self.recorder.record(
                             world.now,

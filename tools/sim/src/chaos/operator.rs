@@ -1,56 +1,65 @@
-//! What an operator does meanwhile: sets tight limits, drains hosts, replaces them, and changes
-//! the host list.
+//! What an operator does meanwhile: sets tight limits, drains hosts, gives them empty disks, and
+//! makes any change that the chain accepts, at any time, without waiting for the one before.
 //!
-//! The hosts that come and go are spares, which no job names. They still keep coflows and take
-//! calls, so the registers must move.
+//! The hosts that come and go are spares, which no job names. They still vote and take calls, so groups
+//! must move. One that leaves goes on running, and clients go on calling it until all is healed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fastrand::Rng;
 use tagflow_measure::history::{Disk, Event, Fault};
-use tagflow_protocol::control::{self, Quota, Racks};
-use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
+use tagflow_protocol::control::membership::{Chain, Change, Machine, Proposal, Standing};
+use tagflow_protocol::control::{self, Quota};
+use tagflow_protocol::request::{Call, Caller, Request};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 use super::job::spread;
 use super::{Alarm, Chaos};
 use crate::world::{Input, Setup, World};
 
+const REPEAT: Nanos = 500 * MILLISECOND;
+
 pub enum Task {
-    /// Names racks, or adds or removes spares, once the last change has settled.
-    ChangeList,
+    /// Decides on some changes.
+    Change,
+    /// Proposes again those that the chain has yet to show.
+    Repeat,
     /// Gives a host an empty disk, once the last one has been repaired.
     Replace,
-    /// One host gets the new list.
-    Tell(HostId),
+    Start(HostId),
     Drain(HostId, bool),
 }
 
 pub struct Operator {
-    /// The list that every host has, or is about to get.
-    pub list: Arc<[HostId]>,
+    /// The hosts that have started, and have not been destroyed.
+    pub list: Vec<HostId>,
     /// Hosts from this number on are spares.
     pub first_spare: HostId,
-    untold: usize,
-    /// When the last change was last seen to be under way.
-    unsettled_at: Option<Nanos>,
+    /// The spares that have yet to join, and those that have joined and not left.
+    waiting: Vec<HostId>,
+    joined: Vec<HostId>,
+    /// What it has asked for each host, in order, and not yet seen in the chain.
+    unseen: BTreeMap<HostId, Vec<Change>>,
+    /// When groups were last seen to be moving.
+    unsettled_at: Nanos,
+    is_settled: bool,
     changes_left: u32,
     replacements_left: u32,
     pub rationed: bool,
-    /// The spares are a rack, and come or go together.
-    racked: bool,
-    /// The spares are many, and all are added in one change.
+    /// Spares join and leave many at a time.
     leaps: bool,
-    /// The racks that the first change names, and those that hosts are being told.
-    racks_to_name: Option<Racks>,
-    racks: Option<Racks>,
-    /// Hosts are started and stopped at any point of a list's rollout.
-    careless: bool,
+    /// Hosts that jobs name may lose their votes too, so groups can shrink to one voter.
+    shrinks: bool,
+    /// One spare is to be destroyed, or has been.
+    destroys: bool,
+    has_destroyed: bool,
 }
 
 impl Operator {
     /// Draws the deadlines, limits and spares of a run. Most have deadlines short enough that
     /// faults often outlast them. The rest have the default, so that a recovery which leans on a
-    /// deadline shows as a long wait. With `moves`, a change of the list moves many registers.
+    /// deadline shows as a long wait. With `moves`, many spares join at once.
     pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize, aged: bool, moves: bool) -> Self {
         let host_timeout = match rng.u32(..5) {
             0 => control::Config::default().host_timeout,
@@ -82,36 +91,38 @@ impl Operator {
         let leaps = moves || (aged && habits.u32(..3) == 0);
         let spares = if leaps { habits.u16(2..=16) } else { spares };
         setup.hosts = (0..first_spare.saturating_add(spares)).collect();
-        setup.listed = setup.hosts[..usize::from(first_spare)].into();
-        if rng.bool() && !leaps {
-            setup.listed = setup.hosts.clone();
-        }
+        let founders = match rng.bool() && !leaps {
+            true => setup.hosts.len() as HostId,
+            false => first_spare,
+        };
         let racked = first_spare >= 6 && habits.bool();
-        if racked {
-            let rack = |host| if host < first_spare { host % 3 } else { 3 };
-            let names = setup.hosts.iter().map(|&h| (h, rack(h).to_string()));
-            setup.control.racks = Arc::new(names.collect());
+        let machine = |host: HostId| {
+            let rack = if host < first_spare { host % 3 } else { 3 };
+            let rack = racked.then(|| rack.to_string());
+            (host, Machine::imagined(host.into(), rack))
+        };
+        setup.first = Arc::new(Chain::found((0..founders).map(machine)));
+        let changes = match spares > 0 || (aged && habits.bool()) {
+            true => habits.u32(1..=6),
+            false => 0,
+        };
+        if changes > 0 && habits.bool() {
+            setup.control.evict_after = host_timeout;
         }
-        // Lopsided racks move the most keepers.
-        let names_racks = aged && !racked && habits.bool();
-        let name = |&host| (host, habits.u32(..6).saturating_sub(3).to_string());
-        let racks_to_name = names_racks.then(|| Arc::new(setup.hosts.iter().map(name).collect()));
         Self {
-            racked,
-            leaps,
-            racks_to_name,
-            racks: None,
-            careless: habits.bool(),
-            list: setup.listed.clone(),
+            list: (0..founders).collect(),
             first_spare,
-            untold: 0,
-            unsettled_at: None,
-            changes_left: u32::from(spares) + u32::from(names_racks),
-            replacements_left: if spares == 0
-                && !names_racks
-                && first_spare > 1
-                && rng.u32(..6) == 0
-            {
+            waiting: (founders..setup.hosts.len() as HostId).rev().collect(),
+            joined: (first_spare..founders).collect(),
+            unseen: BTreeMap::new(),
+            unsettled_at: 0,
+            is_settled: true,
+            changes_left: changes,
+            leaps,
+            shrinks: changes > 0 && !moves && habits.u32(..4) == 0,
+            destroys: spares > 0 && first_spare > 1 && habits.u32(..3) == 0,
+            has_destroyed: false,
+            replacements_left: if changes == 0 && first_spare > 1 && rng.u32(..6) == 0 {
                 rng.u32(2..=8)
             } else {
                 0
@@ -120,18 +131,17 @@ impl Operator {
         }
     }
 
-    /// How many hosts may lose their synced state: all but one of a quorum. Each keeper that the
-    /// operator removes or replaces may be one that remembers.
+    /// How many hosts may lose their synced state: all but one of a quorum, in the smallest generation.
+    /// A host that is destroyed counts as one.
     pub fn may_forget(&self) -> usize {
-        let shrinks = self.list.len() > usize::from(self.first_spare);
-        match self.first_spare {
-            _ if self.replacements_left > 0 => 0,
-            hosts if shrinks => usize::from(hosts >= 3),
+        let most: usize = match self.first_spare {
+            _ if self.replacements_left > 0 || self.shrinks => 0,
             0..=1 => 0,
             2..=3 => 1,
             4..=5 => 2,
             _ => 3,
-        }
+        };
+        most.saturating_sub(self.destroys.into())
     }
 
     fn has_settled(&self, world: &World) -> bool {
@@ -139,22 +149,39 @@ impl Operator {
             let host = world.node(host).running();
             host.is_some_and(|host| host.stats().handovers_left == 0)
         };
-        self.untold == 0 && self.list.iter().all(settled)
+        (0..self.first_spare).all(|it| settled(&it)) && self.joined.iter().all(settled)
     }
 
     pub fn calm_since(&self) -> Nanos {
-        self.unsettled_at.unwrap_or(0)
+        self.unsettled_at
     }
 
     pub fn is_busy(&self) -> bool {
-        self.changes_left > 0 || self.replacements_left > 0 || self.untold > 0
+        self.changes_left > 0 || self.replacements_left > 0 || !self.is_settled
+    }
+
+    pub fn is_member(&self, host: HostId) -> bool {
+        host < self.first_spare || self.joined.contains(&host)
+    }
+}
+
+fn is_shown(chain: &Chain, change: &Change) -> bool {
+    let Some(seat) = change.host().and_then(|host| chain.seat(host)) else {
+        return false;
+    };
+    match change {
+        Change::Destroyed(_) => seat.standing == Standing::Destroyed,
+        Change::Leave(_) => seat.has_left(),
+        Change::SetStable { stable, .. } => seat.stable == *stable,
+        Change::Update { machine, .. } => seat.machine == *machine,
+        _ => true,
     }
 }
 
 impl Chaos<'_> {
     pub(super) fn start_operator(&mut self, world: &mut World, from: Nanos, span: Nanos) {
         let start = from + self.rng.u64(..=span);
-        self.later(world, start, Alarm::Operator(Task::ChangeList));
+        self.later(world, start, Alarm::Operator(Task::Change));
         self.later(world, start, Alarm::Operator(Task::Replace));
         if self.operator.rationed {
             self.recorder.record(0, Event::Rationed);
@@ -167,76 +194,145 @@ impl Chaos<'_> {
     pub(super) fn operate(&mut self, world: &mut World, task: Task) {
         match task {
             Task::Drain(host, draining) => world.input(host, Input::Drain(draining)),
-            Task::ChangeList if self.operator.changes_left == 0 => {}
-            Task::ChangeList => {
-                if !self.operator.has_settled(world) {
-                    self.operator.unsettled_at = self.operator.unsettled_at.and(Some(world.now));
+            Task::Change if self.operator.changes_left == 0 => {}
+            Task::Change => {
+                self.operator.changes_left -= 1;
+                for _ in 0..if self.operator.leaps {
+                    self.rng.u32(1..=16)
+                } else {
+                    1
+                } {
+                    self.decide_change(world);
                 }
-                let calm = |since| world.now >= since + 10 * SECOND;
-                if self.operator.unsettled_at.is_none_or(calm) {
-                    self.change_list(world);
+                if std::mem::take(&mut self.operator.is_settled) {
+                    self.later(world, 0, Alarm::Operator(Task::Repeat));
                 }
-                self.later(world, 300 * MILLISECOND, Alarm::Operator(Task::ChangeList));
+                let pause = spread(&mut self.rng, 10 * SECOND);
+                self.later(world, pause, Alarm::Operator(Task::Change));
             }
+            Task::Repeat => self.repeat_changes(world),
+            Task::Start(host) if world.node(host).boots == 0 => {
+                world.boot(host);
+                self.operator.list.push(host);
+            }
+            Task::Start(_) => {}
             Task::Replace if self.operator.replacements_left == 0 => {}
             Task::Replace => {
                 if self.operator.has_settled(world) {
                     self.operator.replacements_left -= 1;
                     self.healed = self.healed.max(world.now);
-                    let host = self.any_host();
+                    let host = self.any_host(world.now);
                     self.inject(world, Fault::Crash(host));
                     self.inject(world, Fault::Restart(host, Disk::Empty));
                 }
                 let pause = MILLISECOND + spread(&mut self.rng, SECOND);
                 self.later(world, pause, Alarm::Operator(Task::Replace));
             }
-            Task::Tell(host) => {
-                self.operator.untold -= 1;
-                let list = self.operator.list.clone();
-                self.trace(world, host, format_args!("gets the list {list:?}"));
-                let was_listed = world.node(host).list.contains(&host);
-                world.node_mut(host).list = list.clone();
-                world.node_mut(host).racks = self.operator.racks.clone();
-                match (was_listed, list.contains(&host)) {
-                    (true, true) => world.input(host, Input::Reload),
-                    (true, false) => world.crash(host),
-                    (false, true) => world.boot(host),
-                    (false, false) => {}
+        }
+    }
+
+    fn decide_change(&mut self, world: &mut World) {
+        let (operator, rng) = (&mut self.operator, &mut self.rng);
+        let is_up = |host: &HostId| world.node(*host).boots > 0;
+        let spare = rng.choice(Vec::from_iter(
+            operator.joined.iter().copied().filter(is_up),
+        ));
+        // Host 0 stays stable, or the chain would refuse to let the last of the others go.
+        let voter = (operator.shrinks && operator.first_spare > 1)
+            .then(|| rng.u16(1..operator.first_spare));
+        let machine = |host: HostId, rng: &mut Rng| {
+            // Lopsided racks move the most groups.
+            let rack = rng
+                .bool()
+                .then(|| rng.u32(..6).saturating_sub(3).to_string());
+            Machine::imagined(host.into(), rack)
+        };
+        let change = match (rng.u32(..8), spare, voter.or(spare)) {
+            (0..4, ..) if let Some(host) = operator.waiting.pop() => {
+                operator.joined.push(host);
+                let (machine, stable) = (machine(host, rng), rng.u32(..4) > 0);
+                Change::Join {
+                    host,
+                    machine,
+                    stable,
                 }
+            }
+            (0..=1 | 4, Some(host), _) if operator.destroys && !operator.has_destroyed => {
+                operator.has_destroyed = true;
+                Change::Destroyed(host)
+            }
+            (0..=1 | 4..=5, Some(host), _) => Change::Leave(host),
+            (..7, _, Some(host)) => Change::SetStable {
+                host,
+                stable: rng.u32(..3) == 0,
+            },
+            _ => {
+                let host = rng.u16(..operator.first_spare);
+                Change::Update {
+                    host,
+                    machine: machine(host, rng),
+                }
+            }
+        };
+        let host = change.host().expect("it is about a host");
+        // The root may need the declaration before it can take any other change.
+        if let (Change::Destroyed(_), Some(unseen)) = (&change, operator.unseen.get_mut(&host)) {
+            unseen.retain(|it| matches!(it, Change::Join { .. }));
+        }
+        operator
+            .unseen
+            .entry(host)
+            .or_default()
+            .push(change.clone());
+        if let Change::Leave(_) | Change::Destroyed(_) = change {
+            operator.joined.retain(|&other| other != host);
+        }
+        self.trace(world, host, format_args!("is to have {change:?}"));
+        if let Change::Join { .. } = change {
+            let pause = spread(&mut self.rng, 5 * SECOND);
+            self.later(world, pause, Alarm::Operator(Task::Start(host)));
+        } else if let Change::Destroyed(_) = change {
+            self.operator.list.retain(|&other| other != host);
+            world.crash(host);
+        } else if let Change::Leave(_) = change {
+            let calls = self.calls.iter().filter(|(_, call)| call.host == host);
+            for id in Vec::from_iter(calls.map(|(&id, _)| id)) {
+                self.give_up_on_leaver(world, id);
             }
         }
     }
 
-    /// A run that began with its spares removes them, last first. Any other adds them in order.
-    fn change_list(&mut self, world: &mut World) {
-        let operator = &mut self.operator;
-        let (listed, all) = (operator.list.len() as HostId, world.nodes.len());
-        let removing = world.node(all as HostId - 1).boots > 0;
-        let naming = operator.racks_to_name.take();
-        let count = match naming {
-            Some(_) => 0,
-            None if operator.racked || operator.leaps => operator.changes_left,
-            None => 1,
-        };
-        operator.racks = naming.or(operator.racks.take());
-        let changed = match removing {
-            true => listed - count as HostId..listed,
-            false => listed..listed + count as HostId,
-        };
-        operator.list = (0..if removing { changed.start } else { changed.end }).collect();
-        operator.changes_left -= count.max(1);
-        operator.untold = all;
-        operator.unsettled_at = Some(world.now);
-        let rollout = spread(&mut self.rng, 10 * SECOND);
-        for host in 0..all {
-            let drawn = self.rng.u64(..=rollout);
-            // With care, a removed host is stopped first, and an added one started last.
-            let pause = match removing {
-                _ if self.operator.careless || !changed.contains(&(host as HostId)) => drawn,
-                true => 0,
-                false => rollout,
+    /// Has any running host propose each host's next change. It goes on until all groups have moved.
+    fn repeat_changes(&mut self, world: &mut World) {
+        let at = self.rng.u16(..self.operator.first_spare);
+        let mut changes = Vec::new();
+        if let Some(host) = world.node(at).running() {
+            self.operator.unseen.retain(|_, unseen| {
+                if is_shown(host.chain(), &unseen[0]) {
+                    unseen.remove(0);
+                }
+                changes.extend(unseen.first().cloned());
+                !unseen.is_empty()
+            });
+        }
+        for change in changes {
+            self.calls_made += 1;
+            let request = Request {
+                coflow: CoflowId([0; 16]),
+                caller: Caller {
+                    operator: true,
+                    ..Caller::default()
+                },
+                call: Call::Propose(Proposal::Change(change)),
             };
-            self.later(world, pause, Alarm::Operator(Task::Tell(host as HostId)));
+            world.input(at, Input::Request(self.calls_made, Box::new(request)));
+        }
+        let operator = &mut self.operator;
+        operator.is_settled =
+            operator.unseen.is_empty() && world.now > self.healed && operator.has_settled(world);
+        if !operator.is_settled {
+            operator.unsettled_at = world.now;
+            self.later(world, REPEAT, Alarm::Operator(Task::Repeat));
         }
     }
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tagflow_fabric::model::{Faults, Hop};
+use tagflow_protocol::control::membership::Chain;
 use tagflow_protocol::io::{StoredFlow, Writers};
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
@@ -36,13 +37,13 @@ pub struct Setup {
     pub seed: u64,
     /// Numbered from 0, with no gap.
     pub hosts: Arc<[HostId]>,
-    /// Those that are in the host list at first.
-    pub listed: Arc<[HostId]>,
+    /// The cluster's first epoch. Any other host must join.
+    pub first: Arc<Chain>,
     pub shards: u16,
     /// The scenario may act on any host at any time, so all events must run in order of time.
     /// Otherwise each rack runs a whole window at once, which is faster and changes no result.
     pub in_step: bool,
-    /// Each keeper recalls from every other at the start, as real ones do. Otherwise that is long past.
+    /// Each keeper recalls from its mates at the start, as real ones do. Otherwise that is long past.
     pub meets_at_start: bool,
     /// The delay between any two hosts, and so the span that shards can run without each other.
     pub window: Nanos,
@@ -210,7 +211,7 @@ impl World {
                 disk.bytes_per_s = (disk.bytes_per_s as f64 * speed).ceil() as u64;
                 nodes.push(Node::new(
                     host,
-                    setup.listed.clone(),
+                    setup.first.is_active(host),
                     Disk::new(disk),
                     port,
                     rng,

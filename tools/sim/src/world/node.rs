@@ -1,10 +1,8 @@
 //! One machine: does for a [`Host`] what the daemon does.
 
-use std::sync::Arc;
-
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::control::{self, Racks, Stats};
+use tagflow_protocol::control::Stats;
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo, SourceNews, Writers};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
@@ -15,8 +13,10 @@ use tagflow_protocol::{
 use super::disk::{Append, Disk, Done, Replica, digest_of};
 use super::network::{Body, Packet, Port};
 use super::origin::Origin;
-use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Setup, SourceRequest, World};
+use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
 
+/// A host with no chain asks so many of the first hosts.
+const MOST_SEEDS: usize = 32;
 /// Room on a disk that is not full.
 const FREE_BYTES: u64 = 1 << 60;
 /// What a paused process's socket holds before it drops packets.
@@ -49,8 +49,6 @@ pub enum Input {
     Reread(u32, FlowKey),
     /// The disk has filled up, or been freed.
     Space,
-    /// Its configuration has another host list, or other racks.
-    Reload,
     Drain(bool),
 }
 
@@ -91,10 +89,8 @@ impl Process {
 
 pub struct Node {
     pub id: HostId,
-    /// The host list in its configuration.
-    pub list: Arc<[HostId]>,
-    /// The racks in it, if they are no longer those of the setup.
-    pub racks: Option<Racks>,
+    /// Its disk is the one that the cluster was founded with, or a backup of that.
+    pub is_founder: bool,
     /// How late its control plane and its transport hear each other.
     pub lag: Nanos,
     pub process: Option<Process>,
@@ -117,11 +113,10 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: HostId, list: Arc<[HostId]>, disk: Disk, port: Port, rng: Rng) -> Self {
+    pub fn new(id: HostId, is_founder: bool, disk: Disk, port: Port, rng: Rng) -> Self {
         Self {
             id,
-            list,
-            racks: None,
+            is_founder,
             lag: 0,
             process: None,
             disk,
@@ -186,9 +181,16 @@ impl World {
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
         let mut config = HostConfig {
             host: id,
-            hosts: node.list.clone(),
+            first: node.is_founder.then(|| setup.first.clone()),
+            contacts: setup
+                .first
+                .active()
+                .iter()
+                .copied()
+                .take(MOST_SEEDS)
+                .collect(),
             transport,
-            control: control_of(setup, id, &node.list, &node.racks),
+            control: setup.control.clone(),
         };
         if setup.has_bug(Bug::LeasesCompleteCoflows) {
             config.control.complete_lease = Some(config.control.lease);
@@ -313,11 +315,6 @@ impl World {
             }
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
-            Input::Reload => {
-                let control = control_of(&self.setup, id, &node.list, &node.racks);
-                let changed = host.reconfigure(now, node.list.clone(), control);
-                changed.expect("one host or rack is removed at a time")
-            }
             Input::Drain(draining) => host.set_draining(draining),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Reread(boot, key) if boot == node.boots => {
@@ -515,20 +512,6 @@ impl World {
         if self.node(id).boots == request.boot {
             self.input(id, Input::Source(request.token, Box::new(result)));
         }
-    }
-}
-
-fn control_of(
-    setup: &Setup,
-    host: HostId,
-    list: &[HostId],
-    racks: &Option<Racks>,
-) -> control::Config {
-    control::Config {
-        first_list: *list == *setup.listed && racks.is_none(),
-        racks: racks.as_ref().unwrap_or(&setup.control.racks).clone(),
-        joins: setup.listed.binary_search(&host).is_err(),
-        ..setup.control.clone()
     }
 }
 

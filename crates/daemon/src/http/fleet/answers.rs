@@ -2,18 +2,15 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use aws_lc_rs::digest::{Context, SHA256};
 use futures_util::{StreamExt, stream};
-use tagflow_api::{Found, ListedHost, Search, Vitals, limits};
+use tagflow_api::{Found, Search, Vitals, limits};
 use tagflow_protocol::CoflowId;
-use tagflow_protocol::control::Roster;
 use tagflow_protocol::request::{
     Call, Caller, Code, Error, Interview, Listed, Note, Request, Response, Selection,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Question;
-use crate::config::HostList;
 use crate::engine::Snapshot;
 use crate::http::{App, Refusal, list, metrics};
 
@@ -58,8 +55,7 @@ pub async fn interview(app: &App, step: Interview) -> Result<Note, Error> {
 
 async fn answer(app: &App, question: &str) -> Result<String, Refusal> {
     let text = match serde_json::from_str(question) {
-        Ok(Question::Vitals) => serde_json::to_string(&vitals(app, false).await?),
-        Ok(Question::VitalsWithLists) => serde_json::to_string(&vitals(app, true).await?),
+        Ok(Question::Vitals) => serde_json::to_string(&vitals(app).await?),
         Ok(Question::Search(search)) => serde_json::to_string(&find(app, &search).await?),
         Err(error) => {
             tracing::warn!(%error, "a later version has asked what this one cannot answer");
@@ -69,7 +65,7 @@ async fn answer(app: &App, question: &str) -> Result<String, Refusal> {
     Ok(text.expect("the API's types are plain JSON"))
 }
 
-async fn vitals(app: &App, with_lists: bool) -> Result<Vitals, Refusal> {
+async fn vitals(app: &App) -> Result<Vitals, Refusal> {
     let (before, start) = (app.engine.snapshot(0).await?, Instant::now());
     let slow_hosts = metrics::accounts(app).await?.slow_hosts;
     sleep(SAMPLE).await;
@@ -77,16 +73,11 @@ async fn vitals(app: &App, with_lists: bool) -> Result<Vitals, Refusal> {
     let rate = |count: fn(&Snapshot) -> u64| {
         (count(&now).saturating_sub(count(&before)) as f64 / seconds) as u64
     };
-    let list = app.engine.hosts();
-    let previous_list = now.previous_list.as_ref().map(previous_digest);
-    let lists = with_lists.then(|| spell_out(&list, now.previous_list.as_ref()));
     Ok(Vitals {
         version: env!("CARGO_PKG_VERSION").into(),
         uptime_ms: now.uptime.as_millis() as u64,
         clock_micros: clock().as_micros() as u64,
-        host_list: digest(&list),
-        previous_list,
-        lists: lists.unwrap_or_default(),
+        epoch: app.engine.chain().epoch(),
         draining: now.control.draining,
         disk_bound: before.disk_bound && now.disk_bound,
         live_coflows: now.control.coflows_joined,
@@ -103,41 +94,9 @@ async fn vitals(app: &App, with_lists: bool) -> Result<Vitals, Refusal> {
     })
 }
 
-pub fn previous_digest(list: &Roster) -> String {
-    let line = |it: &ListedHost| format!("{} {}\n", it.host, it.rack);
-    digest_of(entries(list).iter().map(line))
-}
-
-pub fn spell_out(list: &HostList, previous: Option<&Roster>) -> Vec<Vec<ListedHost>> {
-    let present = Roster::new(list.ids(), list.racks());
-    Vec::from_iter([&present].into_iter().chain(previous).map(entries))
-}
-
-fn entries(list: &Roster) -> Vec<ListedHost> {
-    let entry = |&host| ListedHost {
-        host,
-        rack: list.rack_of(host),
-    };
-    list.hosts.iter().map(entry).collect()
-}
-
 pub fn clock() -> Duration {
     let now = SystemTime::now().duration_since(UNIX_EPOCH);
     now.unwrap_or_default()
-}
-
-/// The same for lists that differ only in their comments, spaces and order.
-pub fn digest(list: &HostList) -> String {
-    digest_of(list.entries().iter().map(|entry| {
-        let rack = list.racks().get(&entry.host).map_or("", String::as_str);
-        format!("{entry} {rack}\n")
-    }))
-}
-
-fn digest_of(lines: impl Iterator<Item = String>) -> String {
-    let mut digest = Context::new(&SHA256);
-    lines.for_each(|line| digest.update(line.as_bytes()));
-    hex::encode(&digest.finish().as_ref()[..4])
 }
 
 /// A coflow may have thousands of members, so they name it only while it has no steward to.

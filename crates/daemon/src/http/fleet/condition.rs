@@ -15,6 +15,8 @@ const LOSS_SHARE: u64 = 20;
 const LEAST_LOST_BYTES_PER_S: u64 = 1 << 20;
 /// A clock that is this far from most is remarked on.
 const SKEW_MS: i64 = 1_000;
+/// So is a chain that is so far behind most. Asking a fleet takes seconds, and each can bring an epoch.
+const LAGGING_EPOCHS: u64 = 100;
 
 pub struct Heard {
     vitals: Vitals,
@@ -39,7 +41,7 @@ impl Heard {
 struct Norm {
     delay: Duration,
     lead_ms: i64,
-    host_list: String,
+    epoch: u64,
     slow_hosts: BTreeSet<HostId>,
 }
 
@@ -49,7 +51,7 @@ pub fn judge(list: &HostList, heard: BTreeMap<HostId, Option<Heard>>) -> Vec<Fle
     let norm = Norm {
         delay: median(all().map(|one| one.delay)),
         lead_ms: median(all().map(|one| one.lead_ms)),
-        host_list: answers::digest(list),
+        epoch: median(all().map(|one| one.vitals.epoch)),
         slow_hosts: slow_hosts.copied().collect(),
     };
     let describe = |(host, heard): (HostId, Option<Heard>)| {
@@ -98,8 +100,8 @@ fn findings(host: HostId, heard: &Heard, norm: &Norm) -> Vec<(Condition, String)
         let skew = format!("its clock is off by {:+.1} s", skew_ms as f64 / 1e3);
         found.push((Condition::Ok, skew));
     }
-    if vitals.host_list != norm.host_list {
-        found.push((Condition::Ok, "has another host list".into()));
+    if vitals.epoch + LAGGING_EPOCHS < norm.epoch {
+        found.push((Condition::Ok, "is behind on the membership".into()));
     }
     found
 }
@@ -136,11 +138,7 @@ mod tests {
             (|it| it.delay += 2 * LATE, Slow, "took 1400 ms to answer"),
             (|it| it.delay += LATE / 2, Ok, ""),
             (|it| it.lead_ms -= 2_500, Ok, "its clock is off by -2.5 s"),
-            (
-                |it| it.vitals.host_list.clear(),
-                Ok,
-                "has another host list",
-            ),
+            (|it| it.vitals.epoch = 1, Ok, "is behind on the membership"),
             (
                 |it| (it.vitals.draining, it.vitals.disk_bound) = (true, true),
                 Draining,
@@ -161,7 +159,7 @@ mod tests {
                 delay: Duration::from_millis(400),
                 lead_ms: 60_000,
             };
-            heard.vitals.host_list = answers::digest(&list);
+            heard.vitals.epoch = 500;
             heard.vitals.received_bytes_per_s = 100_000_000;
             change(&mut heard);
             Some(heard)

@@ -43,7 +43,6 @@ static ROUNDS: Semaphore = Semaphore::const_new(4);
 #[serde(rename_all = "snake_case")]
 enum Question {
     Vitals,
-    VitalsWithLists,
     Search(Search),
 }
 
@@ -80,33 +79,7 @@ pub async fn fleet(
     while let Some((host, answer)) = answers.next().await {
         heard.insert(host, answer?.map(|(vitals, took)| Heard::new(vitals, took)));
     }
-    let mut fleet = condition::judge(&list, heard);
-    add_lists(&app, &mut fleet).await?;
-    long_answer(&app, &connection, &fleet)
-}
-
-/// A drain depends on every list that any host counts, and each host leaves one in its own time.
-/// A list may have thousands of lines, so one host speaks for all that count the same.
-async fn add_lists(app: &App, fleet: &mut [FleetHost]) -> Result<(), Refusal> {
-    let host = app.engine.config().host;
-    let heard = (fleet.iter()).filter_map(|peer| Some((peer.host, peer.vitals.as_ref()?)));
-    let Some(own) = heard.clone().find(|it| it.0 == host && it.1.draining) else {
-        return Ok(());
-    };
-    let digests = heard.chain([own]).map(|it| (it.1.list_digests(), it.0));
-    let mut speakers = BTreeMap::from_iter(digests);
-    speakers.remove(&(&own.1.host_list, None));
-    let speakers = Vec::from_iter(speakers.into_values());
-    let mut answers = pin!(ask_all(app, &speakers, &Question::VitalsWithLists));
-    while let Some((host, answer)) = answers.next().await {
-        // It may have left a list since, and then no longer speaks for the others.
-        if let Some((vitals, _)) = answer?
-            && let Some(peer) = fleet.iter_mut().find(|peer| peer.host == host)
-        {
-            peer.vitals = Some(vitals);
-        }
-    }
-    Ok(())
+    long_answer(&app, &connection, &condition::judge(&list, heard))
 }
 
 /// Find unreleased coflows, whichever hosts have them (operators only)
@@ -126,6 +99,16 @@ pub async fn search(
         all.add(host, answer?.map(|(found, _)| found));
     }
     long_answer(&app, &connection, &all.finish())
+}
+
+/// Those of these hosts that answer, in ascending order.
+pub async fn answering(app: &App, hosts: &[HostId]) -> Vec<HostId> {
+    let answers = ask_all::<Vitals>(app, hosts, &Question::Vitals).collect::<BTreeMap<_, _>>();
+    let heard = answers
+        .await
+        .into_iter()
+        .filter(|(_, answer)| !matches!(answer, Ok(None)));
+    heard.map(|(host, _)| host).collect()
 }
 
 /// A host's answer and how long it took, or `None` if it is silent.
@@ -164,7 +147,7 @@ async fn ask<T: DeserializeOwned>(app: &App, host: HostId, text: String) -> Answ
         Ok(Ok(note)) => Ok(serde_json::from_str(&note.text)
             .ok()
             .zip(Some(start.elapsed()))),
-        // A reload has just taken it off the list.
+        // It has just left.
         Ok(Err(error)) if error.code == request::Code::NotFound => Ok(None),
         Ok(Err(error)) => Err(error.into()),
         Err(_) => Ok(None),

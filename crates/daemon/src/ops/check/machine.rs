@@ -84,13 +84,9 @@ pub fn buffers(link: &Link) -> Finding {
 }
 
 /// The kernel's MTU for the route to each peer, which includes what it has learned of the path.
-pub fn mtu(config: &Config, hosts: &HostList) -> Finding {
+pub fn mtu(config: &Config, own: Option<tagflow_protocol::HostId>, hosts: &HostList) -> Finding {
     let mut smallest = None;
-    for peer in hosts
-        .entries()
-        .iter()
-        .filter(|peer| peer.host != config.host)
-    {
+    for peer in hosts.entries().iter().filter(|peer| Some(peer.host) != own) {
         let address = config.link.relay.unwrap_or(peer.address);
         let room = match route_mtu(address) {
             Ok(mtu) => (mtu.saturating_sub(header_bytes(&address)), mtu, peer.host),

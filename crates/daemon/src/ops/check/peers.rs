@@ -9,7 +9,6 @@ use tagflow_api::{Condition, FILLER_BYTES, FleetHost, HostId, HostInfo};
 
 use super::Finding;
 use super::probe::{Outcome, Prober};
-use crate::config::HostList;
 use crate::ops::host_ranges;
 
 /// How many peers are asked, and how many of them are sent data, to judge this host.
@@ -24,14 +23,16 @@ const MOST_MISSES: usize = 64;
 const SLOW_RATIO: u32 = 10;
 const SLOW: Duration = Duration::from_millis(500);
 
-const SILENT: &str =
-    "Check that each runs and has the same host list, and that UDP passes both ways.";
+const SILENT: &str = "Check that each runs, and that UDP passes both ways.";
 const STALLED: &str =
     "Look for a firewall, a small MTU or faulty offload on the path, and at both disks.";
 
 /// Fails only for what is this host's own trouble.
-pub async fn sample(prober: &Prober, own: &HostInfo, hosts: &HostList, joins: bool) -> Finding {
-    let mut peers = others(hosts, own.host);
+pub async fn sample(prober: &Prober, own: &HostInfo) -> Finding {
+    let mut peers = match prober.client.hosts().await {
+        Ok(all) => Vec::from_iter(all.iter().map(|it| it.host).filter(|&it| it != own.host)),
+        Err(error) => return Finding::failure("network", error.to_string(), "Look at its log."),
+    };
     peers.sort_by_cached_key(|_| tagflow_api::new_id().as_u128() as u32);
     peers.truncate(ASKED);
     let mut answered = Vec::new();
@@ -44,7 +45,7 @@ pub async fn sample(prober: &Prober, own: &HostInfo, hosts: &HostList, joins: bo
         if answered.is_empty() {
             // The first host of a new cluster is alone, and keeps nothing.
             let found = format!("none of the {} peers that were asked answers", peers.len());
-            let in_use = joins || own.kept_coflows + own.live_coflows > 0;
+            let in_use = own.epoch > 1 || own.kept_coflows + own.live_coflows > 0;
             return Finding::ok("network", found)
                 .fail_if(in_use, SILENT)
                 .warn_if(true, SILENT);
@@ -191,11 +192,6 @@ fn judge_peers(outcomes: BTreeMap<HostId, Outcome>, report: &mut impl FnMut(Find
         ));
     }
     times.len()
-}
-
-fn others(hosts: &HostList, own: HostId) -> Vec<HostId> {
-    let all = hosts.entries().iter().map(|entry| entry.host);
-    all.filter(|&host| host != own).collect()
 }
 
 fn takes_flows(peer: &FleetHost) -> bool {

@@ -6,20 +6,22 @@
 //! | steward | [`Stewardship`] |
 //! | keeper | [`Records`], [`Settings`] |
 //! | member | [`Records`], [`Clients`], [`Flows`] |
+//! | membership | [`Records`], [`Clients`], [`Epochs`] |
+
+use std::sync::Arc;
 
 use minicbor::Encode;
 
 use super::Context;
 use crate::control::disk::{self, Key};
 use crate::control::link::Pace;
-use crate::control::placement::Placement;
+use crate::control::membership::{Chain, Change};
 use crate::control::portion::Holders;
-use crate::control::roster::Roster;
 use crate::control::stewarded::Stewarded;
 use crate::control::turns::Turns;
 use crate::io::Output;
 use crate::request::{Code, RequestId, Response, Verdict};
-use crate::{CoflowId, MICROSECOND, Nanos, Ticket};
+use crate::{CoflowId, HostId, MICROSECOND, Nanos, Ticket};
 
 /// Polls for watching clients are this far apart, however many coflows are waiting.
 const TIME_PER_POLL: Nanos = 200 * MICROSECOND;
@@ -167,26 +169,50 @@ impl Records for Context {
     }
 }
 
-/// The host lists and the drain. Only the keeper changes them, because it stores them.
+/// The drain. Only the keeper changes it, because it stores it.
 pub trait Settings {
-    /// Makes `list` the host list, and the current one the previous.
-    fn change_list(&mut self, list: Roster);
-    fn set_previous_list(&mut self, list: Option<Roster>);
     fn set_draining(&mut self, draining: bool);
 }
 
 impl Settings for Context {
-    fn change_list(&mut self, list: Roster) {
-        self.link.set_hosts(self.host, list.hosts.clone());
-        self.placement = Placement::new(list, Some(self.placement.roster().clone()));
-    }
-
-    fn set_previous_list(&mut self, list: Option<Roster>) {
-        self.placement = Placement::new(self.placement.roster().clone(), list);
-    }
-
     fn set_draining(&mut self, draining: bool) {
         self.draining = draining;
+    }
+}
+
+/// The chain, and what this host asks of it.
+pub trait Epochs {
+    fn chain_mut(&mut self) -> &mut Arc<Chain>;
+    /// Tells the links of the chain as it now stands.
+    fn publish_chain(&mut self);
+    fn confirm(&mut self);
+    fn vouch_for(&mut self, contacts: &[HostId]);
+    fn take_proposals(&mut self) -> Vec<Change>;
+}
+
+impl Epochs for Context {
+    fn chain_mut(&mut self) -> &mut Arc<Chain> {
+        &mut self.chain
+    }
+
+    fn publish_chain(&mut self) {
+        let recorded = |group| self.chain.voters(group).map(|it| it.generation);
+        (self.ahead).retain(|&group, voters| Some(voters.generation) > recorded(group));
+        self.has_moved = true;
+        self.link.set_hosts(self.host, self.chain.active().into());
+        self.contacts.clear();
+    }
+
+    fn vouch_for(&mut self, contacts: &[HostId]) {
+        self.contacts.extend(contacts);
+    }
+
+    fn confirm(&mut self) {
+        self.confirmed = true;
+    }
+
+    fn take_proposals(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.proposals)
     }
 }
 

@@ -12,9 +12,10 @@ pub trait Pump {
     fn set_wall_clock(&mut self, unix_nanos: u64);
     fn set_config(&mut self, config: Config);
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]);
-    fn await_list(&mut self, host: HostId);
     fn handle_link_timeout(&mut self);
     fn poll_timer(&mut self) -> Option<Timer>;
+    /// Whether some group may have moved since the last call.
+    fn poll_moved(&mut self) -> bool;
     /// The next message from one of this host's roles to another.
     fn poll_local(&mut self) -> Option<Message>;
     fn poll_link_event(&mut self) -> Option<link::Event>;
@@ -43,15 +44,11 @@ impl Pump for Context {
 
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]) {
         self.stats.bytes_received += (bytes.len() + ENVELOPE_BYTES) as u64;
-        if self.placement.contains(from)
+        if self.is_peer(from)
             && let Some(reading) = self.link.receive(self.now, from, bytes)
         {
             self.clock.observe(self.now, reading);
         }
-    }
-
-    fn await_list(&mut self, host: HostId) {
-        self.link.await_list(host);
     }
 
     fn handle_link_timeout(&mut self) {
@@ -60,6 +57,10 @@ impl Pump for Context {
 
     fn poll_timer(&mut self) -> Option<Timer> {
         self.timers.pop_due(self.now)
+    }
+
+    fn poll_moved(&mut self) -> bool {
+        std::mem::take(&mut self.has_moved)
     }
 
     fn poll_local(&mut self) -> Option<Message> {
@@ -85,8 +86,8 @@ impl Pump for Context {
         while self.link.can_transmit(now) {
             self.set_now(now);
             let (to, bytes) = self.link.poll_transmit(self.now, &self.clock)?;
-            // A host that has left the list is as good as dead.
-            if self.placement.contains(to) {
+            // A host that has left is as good as dead.
+            if self.is_peer(to) {
                 self.stats.bytes_sent += (bytes.len() + ENVELOPE_BYTES) as u64;
                 return Some((to, bytes));
             }

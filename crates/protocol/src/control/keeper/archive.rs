@@ -1,16 +1,17 @@
 //! The last records of released coflows, kept until they expire, and what is left of them then.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeBounds;
+use std::collections::{BTreeSet, VecDeque};
 
+use super::by_group::ByGroup;
 use super::quota::{Charge, Usage};
 use super::tombstones::Tombstones;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
+use crate::control::membership::GroupId;
 use crate::control::message::{Age, Final, Mark};
 use crate::control::payer::Payer;
 use crate::control::record::Value;
-use crate::control::register::Slot;
+use crate::control::register::{Ballot, Slot};
 use crate::{CoflowId, MILLISECOND, SECOND, Ticket};
 
 const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
@@ -26,7 +27,7 @@ struct Queued {
 #[derive(Default)]
 pub struct Archive {
     /// Encoded, as they are many and seldom read.
-    records: BTreeMap<CoflowId, Box<[u8]>>,
+    records: ByGroup<Box<[u8]>>,
     /// Oldest first.
     queue: VecDeque<Queued>,
     pub tombstones: Tombstones,
@@ -38,12 +39,16 @@ impl Archive {
         self.records.len()
     }
 
-    pub fn first_in(&self, range: impl RangeBounds<CoflowId>) -> Option<CoflowId> {
-        self.records.range(range).next().map(|(id, _)| *id)
+    pub fn contains(&self, id: CoflowId) -> bool {
+        self.records.contains(id)
+    }
+
+    pub fn first_of(&self, group: GroupId, after: Option<CoflowId>) -> Option<CoflowId> {
+        self.records.first_of(group, after)
     }
 
     pub fn get(&self, id: CoflowId) -> Option<Final> {
-        disk::decode(self.records.get(&id)?)
+        disk::decode(self.records.get(id)?)
     }
 
     /// Those of these tickets that this keeper knows to be released.
@@ -55,7 +60,7 @@ impl Archive {
 
     /// A tombstone outranks the record, or peers could pass that back and forth for ever.
     pub fn add(&mut self, cx: &mut Context, usage: &mut Usage, id: CoflowId, last: &Final) {
-        if !self.records.contains_key(&id) && self.tombstones.get(id).is_none() {
+        if !self.records.contains(id) && self.tombstones.get(id).is_none() {
             // Rounded up, so that it is held for all of its time.
             let came_ms = cx.start_ageing() + 1;
             cx.store_since(Key::Final(id), last, came_ms);
@@ -90,11 +95,7 @@ impl Archive {
 
     /// The mark is stored before the deletions that it covers, and the disk keeps that order.
     pub fn raise_mark(&mut self, cx: &mut Context, to: Mark) {
-        let raised = Mark {
-            before_ms: self.mark.before_ms.max(to.before_ms),
-            floor: self.mark.floor.max(to.floor),
-            blank_ms: self.mark.blank_ms.max(to.blank_ms),
-        };
+        let raised = self.mark.joined(to);
         if raised != self.mark {
             self.mark = raised;
             self.store_mark(cx);
@@ -112,20 +113,40 @@ impl Archive {
             .then_some(self.mark.floor)
     }
 
+    /// IDs made before this time may have had tombstones here that are gone, as in [`Self::is_blank`].
+    pub fn blank_before_ms(&self, cx: &Context) -> u64 {
+        let Mark {
+            blank_ms,
+            doubted_ms,
+            ..
+        } = self.mark;
+        let old_ms = old_until_ms(cx) + 1;
+        let sure_ms = match blank_ms <= old_ms {
+            true => blank_ms,
+            false => blank_ms.min(old_ms.max(self.tombstones.most_are_after_ms(cx) + 1)),
+        };
+        sure_ms.max(doubted_ms.min(old_ms))
+    }
+
+    /// Whether this disk itself may have dropped the ID's tombstone.
+    pub fn may_have_dropped(&self, id: CoflowId) -> bool {
+        id.created_ms() < self.mark.blank_ms.min(self.mark.dropped_ms)
+    }
+
     /// Whether the ID may have had a tombstone here that is gone. A clock that goes back does not hide that.
     /// Earlier releases let a fast clock raise the mark, so it is not trusted by itself.
     pub fn is_blank(&self, cx: &Context, id: CoflowId) -> bool {
-        id.created_ms() < self.mark.blank_ms
-            && (age_of(cx, id) == Age::Old || self.tombstones.is_before_most(cx, id))
+        id.created_ms() < self.mark.blank_ms.max(self.mark.doubted_ms)
+            && id.created_ms() < self.blank_before_ms(cx)
     }
 
     /// The slot for an ID that this keeper has no copy or tombstone of.
-    pub fn empty_slot(&self, cx: &Context, id: CoflowId) -> Slot<Value> {
+    pub fn empty_slot(&self, cx: &Context, id: CoflowId, generation: u32) -> Slot<Value> {
         let blank = self.is_blank(cx, id);
         let floor = self.floor_for(cx, id).or(blank.then_some(self.mark.floor));
         Slot {
             blank,
-            ..Slot::new(floor)
+            ..Slot::new(floor.map(|round| Ballot::floor(generation, round)))
         }
     }
 
@@ -136,7 +157,7 @@ impl Archive {
         let mark = Mark {
             before_ms: if is_old { id.created_ms() + 1 } else { 0 },
             floor,
-            blank_ms: 0,
+            ..Mark::default()
         };
         self.raise_mark(cx, mark);
         id.created_ms().abs_diff(cx.wall_ms()) >= cx.config().retention / MILLISECOND
@@ -159,7 +180,7 @@ impl Archive {
             if (fits || lead_ms > MAX_ID_LEAD_MS) && self.retire(cx, queued.id, last.round) {
                 // Any tenant can release unused IDs, but only a wrong clock admits one so far ahead.
                 let is_buried = fits || !last.record.is_void();
-                self.records.remove(&queued.id);
+                self.records.remove(queued.id);
                 usage.replace(Some(charge(&last)), None);
                 gone.push((queued.id, queued.ticket, is_buried));
             } else {
@@ -192,12 +213,9 @@ impl Archive {
     pub fn bury(&mut self, cx: &mut Context, new: &[(CoflowId, Ticket)]) {
         self.tombstones.extend(cx, new);
         while let Some((number, end_ms)) = self.tombstones.pop_excess(cx) {
-            let mark = Mark {
-                before_ms: end_ms,
-                floor: 0,
-                blank_ms: end_ms,
-            };
-            self.raise_mark(cx, mark);
+            self.mark.dropped_ms = self.mark.dropped_ms.max(end_ms);
+            self.mark = self.mark.joined(Mark::blank_before(end_ms));
+            self.store_mark(cx);
             cx.erase(Key::Tombstones(number));
         }
     }

@@ -42,8 +42,6 @@ pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
     pub past: Past,
-    /// A term has written here, and so had heard of every host list that counts. The host has missed none since.
-    pub placed: bool,
     /// The ticket that it holds, and the host's running time when it got that.
     pub since: Option<(Ticket, u64)>,
     /// What it is counted as, once it is kept.
@@ -65,7 +63,6 @@ impl RegisterCopy {
             slot,
             log,
             past: Past::Doubtful,
-            placed: false,
             since: None,
             charge: None,
             watched: None,
@@ -85,6 +82,13 @@ impl RegisterCopy {
             },
             bidders: Some(Box::default()),
             ..Self::new(slot, Log::default())
+        }
+    }
+
+    /// A keeper with no trace of the register knows its past as soon as it can be sure of that.
+    pub fn review_past(&mut self, is_sure_if_unseen: bool) {
+        if self.past == Past::Unseen && is_sure_if_unseen {
+            self.past = Past::Known;
         }
     }
 
@@ -153,9 +157,9 @@ impl RegisterCopy {
     }
 
     pub fn store_slot(&self, cx: &mut Context, id: CoflowId, token: Option<u64>) {
-        let (slot, placed) = (self.slot.clone(), self.placed);
+        let slot = self.slot.clone();
         let since_ms = self.since.map_or(0, |since| since.1);
-        let value = disk::encode_since(&StoredSlot { slot, placed }, since_ms);
+        let value = disk::encode_since(&StoredSlot { slot }, since_ms);
         cx.persist(Key::Slot(id), Some(value), token);
     }
 

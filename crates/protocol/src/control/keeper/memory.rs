@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Keeper;
-use super::archive::{age_of, old_until_ms};
-use super::copy::{Past, RegisterCopy};
+use super::archive::old_until_ms;
+use super::copy::Past;
 use super::returned::lacks_witness;
 use crate::control::context::Context;
-use crate::control::message::{Age, Message};
-use crate::control::register::{self, Keepers, Memory, Recall};
+use crate::control::membership::GroupId;
+use crate::control::message::Message;
+use crate::control::register::{self, Memory};
 use crate::{CoflowId, HostId, Nanos};
 
 /// Issued IDs that a keeper holds in mind while it has need to. An older one is like a client's own.
@@ -31,9 +32,7 @@ enum PeerBoot {
 pub struct Boot {
     /// Random, so that word for an earlier boot is not taken for this one's.
     pub name: u32,
-    pub at: Nanos,
     peers: BTreeMap<HostId, PeerBoot>,
-    pub recall: Recall,
     /// Peers may have kept back their tombstones of IDs made before this time.
     pub held_back_ms: u64,
     /// The part of that which was old by this host's clock when it heard so. A fast peer may claim more.
@@ -48,27 +47,14 @@ impl Boot {
         let name = cx.rng().u32(FOUNDING + 1..);
         Self {
             name: if founding { FOUNDING } else { name },
-            at: cx.now(),
-            recall: if founding {
-                Recall::whole()
-            } else {
-                Recall::default()
-            },
             ..Self::default()
         }
     }
 
-    pub fn memory(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) -> Memory {
-        self.review_past(cx, id, copy);
-        match copy.past {
-            Past::Known => Memory::Sure,
-            Past::Unseen | Past::Hearsay | Past::Doubtful => Memory::Unsure { boot: self.name },
-        }
-    }
-
-    pub fn review_past(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) {
-        if copy.past == Past::Unseen && (self.has_issued(id) || self.has_recalled(cx, id)) {
-            copy.past = Past::Known;
+    pub fn memory(&self, is_sure: bool) -> Memory {
+        match is_sure {
+            true => Memory::Sure,
+            false => Memory::Unsure { boot: self.name },
         }
     }
 
@@ -76,30 +62,23 @@ impl Boot {
         self.issued.contains(&id)
     }
 
-    /// Whether it would have a trace of the ID, had it ever voted on it.
-    fn has_recalled(&self, cx: &Context, id: CoflowId) -> bool {
-        let hidden = id.created_ms() < self.surely_held_back_ms
-            || (id.created_ms() < self.held_back_ms && age_of(cx, id) == Age::Old);
-        !hidden && !lacks_witness(cx) && self.has_all_traces(cx, id)
-    }
-
-    /// The same, unless the ID has been released.
-    pub fn has_all_traces(&self, cx: &Context, id: CoflowId) -> bool {
-        let covers = |set: &Keepers| self.recall.covers(cx.host(), set, set.size.into());
-        self.recall.is_whole() || cx.placement().sets(id).iter().all(covers)
-    }
-
-    pub fn review_recall(&mut self, cx: &Context) {
-        let covers = |(all, listed)| self.recall.covers(cx.host(), &all, listed);
-        if !self.recall.is_whole() && cx.placement().all_keepers().all(covers) {
-            self.recall = Recall::whole();
-        }
+    /// It may lack the tombstones of IDs made before this time.
+    pub fn unsure_before_ms(&self, cx: &Context) -> u64 {
+        let old_ms = self.held_back_ms.min(old_until_ms(cx) + 1);
+        self.surely_held_back_ms.max(old_ms)
     }
 
     pub fn doubt_before(&mut self, cx: &Context, held_back_ms: u64) {
         let old_ms = held_back_ms.min(old_until_ms(cx) + 1);
         self.surely_held_back_ms = self.surely_held_back_ms.max(old_ms);
         self.held_back_ms = self.held_back_ms.max(held_back_ms);
+    }
+
+    pub fn knows(&self, cx: &Context, host: HostId) -> bool {
+        match self.peers.get(&host) {
+            Some(peer) => matches!(peer, PeerBoot::Known(_)),
+            None => host == cx.host() || self.name == FOUNDING,
+        }
     }
 
     /// A boot that the host was in at some time since it last asked this one to recall. If none is
@@ -115,9 +94,8 @@ impl Boot {
         None
     }
 
-    pub fn view(&mut self, cx: &mut Context, id: CoflowId) -> u32 {
-        let hosts = cx.placement().keepers_in_sets(id);
-        register::view(hosts.map(|host| (host, self.of(cx, host))))
+    pub fn view(&mut self, cx: &mut Context, voters: &[HostId]) -> u32 {
+        register::view(voters.iter().map(|&host| (host, self.of(cx, host))))
     }
 
     pub fn ask(&mut self, cx: &mut Context, peer: HostId) {
@@ -137,11 +115,36 @@ impl Boot {
 }
 
 impl Keeper {
+    /// Whether it would have a trace of the ID, had it ever voted on it or been sealed.
+    ///
+    /// That the ID was issued in this boot shows that it has had no vote, but not that no earlier boot
+    /// has sealed the group. So it never stands in for a recall: `journal/groups.md`.
+    pub(super) fn is_sure_if_unseen(&self, cx: &Context, id: CoflowId) -> bool {
+        (self.office(GroupId::of(id))).is_some_and(|tenure| tenure.recall.is_whole())
+            && (self.boot.has_issued(id) || !self.may_lack_trace(cx, id))
+    }
+
+    /// Whether the ID's only trace may be a tombstone that was held back, or on a disk that is missing.
+    fn may_lack_trace(&self, cx: &Context, id: CoflowId) -> bool {
+        id.created_ms() < self.boot.unsure_before_ms(cx) || lacks_witness(cx, GroupId::of(id))
+    }
+
+    pub fn knows_boot_of(&self, cx: &Context, host: HostId) -> bool {
+        self.boot.knows(cx, host)
+    }
+
+    pub fn on_which_boot(&self, cx: &mut Context, from: HostId, number: u64) {
+        let boot = self.boot.name;
+        cx.greetings.on_answered(from);
+        cx.send(from, Message::InBoot { number, boot });
+    }
+
     pub fn boot_of(&mut self, cx: &mut Context, host: HostId) -> Option<u32> {
         self.boot.of(cx, host)
     }
 
     pub fn on_in_boot(&mut self, cx: &mut Context, from: HostId, number: u64, boot: u32) {
+        self.on_found(cx, from);
         if number >> 32 == u64::from(self.boot.name) {
             cx.greetings.on_heard(from);
         }
@@ -152,27 +155,37 @@ impl Keeper {
         }
     }
 
-    pub(super) fn on_caught_up(&mut self, cx: &mut Context, id: CoflowId, boot: u32) {
-        if let Some(copy) = self.copies.get_mut(&id).filter(|_| boot == self.boot.name) {
+    pub(super) fn on_caught_up(&mut self, cx: &mut Context, id: CoflowId) {
+        if let Some(copy) = self.copies.get_mut(id) {
             copy.past = Past::Known;
             self.follow(cx, id);
         }
     }
 
     pub(super) fn on_issued(&mut self, cx: &mut Context, id: CoflowId, boot: u32) {
-        self.on_caught_up(cx, id, boot);
-        if let Some(copy) = self.copies.get_mut(&id).filter(|_| boot == self.boot.name) {
+        if boot != self.boot.name {
+            return;
+        }
+        let has_recalled = (self.office(GroupId::of(id))).is_some_and(|it| it.recall.is_whole());
+        let is_news = self.archive.is_blank(cx, id)
+            || self.may_lack_trace(cx, id)
+            || !has_recalled
+            || cx.chain().forebears().is_some();
+        let this = &mut self.boot;
+        if is_news && this.issued.insert(id) {
+            this.issued_order.push_back(id);
+            if this.issued.len() > MOST_ISSUED
+                && let Some(oldest) = this.issued_order.pop_front()
+            {
+                this.issued.remove(&oldest);
+            }
+        }
+        // A request about the ID may have come first, from another host.
+        if let Some(copy) = self.copies.get_mut(id) {
             copy.slot.blank = false;
         }
-        let is_news = self.archive.is_blank(cx, id)
-            || !(self.can_place(cx, id) && self.boot.has_recalled(cx, id));
-        let this = &mut self.boot;
-        if boot == this.name && is_news && this.issued.insert(id) {
-            this.issued_order.push_back(id);
-            if this.issued.len() > MOST_ISSUED {
-                let oldest = this.issued_order.pop_front();
-                oldest.inspect(|oldest| _ = this.issued.remove(oldest));
-            }
+        if has_recalled {
+            self.on_caught_up(cx, id);
         }
     }
 }

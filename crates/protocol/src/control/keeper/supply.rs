@@ -1,185 +1,198 @@
-//! Sends registers to the peers that should keep them, no faster than the links take them. A link
-//! that overflows starts afresh, and so would a repair that queued everything at once.
+//! Sends whole groups to a peer in pieces, no faster than the link takes them. A link that overflows
+//! starts afresh, and so would a transfer that queued everything at once.
+//!
+//! A transfer goes through each group in order of ID, and sends whatever the keeper then has of each:
+//! a slot, a last record or a tombstone. So it has all that was there when it began, or what has taken
+//! its place. The message that closes it has the mark, which stands for what was dropped meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use super::Keeper;
-use super::tombstones::last_id_before;
+use super::tombstones::{Page, last_id_before};
 use crate::control::context::{Context, Timer};
-use crate::control::message::{Hello, Message, ToKeeper, Want};
+use crate::control::group_message::{Inventory, RecallAnswer, Sealed};
+use crate::control::membership::GroupId;
+use crate::control::message::{Message, ToKeeper};
+use crate::control::register::Ballot;
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
-/// Registers looked at in one step, and the pause that lets the host do its other work.
+/// Registers sent in one step, and the pause that lets the host do its other work.
 const STEP_IDS: usize = 256;
 const STEP_PAUSE: Nanos = MILLISECOND;
-/// A handover finds the keepers of every tombstone, which takes a hash for each host.
-const HOSTS_PER_PAUSE: u64 = 100;
-const MAX_QUESTIONS: usize = 64;
+/// A peer that asks for more at once gets no answer to its oldest question.
+const MAX_TRANSFERS: usize = 1_024;
 
-/// A peer's question, and what this keeper could say of its memory when the pass for it began.
 #[derive(Clone, Copy)]
-pub struct Question {
-    pub hello: Hello,
-    pub vouches: bool,
-    pub whole: bool,
+pub struct Part {
+    pub group: GroupId,
+    pub generation: u32,
     /// Tombstones of IDs made before this time are not sent.
-    pub held_back_ms: u64,
+    pub tombstones_from_ms: u64,
 }
 
-/// One pass over the registers, in order of ID.
-#[derive(Default)]
-pub struct Pass {
-    after: Option<CoflowId>,
-    /// Tombstones follow the registers. Those up to the first of these are held back, and up to the second sent.
-    held_back: Option<CoflowId>,
-    after_tombstone: Option<CoflowId>,
-    /// The peer's questions that are answered when it ends. It heeds only the answer to its latest,
-    /// but a link that starts afresh may deliver an earlier one after that.
-    questions: VecDeque<Question>,
-}
-
-impl Pass {
-    pub fn restart(&mut self) {
-        (self.after, self.after_tombstone) = (None, self.held_back);
+impl Part {
+    pub fn whole(group: GroupId, generation: u32) -> Self {
+        Self {
+            group,
+            generation,
+            tombstones_from_ms: 0,
+        }
     }
 }
 
-/// The passes under way: for one peer, or with `None` the handover of released coflows.
-pub type Passes = BTreeMap<Option<HostId>, Pass>;
+/// What ends a transfer, as it stood when that began.
+pub enum Closing {
+    Recalled(RecallAnswer),
+    Bequeathed(u32, Vec<GroupId>),
+    Sealed(GroupId, Ballot, Box<Sealed>),
+    Fetched(Part, u32, Inventory),
+}
+
+impl Closing {
+    /// Whether both answer one question, which its asker has repeated.
+    fn is_same(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Sealed(_, a, this), Self::Sealed(_, b, that)) => {
+                (a, this.poll, this.number) == (b, that.poll, that.number)
+            }
+            (Self::Fetched(_, this, _), Self::Fetched(_, that, _)) => this == that,
+            _ => false,
+        }
+    }
+
+    /// The group that is moving, and whose calls wait for this.
+    fn moving(&self) -> Option<GroupId> {
+        match self {
+            Self::Recalled(_) | Self::Bequeathed(..) => None,
+            Self::Sealed(group, ..) | Self::Fetched(Part { group, .. }, ..) => Some(*group),
+        }
+    }
+}
+
+pub struct Transfer {
+    parts: VecDeque<Part>,
+    /// The last ID that was sent of the first part.
+    after: Option<CoflowId>,
+    closing: Closing,
+}
+
+impl Transfer {
+    pub fn new(parts: Vec<Part>, closing: Closing) -> Self {
+        Self {
+            parts: parts.into(),
+            after: None,
+            closing,
+        }
+    }
+}
+
+/// By peer. Those for moves come before those for recalls.
+pub type Transfers = BTreeMap<HostId, VecDeque<Transfer>>;
 
 impl Keeper {
-    /// Sends a peer every register that it should keep, and then the answer to its question.
-    pub(super) fn supply(
-        &mut self,
-        cx: &mut Context,
-        to: Option<HostId>,
-        question: Option<Question>,
-    ) {
-        let held_back = question.and_then(|it| last_id_before(it.held_back_ms));
-        let pass = self.passes.entry(to).or_insert(Pass {
-            held_back,
-            ..Pass::default()
-        });
-        pass.held_back = pass.held_back.min(held_back);
-        pass.restart();
-        pass.questions.extend(question);
-        if pass.questions.len() > MAX_QUESTIONS {
-            pass.questions.pop_front();
+    pub(super) fn supply(&mut self, cx: &mut Context, to: HostId, transfer: Transfer) {
+        if to == cx.host() {
+            return self.close(cx, to, transfer.closing);
+        }
+        let queue = self.transfers.entry(to).or_default();
+        if queue.iter().any(|it| it.closing.is_same(&transfer.closing)) {
+            return;
+        }
+        let at = match transfer.closing.moving() {
+            Some(_) => queue.partition_point(|it| it.closing.moving().is_some()),
+            None => queue.len(),
+        };
+        queue.insert(at, transfer);
+        if queue.len() > MAX_TRANSFERS {
+            queue.pop_front();
         }
         self.step(cx, to);
     }
 
+    /// Whether it has more to send the peer for the group's move.
+    pub fn is_supplying(&self, peer: HostId, group: GroupId) -> bool {
+        let mut queue = self.transfers.get(&peer).into_iter().flatten();
+        queue.any(|it| it.closing.moving() == Some(group))
+    }
+
     pub fn continue_supply(&mut self, cx: &mut Context) {
-        for to in self.passes.keys().copied().collect::<Vec<_>>() {
+        for to in Vec::from_iter(self.transfers.keys().copied()) {
             self.step(cx, to);
         }
     }
 
-    fn step(&mut self, cx: &mut Context, to: Option<HostId>) {
-        let Some(mut pass) = self.passes.remove(&to) else {
+    fn step(&mut self, cx: &mut Context, to: HostId) {
+        let Some(mut queue) = self.transfers.remove(&to) else {
             return;
         };
-        let mut pause = STEP_PAUSE;
-        for _ in 0..STEP_IDS {
-            let Some(id) = self.next_id(pass.after) else {
-                if self
-                    .archive
-                    .tombstones
-                    .after(pass.after_tombstone)
-                    .next()
-                    .is_none()
-                {
-                    return self.end_pass(cx, to, pass);
-                }
-                if !self.send_tombstones(cx, to, &mut pass) {
-                    pause *= 10;
-                } else if to.is_none() {
-                    pause *= 1 + cx.placement().current().len() as u64 / HOSTS_PER_PAUSE;
-                }
-                break;
+        let (mut sent, mut tombstones) = (0, Page::new());
+        while let Some(transfer) = queue.front_mut() {
+            let Some(&part) = transfer.parts.front() else {
+                send_tombstones(cx, to, &mut tombstones);
+                let done = queue.pop_front().expect("it was the first");
+                self.close(cx, to, done.closing);
+                continue;
             };
-            let peers = self.peers_for(cx, id, to);
-            if peers.iter().any(|&peer| cx.link().is_congested(peer)) {
-                pause *= 10;
+            let Some(id) = self.next_id(cx, part, transfer.after) else {
+                transfer.parts.pop_front();
+                transfer.after = None;
+                continue;
+            };
+            if sent == STEP_IDS || cx.link().is_congested(to) {
                 break;
             }
-            self.handed_to.extend(peers.iter().filter(|_| to.is_none()));
-            for peer in peers {
-                self.send_register(cx, id, peer);
-            }
-            pass.after = Some(id);
-        }
-        self.passes.insert(to, pass);
-        cx.hasten_timer(Timer::Supply, cx.now() + pause);
-    }
-
-    /// Sends the next few to those who should keep their IDs, unless a link is congested.
-    fn send_tombstones(&mut self, cx: &mut Context, to: Option<HostId>, pass: &mut Pass) -> bool {
-        let (mut parts, mut last) = (BTreeMap::<HostId, Vec<_>>::new(), None);
-        for tombstone in self
-            .archive
-            .tombstones
-            .after(pass.after_tombstone)
-            .take(STEP_IDS)
-        {
-            last = Some(tombstone.0);
-            for peer in self.peers_for(cx, tombstone.0, to) {
-                parts.entry(peer).or_default().push(tombstone);
+            (sent, transfer.after) = (sent + 1, Some(id));
+            if let Some(last) = self.archive.get(id) {
+                cx.send(to, Message::Final(id, last));
+            } else if let Some(copy) = self.copies.get(id) {
+                let piece = ToKeeper::Copy(part.generation, copy.slot.clone(), copy.log.since(0));
+                cx.tell_keeper(to, id, piece);
+            } else if let Some(ticket) = self.archive.tombstones.get(id) {
+                tombstones.push((id, ticket));
             }
         }
-        if parts.keys().any(|&peer| cx.link().is_congested(peer)) {
-            return false;
-        }
-        self.handed_to.extend(parts.keys().filter(|_| to.is_none()));
-        for (peer, part) in parts {
-            cx.send(peer, Message::Tombstones(part));
-        }
-        pass.after_tombstone = last;
-        true
-    }
-
-    fn next_id(&self, after: Option<CoflowId>) -> Option<CoflowId> {
-        let rest = (after.map_or(Unbounded, Excluded), Unbounded);
-        let live = self.copies.range(rest).next().map(|(id, _)| *id);
-        live.into_iter().chain(self.archive.first_in(rest)).min()
-    }
-
-    fn peers_for(&self, cx: &Context, id: CoflowId, to: Option<HostId>) -> Vec<HostId> {
-        let mut peers = match to {
-            Some(peer) => Vec::from_iter(cx.placement().is_keeper(id, peer).then_some(peer)),
-            None => match &cx.placement().sets(id)[..] {
-                // To all its keepers, since an old one may have missed the release.
-                [now, _] if !self.copies.contains_key(&id) => now.hosts.clone(),
-                _ => Vec::new(),
-            },
-        };
-        peers.retain(|&peer| peer != cx.host());
-        peers
-    }
-
-    pub(super) fn send_register(&self, cx: &mut Context, id: CoflowId, to: HostId) {
-        if let Some(last) = self.archive.get(id) {
-            cx.send(to, Message::Final(id, last));
-        } else if let Some(copy) = self.copies.get(&id) {
-            cx.tell_keeper(to, id, ToKeeper::Copy(copy.slot.clone(), copy.log.since(0)));
+        send_tombstones(cx, to, &mut tombstones);
+        if !queue.is_empty() {
+            self.transfers.insert(to, queue);
+            let pause = if sent == STEP_IDS {
+                STEP_PAUSE
+            } else {
+                10 * STEP_PAUSE
+            };
+            cx.hasten_timer(Timer::Supply, cx.now() + pause);
         }
     }
 
-    fn end_pass(&mut self, cx: &mut Context, to: Option<HostId>, pass: Pass) {
-        let Some(peer) = to else {
-            let mut told = Vec::from_iter(std::mem::take(&mut self.handed_to));
-            // A peer with a pass of its own is asked when that ends.
-            told.retain(|&peer| {
-                !(self.passes.contains_key(&Some(peer)) && self.catch_up.owes(Want::Receipt, peer))
-            });
-            return self.catch_up.ask(cx, Want::Receipt, &told);
-        };
-        for question in pass.questions {
-            self.welcome(cx, peer, question);
+    fn next_id(&self, cx: &Context, part: Part, after: Option<CoflowId>) -> Option<CoflowId> {
+        if cx.generation(part.group)?.generation != part.generation {
+            return None;
         }
-        if self.catch_up.owes(Want::Receipt, peer) {
-            self.catch_up.ask(cx, Want::Receipt, &[peer]);
+        let last_held_back = last_id_before(part.tombstones_from_ms);
+        let firsts = [
+            self.copies.first_of(part.group, after),
+            self.archive.first_of(part.group, after),
+            (self.archive.tombstones).first_of(part.group, after.max(last_held_back)),
+        ];
+        firsts.into_iter().flatten().min()
+    }
+
+    fn close(&mut self, cx: &mut Context, to: HostId, closing: Closing) {
+        match closing {
+            Closing::Recalled(answer) => cx.send(to, self.close_recall(answer)),
+            Closing::Bequeathed(number, groups) => {
+                let bequest = self.close_claim(cx, number, groups);
+                cx.send(to, bequest)
+            }
+            Closing::Sealed(group, ballot, sealed) => self.close_seal(cx, group, ballot, sealed),
+            Closing::Fetched(part, number, inventory) => {
+                self.close_fetch(cx, to, part, (number, inventory))
+            }
         }
+    }
+}
+
+fn send_tombstones(cx: &mut Context, to: HostId, page: &mut Page) {
+    if !page.is_empty() {
+        cx.send(to, Message::Tombstones(std::mem::take(page)));
     }
 }

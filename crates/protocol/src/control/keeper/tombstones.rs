@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::archive::old_until_ms;
+use super::by_group::ByGroup;
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
+use crate::control::membership::GroupId;
 use crate::{CoflowId, Ticket};
 
 /// They are stored in about so many records.
 const PAGES: usize = 1_024;
-/// One in so many, the latest, go to a keeper that recalls. After a power cut every host asks every
-/// other, so all would be too many.
+/// One in so many, the latest, go to a keeper that recalls. All would be too many for each restart.
 const LATEST_DIVISOR: usize = 64;
 
 /// In order of ID.
@@ -23,15 +24,26 @@ pub type Page = Vec<(CoflowId, Ticket)>;
 #[derive(Default)]
 pub struct Tombstones {
     all: BTreeMap<CoflowId, Ticket>,
+    by_group: ByGroup<()>,
     /// The IDs of each stored page by its number, so in order of burial.
     pages: BTreeMap<u32, Vec<CoflowId>>,
 }
 
 impl Tombstones {
     pub fn restore(&mut self, number: u32, mut page: Page) {
-        page.retain(|&(id, ticket)| self.all.insert(id, ticket).is_none());
+        page.retain(|&(id, ticket)| self.insert(id, ticket));
         let ids = page.into_iter().map(|tombstone| tombstone.0);
         self.pages.insert(number, ids.collect());
+    }
+
+    /// Returns whether it is new.
+    fn insert(&mut self, id: CoflowId, ticket: Ticket) -> bool {
+        self.by_group.insert(id, ());
+        self.all.insert(id, ticket).is_none()
+    }
+
+    pub fn first_of(&self, group: GroupId, after: Option<CoflowId>) -> Option<CoflowId> {
+        self.by_group.first_of(group, after)
     }
 
     pub fn len(&self) -> usize {
@@ -47,20 +59,20 @@ impl Tombstones {
         self.all.values().copied()
     }
 
-    pub fn after(&self, id: Option<CoflowId>) -> impl Iterator<Item = (CoflowId, Ticket)> + '_ {
+    fn after(&self, id: Option<CoflowId>) -> impl Iterator<Item = (CoflowId, Ticket)> + '_ {
         let rest = self.all.range((id.map_or(Unbounded, Excluded), Unbounded));
         rest.map(|(&id, &ticket)| (id, ticket))
     }
 
-    /// Whether most of them, and no few, have later dates. That shows an ID to be old with no clock.
-    pub fn is_before_most(&self, cx: &Context, id: CoflowId) -> bool {
+    /// The latest date that most of them, and no few, come after. That shows an ID to be old with no clock.
+    pub fn most_are_after_ms(&self, cx: &Context) -> u64 {
         let most = page_size(cx).max(self.len() / 2);
-        self.after(Some(id)).nth(most).is_some()
+        (self.all.keys().nth_back(most)).map_or(0, |id| id.created_ms())
     }
 
     /// The date from which they go to a keeper that recalls. No other proof stands for one that is not old by both clocks.
-    pub fn latest_start_ms(&self, cx: &Context, askers_old_until_ms: Option<u64>) -> u64 {
-        let old_ms = old_until_ms(cx).min(askers_old_until_ms.unwrap_or(u64::MAX));
+    pub fn latest_start_ms(&self, cx: &Context, askers_old_until_ms: u64) -> u64 {
+        let old_ms = old_until_ms(cx).min(askers_old_until_ms);
         let held_back = self.all.keys().nth_back(latest(cx));
         held_back.map_or(0, |id| id.created_ms().min(old_ms) + 1)
     }
@@ -73,7 +85,7 @@ impl Tombstones {
     }
 
     pub fn extend(&mut self, cx: &mut Context, new: &[(CoflowId, Ticket)]) {
-        let is_new = |&&(id, ticket): &&(CoflowId, Ticket)| self.all.insert(id, ticket).is_none();
+        let is_new = |&&(id, ticket): &&(CoflowId, Ticket)| self.insert(id, ticket);
         let ids = Vec::from_iter(new.iter().filter(is_new).map(|tombstone| tombstone.0));
         self.store(cx, &ids);
     }
@@ -101,7 +113,10 @@ impl Tombstones {
         let (number, page) = (self.len() > most).then(|| self.pages.pop_first())??;
         let limit = *self.all.keys().nth(most / 4)?;
         let (gone, kept) = page.split_at(page.partition_point(|id| *id <= limit));
-        gone.iter().for_each(|id| _ = self.all.remove(id));
+        for id in gone {
+            self.all.remove(id);
+            self.by_group.remove(*id);
+        }
         self.store(cx, kept);
         Some((number, gone.last().map_or(0, |id| id.created_ms() + 1)))
     }
@@ -113,6 +128,11 @@ fn page_size(cx: &Context) -> usize {
 
 fn latest(cx: &Context) -> usize {
     cx.config().max_tombstones.div_ceil(LATEST_DIVISOR)
+}
+
+/// The lowest ID with this date.
+pub fn first_id_of(ms: u64) -> CoflowId {
+    CoflowId((u128::from(ms.min((1 << 48) - 1)) << 80).to_be_bytes())
 }
 
 /// The highest ID with an earlier date.

@@ -87,7 +87,7 @@ impl Detours {
     }
 
     fn push(&mut self, to: HostId, hop: Hop, datagram: &[u8]) {
-        if self.queue.len() < MAX_QUEUED && self.lists(to) {
+        if self.queue.len() < MAX_QUEUED {
             self.queue.push_back((to, hop.before(datagram)));
         }
     }
@@ -96,13 +96,6 @@ impl Detours {
 impl Link {
     pub fn set_hosts(&mut self, own: HostId, hosts: Arc<[HostId]>) {
         (self.detours.own, self.detours.hosts) = (own, hosts);
-    }
-
-    /// The peer runs, and cannot be reached until a host list is out. That is no silence and no cut.
-    pub fn await_list(&mut self, host: HostId) {
-        if let Some(peer) = self.peers.get_mut(&host) {
-            (peer.unexcused, peer.path.cut_ticks) = (0, 0);
-        }
     }
 
     pub(super) fn knock_if_detoured(&mut self, host: HostId) {

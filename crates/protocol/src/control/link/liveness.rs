@@ -15,6 +15,8 @@ use crate::{HostId, MILLISECOND, Nanos, SECOND};
 /// Ticks between probes for each kind of [`Watch`].
 const PROBE_TICKS: [u32; 3] = [1, 2, 10];
 const LINGER_TICKS: u32 = 12;
+/// For so many ticks a peer is tried with messages that may be lost. That is time to find a detour.
+const CASUAL_TICKS: u32 = 4;
 /// With fewer silent peers than this, detours to all of them are found within seconds.
 const MANY_PEERS: usize = 16;
 /// The most silent peers that a host tells others of.
@@ -171,6 +173,7 @@ impl Link {
     }
 
     pub fn probe(&mut self, now: Nanos, host: HostId) {
+        self.peer(now, host).is_casual = false;
         if self.peer(now, host).outbound.len() == 0 {
             self.send(now, host, PROBE);
         }
@@ -304,7 +307,8 @@ impl Link {
             // A detour takes time to find, and flows fail by how long it has been needed.
             let linger = peer.path.via.map_or(LINGER_TICKS, |_| self.forget_ticks);
             let done = peer.outbound.len() == 0 && peer.idle > linger;
-            let keep = !done && peer.silent <= self.forget_ticks;
+            let is_futile = peer.is_casual && peer.silent.min(peer.idle) > CASUAL_TICKS;
+            let keep = !done && !is_futile && peer.silent <= self.forget_ticks;
             if !keep {
                 self.fresh_offset = self.fresh_offset.max(peer.outbound.end());
                 self.wronged.extend((!done).then_some(host));

@@ -1,17 +1,24 @@
-//! The register that a coflow's keepers hold: CASPaxos, among keepers that may have lost what they
+//! The registers that a group's voters hold: CASPaxos, among voters that may have lost what they
 //! synced whenever they start. `docs/verdicts.md` has the argument.
 //!
-//! This module knows nothing of coflows, disks or messages, so the model checker runs it as it is.
+//! Invariants:
+//!
+//! 1. Of any two chosen values of a register, one builds on the other.
+//! 2. A term counts the voters of one generation, and its ballot outranks those of all earlier ones.
+//! 3. A [`Census`] that is complete has every value that its generation has chosen or ever will.
+//! 4. A blank is never taken for proof that a register is unused, nor outvoted by a stale value.
+//!
+//! This module knows nothing of coflows, disks or messages, so the model checks run it as it is.
 
+mod census;
 #[cfg(test)]
 mod model;
-mod placing;
 mod proposer;
 mod recall;
 
 use minicbor::{Decode, Encode};
 
-pub use self::placing::Placing;
+pub use self::census::{Census, Fate, Holding, Holdings};
 pub use self::proposer::Proposer;
 pub use self::recall::{Recall, view};
 use crate::HostId;
@@ -21,14 +28,26 @@ use crate::HostId;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Ballot {
     #[n(0)]
-    pub round: u32,
+    pub generation: u32,
     #[n(1)]
-    pub host: HostId,
+    pub round: u32,
     #[n(2)]
+    pub host: HostId,
+    #[n(3)]
     pub nonce: u32,
 }
 
 impl Ballot {
+    /// Stands for the promises of expired copies, of which none had a higher round.
+    pub fn floor(generation: u32, round: u32) -> Self {
+        Self {
+            generation,
+            round,
+            host: HostId::MAX,
+            nonce: u32::MAX,
+        }
+    }
+
     /// Whether it stands for the promises of expired copies, and so is no one's.
     pub fn is_floor(self) -> bool {
         self.host == HostId::MAX && self.nonce == u32::MAX
@@ -49,24 +68,28 @@ pub struct Version {
 pub struct Slot<V> {
     #[n(0)]
     pub promised: Ballot,
-    #[n(1)]
+    #[cbor(
+        n(1),
+        decode_with = "crate::codec::strict",
+        decode_bound = "V: Decode<'bytes, Ctx>"
+    )]
     pub accepted: Option<(Version, V)>,
     /// An earlier copy may have expired here, so finding nothing in this one means nothing.
     #[n(2)]
     pub blank: bool,
 }
 
+impl<V> Default for Slot<V> {
+    fn default() -> Self {
+        Self::new(None)
+    }
+}
+
 impl<V> Slot<V> {
-    /// A slot for an ID that this keeper has no copy of. If a copy may have expired, `floor` is
-    /// the highest round that any expired copy had promised.
-    pub fn new(floor: Option<u32>) -> Self {
-        let promised = floor.map_or_else(Ballot::default, |round| Ballot {
-            round,
-            host: HostId::MAX,
-            nonce: u32::MAX,
-        });
+    /// A slot for an ID that this keeper has no copy of. It has a [floor](Ballot::floor) if a copy may have expired.
+    pub fn new(floor: Option<Ballot>) -> Self {
         Self {
-            promised,
+            promised: floor.unwrap_or_default(),
             accepted: None,
             blank: floor.is_some(),
         }
@@ -127,13 +150,13 @@ pub enum Memory {
     },
 }
 
-/// A coflow's keepers under one host list.
+/// The voters that a term counts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Keepers {
-    /// In order of preference, without those that have since left the cluster.
+    /// In order of preference, without any that a mover excuses as destroyed.
     #[n(0)]
     pub hosts: Vec<HostId>,
-    /// How many there were before any left.
+    /// How many the generation has.
     #[n(1)]
     pub size: u8,
 }
@@ -154,7 +177,7 @@ impl Keepers {
     }
 
     /// So many keepers include one of every quorum.
-    fn witnesses(&self) -> usize {
+    pub fn witnesses(&self) -> usize {
         (usize::from(self.size) / 2).max(2).min(self.hosts.len())
     }
 }

@@ -4,8 +4,6 @@
 //! forgets while the term still counts it. `journal/restored-keepers.md` has the races that each
 //! rule here closes.
 
-use smallvec::SmallVec;
-
 use super::{Ballot, Keepers, Memory, Slot, Version};
 use crate::HostId;
 use crate::sparse::Sparse;
@@ -20,7 +18,7 @@ pub(super) struct Promised {
     /// It holds the latest value that the term has heard of.
     latest: bool,
     /// It was asked after the term's last news, and so has outlasted any restart that this showed.
-    informed: bool,
+    pub informed: bool,
     view: u32,
 }
 
@@ -42,20 +40,12 @@ pub(super) struct Doubt {
     pub write: Option<u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Set {
-    keepers: Keepers,
-    /// Whether these keepers must remember. Those that a register is moving to only have to agree.
-    remembers: bool,
-    /// A quorum of them is blank, so the register has expired or moved away, or they have lost it.
-    spent: bool,
-}
-
-/// While the host list changes, every list's keepers must agree.
 #[derive(Clone, Debug)]
 pub struct Proposer<V> {
     pub ballot: Ballot,
-    pub(super) sets: SmallVec<[Set; 1]>,
+    keepers: Keepers,
+    /// A quorum is blank, so the register has expired, or they have lost it.
+    pub(super) spent: bool,
     pub(super) votes: Vec<Vote>,
     pub(super) doubts: Sparse<Vec<Doubt>>,
     pub(super) latest: Option<Box<(Version, V)>>,
@@ -67,52 +57,26 @@ pub struct Proposer<V> {
 }
 
 impl<V> Proposer<V> {
-    pub fn new(ballot: Ballot) -> Self {
+    pub fn new(ballot: Ballot, keepers: Keepers) -> Self {
+        assert!(
+            !keepers.hosts.is_empty(),
+            "a term with no keepers would choose anything"
+        );
+        let vote = |&host: &HostId| Vote {
+            host,
+            ..Vote::default()
+        };
         Self {
             ballot,
-            sets: SmallVec::new(),
-            votes: Vec::new(),
+            votes: keepers.hosts.iter().map(vote).collect(),
+            keepers,
+            spent: false,
             doubts: Sparse::default(),
             latest: None,
             poll: 0,
             mixed: false,
             written: 0,
         }
-    }
-
-    /// Requires a quorum of each set, from the newest host list to the oldest. Returns the keepers
-    /// that are new to this term.
-    pub fn require(&mut self, sets: Vec<Keepers>) -> Vec<HostId> {
-        let (mut new, count) = (Vec::new(), sets.len());
-        for (place, keepers) in (1..).zip(sets) {
-            for &host in &keepers.hosts {
-                if self.vote(host).is_none() && !new.contains(&host) {
-                    new.push(host);
-                }
-            }
-            let remembers = place == count;
-            match self.sets.iter_mut().find(|set| set.keepers == keepers) {
-                Some(set) => set.remembers |= remembers,
-                None => {
-                    self.sets.reserve_exact(1);
-                    self.sets.push(Set {
-                        keepers,
-                        remembers,
-                        spent: false,
-                    });
-                }
-            }
-        }
-        self.votes.reserve_exact(new.len());
-        self.votes.extend(new.iter().map(|&host| Vote {
-            host,
-            ..Vote::default()
-        }));
-        new
-    }
-
-    pub fn set_count(&self) -> usize {
-        self.sets.len()
     }
 
     pub fn keepers(&self) -> impl Iterator<Item = HostId> + '_ {
@@ -168,11 +132,12 @@ impl<V> Proposer<V> {
         if version > known {
             self.latest = slot.accepted.map(Box::new);
         }
-        for at in 0..self.sets.len() {
-            let keepers = &self.sets[at].keepers;
-            let blanks = self.promises(keepers, |p| p.blank && p.empty);
-            self.sets[at].spent |= blanks >= keepers.quorum();
-        }
+        self.spent |= self.promises(|p| p.blank && p.empty) >= self.keepers.quorum();
+    }
+
+    /// Whether the keeper has promised since the last news.
+    pub fn is_informed(&self, host: HostId) -> bool {
+        (self.vote(host)).is_some_and(|vote| vote.promised.is_some_and(|it| it.informed))
     }
 
     /// Whether the term may write. Its writes must build on [`Self::take_latest`].
@@ -186,20 +151,13 @@ impl<V> Proposer<V> {
     }
 
     fn has_promises(&self, informed: impl Fn(Promised) -> bool) -> bool {
-        let enough = |keepers: &Keepers, remembers: bool| {
-            let count = |counts: &dyn Fn(Promised) -> bool| self.promises(keepers, counts);
-            let (all, quorum) = (count(&|_| true), keepers.quorum());
-            // The one keeper that remembered a release may have dropped it since. That may be one
-            // under another list, unless these still have the register.
-            let unhidden = self.blank_keeper().is_none()
-                || (count(&|p| p.blank) == 0 && count(&|p| !p.empty) >= quorum);
-            (all == keepers.hosts.len() && unhidden)
-                || (all >= quorum && !remembers)
-                || (count(&|p| p.sure && p.latest) >= quorum && !self.mixed)
-                || (count(&informed) >= quorum
-                    && count(&|p| p.sure && informed(p)) >= keepers.witnesses())
-        };
-        !self.is_spent() && self.in_every_set(enough)
+        let quorum = self.keepers.quorum();
+        // The one keeper that remembered a release may have dropped it since.
+        let are_all = self.promises(|p| !p.blank) == self.votes.len();
+        let are_current = self.promises(|p| p.sure && p.latest) >= quorum && !self.mixed;
+        let are_witnessed = self.promises(&informed) >= quorum
+            && self.promises(|p| p.sure && informed(p)) >= self.keepers.witnesses();
+        !self.spent && (are_all || are_current || are_witnessed)
     }
 
     /// The latest value that an earlier term may have had chosen.
@@ -211,15 +169,8 @@ impl<V> Proposer<V> {
     /// Whether the register is gone, if there ever was one: no keeper has a value and some is blank, or
     /// one of every quorum is known to have let it go. Blanks alone may be keepers that have lost it.
     pub fn is_expired(&self) -> bool {
-        let is_cleared = |Set { keepers, .. }: &Set| {
-            self.promises(keepers, |p| p.cleared) >= keepers.witnesses()
-        };
-        (self.is_spent() && self.sets.iter().all(is_cleared))
+        (self.spent && self.promises(|p| p.cleared) >= self.keepers.witnesses())
             || (self.latest.is_none() && self.is_at_impasse())
-    }
-
-    pub(super) fn is_spent(&self) -> bool {
-        self.sets.iter().all(|set| set.spent)
     }
 
     /// The latest value, if nobody can tell whether it was released, and a keeper that would know
@@ -242,9 +193,7 @@ impl<V> Proposer<V> {
 
     /// Whether the keepers that are `up` include a quorum.
     pub fn has_quorum_of(&self, up: impl Fn(HostId) -> bool) -> bool {
-        self.in_every_set(|keepers, _| {
-            self.count(keepers, |vote| up(vote.host)) >= keepers.quorum()
-        })
+        self.count(|vote| up(vote.host)) >= self.keepers.quorum()
     }
 
     /// Numbers the term's next write.
@@ -333,31 +282,18 @@ impl<V> Proposer<V> {
 
     /// Whether a quorum has accepted the write, of whom enough are sure.
     fn has_accepted(&self, write: u32, sure_needed: fn(&Keepers) -> usize) -> bool {
-        self.in_every_set(|keepers, remembers| {
-            let all = self.count(keepers, |vote| vote.accepted >= write);
-            let sure = self.count(keepers, |vote| vote.accepted >= write && vote.sure);
-            all == keepers.hosts.len()
-                || (all >= keepers.quorum() && (!remembers || sure >= sure_needed(keepers)))
-        })
+        let all = self.count(|vote| vote.accepted >= write);
+        let sure = self.count(|vote| vote.accepted >= write && vote.sure);
+        all == self.votes.len()
+            || (all >= self.keepers.quorum() && sure >= sure_needed(&self.keepers))
     }
 
-    /// Where the keepers that should remember are spent, the others must.
-    fn in_every_set(&self, holds: impl Fn(&Keepers, bool) -> bool) -> bool {
-        assert!(
-            !self.sets.is_empty(),
-            "a term with no keepers would choose anything"
-        );
-        let moved = self.sets.iter().any(|set| set.remembers && set.spent);
-        (self.sets.iter()).all(|set| holds(&set.keepers, !set.spent && (set.remembers || moved)))
+    fn promises(&self, counts: impl Fn(Promised) -> bool) -> usize {
+        self.count(|vote| vote.promised.is_some_and(&counts))
     }
 
-    fn promises(&self, keepers: &Keepers, counts: impl Fn(Promised) -> bool) -> usize {
-        self.count(keepers, |vote| vote.promised.is_some_and(&counts))
-    }
-
-    fn count(&self, keepers: &Keepers, counts: impl Fn(&Vote) -> bool) -> usize {
-        let votes = keepers.hosts.iter().filter_map(|&host| self.vote(host));
-        votes.filter(|vote| counts(vote)).count()
+    fn count(&self, counts: impl Fn(&Vote) -> bool) -> usize {
+        self.votes.iter().filter(|vote| counts(vote)).count()
     }
 
     pub(super) fn vote(&self, host: HostId) -> Option<&Vote> {
@@ -373,15 +309,9 @@ mod tests {
 
     const UNSURE: Memory = Memory::Unsure { boot: 7 };
 
-    /// With six keepers from each of these hosts on, newest list first.
-    fn term(firsts: &[HostId]) -> Proposer<()> {
-        let set = |&first: &HostId| Keepers {
-            hosts: (first..first + 6).collect(),
-            size: 6,
-        };
-        let mut term = Proposer::new(Ballot::default());
-        term.require(firsts.iter().map(set).collect());
-        term
+    fn term() -> Proposer<()> {
+        let hosts = (0..6).collect();
+        Proposer::new(Ballot::default(), Keepers { hosts, size: 6 })
     }
 
     /// The keepers answer two polls, so that what they say in the first is no longer news.
@@ -391,7 +321,7 @@ mod tests {
                 term.on_promise(
                     host,
                     term.poll(),
-                    Slot::new(blank.then_some(0)),
+                    Slot::new(blank.then_some(Ballot::floor(0, 0))),
                     (memory, 0),
                 );
             }
@@ -401,7 +331,7 @@ mod tests {
 
     #[test]
     fn a_keeper_that_restarts_must_vote_again() {
-        let mut term = term(&[0]);
+        let mut term = term();
         (0..3).for_each(|host| drop(term.on_accepted(host, 1, Memory::Sure)));
         term.on_restart(0);
         term.on_accepted(3, 1, Memory::Sure);
@@ -414,7 +344,7 @@ mod tests {
     fn five_of_six_need_three_witnesses() {
         for sure in [2, 3] {
             let groups = [(0..sure, Memory::Sure, false), (sure..5, UNSURE, false)];
-            let mut term = term(&[0]);
+            let mut term = term();
             assert_eq!(promise(&mut term, &groups), sure == 3);
             let write = term.next_write();
             for (hosts, memory, _) in groups {
@@ -426,7 +356,7 @@ mod tests {
 
     #[test]
     fn an_answer_to_a_poll_from_before_the_news_does_not_count() {
-        let mut term = term(&[0]);
+        let mut term = term();
         let early = term.poll();
         promise(&mut term, &[(3..4, UNSURE, false)]);
         (0..3).for_each(|host| term.on_promise(host, early, Slot::new(None), (Memory::Sure, 0)));
@@ -436,7 +366,7 @@ mod tests {
 
     #[test]
     fn a_blank_is_news_as_the_release_that_it_hides_would_be() {
-        let mut term = term(&[0]);
+        let mut term = term();
         let sure = [(0..3, Memory::Sure, false)];
         promise(&mut term, &sure);
         promise(&mut term, &[(3..4, Memory::Sure, true)]);
@@ -444,27 +374,9 @@ mod tests {
     }
 
     #[test]
-    fn the_old_keepers_must_remember_unless_the_register_has_left_them() {
-        let (sure, unsure, blank) = ((Memory::Sure, false), (UNSURE, false), (UNSURE, true));
-        for (new, old, prepared) in [
-            (unsure, sure, true),
-            (blank, sure, true),
-            (sure, unsure, false),
-            (sure, blank, true),
-            (unsure, blank, false),
-            (blank, blank, false),
-        ] {
-            let mut term = term(&[10, 0]);
-            let groups = [(10..14, new.0, new.1), (0..4, old.0, old.1)];
-            assert_eq!(promise(&mut term, &groups), prepared, "{new:?} {old:?}");
-            assert!(!term.is_expired());
-        }
-    }
-
-    #[test]
     fn blanks_show_an_expiry_only_if_enough_have_forgotten_nothing_or_all_agree() {
         for (sure, all, expired) in [(0, 4, false), (2, 5, false), (3, 4, true), (0, 6, true)] {
-            let mut term = term(&[0]);
+            let mut term = term();
             promise(
                 &mut term,
                 &[(0..sure, Memory::Sure, true), (sure..all, UNSURE, true)],

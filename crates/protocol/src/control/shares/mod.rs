@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 
 use super::config::{MAX_EXPANDED_BATCH_BYTES, MAX_FLOWS};
-use super::placement::Placement;
+use super::membership::Chain;
 use super::positional;
 use super::sizes::{declared, groups, total, width};
 use super::survey::Survey;
@@ -180,7 +180,7 @@ impl Part {
     }
 }
 
-pub fn check(batch: &Batch, placement: &Placement) -> Result<(), Error> {
+pub fn check(batch: &Batch, chain: &Chain) -> Result<(), Error> {
     let flows = flows(batch);
     if flows > MAX_FLOWS {
         let message = format!("the batch has {flows} flows, and the limit is {MAX_FLOWS}");
@@ -198,7 +198,7 @@ pub fn check(batch: &Batch, placement: &Placement) -> Result<(), Error> {
         let senders = group.senders.iter().map(|sender| sender.host);
         senders.chain(group.receivers.iter().map(|receiver| receiver.host))
     });
-    check_hosts(hosts, placement)
+    check_hosts(hosts, chain)
 }
 
 pub fn check_paths<'a>(sources: impl Iterator<Item = &'a Source>) -> Result<(), Error> {
@@ -211,11 +211,8 @@ pub fn check_paths<'a>(sources: impl Iterator<Item = &'a Source>) -> Result<(), 
     Ok(())
 }
 
-pub fn check_hosts(
-    mut hosts: impl Iterator<Item = HostId>,
-    placement: &Placement,
-) -> Result<(), Error> {
-    match hosts.find(|&host| !placement.contains(host)) {
+pub fn check_hosts(mut hosts: impl Iterator<Item = HostId>, chain: &Chain) -> Result<(), Error> {
+    match hosts.find(|&host| !chain.is_member(host)) {
         Some(host) => {
             let message = format!("host {host} is not in the cluster's host list");
             Err(Error::new(Code::BadManifest, message))

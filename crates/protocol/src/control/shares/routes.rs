@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::control::placement::Placement;
+use crate::control::membership::Chain;
 use crate::control::record::Log;
 use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets};
 use crate::control::sizes;
@@ -543,9 +543,9 @@ pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
 }
 
 /// Refuses a reroute that no coflow could take.
-pub fn check_alone(reroute: &Reroute, placement: &Placement) -> Result<(), Error> {
+pub fn check_alone(reroute: &Reroute, chain: &Chain) -> Result<(), Error> {
     shares::check_paths(reroute.sources())?;
-    shares::check_hosts(reroute.moves().map(|one| one.to), placement)?;
+    shares::check_hosts(reroute.moves().map(|one| one.to), chain)?;
     let unnamed = |it: &SenderMove| it.source.is_some() && it.hosts.flow.is_none();
     let reason = if reroute.moves().next().is_none() {
         "the reroute has no senders or receivers".into()

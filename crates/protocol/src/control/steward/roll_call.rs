@@ -15,7 +15,7 @@ use crate::{CoflowId, HostId, Nanos};
 
 /// Whether to do without the host's answer.
 pub fn is_gone(cx: &Context, host: HostId) -> bool {
-    !cx.placement().contains(host) || cx.is_lost(host)
+    !cx.chain().is_peer(host) || cx.is_lost(host)
 }
 
 pub struct RollCall {
@@ -49,14 +49,14 @@ impl RollCall {
             awaited: BTreeMap::new(),
             excused: None,
         };
-        let hosts = cx.placement().current().clone();
+        let hosts = cx.chain().active().to_vec();
         (roll_call.begin_round(cx, term, crew, &hosts)).then(|| Box::new(roll_call))
     }
 
     /// Asks the members again, if it is this host's turn. At any other host a call succeeds only
     /// through the steward, so no trouble there can draw the roll call out any further.
     pub fn repeat(&mut self, cx: &mut Context, term: &mut Term, crew: &mut Crew, took: Nanos) {
-        let hosts = cx.placement().current().iter().copied();
+        let hosts = cx.chain().seats().map(|(host, _)| host);
         let members = Vec::from_iter(hosts.filter(|&host| crew.has(host)));
         if self.begin_round(cx, term, crew, &members) {
             self.give_up(cx, |host| !crew.has(host));

@@ -6,11 +6,11 @@ use crate::control::context::Context;
 use crate::control::earlier;
 use crate::control::keeper;
 use crate::control::link::Watch;
+use crate::control::membership::GroupId;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::payer::Payer;
-use crate::control::placement::Digests;
 use crate::control::record::{Entry, Log, SharedRecord, Tip, Value};
-use crate::control::register::{Ballot, Keepers, Placing, Proposer, Slot, Version};
+use crate::control::register::{Ballot, Proposer, Slot, Version};
 use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos};
 
@@ -67,9 +67,6 @@ pub struct Term {
     prepared: bool,
     /// The latest poll that every keeper has been sent.
     polled: u32,
-    /// The host lists that it began under. A keeper with others names its own keepers.
-    lists: Digests,
-    placing: Placing,
     pub payer: Payer,
     /// What some keeper has no room for.
     pub full: Option<Full>,
@@ -100,18 +97,20 @@ pub struct Term {
 
 impl Term {
     pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log, payer: Payer) -> Self {
+        let voters = cx.generation(GroupId::of(id));
+        let voters = voters.expect("a host with no chain is no steward");
+        let keepers = voters.keepers();
         let ballot = Ballot {
+            generation: voters.generation,
             round: above_round.saturating_add(1),
             host: cx.host(),
             nonce: cx.rng().u32(..),
         };
         let mut term = Self {
             id,
-            proposer: Proposer::new(ballot),
+            proposer: Proposer::new(ballot, keepers),
             prepared: false,
             polled: 0,
-            lists: cx.placement().digests(),
-            placing: Placing::new(),
             payer,
             full: None,
             ahead: keeper::age_of(cx, id) == Age::Ahead,
@@ -132,8 +131,10 @@ impl Term {
             repaired: Sparse::default(),
             behind: Sparse::default(),
         };
-        let sets = cx.placement().sets(id);
-        term.require(cx, sets);
+        for keeper in Vec::from_iter(term.keepers()) {
+            cx.rewatch(None, Some(keeper), Watch::Loose);
+            term.repeat_to(cx, keeper);
+        }
         term
     }
 
@@ -166,11 +167,10 @@ impl Term {
         self.proposer.keepers().any(|keeper| keeper == host)
     }
 
-    fn require(&mut self, cx: &mut Context, sets: Vec<Keepers>) {
-        for keeper in self.proposer.require(sets) {
-            cx.rewatch(None, Some(keeper), Watch::Loose);
-            self.repeat_to(cx, keeper);
-        }
+    /// Whether its group has gone on to a later generation, in which it can choose nothing.
+    pub fn is_stale(&self, cx: &Context) -> bool {
+        (cx.generation(GroupId::of(self.id)))
+            .is_some_and(|it| it.generation > self.ballot().generation)
     }
 
     /// Asks for a write, even of the same value, and returns its number.
@@ -251,7 +251,6 @@ impl Term {
                 payer: self.payer,
                 old: keeper::age_of(cx, self.id) == Age::Old,
                 have: self.log.tip(),
-                lists: self.lists,
             };
             cx.tell_keeper(keeper, self.id, ToKeeper::Prepare(prepare));
         } else if self.proposer.last_write() > 0 {
@@ -270,7 +269,8 @@ impl Term {
             }
             ToSteward::Accepted { version, memory } if version.ballot == ours => {
                 for (keeper, boot) in self.proposer.on_accepted(from, version.write, memory) {
-                    cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot });
+                    let generation = ours.generation;
+                    cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot, generation });
                 }
                 self.dirty |= self.proposer.wants_write();
                 let is_chosen = |write: &mut Write| self.proposer.is_chosen(write.number);
@@ -323,20 +323,7 @@ impl Term {
     }
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
-        let mut sets = promise.sets;
-        for set in &mut sets {
-            set.hosts.retain(|&host| !cx.placement().has_left(host));
-        }
-        self.require(cx, sets);
-        let (poll, hosts) = (self.proposer.poll(), cx.placement().current());
-        let standing = (promise.placed, promise.dated.in_this_boot);
-        let counts = self
-            .placing
-            .admits(&mut self.proposer, hosts, (from, promise.poll), standing);
-        if self.proposer.poll() != poll {
-            self.repeat_to_all(cx);
-        }
-        if !counts {
+        if !self.has_keeper(from) {
             return None;
         }
         self.full = self.full.max(promise.full);
@@ -410,19 +397,6 @@ impl Term {
         let Some(&Wait { since, .. }) = self.waiting.as_deref().filter(|_| due) else {
             return true;
         };
-        // A new term would not wait for the keepers of a host list that no longer counts.
-        if self.chosen.number > 0 && self.proposer.set_count() > cx.placement().sets(self.id).len()
-        {
-            return false;
-        }
-        // Nor for a host that has left, which a keeper with the old list may have named.
-        if self
-            .proposer
-            .keepers()
-            .any(|keeper| !cx.placement().contains(keeper))
-        {
-            return false;
-        }
         self.waiting = Some(Box::new(Wait {
             since,
             repeated_at: cx.now(),

@@ -1,18 +1,19 @@
 //! Pins the bytes of every stored record. If a test here fails, disks in use would be misread: see
 //! "Changing the format" in `docs/storage.md`.
 
-use std::sync::Arc;
-
 use minicbor::Encode;
 
 use super::*;
 use crate::codec::LaterFields;
+use crate::control::group_message::Successor;
+use crate::control::keeper::StoredTenure;
 use crate::control::member::Reservation;
+use crate::control::membership::{GroupId, HostList, Voters};
+use crate::control::positional;
 use crate::control::receipt::{Finish, Receipt, Reopening};
 use crate::control::record::{Leases, Record, Saved, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
 use crate::control::sums::{ContentSum, SourceSums, Summands};
-use crate::control::{Lists, Roster, positional};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
 use crate::reroute::{Move, Reroute, SenderMove};
@@ -27,6 +28,7 @@ pub const TICKET: Ticket = Ticket {
 };
 pub const FLOW: FlowId = FlowId { batch: 4, index: 5 };
 pub const BALLOT: Ballot = Ballot {
+    generation: 0,
     round: 6,
     host: 7,
     nonce: 8,
@@ -44,7 +46,10 @@ pub const MARK: Mark = Mark {
     before_ms: 14,
     floor: 15,
     blank_ms: 46,
+    dropped_ms: 46,
+    doubted_ms: 0,
 };
+pub const GROUP: GroupId = GroupId(700);
 pub const LEASES: Leases = Leases {
     ms: 20,
     complete_ms: Some(41),
@@ -96,6 +101,7 @@ pub fn record() -> SharedRecord {
         unpaged: vec![(FLOW, 131.into())],
         is_limited: true,
         unnoted_below: TIP.len,
+        epoch: 1,
         later: LaterFields::default(),
     })
 }
@@ -113,9 +119,36 @@ pub fn last() -> Final {
     Final { record, round: 28 }
 }
 
-pub fn roster(hosts: &[HostId]) -> Roster {
-    let racks = [1, 300].map(|host| (host, "rack".into()));
-    Roster::new(hosts.into(), &Arc::new(racks.into()))
+pub fn successor() -> Successor {
+    let voters = Voters {
+        generation: 190,
+        epoch: 191,
+        hosts: vec![192, 193],
+    };
+    let holders = vec![(192, 194)];
+    Successor { voters, holders }
+}
+
+pub fn tenure() -> StoredTenure {
+    let next = Slot {
+        promised: BALLOT,
+        accepted: Some((VERSION, successor())),
+        blank: false,
+    };
+    StoredTenure {
+        voters: successor().voters,
+        is_stocked: true,
+        has_copy: false,
+        next,
+    }
+}
+
+pub fn roster(hosts: &[HostId]) -> HostList {
+    HostList::new(
+        hosts
+            .iter()
+            .map(|&host| (host, [1, 300].contains(&host).then_some("rack"))),
+    )
 }
 
 pub fn reroute() -> Reroute {
@@ -236,13 +269,11 @@ pub fn assert_golden(found: &[(&str, String)], file: &str) {
 pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
     use disk::{encode, encode_since};
     let hosts = StoredLists {
-        lists: Lists {
-            current: roster(&[0, 1, 300]),
-            previous: Some(roster(&[0, 1])),
-        },
+        current: roster(&[0, 1, 300]),
+        previous: Some(roster(&[0, 1])),
         under_repair: true,
     };
-    let (slot, placed) = (slot(), true);
+    let slot = slot();
     let charge = StoredCharge {
         tenant: "etl".into(),
         promise: Reservation {
@@ -262,13 +293,13 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
     vec![
         ("hosts", Key::Hosts, encode(&hosts)),
         ("draining", Key::Draining, encode(&())),
-        ("novice", Key::Novice, encode(&())),
+        ("group", Key::Group(GROUP), encode(&tenure())),
         ("gap", Key::Gap, encode(&())),
         ("mark", Key::Mark, encode_since(&MARK, 103)),
         (
             "slot",
             Key::Slot(ID),
-            encode_since(&StoredSlot { slot, placed }, 104),
+            encode_since(&StoredSlot { slot }, 104),
         ),
         logged("batch", 39, entry()),
         logged("reroute", 89, Entry::pack_reroute(91, &reroute()).unwrap()),

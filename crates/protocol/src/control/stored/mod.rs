@@ -17,8 +17,9 @@ use std::collections::{BTreeMap, BTreeSet, btree_map};
 pub use self::returned::missed_records;
 use super::context::Records;
 use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
-use super::keeper::TombstonePage;
+use super::keeper::{StoredTenure, TombstonePage};
 use super::member::{Fingerprint, ProofPage};
+use super::membership;
 use super::message::{Final, Mark};
 use super::record::Entry;
 use crate::CoflowId;
@@ -75,18 +76,23 @@ impl Found {
         found
     }
 
-    /// `None` if the disk is empty.
-    pub fn lists(&self) -> Option<StoredLists> {
-        disk::decode(self.named.get(&Key::Hosts)?)
+    pub fn value(&self, key: Key) -> Option<&[u8]> {
+        self.named.get(&key).map(Vec::as_slice)
     }
 
-    /// The registers whose slots are [placed](StoredSlot::placed).
-    pub fn placed(&self) -> BTreeSet<CoflowId> {
-        let placed = |(key, value): (&Key, &Vec<u8>)| match *key {
-            Key::Slot(id) => disk::decode::<StoredSlot>(value)?.placed.then_some(id),
-            _ => None,
-        };
-        self.named.iter().filter_map(placed).collect()
+    /// The chain's entries, in order.
+    pub fn entries(&self) -> impl Iterator<Item = membership::Entry> {
+        let all = self.named.range(Key::Epoch(0)..=Key::Epoch(u64::MAX));
+        all.filter_map(|(_, value)| disk::decode(value))
+    }
+
+    pub fn is_unconfirmed(&self) -> bool {
+        self.named.contains_key(&Key::Unconfirmed)
+    }
+
+    /// `None` unless the disk has had one of formats 1 to 3.
+    pub fn lists(&self) -> Option<StoredLists> {
+        disk::decode(self.named.get(&Key::Hosts)?)
     }
 
     /// The [running time](super::running) of each record that has one.
@@ -126,7 +132,11 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
     let unpacks = |(_, entry): (u64, Entry)| entry.is_note() || entry.expanded_bytes().is_some();
     match key {
         Key::Hosts => is::<StoredLists>(value),
-        Key::Draining | Key::Novice | Key::Gap => is::<()>(value),
+        Key::Draining | Key::Gap | Key::Unconfirmed => is::<()>(value),
+        Key::Chain => membership::unpack(value).is_some(),
+        Key::Epoch(_) => is::<membership::Entry>(value),
+        Key::Root => is::<membership::RootCopy>(value),
+        Key::Group(_) => is::<StoredTenure>(value),
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<StoredSlot>(value),
         Key::Final(_) => is::<Final>(value),

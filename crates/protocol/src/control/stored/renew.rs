@@ -2,19 +2,16 @@
 //!
 //! Every keeper converts its own copy, so the result may depend on nothing but the record.
 
-use std::sync::Arc;
-
 use super::v1;
 use super::v3::{self, Body, Stored};
 use crate::codec::{self, LaterFields};
 use crate::control::disk::{Key, StoredCharge, StoredLists, StoredSlot, encode, encode_since};
 use crate::control::member::{Fingerprint, Reservation};
+use crate::control::membership::HostList;
 use crate::control::message::{Final, Mark};
 use crate::control::packed::Packed;
-use crate::control::placement::Lists;
 use crate::control::record::{Entry, Leases, Record, Saved, SharedRecord, Tip};
 use crate::control::register::{Ballot, Slot, Version};
-use crate::control::roster::Roster;
 use crate::control::sums::{ContentSum, SourceSums};
 use crate::request::{Code, Error, Estimate, Verdict};
 use crate::transport::Basis;
@@ -53,23 +50,25 @@ pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
     Some(match old {
         Stored::Hosts((current, previous), under_repair) => {
             let (current, previous) = (roster(current), previous.map(roster));
-            let lists = Lists { current, previous };
             (
                 Key::Hosts,
                 encode(&StoredLists {
-                    lists,
+                    current,
+                    previous,
                     under_repair,
                 }),
             )
         }
         Stored::Draining => (Key::Draining, encode(&())),
-        Stored::Novice => (Key::Novice, encode(&())),
-        Stored::Gap => (Key::Gap, encode(&())),
+        // A novice's records were all passed on to it, perhaps without the previous list.
+        Stored::Novice | Stored::Gap => (Key::Gap, encode(&())),
         Stored::Mark((before_ms, floor, blank_ms), since) => {
             let mark = Mark {
                 before_ms,
                 floor,
                 blank_ms,
+                dropped_ms: blank_ms,
+                doubted_ms: 0,
             };
             (Key::Mark, encode_since(&mark, since))
         }
@@ -77,12 +76,8 @@ pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
             (Key::Batch(id, chain), encode(&(old.before, entry(old)?)))
         }
         Stored::Slot(id, old, added) => {
-            let (since, placed) = added.unzip();
-            let (slot, placed) = (slot(old)?, placed == Some(true));
-            (
-                Key::Slot(id),
-                encode_since(&StoredSlot { slot, placed }, since),
-            )
+            let (slot, (since, _)) = (slot(old)?, added.unzip());
+            (Key::Slot(id), encode_since(&StoredSlot { slot }, since))
         }
         Stored::Final(id, (old, round), since) => {
             let record = record(old)?;
@@ -120,14 +115,18 @@ pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
     })
 }
 
-fn roster(old: v3::Roster) -> Roster {
-    let name = |&host| (host, old.racks.get(&host).unwrap_or(&host).to_string());
-    let racks = Arc::new(old.hosts.iter().map(name).collect());
-    Roster::new(old.hosts.into(), &racks)
+fn roster(old: v3::Roster) -> HostList {
+    let rack = |&host| (host, Some(*old.racks.get(&host).unwrap_or(&host)));
+    HostList::new(old.hosts.iter().map(rack))
 }
 
 fn slot(old: v3::Slot<v3::Record>) -> Option<Slot<Option<SharedRecord>>> {
-    let ballot = |(round, host, nonce)| Ballot { round, host, nonce };
+    let ballot = |(round, host, nonce)| Ballot {
+        generation: 0,
+        round,
+        host,
+        nonce,
+    };
     let accepted = match old.accepted {
         None => None,
         Some((term, write, value)) => {
@@ -198,6 +197,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         unpaged: added.unpaged,
         is_limited: added.is_limited,
         unnoted_below: len,
+        epoch: 1,
         later: LaterFields::default(),
     };
     Some(record.into())

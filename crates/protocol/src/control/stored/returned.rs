@@ -9,19 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Found;
 use crate::codec::Owned;
 use crate::control::disk::{self, Key, StoredLists, StoredSlot};
-use crate::control::keeper::TombstonePage;
+use crate::control::keeper::{StoredTenure, TombstonePage};
+use crate::control::membership::{GroupId, HostList};
 use crate::control::message::{Final, Mark};
 use crate::control::record::{Entry, Record, SharedRecord, Tip, Value};
-use crate::control::register::Slot;
+use crate::control::register::{Ballot, Slot, Version};
 use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, Ticket};
 
 struct Records(BTreeMap<Key, Vec<u8>>);
 
-/// What another turn knew of the host lists does not count, so the slot is not placed.
 fn encode_slot(slot: Slot<Value>) -> Vec<u8> {
-    let placed = false;
-    disk::encode(&StoredSlot { slot, placed })
+    disk::encode(&StoredSlot { slot })
 }
 
 impl Records {
@@ -37,6 +36,22 @@ impl Records {
 
     fn slot(&self, id: CoflowId) -> Option<Slot<Value>> {
         self.get(Key::Slot(id)).map(|it: StoredSlot| it.slot)
+    }
+
+    /// The generation of the group that its registers are of, and whether it voted alone in that. Those
+    /// that were kept under a host list are the first generation's to inherit.
+    fn standing(&self, group: GroupId) -> Option<(u32, bool)> {
+        match self.get::<StoredTenure>(Key::Group(group)) {
+            Some(tenure) => Some((tenure.voters.generation, tenure.voters.hosts.len() == 1)),
+            None => (self.get::<StoredLists>(Key::Hosts))
+                .map(|lists| (HostList::HEIR, lists.current.hosts.len() == 1)),
+        }
+    }
+
+    /// How far the group had got: its generation, and the vote on its successor.
+    fn progress(&self, group: GroupId) -> Option<(u32, Option<Version>, Ballot)> {
+        let StoredTenure { voters, next, .. } = self.get(Key::Group(group))?;
+        Some((voters.generation, next.version(), next.promised))
     }
 
     fn pages(&self) -> impl Iterator<Item = (u32, TombstonePage)> {
@@ -125,13 +140,6 @@ pub fn missed_records<'a>(
     }
     let is_open =
         |id| !is_past(id) && !buried.contains(&id) && !ours.0.contains_key(&Key::Final(id));
-    let [our_lists, lists] =
-        [&ours, &theirs].map(|it| Some(it.get::<StoredLists>(Key::Hosts)?.lists));
-    let is_alone = (lists.as_ref()).is_some_and(|it| it.current.hosts.len() == 1);
-    // If the lists have changed, its registers have been handed over since.
-    let are_placed = our_lists.zip(lists).is_none_or(|(ours, theirs)| {
-        ours.current == theirs.current && (theirs.previous.is_none() || ours.previous.is_some())
-    });
     for &key in theirs.0.keys() {
         match key {
             Key::Final(id) if is_open(id) => {
@@ -139,7 +147,24 @@ pub fn missed_records<'a>(
                 let last = last.filter(|last| !ours.has_rival(id, last.record.ticket));
                 missed.extend(last.map(|last| (key, disk::encode(&last))));
             }
-            Key::Slot(id) if is_open(id) && are_placed => {
+            // It follows the group's slots, which it may say are a whole copy.
+            Key::Group(group) if theirs.progress(group) > ours.progress(group) => {
+                missed.extend(
+                    theirs
+                        .get::<StoredTenure>(key)
+                        .map(|it| (key, disk::encode(&it))),
+                );
+            }
+            Key::Slot(id) if is_open(id) => {
+                let [own, standing] = [&ours, &theirs].map(|it| it.standing(GroupId::of(id)));
+                // If the group has moved since, its registers have gone with it.
+                if own
+                    .zip(standing)
+                    .is_some_and(|(own, other)| own.0 > other.0)
+                {
+                    continue;
+                }
+                let is_alone = standing.is_some_and(|it| it.1);
                 let later = || Some((&theirs, later_slot(&ours, &theirs, id, is_alone)?));
                 let failed = is_alone
                     .then(|| ours.failed_for_fork(&theirs, id))
@@ -190,18 +215,17 @@ fn later_slot(own: &Records, theirs: &Records, id: CoflowId, is_alone: bool) -> 
 
 #[cfg(test)]
 mod tests {
-    use super::super::golden::{ID, TICKET, entry, last, roster, slot};
+    use super::super::golden::{ID, TICKET, entry, last, roster, slot, tenure};
     use super::*;
-    use crate::control::Lists;
     use crate::manifest::Batch;
 
     fn hosts(hosts: &[crate::HostId]) -> (Key, Vec<u8>) {
         let (current, previous, under_repair) = (roster(hosts), None, false);
-        let lists = Lists { current, previous };
         (
             Key::Hosts,
             disk::encode(&StoredLists {
-                lists,
+                current,
+                previous,
                 under_repair,
             }),
         )
@@ -234,14 +258,8 @@ mod tests {
 
     #[test]
     fn a_register_returns_without_its_running_time() {
-        let (key, placed) = (Key::Slot(ID).to_bytes(), true);
-        let stamped = disk::encode_since(
-            &StoredSlot {
-                slot: slot(),
-                placed,
-            },
-            86_400_000,
-        );
+        let key = Key::Slot(ID).to_bytes();
+        let stamped = disk::encode_since(&StoredSlot { slot: slot() }, 86_400_000);
         let missed = missed_records([].into_iter(), [(&key[..], &stamped[..])].into_iter());
         assert_eq!(missed, [(key, encode_slot(slot()))]);
     }
@@ -325,7 +343,7 @@ mod tests {
         let released = (Key::Final(ID), disk::encode(&last()));
         let long_past = tombstone(1, CoflowId([0xff; 16]));
         for ours in [
-            hosts(&[1, 3]),
+            (Key::Group(GroupId::of(ID)), disk::encode(&tenure())),
             register.clone(),
             released.clone(),
             tombstone(0, ID),

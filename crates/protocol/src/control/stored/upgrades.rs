@@ -37,6 +37,8 @@ fn every_record_of_release_0_4_0_becomes_the_same_record_of_today() {
             assert_eq!((entry.digest, rows), (digest, Some(0)), "{name}");
             continue;
         }
+        // A novice's disk is now only one that may have missed a list.
+        let name = if name == "novice" { "gap" } else { name };
         let (_, expected_key, expected) = today.iter().find(|it| it.0 == name).unwrap();
         if let Key::Batch(..) = key {
             // A page keeps the digest of its first encoding, since the log is named by that.
@@ -172,7 +174,7 @@ fn a_register_of_format_2_keeps_every_field() {
 
 #[test]
 fn racks_of_format_2_stay() {
-    let lists = Found::new([old(2, "hosts")]).lists().unwrap().lists;
+    let lists = Found::new([old(2, "hosts")]).lists().unwrap();
     assert_eq!(lists.current, roster(&[0, 1, 300]));
     assert_eq!(lists.previous, Some(roster(&[0, 1])));
 }

@@ -1,0 +1,162 @@
+//! The settings of a machine that joins by itself, and its token.
+
+use std::fmt;
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use hex::FromHex;
+use serde::{Deserialize, Serialize};
+use tagflow_protocol::control::membership::TokenId;
+
+use super::{PrivateKey, is_plain_rack_name, read_text};
+
+/// The UDP port of an address that names none.
+pub const DEFAULT_PORT: u16 = 7_400;
+const TOKEN_PREFIX: &str = "tagflow";
+
+/// Every machine of a pool can have the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Join {
+    /// Names or addresses of hosts of the cluster. A name may stand for many.
+    pub seeds: Vec<String>,
+    pub token: Option<String>,
+    pub token_file: Option<PathBuf>,
+    /// A transient host is given no votes, so it comes and goes with no handover.
+    #[serde(default)]
+    pub transient: bool,
+    /// Where peers reach this host, if not at `link.bind`, or on its route to the first seed.
+    pub address: Option<SocketAddr>,
+    pub rack: Option<String>,
+    pub rack_file: Option<PathBuf>,
+}
+
+impl Join {
+    pub(super) fn check(&self) -> Result<()> {
+        ensure!(!self.seeds.is_empty(), "join.seeds is empty");
+        ensure!(
+            self.token.is_some() != self.token_file.is_some(),
+            "set one of join.token and join.token_file"
+        );
+        ensure!(
+            self.rack.is_none() || self.rack_file.is_none(),
+            "set only one of join.rack and join.rack_file"
+        );
+        Ok(())
+    }
+
+    pub fn token(&self) -> Result<JoinToken> {
+        match &self.token_file {
+            Some(path) => (read_text(path)?.parse()).with_context(|| path.display().to_string()),
+            None => (self.token.as_deref().unwrap_or_default().parse()).context("join.token"),
+        }
+    }
+
+    pub fn rack(&self) -> Result<Option<String>> {
+        let read = self.rack_file.as_deref().map(read_text).transpose()?;
+        let name = read.or_else(|| self.rack.clone()).unwrap_or_default();
+        let name = name.trim().to_lowercase();
+        ensure!(
+            is_plain_rack_name(&name),
+            "the rack's name {name:?} must be letters and digits, with only - _ . : or / between them"
+        );
+        Ok((!name.is_empty()).then_some(name))
+    }
+
+    /// Looks the seeds up, which may block. It fails only if none is found.
+    pub fn resolve_seeds(&self) -> Result<Vec<SocketAddr>> {
+        let (mut all, mut failure) = (Vec::new(), None);
+        for seed in &self.seeds {
+            let bare = seed.trim_matches(['[', ']']);
+            let found = seed.to_socket_addrs();
+            match found.or_else(|_| (bare, DEFAULT_PORT).to_socket_addrs()) {
+                Ok(found) => all.extend(found),
+                Err(error) => failure = Some(format!("cannot find the seed {seed:?}: {error}")),
+            }
+        }
+        match failure {
+            Some(failure) if all.is_empty() => bail!(failure),
+            _ => Ok(all),
+        }
+    }
+
+    /// A host that knows a `peer` needs no name server to start.
+    pub fn own_address(
+        &self,
+        bind: Option<SocketAddr>,
+        peer: Option<SocketAddr>,
+    ) -> Result<SocketAddr> {
+        if let Some(address) = self.address.or(bind.filter(|it| !it.ip().is_unspecified())) {
+            return Ok(address);
+        }
+        let seed = match peer {
+            Some(peer) => peer,
+            None => *self
+                .resolve_seeds()?
+                .first()
+                .context("no seed has an address")?,
+        };
+        let any = if seed.is_ipv4() {
+            "0.0.0.0:0"
+        } else {
+            "[::]:0"
+        };
+        let socket = UdpSocket::bind(any)?;
+        let route = socket.connect(seed).and_then(|()| socket.local_addr());
+        let route = route.with_context(|| format!("there is no route to {seed}"))?;
+        Ok((route.ip(), bind.map_or(DEFAULT_PORT, |it| it.port())).into())
+    }
+}
+
+/// Written as `tagflow-ID-SECRET`. The ID follows from the secret, and so shows a slip in either.
+#[derive(Clone)]
+pub struct JoinToken {
+    pub secret: [u8; 32],
+}
+
+impl JoinToken {
+    pub fn generate() -> Self {
+        let secret = PrivateKey::generate().0;
+        Self { secret }
+    }
+
+    pub fn id(&self) -> TokenId {
+        let hash = digest(&SHA256, &self.secret);
+        TokenId::from_be_bytes(*hash.as_ref().first_chunk().expect("it is longer"))
+    }
+}
+
+impl fmt::Display for JoinToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let secret = hex::encode(self.secret);
+        write!(f, "{TOKEN_PREFIX}-{:08x}-{secret}", self.id())
+    }
+}
+
+impl FromStr for JoinToken {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let secret = text.trim().rsplit('-').next().map(<[u8; 32]>::from_hex);
+        let token = secret.and_then(Result::ok).map(|secret| Self { secret });
+        let token = token.filter(|token| token.to_string() == text.trim());
+        token.context("this is not a whole token as `tagflow token create` prints it")
+    }
+}
+
+#[test]
+fn a_token_with_any_slip_is_refused() {
+    let text = JoinToken { secret: [7; 32] }.to_string();
+    assert_eq!(
+        format!(" {text}\n").parse::<JoinToken>().unwrap().secret,
+        [7; 32]
+    );
+    for at in 0..text.len() {
+        let mut slipped = text.clone();
+        slipped.replace_range(at..=at, if &text[at..=at] == "1" { "2" } else { "1" });
+        assert!(slipped.parse::<JoinToken>().is_err() && text[..at].parse::<JoinToken>().is_err());
+    }
+}

@@ -1,0 +1,229 @@
+//! Keeps the host's sessions in step with its chain, lets machines in, and finds the cluster again
+//! when the host has lost touch.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tagflow_protocol::control::membership::{Chain, Change, Proposal, has_left};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
+
+use super::Mail;
+use super::identity::Identity;
+use super::node::Node;
+use crate::config::{HostEntry, HostList, JoinToken, founder};
+use crate::seal::Event;
+use crate::seal::gate::{self, Answer, Knock, Purpose, Visit};
+
+/// The pause between two searches for the cluster doubles from the first to the longest.
+const FIRST_PAUSE: Nanos = SECOND;
+const LONGEST_PAUSE: Nanos = 30 * SECOND;
+/// One search knocks at no more seeds than this.
+const SEEDS_AT_ONCE: usize = 16;
+
+/// What the host's other threads know of its cluster.
+#[derive(Clone, Default)]
+pub struct View {
+    pub chain: Arc<Chain>,
+    /// Why the host takes no more part in it.
+    pub dismissal: Option<String>,
+    /// Why its founder's file could not be emptied.
+    pub may_found_again: Option<String>,
+}
+
+pub struct Belonging {
+    is_founder: bool,
+    visits: Vec<Visit>,
+    search_at: Nanos,
+    pause: Nanos,
+}
+
+impl Belonging {
+    pub fn new(now: Nanos, is_founder: bool) -> Self {
+        Self {
+            is_founder,
+            visits: Vec::new(),
+            search_at: now + FIRST_PAUSE,
+            pause: FIRST_PAUSE,
+        }
+    }
+
+    pub fn deadline(&self) -> Nanos {
+        self.search_at
+    }
+}
+
+impl Node {
+    /// Call it before sending anything that the control plane has said since its chain changed.
+    pub fn follow_chain(&mut self) {
+        let (chain, host) = (self.plane.chain().clone(), self.environment.host);
+        let cluster = if self.plane.is_confirmed() {
+            chain.cluster()
+        } else {
+            0
+        };
+        let known = self.peers.directory();
+        if (known.chain.tip(), known.cluster) != (chain.tip(), cluster) {
+            self.peers.edit(|it| it.follow(chain.clone(), cluster));
+            self.environment.view.write().unwrap().chain = chain.clone();
+        }
+        if chain.epoch() > 1 && std::mem::take(&mut self.belonging.is_founder) {
+            self.stop_founding();
+        }
+        if chain.seat(host).is_some() && !chain.is_peer(host) {
+            self.dismiss(has_left(host).message);
+        } else if let Some(address) = self.plane.displaced_by() {
+            self.dismiss(format!(
+                "another machine, at {address}, has started as host {host}. Stop one of the two, and \
+                 restart the other"
+            ));
+        }
+    }
+
+    /// It has its own thread, since the file's disk may hang.
+    fn stop_founding(&self) {
+        let environment = self.environment.clone();
+        let key_file = environment.config().key_file.clone();
+        let revoke = move || {
+            if let Err(error) = founder::revoke(&key_file) {
+                let path = founder::path(&key_file);
+                environment.view.write().unwrap().may_found_again = Some(format!(
+                    "delete {}, or an empty disk here could found a second cluster: the daemon \
+                     cannot empty it ({error})",
+                    path.display()
+                ));
+            }
+        };
+        spawn(revoke);
+    }
+
+    fn dismiss(&mut self, why: String) {
+        if !self.peers.directory().is_closed {
+            tracing::warn!("{why}");
+            self.peers.edit(|it| it.is_closed = true);
+            self.environment.view.write().unwrap().dismissal = Some(why);
+        }
+    }
+
+    /// Acts on what handshakes have brought, and searches for the cluster if that is due.
+    pub fn tend_belonging(&mut self, now: Nanos) {
+        while let Some(event) = self.peers.poll_event() {
+            match event {
+                Event::Stranger => self.plane.handle_stranger(now),
+                Event::Newcomer(host, machine) => {
+                    let join = Change::Join {
+                        host,
+                        machine,
+                        stable: true,
+                    };
+                    self.plane.propose(now, Proposal::Change(join));
+                }
+                Event::Dismissed => self.dismiss(has_left(self.environment.host).message),
+                Event::Knock(datagram) => self.answer_knock(now, &datagram),
+                Event::Answer(datagram) => self.take_answer(now, &datagram),
+            }
+        }
+        if now >= self.belonging.search_at {
+            self.search_if_lost(now);
+        }
+    }
+
+    fn answer_knock(&mut self, now: Nanos, datagram: &[u8]) {
+        let Identity { host, machine, .. } = &self.environment.identity.read().unwrap().clone();
+        let own = HostEntry::of(*host, machine);
+        let wall_ms = self.wall.unix_nanos(now) / MILLISECOND;
+        let Some(reception) = gate::receive(self.plane.chain(), own, wall_ms, datagram) else {
+            // The token may be of a later epoch.
+            self.peers.count_rejected();
+            return self.plane.handle_stranger(now);
+        };
+        self.peers.send_raw(reception.to, reception.datagram);
+        if let Some(proposal) = reception.proposal {
+            self.plane.propose(now, proposal);
+        }
+    }
+
+    /// A host that the root does not answer may have old addresses for its peers.
+    fn search_if_lost(&mut self, now: Nanos) {
+        let (this, join) = (&mut self.belonging, self.environment.config().join.clone());
+        let is_lost = !self.plane.is_in_touch() && !self.peers.directory().is_closed;
+        this.pause = (2 * this.pause).min(LONGEST_PAUSE);
+        this.search_at = join.as_ref().map_or(Nanos::MAX, |_| now + this.pause);
+        this.visits.clear();
+        let Some(join) = join.filter(|_| is_lost) else {
+            return;
+        };
+        let mailer = self.environment.mailer.clone();
+        spawn(
+            move || match join.token().and_then(|it| Ok((it, join.resolve_seeds()?))) {
+                Ok((token, seeds)) => mailer.send(Mail::Seeds(token, seeds)),
+                Err(error) => tracing::warn!("{error:#}"),
+            },
+        );
+    }
+
+    pub fn knock_at(&mut self, token: &JoinToken, mut seeds: Vec<SocketAddr>) {
+        let Identity { host, machine, .. } = &self.environment.identity.read().unwrap().clone();
+        let joined = self.plane.chain().joined(*host);
+        let knock = Knock::new(machine, Purpose::Find { joined });
+        seeds.retain(|&seed| seed != machine.address);
+        seeds.sort_by_cached_key(|_| crate::random::random());
+        self.belonging.visits.clear();
+        for seed in seeds.into_iter().take(SEEDS_AT_ONCE) {
+            if let Some(visit) = Visit::new(token, &knock) {
+                self.peers.send_raw(seed, visit.datagram.clone());
+                self.belonging.visits.push(visit);
+            }
+        }
+    }
+
+    fn take_answer(&mut self, now: Nanos, datagram: &[u8]) {
+        let mut visits = self.belonging.visits.iter_mut();
+        match visits.find_map(|visit| visit.take(datagram)) {
+            Some(Answer::Member(list)) => {
+                let list = list.parse::<HostList>().unwrap_or_default();
+                self.peers.edit(|directory| directory.meet(list.entries()));
+                self.plane.add_contacts(now, &list.ids());
+            }
+            Some(Answer::Refused(why)) => self.dismiss(why),
+            Some(Answer::Wait) => {}
+            None => self.peers.count_rejected(),
+        }
+    }
+
+    /// What an operator should know of the host's place in its cluster.
+    pub fn belonging_warnings(&self) -> impl Iterator<Item = String> {
+        let view = self.environment.view.read().unwrap().clone();
+        let root = view
+            .chain
+            .voters(tagflow_protocol::control::membership::GroupId::ROOT);
+        let waiting = match root {
+            _ if self.plane.is_confirmed() => None,
+            Some(root) => Some(format!(
+                "this host's disk was empty, and it votes on nothing until it has heard from hosts \
+                 {:?}, which keep the membership. Start them",
+                root.hosts
+            )),
+            None => Some(
+                "this host's disk is empty, and no host of its cluster has answered. Start them, and \
+                 if this host was added to the host list, roll that out, and see in `tagflow hosts` \
+                 that no other machine has had its number"
+                    .into(),
+            ),
+        };
+        let all = [view.dismissal.or(waiting), view.may_found_again];
+        all.into_iter().flatten()
+    }
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) {
+    let work = || {
+        crate::tuning::be_prompt(false);
+        work();
+    };
+    if let Err(error) = std::thread::Builder::new()
+        .name("belonging".into())
+        .spawn(work)
+    {
+        tracing::warn!(%error, "cannot start a thread");
+    }
+}

@@ -1,0 +1,210 @@
+//! Who this host is: a line of a host list, or a machine that has made its own key and joined.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tagflow_protocol::HostId;
+use tagflow_protocol::control::Past;
+use tagflow_protocol::control::membership::{Chain, Machine, lacks_hosts};
+
+use crate::config::{Config, HostList, Join, PrivateKey, PrivateKeys, files, founder};
+use crate::random::random;
+use crate::seal::gate::{Answer, Knock, Purpose, Visit};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Identity {
+    pub host: HostId,
+    pub keys: PrivateKeys,
+    pub machine: Machine,
+    /// The operator's host list, or the hosts that a seed named when this one joined.
+    pub list: HostList,
+}
+
+impl Identity {
+    /// Reads the host's files. It is `None` for a machine that has yet to join.
+    pub fn load(config: &Config) -> Result<Option<Self>> {
+        let key_file = &config.key_file;
+        let Some(join) = &config.join else {
+            return Self::listed(config).map(Some);
+        };
+        if !key_file.exists() || !contacts_file(key_file).exists() {
+            return Ok(None);
+        }
+        let (keys, list) = (
+            PrivateKeys::load(key_file)?,
+            HostList::load(&contacts_file(key_file))?,
+        );
+        let Some(own) = list.entries().iter().find(|entry| keys.has(entry.key)) else {
+            return Ok(None);
+        };
+        let peer = list.entries().iter().find(|entry| entry.host != own.host);
+        Ok(Some(Self {
+            host: own.host,
+            machine: describe(config, join, &keys, peer.map(|it| it.address))?,
+            keys,
+            list,
+        }))
+    }
+
+    fn listed(config: &Config) -> Result<Self> {
+        let (host, path) = config.listed().context("the configuration names no host")?;
+        let (list, keys) = (HostList::load(path)?, PrivateKeys::load(&config.key_file)?);
+        let (name, key_name) = (path.display(), config.key_file.display());
+        let machine = list.machine(host);
+        let machine =
+            machine.with_context(|| format!("host {host} is not in the host list {name}"))?;
+        let held = Vec::from_iter(keys.iter().map(|key| key.public().to_string()));
+        ensure!(
+            keys.has(machine.key.into()),
+            "{name} has another key for host {host} than that of {key_name}, which is {}",
+            held.join(" or ")
+        );
+        Ok(Self {
+            host,
+            keys,
+            machine,
+            list,
+        })
+    }
+
+    /// The same, after joining if the machine has yet to. That waits while a seed answers.
+    pub fn load_or_join(config: &Config) -> Result<Self> {
+        if let Some(identity) = Self::load(config)? {
+            return Ok(identity);
+        }
+        let (join, key_file) = (config.join.as_ref(), &config.key_file);
+        let join = join.context("the configuration has no [join]")?;
+        join.token()?;
+        if !key_file.exists() {
+            files::create_dir(key_file.parent().unwrap_or(key_file))?;
+            PrivateKeys::from(PrivateKey::generate()).replace_file(key_file)?;
+        }
+        let machine = describe(config, join, &PrivateKeys::load(key_file)?, None)?;
+        let list = ask_for_number(config, join, &machine)?;
+        files::replace(&contacts_file(key_file), &list, |_| files::PRIVATE)?;
+        Self::load(config)?.context("the seed's answer lacks this host")
+    }
+
+    /// The first epoch for a disk that has no chain, if this host may found its cluster.
+    pub fn first_epoch(&self, config: &Config, past: Past) -> Result<Option<Arc<Chain>>> {
+        let ids = self.list.ids();
+        let last = match past {
+            Past::Chained => None,
+            Past::Listed(hosts) => {
+                ensure!(
+                    config.join.is_none(),
+                    "this disk is from a release that had host lists. Start it with `host` and \
+                     `hosts_file`, as it last ran"
+                );
+                let unlisted = hosts.into_iter().filter(|host| !ids.contains(host));
+                let unlisted = Vec::from_iter(unlisted);
+                if !unlisted.is_empty() {
+                    tracing::warn!("{}", lacks_hosts(&unlisted));
+                }
+                Some(HostId::MAX)
+            }
+            Past::Unknown => founder::read(&config.key_file)?.filter(|&last| self.host <= last),
+        };
+        let founders = |last| {
+            let hosts = ids.iter().copied().filter(move |&host| host <= last);
+            hosts.filter_map(|host| Some((host, self.list.machine(host)?)))
+        };
+        Ok(last.map(|last| Arc::new(Chain::found(founders(last)))))
+    }
+
+    /// Refuses files that a running host cannot take up.
+    pub fn check_successor(&self, new: &Self, chain: &Chain) -> Result<()> {
+        ensure!(
+            (new.host, new.machine.address) == (self.host, self.machine.address),
+            "a change to this host's own address needs a restart"
+        );
+        ensure!(
+            (chain.seat(self.host)).is_none_or(|seat| new.keys.has(seat.machine.key.into())),
+            "the key file lacks the key that the cluster has for this host. Keep both keys in it \
+             until the host has reloaded a list that has the new one"
+        );
+        Ok(())
+    }
+
+    pub fn listens_at(&self, config: &Config) -> SocketAddr {
+        config.link.bind.unwrap_or(self.machine.address)
+    }
+}
+
+fn contacts_file(key_file: &Path) -> PathBuf {
+    key_file.with_extension("contacts")
+}
+
+fn describe(
+    config: &Config,
+    join: &Join,
+    keys: &PrivateKeys,
+    peer: Option<SocketAddr>,
+) -> Result<Machine> {
+    let key = keys.iter().last().context("the key file is empty")?;
+    Ok(Machine {
+        key: key.public().into(),
+        address: join.own_address(config.link.bind, peer)?,
+        rack: join.rack()?,
+    })
+}
+
+/// Knocks at one seed after another, and stays with one that answers. Returns its host list.
+fn ask_for_number(config: &Config, join: &Join, machine: &Machine) -> Result<String> {
+    let (token, seeds) = (join.token()?, join.resolve_seeds()?);
+    let address = config.link.bind.unwrap_or(machine.address);
+    let socket = UdpSocket::bind(address);
+    let socket = socket.with_context(|| format!("cannot listen for UDP at {address}"))?;
+    let stable = !join.transient;
+    let knock = Knock::new(machine, Purpose::Join { stable });
+    let patience = Duration::from_millis(config.limits.call_timeout_ms);
+    let (mut heard_at, mut logged_at) = (Instant::now(), Instant::now());
+    let (mut turn, mut pause) = (random() as u32 as usize, FIRST_PAUSE);
+    while heard_at.elapsed() < patience {
+        let seed = seeds[turn % seeds.len()];
+        let mut visit = Visit::new(&token, &knock).context("the rack's name is too long")?;
+        // A seed that cannot be reached is one that does not answer.
+        let _ = socket.send_to(&visit.datagram, seed);
+        match await_answer(&socket, &mut visit, LONGEST_PAUSE)? {
+            Some(Answer::Member(list)) => return Ok(list),
+            Some(Answer::Refused(why)) => bail!("the cluster refuses this machine: {why}"),
+            Some(Answer::Wait) => {
+                heard_at = Instant::now();
+                if logged_at.elapsed() > LOG_INTERVAL {
+                    (logged_at, turn) = (heard_at, turn + 1);
+                    tracing::warn!(%seed, "waiting to join: too few of the hosts that keep the membership answer. `tagflow hosts` there names them");
+                }
+                std::thread::sleep(pause);
+                pause = (2 * pause).min(LONGEST_PAUSE);
+            }
+            None => turn += 1,
+        }
+    }
+    bail!(
+        "no seed among {seeds:?} has answered for {patience:?}. Either their cluster has no token \
+         {:08x}, which `tagflow token list` shows there, or they are down, or UDP does not pass \
+         between them and {}",
+        token.id(),
+        machine.address
+    )
+}
+
+fn await_answer(socket: &UdpSocket, visit: &mut Visit, wait: Duration) -> Result<Option<Answer>> {
+    let (began, mut buffer) = (Instant::now(), [0; 2_048]);
+    while let Some(left) = wait.checked_sub(began.elapsed()).filter(|it| !it.is_zero()) {
+        socket.set_read_timeout(Some(left))?;
+        if let Ok(length) = socket.recv(&mut buffer)
+            && let Some(answer) = visit.take(&buffer[..length])
+        {
+            return Ok(Some(answer));
+        }
+    }
+    Ok(None)
+}

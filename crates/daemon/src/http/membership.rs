@@ -1,0 +1,265 @@
+//! The operator's calls about the cluster's hosts and tokens.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use futures_util::future::try_join_all;
+use serde::Deserialize;
+use tagflow_api::{Code, HostId, Member, Membership, NewToken, Standing, TokenInfo};
+use tagflow_protocol::CoflowId;
+use tagflow_protocol::control::membership::{self, Change, GroupId, Proposal, Token};
+use tagflow_protocol::request::{self, Call, Caller, Error, Request};
+use utoipa::IntoParams;
+
+use super::auth::{Monitor, Operator};
+use super::connections::Connection;
+use super::extract::{Path, Query};
+use super::host::long_answer;
+use super::{App, Refusal, fleet};
+use crate::config::JoinToken;
+use crate::ops::host_ranges;
+
+/// A change that another has overtaken is made again, so many times at most.
+const TRIES: usize = 3;
+const DEFAULT_TOKEN_MS: u64 = 86_400_000;
+
+/// Get every host's standing and votes, as this host knows them (operators and monitors only)
+#[utoipa::path(get, path = "/v1/membership",
+    responses((status = 200, description = "The membership", body = Membership)))]
+pub async fn membership(
+    State(app): State<App>,
+    _: Monitor,
+    connection: Connection,
+) -> Result<Response, Refusal> {
+    let chain = app.engine.chain();
+    let hosts = chain.seats().map(|(host, seat)| Member {
+        host,
+        address: seat.machine.address.to_string(),
+        rack: seat.machine.rack.clone(),
+        stable: seat.stable,
+        retiring: seat.retiring,
+        standing: match seat.standing {
+            membership::Standing::Active => Standing::Active,
+            membership::Standing::Evicted => Standing::Evicted,
+            membership::Standing::Left => Standing::Left,
+            membership::Standing::Destroyed => Standing::Destroyed,
+        },
+        groups: match chain.forebears().is_some_and(|list| list.contains(host)) {
+            true => GroupId::all()
+                .filter(|&it| chain.inherits(it))
+                .count()
+                .max(chain.votes_of(host)),
+            false => chain.votes_of(host),
+        } as u32,
+    });
+    let is_to_move = |&group: &GroupId| {
+        let (recorded, wanted) = (chain.voters(group), chain.wanted(group));
+        chain.inherits(group)
+            || recorded.is_some_and(|it| {
+                it.hosts.len() != wanted.len() || wanted.iter().any(|host| !it.hosts.contains(host))
+            })
+    };
+    let mut upgrade_awaits = chain.forebears().map_or(Vec::new(), |it| it.hosts.clone());
+    upgrade_awaits.retain(|&host| !chain.is_destroyed(host));
+    let running = fleet::answering(&app, &upgrade_awaits).await;
+    upgrade_awaits.retain(|host| !running.contains(host));
+    let root = chain.voters(GroupId::ROOT);
+    let answer = Membership {
+        epoch: chain.epoch(),
+        root: root.map(|it| it.hosts.clone()).unwrap_or_default(),
+        groups_to_move: GroupId::all().filter(is_to_move).count() as u32,
+        upgrade_awaits,
+        hosts: hosts.collect(),
+    };
+    long_answer(&app, &connection, &answer)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Removal {
+    /// Declares that the host will never run again, so that nothing waits for its vote. If that is
+    /// false, a verdict can be lost.
+    #[serde(default)]
+    #[param(required = false)]
+    destroyed: bool,
+}
+
+/// Remove a host from the cluster for good (operators only)
+#[utoipa::path(delete, path = "/v1/hosts/{host}", params(("host" = u16, Path), Removal),
+    responses((status = 204, description = "It has left. Its groups may have yet to move")))]
+pub async fn remove(
+    State(app): State<App>,
+    _: Operator,
+    Path(host): Path<HostId>,
+    Query(Removal { destroyed }): Query<Removal>,
+) -> Result<StatusCode, Refusal> {
+    let is_own = host == app.engine.host();
+    if destroyed && is_own {
+        let message = format!("host {host} is the one that answers, so it is not destroyed");
+        return Err(Refusal::new(Code::Conflict, message));
+    }
+    // Its peers stop answering a host as soon as it has left.
+    let dismissed = async {
+        while app.engine.dismissal().is_none() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let removal = if destroyed {
+        Change::Destroyed
+    } else {
+        Change::Leave
+    };
+    tokio::select! {
+        () = dismissed, if is_own => {}
+        changed = change(&app, removal(host)) => changed?,
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Removes the hosts whose lines have been deleted from the host list. A list that was cut short must
+/// not do that, so it is refused if any of them runs.
+pub async fn remove_unlisted(app: &App, hosts: &[HostId]) -> anyhow::Result<()> {
+    let running = fleet::answering(app, hosts).await;
+    anyhow::ensure!(
+        running.is_empty(),
+        "the new host list lacks {}, which still run. Stop them, or run `tagflow leave` there or \
+         `tagflow hosts remove` here",
+        host_ranges(&running)
+    );
+    try_join_all(hosts.iter().map(|&host| change(app, Change::Leave(host)))).await?;
+    Ok(())
+}
+
+/// Has groups take their votes from this host, or give them back.
+pub async fn set_retiring(app: &App, retiring: bool) -> Result<(), Error> {
+    let (host, chain) = (app.engine.host(), app.engine.chain());
+    let seat = chain
+        .seat(host)
+        .filter(|seat| seat.stable && !seat.has_left());
+    // A lone host has nobody to give them to.
+    if seat.is_some_and(|seat| seat.retiring != retiring) && chain.active() != [host] {
+        change(app, Change::SetRetiring { host, retiring }).await?;
+    }
+    Ok(())
+}
+
+/// Have groups give a host votes (operators only)
+#[utoipa::path(put, path = "/v1/hosts/{host}/stable", params(("host" = u16, Path)),
+    responses((status = 204, description = "It is stable")))]
+pub async fn make_stable(
+    State(app): State<App>,
+    _: Operator,
+    Path(host): Path<HostId>,
+) -> Result<StatusCode, Refusal> {
+    change(&app, Change::SetStable { host, stable: true }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Have groups take their votes from a host (operators only)
+#[utoipa::path(delete, path = "/v1/hosts/{host}/stable", params(("host" = u16, Path)),
+    responses((status = 204, description = "It is transient")))]
+pub async fn make_transient(
+    State(app): State<App>,
+    _: Operator,
+    Path(host): Path<HostId>,
+) -> Result<StatusCode, Refusal> {
+    change(
+        &app,
+        Change::SetStable {
+            host,
+            stable: false,
+        },
+    )
+    .await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// List the tokens that machines join with, without their secrets (operators only)
+#[utoipa::path(get, path = "/v1/tokens",
+    responses((status = 200, description = "Oldest first", body = Vec<TokenInfo>)))]
+pub async fn tokens(State(app): State<App>, _: Operator) -> Json<Vec<TokenInfo>> {
+    Json(app.engine.chain().tokens().iter().map(describe).collect())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// Whether it admits stable hosts too.
+    #[serde(default)]
+    #[param(required = false)]
+    stable: bool,
+    /// For how long it admits any. The default is a day, and 0 is for ever.
+    ttl_ms: Option<u64>,
+}
+
+/// Make a token that machines can join with (operators only)
+#[utoipa::path(post, path = "/v1/tokens", params(Terms),
+    responses((status = 200, description = "The token. Its secret is not shown again", body = NewToken)))]
+pub async fn create_token(
+    State(app): State<App>,
+    _: Operator,
+    Query(Terms { stable, ttl_ms }): Query<Terms>,
+) -> Result<Json<NewToken>, Refusal> {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH);
+    let now_ms = now.unwrap_or_default().as_millis() as u64;
+    let (secret, ttl_ms) = (JoinToken::generate(), ttl_ms.unwrap_or(DEFAULT_TOKEN_MS));
+    let token = Token {
+        id: secret.id(),
+        secret: secret.secret,
+        expires_ms: (ttl_ms > 0).then(|| now_ms.saturating_add(ttl_ms)),
+        admits_voters: stable,
+        revoked: false,
+    };
+    let info = describe(&token);
+    change(&app, Change::AddToken(token)).await?;
+    let token = secret.to_string();
+    Ok(Json(NewToken { token, info }))
+}
+
+/// Have a token admit no more machines (operators only)
+#[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
+    responses((status = 204, description = "Revoked. The hosts that it admitted stay")))]
+pub async fn revoke_token(
+    State(app): State<App>,
+    _: Operator,
+    Path(id): Path<String>,
+) -> Result<StatusCode, Refusal> {
+    let malformed = |_| Refusal::new(Code::BadRequest, "a token's ID is 8 hexadecimal digits");
+    let id = u32::from_str_radix(&id, 16).map_err(malformed)?;
+    change(&app, Change::RevokeToken(id)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn describe(token: &Token) -> TokenInfo {
+    TokenInfo {
+        id: format!("{:08x}", token.id),
+        stable: token.admits_voters,
+        expires_ms: token.expires_ms,
+        revoked: token.revoked,
+    }
+}
+
+async fn change(app: &App, change: Change) -> Result<(), Error> {
+    let mut tries = 1..TRIES;
+    loop {
+        let request = Request {
+            coflow: CoflowId([0; 16]),
+            caller: Caller::default(),
+            call: Call::Propose(Proposal::Change(change.clone())),
+        };
+        match app.engine.request(request).await {
+            request::Response::Chain(_) => return Ok(()),
+            request::Response::Error(error) => {
+                if error.retry_after_ms != Some(0) || tries.next().is_none() {
+                    return Err(error);
+                }
+            }
+            _ => unreachable!("a proposal is answered with the chain"),
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! What voters and movers say to each other about whole groups.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+
+use super::membership::{Epoch, GroupId, HostList, RootCopy, Voters};
+use super::message::Mark;
+use super::register::{Ballot, Holdings, Memory, Slot, Version};
+use crate::{CoflowId, HostId};
+
+/// A generation as its predecessor chose it: the value of a `next` register.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Successor {
+    #[n(0)]
+    pub voters: Voters,
+    /// The voters that took the copy, and in which boots. A host that only passes the word on names none.
+    #[n(1)]
+    pub holders: Vec<(HostId, u32)>,
+}
+
+impl From<Voters> for Successor {
+    fn from(voters: Voters) -> Self {
+        let holders = Vec::new();
+        Self { voters, holders }
+    }
+}
+
+/// One of a group's registers, other than `next`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(flat)]
+pub enum Register {
+    #[n(0)]
+    Coflow(#[n(0)] CoflowId),
+    /// The root's only one. It is last, so no date hides it.
+    #[n(1)]
+    Chain,
+}
+
+/// Asks a mate for the registers of some groups, because the asker may have forgotten or never had them.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct RecallQuestion {
+    #[n(0)]
+    pub number: u32,
+    #[n(1)]
+    pub groups: Vec<RecalledGroup>,
+    /// By the asker's clock, no later ID is old.
+    #[n(2)]
+    pub old_until_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct RecalledGroup {
+    #[n(0)]
+    pub group: GroupId,
+    #[n(1)]
+    pub generation: u32,
+    /// The asker's disk has never had the whole group, so it needs every tombstone.
+    #[n(2)]
+    pub is_restock: bool,
+}
+
+/// Follows the registers that were asked for. It leaves out the groups that the mate cannot answer for.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct RecallAnswer {
+    #[n(0)]
+    pub number: u32,
+    #[n(1)]
+    pub groups: Vec<GroupAnswer>,
+    #[n(2)]
+    pub mark: Mark,
+    /// The mate may itself lack the tombstones of IDs made before this time.
+    #[n(3)]
+    pub lacks_before_ms: u64,
+    /// It sent those from before this time only for a restock.
+    #[n(4)]
+    pub held_back_ms: u64,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct GroupAnswer {
+    #[n(0)]
+    pub asked: RecalledGroup,
+    /// It had forgotten no register that it and the asker both voted on, when it began to send them.
+    #[n(1)]
+    pub vouches: bool,
+    /// Its slot of `next`, if it is sealed.
+    #[n(2)]
+    pub seal: Option<Slot<Successor>>,
+}
+
+/// To the old and new voters of a group, about the move that ends the generation which comes with it.
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum ToVoter {
+    /// Asks whether the host could do its part. It changes nothing.
+    #[n(0)]
+    Look(#[n(0)] Ballot),
+    /// Asks for a promise on `next`, and for the whole group.
+    #[n(1)]
+    Seal {
+        #[n(0)]
+        ballot: Ballot,
+        #[n(1)]
+        poll: u32,
+        /// Changes whenever pieces of the answer may have been lost.
+        #[n(2)]
+        number: u32,
+    },
+    /// The mover has the copy, and has picked this host from the chain of this epoch.
+    #[n(2)]
+    Install(#[n(0)] Ballot, #[n(1)] Epoch),
+    /// A numbered question for the copy, to the mover's own host.
+    #[n(3)]
+    Fetch(#[n(0)] u32),
+    #[n(4)]
+    Fetched(#[n(0)] u32, #[n(1)] Inventory),
+    /// A write to `next`.
+    #[n(5)]
+    Accept(#[n(0)] Version, #[n(1)] Successor),
+    /// In this boot the voter has caught up on `next`.
+    #[n(6)]
+    CaughtUp {
+        #[n(0)]
+        boot: u32,
+    },
+    /// The mover is still at work.
+    #[n(7)]
+    Moving(#[n(0)] Ballot),
+}
+
+/// Follows the pieces of a copy, and says what they make up.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Inventory {
+    #[n(0)]
+    pub registers: Vec<Carried>,
+    #[n(1)]
+    pub mark: Mark,
+    #[cbor(n(2), decode_with = "crate::codec::strict")]
+    pub root: Option<RootCopy>,
+}
+
+/// An unreleased register of a copy.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Carried {
+    #[n(0)]
+    pub id: CoflowId,
+    #[n(1)]
+    pub version: Version,
+    /// Nobody can tell whether it was released.
+    #[n(2)]
+    pub is_disputed: bool,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum ToMover {
+    /// Answers `Look`. An old voter is sure if it is sure of every register.
+    #[n(0)]
+    Ready {
+        #[n(0)]
+        is_sure: bool,
+    },
+    #[n(1)]
+    Sealed(#[n(0)] Box<Sealed>),
+    /// The copy is on this host's disk.
+    #[n(2)]
+    Installed {
+        #[n(0)]
+        boot: u32,
+    },
+    #[n(3)]
+    Accepted(#[n(0)] u32, #[n(1)] Memory),
+    #[n(4)]
+    Refused(#[n(0)] Ballot),
+}
+
+/// A promise on `next`. It follows the pieces of all that its holdings list.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Sealed {
+    #[n(0)]
+    pub poll: u32,
+    #[n(1)]
+    pub number: u32,
+    #[n(2)]
+    pub next: Slot<Successor>,
+    #[n(3)]
+    pub memory: Memory,
+    #[n(4)]
+    pub view: u32,
+    #[n(5)]
+    pub holdings: Holdings<Register>,
+    #[n(6)]
+    pub mark: Mark,
+    #[cbor(n(7), decode_with = "crate::codec::strict")]
+    pub root: Option<RootCopy>,
+}
+
+/// Follows all that a host of the last list has of the groups that were claimed.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Bequest {
+    /// In ascending order, without those that it cannot answer for.
+    #[n(0)]
+    pub groups: Vec<GroupId>,
+    #[n(1)]
+    pub lineage: Lineage,
+    #[n(2)]
+    pub mark: Mark,
+    /// It may have dropped the release of any ID made before this time, other than those that it has `held`.
+    #[n(3)]
+    pub dropped_ms: u64,
+    #[n(4)]
+    pub held: BTreeSet<CoflowId>,
+}
+
+/// What a disk from before the upgrade says of where registers were kept.
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum Lineage {
+    /// Under the last list alone.
+    #[n(0)]
+    Settled,
+    /// Under these, of which one is another than the last.
+    #[n(1)]
+    Moving(#[n(0)] Vec<HostList>),
+    /// It cannot tell, as it was empty or had missed a list.
+    #[n(2)]
+    Unknown,
+}

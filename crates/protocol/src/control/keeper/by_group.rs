@@ -1,0 +1,70 @@
+//! A map by coflow ID in which each group's entries lie together, so that a group is sent without a
+//! search through the others.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+
+use crate::CoflowId;
+use crate::control::membership::GroupId;
+
+pub struct ByGroup<V>(BTreeMap<(GroupId, CoflowId), V>);
+
+impl<V> Default for ByGroup<V> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+fn key(id: CoflowId) -> (GroupId, CoflowId) {
+    (GroupId::of(id), id)
+}
+
+impl<V> ByGroup<V> {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn contains(&self, id: CoflowId) -> bool {
+        self.0.contains_key(&key(id))
+    }
+
+    pub fn get(&self, id: CoflowId) -> Option<&V> {
+        self.0.get(&key(id))
+    }
+
+    pub fn get_mut(&mut self, id: CoflowId) -> Option<&mut V> {
+        self.0.get_mut(&key(id))
+    }
+
+    pub fn insert(&mut self, id: CoflowId, value: V) -> Option<V> {
+        self.0.insert(key(id), value)
+    }
+
+    pub fn remove(&mut self, id: CoflowId) -> Option<V> {
+        self.0.remove(&key(id))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (CoflowId, &V)> {
+        self.0.iter().map(|(key, value)| (key.1, value))
+    }
+
+    /// The group's entries, in order of ID. With `after`, only the later ones.
+    pub fn of(
+        &self,
+        group: GroupId,
+        after: Option<CoflowId>,
+    ) -> impl Iterator<Item = (CoflowId, &V)> {
+        let (first, last) = (CoflowId([0; 16]), CoflowId([0xff; 16]));
+        let start = after.map_or(Included((group, first)), |id| Excluded((group, id)));
+        let entries = self.0.range((start, Included((group, last))));
+        entries.map(|(key, value)| (key.1, value))
+    }
+
+    pub fn first_of(&self, group: GroupId, after: Option<CoflowId>) -> Option<CoflowId> {
+        self.of(group, after).next().map(|(id, _)| id)
+    }
+
+    pub fn ids_of(&self, group: GroupId) -> Vec<CoflowId> {
+        self.of(group, None).map(|(id, _)| id).collect()
+    }
+}

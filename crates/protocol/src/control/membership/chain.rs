@@ -1,0 +1,485 @@
+//! The cluster as of one epoch: its hosts, its tokens and each group's recorded voters.
+//!
+//! Every host applies the same entries in the same order, and so holds the same [`Chain`] at the
+//! same epoch. [`Chain::check`] checks these invariants:
+//!
+//! 1. **One key, one number.** No two seats have the same key.
+//! 2. **A number has one holder at a time.** It is lent again only after its seat is dropped, and the
+//!    new seat records when that was.
+//! 3. **Every voter has a seat.** So its key stays accepted, and its number its own, until no group
+//!    names it.
+//! 4. **Every group has voters**: one to four, or six, all different.
+//! 5. **Some stable host has not left**, so every group has somewhere to go.
+//! 6. **No quorum is destroyed.** Destroyed hosts count as having lost their state.
+//!
+//! Two more hold from one epoch to the next: a host that has left never returns, and a group's
+//! generation only rises. [`super::rules`] refuses any change that would break one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use minicbor::{Decode, Encode};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::entry::{Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId};
+use super::{GroupId, HostList, Voters};
+use crate::HostId;
+use crate::control::register::Keepers;
+
+/// Past this many seats of hosts that are not active, some are dropped.
+const MAX_ABSENT: usize = 16_384;
+const DROPPED_AT_ONCE: usize = 1_024;
+pub(super) const MAX_TOKENS: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Chain {
+    /// The ID of the first epoch.
+    cluster: u64,
+    tip: Tip,
+    seats: BTreeMap<HostId, Arc<Seat>>,
+    /// Numbers whose seats were dropped, and in which epoch.
+    vacated: BTreeMap<HostId, Epoch>,
+    /// Where the search for a number that was never lent begins.
+    next_number: HostId,
+    /// By group. It is empty at epoch 0.
+    groups: Arc<Vec<Voters>>,
+    /// Oldest first.
+    tokens: Vec<Token>,
+    /// The last host list of an upgraded cluster, until every group has brought in what was kept under it.
+    forebears: Option<Arc<HostList>>,
+    index: Index,
+}
+
+/// What follows from the seats and the groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Index {
+    /// Active hosts, and those of them that may vote, in ascending order.
+    active: Vec<HostId>,
+    stable: Vec<HostId>,
+    /// The vacated numbers, oldest first.
+    resting: BTreeSet<(Epoch, HostId)>,
+    /// How many groups name each voter.
+    votes: BTreeMap<HostId, u16>,
+}
+
+/// A chain, as it is stored and sent.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Snapshot {
+    #[n(0)]
+    cluster: u64,
+    #[n(1)]
+    tip: Tip,
+    #[n(2)]
+    seats: Vec<(HostId, Seat)>,
+    #[n(3)]
+    vacated: Vec<(HostId, Epoch)>,
+    #[n(4)]
+    next_number: HostId,
+    #[n(5)]
+    groups: Vec<Voters>,
+    #[n(6)]
+    tokens: Vec<Token>,
+    #[n(7)]
+    forebears: Option<HostList>,
+}
+
+impl Chain {
+    /// The first epoch of a cluster of these hosts, which are all stable. Hosts that found it from
+    /// the same numbers, keys and racks get the same cluster.
+    pub fn found(hosts: impl IntoIterator<Item = (HostId, Machine)>) -> Self {
+        let mut chain = Self::default();
+        chain.tip.epoch = 1;
+        let mut digest = Xxh3::new();
+        for (host, machine) in BTreeMap::from_iter(hosts) {
+            digest.update(&host.to_le_bytes());
+            digest.update(&machine.key.0);
+            digest.update(machine.rack.as_deref().unwrap_or_default().as_bytes());
+            digest.update(b"\n");
+            chain.seat_host(host, machine, true);
+            chain.next_number = host.wrapping_add(1);
+        }
+        (chain.cluster, chain.tip.id) = (digest.digest(), digest.digest());
+        let first = |group| Voters {
+            generation: 0,
+            epoch: 1,
+            hosts: chain.wanted(group),
+        };
+        chain.groups = Arc::new(GroupId::all().map(first).collect());
+        chain.index = chain.make_index();
+        chain
+    }
+
+    /// This first epoch, for hosts that have kept registers under a list of the same hosts and racks.
+    pub fn upgraded(mut self) -> Self {
+        let racks = self
+            .seats()
+            .map(|(host, seat)| (host, seat.machine.rack.as_deref()));
+        self.forebears = Some(Arc::new(HostList::new(racks)));
+        for voters in Arc::make_mut(&mut self.groups) {
+            voters.generation = HostList::HEIR;
+        }
+        self.tip = self.tip.upgraded();
+        self.cluster = self.tip.id;
+        self
+    }
+
+    pub fn forebears(&self) -> Option<&HostList> {
+        self.forebears.as_deref()
+    }
+
+    /// Whether the group has yet to be recorded as having all that was kept under the last list.
+    pub fn inherits(&self, group: GroupId) -> bool {
+        let is_heir = |it: &Voters| it.generation == HostList::HEIR;
+        self.forebears.is_some()
+            && group != GroupId::ROOT
+            && self.voters(group).is_some_and(is_heir)
+    }
+
+    /// Whether the host may have the only copy of something: a group names it, or has yet to inherit from it.
+    pub fn depends_on(&self, host: HostId) -> bool {
+        self.votes_of(host) > 0 || self.forebears().is_some_and(|list| list.contains(host))
+    }
+
+    pub fn cluster(&self) -> u64 {
+        self.cluster
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.tip.epoch
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    pub fn seat(&self, host: HostId) -> Option<&Seat> {
+        self.seats.get(&host).map(Arc::as_ref)
+    }
+
+    /// In ascending order, with hosts that are evicted or have lately left.
+    pub fn seats(&self) -> impl Iterator<Item = (HostId, &Seat)> {
+        self.seats.iter().map(|(&host, seat)| (host, &**seat))
+    }
+
+    pub fn joined(&self, host: HostId) -> Option<Epoch> {
+        Some(self.seat(host)?.joined)
+    }
+
+    pub fn holder_of(&self, key: PublicKey) -> Option<(HostId, &Seat)> {
+        self.seats().find(|(_, seat)| seat.machine.key == key)
+    }
+
+    /// In ascending order.
+    pub fn active(&self) -> &[HostId] {
+        &self.index.active
+    }
+
+    /// The active hosts that may vote, in ascending order.
+    pub fn stable(&self) -> &[HostId] {
+        &self.index.stable
+    }
+
+    pub fn is_active(&self, host: HostId) -> bool {
+        self.standing(host) == Some(Standing::Active)
+    }
+
+    pub fn is_destroyed(&self, host: HostId) -> bool {
+        self.standing(host) == Some(Standing::Destroyed)
+    }
+
+    /// Whether new work may name the host. Eviction is only suspicion, so it does not count.
+    pub fn is_member(&self, host: HostId) -> bool {
+        self.seat(host).is_some_and(|seat| !seat.has_left())
+    }
+
+    /// Whether the host's key is accepted.
+    pub fn is_peer(&self, host: HostId) -> bool {
+        match self.standing(host) {
+            Some(Standing::Active | Standing::Evicted) => true,
+            Some(Standing::Left) => self.depends_on(host),
+            Some(Standing::Destroyed) | None => false,
+        }
+    }
+
+    /// Whether the number has passed from one machine to another since `epoch`, so that what was made
+    /// then may mean the earlier one.
+    pub fn was_lent_anew(&self, host: HostId, epoch: Epoch) -> bool {
+        self.seat(host).is_some_and(|seat| seat.vacated > epoch)
+    }
+
+    /// Whether the number is lent, or ever was.
+    pub fn has_lent(&self, host: HostId) -> bool {
+        self.seats.contains_key(&host) || self.vacated.contains_key(&host)
+    }
+
+    /// The number for the next host to join: one that was never lent, or else the one that has
+    /// rested longest.
+    pub fn free_number(&self) -> Option<HostId> {
+        if self.seats.len() + self.vacated.len() >= usize::from(HostId::MAX) {
+            return self.index.resting.first().map(|&(_, host)| host);
+        }
+        let mut numbers = (self.next_number..HostId::MAX).chain(0..self.next_number);
+        numbers.find(|&host| !self.has_lent(host))
+    }
+
+    /// The group's latest recorded generation. The group itself may be further on.
+    pub fn voters(&self, group: GroupId) -> Option<&Voters> {
+        self.groups.get(usize::from(group.0))
+    }
+
+    /// The groups whose recorded generations name the host.
+    pub fn groups_of(&self, host: HostId) -> impl Iterator<Item = GroupId> {
+        let groups = GroupId::all().zip(self.groups.iter());
+        let named = groups.filter(move |(_, voters)| voters.hosts.contains(&host));
+        named.map(|(group, _)| group).take(self.votes_of(host))
+    }
+
+    /// How many groups those are.
+    pub fn votes_of(&self, host: HostId) -> usize {
+        self.index.votes.get(&host).map_or(0, |&count| count.into())
+    }
+
+    /// Every host that some group names, in ascending order.
+    pub fn all_voters(&self) -> impl Iterator<Item = HostId> {
+        self.index.votes.keys().copied()
+    }
+
+    pub fn tokens(&self) -> &[Token] {
+        &self.tokens
+    }
+
+    pub fn token(&self, id: TokenId) -> Option<&Token> {
+        self.tokens.iter().find(|token| token.id == id)
+    }
+
+    fn standing(&self, host: HostId) -> Option<Standing> {
+        Some(self.seat(host)?.standing)
+    }
+
+    /// Takes the next entry. The root's steward has judged its changes, so none can fail here.
+    pub fn apply(&mut self, entry: &Entry) {
+        assert_eq!(entry.parent, self.tip, "an entry follows its parent");
+        self.begin(entry.id);
+        for change in &entry.changes {
+            self.change(change);
+        }
+    }
+
+    /// Begins the next epoch, with no changes yet.
+    pub(super) fn begin(&mut self, id: u64) {
+        let epoch = self.tip.epoch + 1;
+        self.tip = Tip { epoch, id };
+    }
+
+    pub(super) fn change(&mut self, change: &Change) {
+        match change.clone() {
+            Change::Join {
+                host,
+                machine,
+                stable,
+            } => {
+                if self.free_number() == Some(host) {
+                    self.next_number = host + 1;
+                }
+                self.seat_host(host, machine, stable);
+            }
+            Change::Update { host, machine } => self.edit(host, |seat| {
+                seat.machine = machine;
+                if seat.standing == Standing::Evicted {
+                    seat.standing = Standing::Active;
+                }
+            }),
+            Change::SetStable { host, stable } => self.edit(host, |seat| seat.stable = stable),
+            Change::SetRetiring { host, retiring } => {
+                self.edit(host, |seat| seat.retiring = retiring)
+            }
+            Change::Evict(host) => self.demote(host, Standing::Evicted),
+            Change::Leave(host) => self.demote(host, Standing::Left),
+            Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
+            Change::Moved { group, voters } => self.record_move(group, voters),
+            Change::AddToken(token) => {
+                if self.tokens.len() >= MAX_TOKENS
+                    && let Some(at) = self.tokens.iter().position(|token| token.revoked)
+                {
+                    self.tokens.remove(at);
+                }
+                self.tokens.push(token);
+            }
+            Change::RevokeToken(id) => {
+                for token in &mut self.tokens {
+                    token.revoked |= token.id == id;
+                }
+            }
+        }
+    }
+
+    fn seat_host(&mut self, host: HostId, machine: Machine, stable: bool) {
+        let seat = Seat {
+            machine,
+            stable,
+            standing: Standing::Active,
+            joined: self.epoch(),
+            changed: self.epoch(),
+            vacated: self.vacated.remove(&host).unwrap_or(0),
+            retiring: false,
+        };
+        self.index.resting.remove(&(seat.vacated, host));
+        self.index.note(host, &seat);
+        self.seats.insert(host, Arc::new(seat));
+    }
+
+    fn edit(&mut self, host: HostId, edit: impl FnOnce(&mut Seat)) {
+        if let Some(seat) = self.seats.get_mut(&host).map(Arc::make_mut) {
+            edit(seat);
+            seat.changed = self.tip.epoch;
+            self.index.note(host, seat);
+        }
+    }
+
+    /// Hosts that have left are dropped before evicted ones, and transient ones before stable ones.
+    fn demote(&mut self, host: HostId, standing: Standing) {
+        self.edit(host, |seat| seat.standing = standing);
+        if self.seats.len() - self.active().len() <= MAX_ABSENT {
+            return;
+        }
+        let is_droppable = |&(other, seat): &(HostId, &Seat)| {
+            seat.standing != Standing::Active && other != host && !self.depends_on(other)
+        };
+        let worth =
+            |(host, seat): (HostId, &Seat)| (!seat.has_left(), seat.stable, seat.changed, host);
+        let mut droppable = Vec::from_iter(self.seats().filter(is_droppable).map(worth));
+        droppable.sort_unstable();
+        for (.., dropped) in droppable.into_iter().take(DROPPED_AT_ONCE) {
+            self.seats.remove(&dropped);
+            self.vacated.insert(dropped, self.epoch());
+            self.index.resting.insert((self.epoch(), dropped));
+        }
+    }
+
+    fn record_move(&mut self, group: GroupId, voters: Voters) {
+        for &host in &voters.hosts {
+            *self.index.votes.entry(host).or_default() += 1;
+        }
+        let held = &mut Arc::make_mut(&mut self.groups)[usize::from(group.0)];
+        for host in std::mem::replace(held, voters).hosts {
+            match self.index.votes.get_mut(&host) {
+                Some(count) if *count > 1 => *count -= 1,
+                _ => _ = self.index.votes.remove(&host),
+            }
+        }
+        let keeping = &self.groups[..usize::from(GroupId::COUNT)];
+        (self.forebears).take_if(|_| keeping.iter().all(|it| it.generation > HostList::HEIR));
+    }
+
+    fn make_index(&self) -> Index {
+        let mut index = Index::default();
+        for (host, seat) in self.seats() {
+            index.note(host, seat);
+        }
+        (index.resting).extend(self.vacated.iter().map(|(&host, &epoch)| (epoch, host)));
+        for &host in self.groups.iter().flat_map(|voters| &voters.hosts) {
+            *index.votes.entry(host).or_default() += 1;
+        }
+        index
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot {
+            cluster: self.cluster,
+            tip: self.tip,
+            seats: self.seats().map(|(n, seat)| (n, seat.clone())).collect(),
+            vacated: self.vacated.clone().into_iter().collect(),
+            next_number: self.next_number,
+            groups: self.groups.to_vec(),
+            tokens: self.tokens.clone(),
+            forebears: self.forebears().cloned(),
+        }
+    }
+
+    /// Returns the first invariant that does not hold.
+    pub fn check(&self) -> Result<(), &'static str> {
+        let keys = BTreeSet::from_iter(self.seats().map(|(_, seat)| seat.machine.key));
+        let is_ordered = |(host, seat): (HostId, &Seat)| {
+            !self.vacated.contains_key(&host)
+                && [seat.vacated, seat.joined, seat.changed, self.epoch()].is_sorted()
+        };
+        let is_sized = |Voters { hosts, .. }: &Voters| {
+            let count = BTreeSet::from_iter(hosts).len();
+            count > 0 && count == hosts.len() && count == Keepers::size_for(count)
+        };
+        let is_lost = |Voters { hosts, .. }: &Voters| {
+            let destroyed = hosts.iter().filter(|&&host| self.is_destroyed(host));
+            destroyed.count() >= Keepers::quorum_of(hosts.len()).min(hosts.len())
+        };
+        let checks = [
+            (keys.len() == self.seats.len(), "two seats have one key"),
+            (self.seats().all(is_ordered), "a number has two holders"),
+            (
+                self.all_voters().all(|host| self.seat(host).is_some()),
+                "a voter has no seat",
+            ),
+            (
+                self.groups.len() == GroupId::all().count() && self.groups.iter().all(is_sized),
+                "a group has the wrong number of voters",
+            ),
+            (
+                self.seats().any(|(_, it)| it.may_vote() && !it.has_left()),
+                "every stable host has left",
+            ),
+            (!self.groups.iter().any(is_lost), "a quorum is destroyed"),
+            (self.index == self.make_index(), "the index is out of date"),
+        ];
+        match checks.into_iter().find(|(holds, _)| !holds) {
+            Some((_, broken)) => Err(broken),
+            None => Ok(()),
+        }
+    }
+}
+
+impl From<Snapshot> for Chain {
+    fn from(snapshot: Snapshot) -> Self {
+        let seats = snapshot.seats.into_iter();
+        let mut chain = Self {
+            cluster: snapshot.cluster,
+            tip: snapshot.tip,
+            seats: seats.map(|(host, seat)| (host, Arc::new(seat))).collect(),
+            vacated: snapshot.vacated.into_iter().collect(),
+            next_number: snapshot.next_number,
+            groups: Arc::new(snapshot.groups),
+            tokens: snapshot.tokens,
+            forebears: snapshot.forebears.map(Arc::new),
+            index: Index::default(),
+        };
+        chain.index = chain.make_index();
+        chain
+    }
+}
+
+impl Index {
+    fn note(&mut self, host: HostId, seat: &Seat) {
+        let is_active = seat.standing == Standing::Active;
+        for (list, belongs) in [
+            (&mut self.active, is_active),
+            (&mut self.stable, is_active && seat.may_vote()),
+        ] {
+            match (list.binary_search(&host), belongs) {
+                (Err(at), true) => list.insert(at, host),
+                (Ok(at), false) => _ = list.remove(at),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Machine {
+    /// A machine for tests and simulations, where keys and addresses mean nothing.
+    pub fn imagined(serial: u32, rack: Option<String>) -> Self {
+        let mut key = [0; 32];
+        key[..4].copy_from_slice(&serial.to_le_bytes());
+        Self {
+            key: PublicKey(key),
+            address: ((10 << 24 | serial).to_be_bytes(), 7400).into(),
+            rack,
+        }
+    }
+}

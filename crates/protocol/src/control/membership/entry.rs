@@ -1,0 +1,198 @@
+//! What the chain is made of: its entries, and the hosts and tokens that they describe.
+
+use std::net::SocketAddr;
+
+use minicbor::{Decode, Encode};
+
+use super::{GroupId, Voters};
+use crate::HostId;
+
+/// A position in the chain. The first is 1, and a host with an empty disk is at 0.
+pub type Epoch = u64;
+
+/// An X25519 public key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct PublicKey(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 32]);
+
+/// What a machine says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Machine {
+    #[n(0)]
+    pub key: PublicKey,
+    #[n(1)]
+    pub address: SocketAddr,
+    /// A host with none is a rack of its own.
+    #[n(2)]
+    pub rack: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Standing {
+    #[n(0)]
+    Active,
+    /// It has been silent, so groups move off it. It keeps its number and its key, and may return.
+    #[n(1)]
+    Evicted,
+    /// It never returns. Its key is accepted only while some group still names it.
+    #[n(2)]
+    Left,
+    /// It has left, and an operator has declared that it will never run again.
+    #[n(3)]
+    Destroyed,
+}
+
+/// A number, and the host that it is lent to.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Seat {
+    #[n(0)]
+    pub machine: Machine,
+    /// Only stable hosts are given votes.
+    #[n(1)]
+    pub stable: bool,
+    #[n(2)]
+    pub standing: Standing,
+    /// The number and this epoch name the host for ever.
+    #[n(3)]
+    pub joined: Epoch,
+    /// The epoch of the last entry about it.
+    #[n(4)]
+    pub changed: Epoch,
+    /// The epoch in which the number was taken back from its last holder, or 0 if it had none.
+    #[n(5)]
+    pub vacated: Epoch,
+    /// An operator has drained it for removal, so it is given no votes though it may be stable.
+    #[n(6)]
+    pub retiring: bool,
+}
+
+impl Seat {
+    /// Whether groups want it while it is active.
+    pub fn may_vote(&self) -> bool {
+        self.stable && !self.retiring
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.standing >= Standing::Left
+    }
+}
+
+pub type TokenId = u32;
+
+/// Lets machines join.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Token {
+    #[n(0)]
+    pub id: TokenId,
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub secret: [u8; 32],
+    /// In milliseconds since the Unix epoch, by the clock of the root's steward.
+    #[n(2)]
+    pub expires_ms: Option<u64>,
+    /// Whether it admits stable hosts, and not only transient ones.
+    #[n(3)]
+    pub admits_voters: bool,
+    #[n(4)]
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Change {
+    #[n(0)]
+    Join {
+        #[n(0)]
+        host: HostId,
+        #[n(1)]
+        machine: Machine,
+        #[n(2)]
+        stable: bool,
+    },
+    /// The host has a new address, rack or key, or is back after its eviction.
+    #[n(1)]
+    Update {
+        #[n(0)]
+        host: HostId,
+        #[n(1)]
+        machine: Machine,
+    },
+    #[n(2)]
+    SetStable {
+        #[n(0)]
+        host: HostId,
+        #[n(1)]
+        stable: bool,
+    },
+    #[n(3)]
+    Evict(#[n(0)] HostId),
+    #[n(4)]
+    Leave(#[n(0)] HostId),
+    #[n(5)]
+    Destroyed(#[n(0)] HostId),
+    /// The group has chosen these voters. The chain only records that.
+    #[n(6)]
+    Moved {
+        #[n(0)]
+        group: GroupId,
+        #[n(1)]
+        voters: Voters,
+    },
+    #[n(7)]
+    AddToken(#[n(0)] Token),
+    #[n(8)]
+    RevokeToken(#[n(0)] TokenId),
+    #[n(9)]
+    SetRetiring {
+        #[n(0)]
+        host: HostId,
+        #[n(1)]
+        retiring: bool,
+    },
+}
+
+impl Change {
+    /// The host that it is about.
+    pub fn host(&self) -> Option<HostId> {
+        match *self {
+            Self::Join { host, .. }
+            | Self::Update { host, .. }
+            | Self::SetStable { host, .. }
+            | Self::SetRetiring { host, .. }
+            | Self::Evict(host)
+            | Self::Leave(host)
+            | Self::Destroyed(host) => Some(host),
+            Self::Moved { .. } | Self::AddToken(_) | Self::RevokeToken(_) => None,
+        }
+    }
+}
+
+/// Names a chain by its last entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Tip {
+    #[n(0)]
+    pub epoch: Epoch,
+    #[n(1)]
+    pub id: u64,
+}
+
+/// The changes that make one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Entry {
+    #[n(0)]
+    pub parent: Tip,
+    /// Random, so that an entry of another history never passes for this one.
+    #[n(1)]
+    pub id: u64,
+    #[cbor(n(2), decode_with = "crate::codec::strict")]
+    pub changes: Vec<Change>,
+}
+
+impl Entry {
+    pub fn tip(&self) -> Tip {
+        Tip {
+            epoch: self.parent.epoch + 1,
+            id: self.id,
+        }
+    }
+}

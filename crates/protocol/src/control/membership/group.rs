@@ -1,0 +1,70 @@
+//! The fixed groups that keep registers, and their voters.
+
+use std::fmt;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Chain, Epoch};
+use crate::control::register::Keepers;
+use crate::{CoflowId, HostId};
+
+/// One of the 1,024 groups that coflows' IDs hash to, or the root, which keeps the chain.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+)]
+#[cbor(transparent)]
+pub struct GroupId(#[n(0)] pub u16);
+
+impl GroupId {
+    /// How many groups keep coflows.
+    pub const COUNT: u16 = 1_024;
+    pub const ROOT: Self = Self(Self::COUNT);
+
+    pub fn of(id: CoflowId) -> Self {
+        Self((xxh3_64(&id.0) % u64::from(Self::COUNT)) as u16)
+    }
+
+    /// Every group, with the root last.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..=Self::COUNT).map(Self)
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::ROOT => write!(f, "the root group"),
+            Self(number) => write!(f, "group {number}"),
+        }
+    }
+}
+
+/// The voters of one generation of a group. They never change: the next generation has others.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Voters {
+    #[n(0)]
+    pub generation: u32,
+    /// The chain's epoch when they were picked. A host that joined later under one of their numbers
+    /// is not one of them.
+    #[n(1)]
+    pub epoch: Epoch,
+    /// In order of preference.
+    #[n(2)]
+    pub hosts: Vec<HostId>,
+}
+
+impl Voters {
+    /// Whether the machine that now holds this number is one of them.
+    pub fn names(&self, chain: &Chain, host: HostId) -> bool {
+        self.hosts.contains(&host) && chain.joined(host).is_some_and(|epoch| epoch <= self.epoch)
+    }
+
+    pub(in crate::control) fn keepers(&self) -> Keepers {
+        Keepers {
+            hosts: self.hosts.clone(),
+            size: self.hosts.len() as u8,
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! This host's copy of the chain: on its disk, and for peers that are behind.
+//!
+//! It holds only entries that the root has chosen, so any peer's copy is as good as the root's. The
+//! disk has a snapshot and the entries since. Records are written in order, so a crash leaves a prefix.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::message::Message;
+use super::{Chain, Entry, Epoch, Snapshot, Tip};
+use crate::codec;
+use crate::control::context::{Context, Epochs, Records};
+use crate::control::disk::{self, Key};
+use crate::control::packed::Packed;
+use crate::control::stored::Found;
+
+/// The disk gets a new snapshot after so many changes. Memory holds at least as many.
+const CHANGES_PER_SNAPSHOT: usize = 2_048;
+
+#[derive(Default)]
+pub struct Replica {
+    /// The latest entries, and how many changes they have.
+    recent: VecDeque<Entry>,
+    recent_changes: usize,
+    /// The epoch of the disk's snapshot, and the changes since.
+    stored: Epoch,
+    stored_changes: usize,
+    /// The last snapshot that a peer needed. Many hosts that join at once share it.
+    packed: Option<(Tip, Packed)>,
+}
+
+impl Replica {
+    /// The disk's chain, which is at epoch 0 if it has none.
+    pub fn load(found: &Found) -> (Self, Chain) {
+        let snapshot = found.value(Key::Chain).and_then(unpack);
+        let mut chain = snapshot.map(Chain::from).unwrap_or_default();
+        let mut replica = Self {
+            stored: chain.epoch(),
+            ..Self::default()
+        };
+        for entry in found.entries() {
+            if entry.parent == chain.tip() {
+                chain.apply(&entry);
+                replica.remember(entry);
+            }
+        }
+        (replica, chain)
+    }
+
+    pub fn append(&mut self, cx: &mut Context, entry: Entry) {
+        Arc::make_mut(cx.chain_mut()).apply(&entry);
+        cx.store(Key::Epoch(entry.tip().epoch), &entry);
+        self.remember(entry);
+        if self.stored_changes >= CHANGES_PER_SNAPSHOT {
+            self.store_snapshot(cx, cx.chain().epoch());
+        }
+    }
+
+    pub fn replace(&mut self, cx: &mut Context, chain: Arc<Chain>) {
+        let before = std::mem::replace(cx.chain_mut(), chain).epoch();
+        (self.recent, self.recent_changes) = Default::default();
+        self.store_snapshot(cx, before);
+    }
+
+    fn remember(&mut self, entry: Entry) {
+        self.recent_changes += entry.changes.len();
+        self.stored_changes += entry.changes.len();
+        self.recent.push_back(entry);
+        while let Some(oldest) = (self.recent)
+            .pop_front_if(|it| self.recent_changes - it.changes.len() >= CHANGES_PER_SNAPSHOT)
+        {
+            self.recent_changes -= oldest.changes.len();
+        }
+    }
+
+    /// The disk has entries up to `last`, which the snapshot replaces.
+    fn store_snapshot(&mut self, cx: &mut Context, last: Epoch) {
+        cx.store(Key::Chain, &pack(cx.chain()));
+        for epoch in self.stored + 1..=last {
+            cx.erase(Key::Epoch(epoch));
+        }
+        (self.stored, self.stored_changes) = (cx.chain().epoch(), 0);
+    }
+
+    /// What a peer needs whose chain ends at `tip`.
+    pub fn since(&mut self, chain: &Chain, tip: Tip) -> Message {
+        if tip.epoch >= chain.epoch() {
+            return Message::Entries(Vec::new());
+        }
+        if let Some(at) = self.recent.iter().rposition(|entry| entry.parent == tip) {
+            return Message::Entries(self.recent.range(at..).cloned().collect());
+        }
+        self.packed.take_if(|(held, _)| *held != chain.tip());
+        let (_, packed) = (self.packed).get_or_insert_with(|| (chain.tip(), pack(chain)));
+        Message::Snapshot(packed.clone())
+    }
+}
+
+fn pack(chain: &Chain) -> Packed {
+    Packed::new(&codec::encode(&chain.snapshot()))
+}
+
+/// The value of [`Key::Chain`].
+pub fn unpack(value: &[u8]) -> Option<Snapshot> {
+    expand(&disk::decode(value)?)
+}
+
+pub fn expand(packed: &Packed) -> Option<Snapshot> {
+    codec::decode(&packed.unpack()?)
+}

@@ -1,0 +1,403 @@
+//! Every host's part in the membership: it follows the chain, passes it on, and makes proposals.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::message::{Message, ToVoter};
+use super::neighbours::{BEATS_TO_EVICT, Neighbours};
+use super::proposals::Proposals;
+use super::pull::Pull;
+use super::replica;
+use super::root::{self, Head};
+use super::steward::RootSteward;
+use super::upgrade::{Seconders, lacks_hosts};
+use super::{Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Snapshot, Standing, Tip};
+use crate::control::context::{Clients, Context, Epochs, Records, Timer};
+use crate::control::disk::{Key, StoredLists};
+use crate::control::mover::Movers;
+use crate::control::{Control, earlier};
+use crate::request::{RequestId, Response};
+use crate::transport::Port;
+use crate::{HostId, Nanos};
+
+pub struct Membership {
+    replica: Replica,
+    pull: Pull,
+    neighbours: Neighbours,
+    proposals: Proposals,
+    steward: RootSteward,
+    /// Only a disk from before the upgrade has them, until it is confirmed.
+    seconders: Option<Seconders>,
+    /// The hosts that such a disk last ran with, and that the host list lacks.
+    unlisted: Vec<HostId>,
+    /// The last write to the root that this host's chain was too short for.
+    early_write: Option<(HostId, ToVoter)>,
+    /// What the driver says of this machine, and whether the latest epoch has been seen to say the same.
+    machine: Option<Machine>,
+    is_seated: bool,
+    /// The root has answered in this boot.
+    has_heard_root: bool,
+    /// Stewards whose shares came before there was a chain to show whom they were meant for.
+    put_off: BTreeSet<HostId>,
+    rack_mates: Vec<HostId>,
+    beat_at: Nanos,
+    /// A datagram from an unknown host starts no search for later epochs before then.
+    curious_at: Nanos,
+    /// An unsure voter of the root does not ask for another write before then.
+    catch_up_at: Nanos,
+}
+
+/// What the chain has gained.
+enum News {
+    Changes(Vec<Change>),
+    Anything,
+}
+
+impl Membership {
+    pub fn boot(cx: &mut Context, replica: Replica, contacts: Vec<HostId>) -> Self {
+        let mut pull = Pull::default();
+        pull.contacts = contacts;
+        Self {
+            replica,
+            pull,
+            neighbours: Neighbours::default(),
+            proposals: Proposals::new(cx.rng().u32(..)),
+            steward: RootSteward::default(),
+            seconders: None,
+            unlisted: Vec::new(),
+            early_write: None,
+            machine: None,
+            is_seated: false,
+            has_heard_root: false,
+            put_off: BTreeSet::new(),
+            rack_mates: Vec::new(),
+            beat_at: cx.now(),
+            curious_at: 0,
+            catch_up_at: 0,
+        }
+    }
+
+    /// Starts a disk that has no chain, from the `first` epoch if there is one. That `is_current` only
+    /// if this host has never voted under a later one.
+    pub fn begin(&mut self, cx: &mut Context, first: Option<Arc<Chain>>, is_current: bool) {
+        match first.is_some() && is_current {
+            true => cx.confirm(),
+            false => cx.store(Key::Unconfirmed, &()),
+        }
+        if let Some(first) = first {
+            self.replica.replace(cx, first);
+        }
+    }
+
+    /// Starts a disk from before the upgrade that is not yet confirmed.
+    pub fn begin_upgrade(
+        &mut self,
+        cx: &mut Context,
+        first: Option<Arc<Chain>>,
+        lists: &StoredLists,
+    ) {
+        self.seconders = Some(Seconders::default());
+        self.unlisted = lists.current.hosts.clone();
+        (self.unlisted).retain(|&host| first.as_ref().is_some_and(|it| it.seat(host).is_none()));
+        // They may have the only copy of a register, so only a disk that has seen them go begins without them.
+        let first = first.filter(|_| self.unlisted.is_empty());
+        let first = first.map(|first| Arc::new(Arc::unwrap_or_clone(first).upgraded()));
+        if cx.chain().epoch() == 0 {
+            self.begin(cx, first, false);
+        } else if let Some(first) =
+            first.filter(|it| cx.chain().epoch() == 1 && it.tip() != cx.chain().tip())
+        {
+            cx.retire_from_root();
+            self.begin(cx, Some(first), false);
+        }
+    }
+
+    /// Why a disk from before the upgrade takes no call yet, if it is one.
+    pub fn awaited_upgrade(&self, cx: &Context) -> Option<String> {
+        let seconders = self.seconders.as_ref()?;
+        match cx.chain().epoch() {
+            0 => Some(lacks_hosts(&self.unlisted)),
+            1 => Some(seconders.complaint(cx)),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the token was the root's.
+    pub fn on_persisted(cx: &mut Context, token: u64) -> bool {
+        root::on_persisted(cx, token)
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
+        self.proposals.on_reset(peer);
+        self.steward.on_reset(cx, peer);
+        cx.hasten_timer(Timer::Membership, cx.now());
+    }
+
+    /// The sender of a datagram is unknown here, and may have joined in a later epoch.
+    pub fn on_stranger(&mut self, cx: &mut Context) {
+        if cx.now() >= self.curious_at {
+            self.curious_at = cx.now() + cx.link().patience();
+            self.pull.look_around(cx);
+        }
+    }
+
+    pub fn put_off(&mut self, steward: HostId) {
+        self.put_off.insert(steward);
+    }
+
+    pub fn describe(&mut self, cx: &mut Context, machine: Machine) {
+        self.is_seated &= self.machine.as_ref() == Some(&machine);
+        self.machine = Some(machine);
+        cx.hasten_timer(Timer::Membership, cx.now());
+    }
+
+    /// The address of another machine that has taken this host's seat since it started.
+    pub fn displaced_by(&self, cx: &Context) -> Option<SocketAddr> {
+        let (own, seat) = (self.machine.as_ref()?, cx.chain().seat(cx.host())?);
+        Some(seat.machine.address).filter(|&address| self.is_seated && address != own.address)
+    }
+
+    /// Whether the root has answered in this boot, and still seems to, and some neighbour does.
+    pub fn is_in_touch(&self) -> bool {
+        self.has_heard_root && !self.proposals.is_overdue() && !self.neighbours.are_all_silent()
+    }
+
+    pub fn propose(&mut self, cx: &mut Context, proposal: Proposal) {
+        self.proposals.add(cx, proposal, None);
+        cx.hasten_timer(Timer::Membership, cx.now());
+    }
+
+    pub fn add_contacts(&mut self, cx: &mut Context, contacts: &[HostId]) {
+        cx.vouch_for(contacts);
+        for &host in contacts {
+            cx.send(host, Message::Beat(cx.chain().tip()).into());
+        }
+    }
+
+    fn append(&mut self, cx: &mut Context, entries: Vec<Entry>) -> Option<News> {
+        let mut changes = Vec::new();
+        for entry in entries {
+            if entry.parent == cx.chain().tip() {
+                changes.extend_from_slice(&entry.changes);
+                self.replica.append(cx, entry);
+            }
+        }
+        (!changes.is_empty()).then_some(News::Changes(changes))
+    }
+
+    /// A first epoch that the root has yet to confirm may be of a cluster that was never founded.
+    fn replace(&mut self, cx: &mut Context, snapshot: Snapshot) -> Option<News> {
+        let (chain, own) = (Chain::from(snapshot), cx.chain());
+        let is_bound = cx.is_confirmed() || own.epoch() > 1;
+        let fits = chain.epoch() > own.epoch() && (chain.cluster() == own.cluster() || !is_bound);
+        (fits && chain.check().is_ok()).then(|| {
+            self.replica.replace(cx, Arc::new(chain));
+            News::Anything
+        })
+    }
+
+    /// An empty disk may have founded a new cluster of the very hosts that are upgrading theirs.
+    fn join_upgrade(&mut self, cx: &mut Context, tip: Tip) -> Option<News> {
+        let own = cx.chain();
+        let is_new = own.epoch() == 1 && own.forebears().is_none() && !cx.is_confirmed();
+        (is_new && tip == own.tip().upgraded()).then(|| {
+            let first = Arc::new(Chain::clone(cx.chain()).upgraded());
+            self.replica.replace(cx, first);
+            News::Anything
+        })
+    }
+
+    /// Makes the proposals that this host's own state calls for. Returns when to look again.
+    fn propose_own(&mut self, cx: &mut Context) -> Option<Nanos> {
+        for change in cx.take_proposals() {
+            self.proposals.add(cx, Proposal::Change(change), None);
+        }
+        let (host, chain) = (cx.host(), cx.chain().clone());
+        let seat = chain.seat(host).filter(|_| chain.is_peer(host))?;
+        let claim = self.machine.as_ref().filter(|_| !self.is_seated);
+        let machine = claim.unwrap_or(&seat.machine);
+        let is_stale = !seat.has_left() && *machine != seat.machine;
+        // Until the root has answered, the seat may be of an old epoch.
+        let is_unchecked = claim.is_some() && !self.has_heard_root;
+        self.is_seated |= claim.is_some() && !is_unchecked && !is_stale;
+        let is_voter = (cx.generation(GroupId::ROOT)).is_some_and(|it| it.hosts.contains(&host));
+        let proposal = if is_stale || seat.standing == Standing::Evicted {
+            let machine = machine.clone();
+            Proposal::Change(Change::Update { host, machine })
+        } else if is_unchecked || !cx.is_confirmed() || is_voter && !cx.is_sure_of_root() {
+            Proposal::Confirm
+        } else {
+            return None;
+        };
+        if cx.now() >= self.catch_up_at {
+            self.catch_up_at = cx.now() + cx.link().patience();
+            self.proposals.add(cx, proposal, None);
+        }
+        Some(self.catch_up_at)
+    }
+
+    fn beat(&mut self, cx: &mut Context) {
+        self.beat_at = cx.now() + cx.config().evict_after / Nanos::from(BEATS_TO_EVICT);
+        let mut misses_one = false;
+        for (host, unanswered) in self.neighbours.beat() {
+            cx.send_casually(host, Message::Beat(cx.chain().tip()).into());
+            misses_one |= unanswered > 0;
+            if unanswered >= BEATS_TO_EVICT {
+                let eviction = Proposal::Change(Change::Evict(host));
+                self.proposals.add(cx, eviction, None);
+            }
+        }
+        if misses_one {
+            self.pull.look_around(cx);
+        }
+    }
+}
+
+impl Control {
+    pub(in crate::control) fn on_membership(
+        &mut self,
+        net: &mut Port,
+        from: HostId,
+        message: Message,
+    ) {
+        let (cx, this) = (&mut self.cx, &mut self.membership);
+        let mut news = None;
+        match message {
+            Message::At(tip) | Message::Beat(tip) => {
+                this.neighbours
+                    .on_heard(from, matches!(message, Message::Beat(_)));
+                this.proposals.spare(from);
+                news = this.join_upgrade(cx, tip);
+                if let Some(seconders) = &mut this.seconders {
+                    seconders.hear(cx, from, tip);
+                }
+                this.pull.hear(cx, from, tip);
+                if matches!(message, Message::Beat(_)) {
+                    cx.send(from, Message::At(cx.chain().tip()).into());
+                }
+            }
+            Message::Pull(tip) => {
+                let answer = this.replica.since(cx.chain(), tip);
+                cx.send(from, answer.into());
+            }
+            Message::Entries(entries) => {
+                news = this.append(cx, entries);
+                this.pull.on_answer(from, news.is_some());
+            }
+            Message::Snapshot(packed) => {
+                news = replica::expand(&packed).and_then(|it| this.replace(cx, it));
+                this.pull.on_answer(from, news.is_some());
+            }
+            Message::Propose(proposals) => this.steward.take(cx, from, proposals),
+            Message::Decided(tip, answers) => {
+                this.pull.hear(cx, from, tip);
+                if tip.epoch != cx.chain().epoch() || tip == cx.chain().tip() {
+                    this.proposals.on_decided(tip.epoch, answers);
+                }
+            }
+            Message::Voter(request) => self.vote_on_root(from, request),
+            Message::Steward(vote) => {
+                if let Some(Head::Next(entry)) = this.steward.on_vote(cx, from, vote) {
+                    let voters = cx.generation(GroupId::ROOT).map(|it| it.hosts.clone());
+                    let named = entry.changes.iter().filter_map(|change| match change {
+                        Change::Join { .. } => None,
+                        other => other.host(),
+                    });
+                    // Hosts that are not active are nobody's neighbours, and may still be voters.
+                    for host in Vec::from_iter(named.chain(voters.into_iter().flatten())) {
+                        cx.send(host, Message::At(entry.tip()).into());
+                    }
+                    news = this.append(cx, vec![entry]);
+                }
+            }
+        }
+        match news {
+            Some(News::Changes(changes)) => self.on_epoch(net, Some(&changes)),
+            Some(News::Anything) => self.on_epoch(net, None),
+            None => {}
+        }
+        self.cx.hasten_timer(Timer::Membership, self.cx.now());
+    }
+
+    fn vote_on_root(&mut self, from: HostId, request: ToVoter) {
+        let (cx, this) = (&mut self.cx, &mut self.membership);
+        if let ToVoter::Accept { head, .. } = &request
+            && !head.follows(cx.chain())
+        {
+            this.pull.hear(cx, from, head.base());
+            this.early_write = Some((from, request));
+        } else if (self.keeper).admits(cx, from, GroupId::ROOT, request.ballot().generation) {
+            root::vote(cx, from, request);
+        } else {
+            cx.send(from, Message::Beat(cx.chain().tip()).into());
+        }
+    }
+
+    /// The chain has gained these changes, or with `None` any at all.
+    pub(in crate::control) fn on_epoch(&mut self, net: &mut Port, changes: Option<&[Change]>) {
+        let (cx, this) = (&mut self.cx, &mut self.membership);
+        let (own, chain) = (cx.host(), cx.chain().clone());
+        cx.publish_chain();
+        for steward in std::mem::take(&mut this.put_off) {
+            cx.ask_again(steward);
+        }
+        for host in this.neighbours.update(&chain, own, changes) {
+            cx.send_casually(host, Message::At(chain.tip()).into());
+        }
+        let is_near = |host| chain.share_a_rack(own, host) || this.rack_mates.contains(&host);
+        if changes.is_none_or(|all| all.iter().filter_map(Change::host).any(is_near)) {
+            let is_mate = |&host: &HostId| host != own && chain.share_a_rack(own, host);
+            let mates = Vec::from_iter(chain.active().iter().copied().filter(is_mate));
+            if mates != this.rack_mates {
+                net.set_rack(mates.clone());
+                this.rack_mates = mates;
+            }
+        }
+        this.catch_up_at = this.catch_up_at.min(cx.now() + cx.link().patience() / 10);
+        cx.hasten_timer(Timer::Membership, cx.now());
+        self.follow_chain(net, changes);
+        if let Some((from, request)) = self.membership.early_write.take() {
+            self.vote_on_root(from, request);
+        }
+    }
+
+    pub(in crate::control) fn on_membership_timer(&mut self, net: &mut Port) {
+        self.membership.has_heard_root |= self.membership.proposals.settle(&mut self.cx);
+        let is_seconded =
+            (self.membership.seconders.as_ref()).is_some_and(|it| it.are_enough(&self.cx));
+        if (self.membership.has_heard_root || is_seconded) && !self.cx.is_confirmed() {
+            self.membership.seconders = None;
+            self.cx.confirm();
+            self.cx.erase(Key::Unconfirmed);
+            self.on_epoch(net, None);
+        }
+        let (cx, this) = (&mut self.cx, &mut self.membership);
+        if cx.now() >= this.beat_at {
+            this.beat(cx);
+        }
+        let due = [
+            this.propose_own(cx),
+            this.seconders.as_mut().and_then(|it| it.advance(cx)),
+            this.pull.advance(cx),
+            this.proposals.advance(cx),
+            this.steward.advance(cx),
+        ];
+        let next = due.into_iter().fold(Some(this.beat_at), earlier);
+        cx.set_timer(Timer::Membership, next);
+    }
+
+    /// Answers with the chain, once it shows what came of the proposal.
+    pub(in crate::control) fn take_proposal(&mut self, request: RequestId, proposal: Proposal) {
+        let cx = &mut self.cx;
+        // The root may need this declaration before it can record it.
+        if let Proposal::Change(Change::Destroyed(host)) = proposal {
+            if let Err(error) = cx.chain().check_destroyed(&[host], cx.chain().epoch()) {
+                return cx.reply(request, Response::Error(error));
+            }
+            Movers::declare_destroyed(cx, &[host]);
+        }
+        self.membership.proposals.add(cx, proposal, Some(request));
+        cx.hasten_timer(Timer::Membership, cx.now());
+    }
+}

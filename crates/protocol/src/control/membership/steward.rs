@@ -1,0 +1,292 @@
+//! The root's steward: it judges proposals, and writes them to the register an epoch at a time.
+//!
+//! One write is in flight at a time. Every proposal, refused or not, is answered only once a write
+//! that was made after it came is chosen, which shows that it was judged against the latest epoch.
+
+use std::collections::BTreeMap;
+
+use super::message::{Message, Numbered, ToSteward, ToVoter};
+use super::root::Head;
+use super::{Chain, Change, Entry, GroupId, Proposal, Tip};
+use crate::control::context::Context;
+use crate::control::register::{Ballot, Proposer, Version};
+use crate::request::{Code, Error};
+use crate::{HostId, MILLISECOND, Nanos, SECOND};
+
+const MAX_CHANGES: usize = 2_048;
+/// Every host takes every epoch, so the time between two grows with the cluster, up to a second.
+const PAUSE_PER_HOST: Nanos = MILLISECOND;
+
+/// A proposal's host and number.
+type Name = (HostId, u64);
+
+struct Queued {
+    numbered: Numbered,
+    /// An eviction waits while the steward listens for the host itself.
+    ready_at: Nanos,
+}
+
+struct Write {
+    number: u32,
+    head: Head,
+    answers: Vec<(Name, Option<Error>)>,
+}
+
+struct Term {
+    proposer: Proposer<Head>,
+    prepared: bool,
+    /// The latest poll that every voter has been sent.
+    polled: u32,
+    /// The latest head of an earlier term, until this one has made its first write.
+    found: Option<Head>,
+    write: Option<Write>,
+    repeat_at: Nanos,
+}
+
+#[derive(Default)]
+pub struct RootSteward {
+    queue: BTreeMap<Name, Queued>,
+    term: Option<Term>,
+    /// The highest ballot that has beaten one of this host's.
+    beaten_by: Ballot,
+    /// No term and no epoch begins before then.
+    rests_until: Nanos,
+    /// Work that has waited until then is dropped. Its hosts propose it again if they still want it.
+    gives_up_at: Nanos,
+}
+
+impl RootSteward {
+    pub fn take(&mut self, cx: &mut Context, from: HostId, proposals: Vec<Numbered>) {
+        if self.queue.is_empty() {
+            self.gives_up_at = cx.now() + patience(cx);
+        }
+        for numbered in proposals {
+            let mut ready_at = cx.now();
+            if let Proposal::Change(Change::Evict(host)) = numbered.proposal {
+                cx.probe(host);
+                ready_at += 2 * cx.link().suspect_after();
+            }
+            let name = (from, numbered.number);
+            (self.queue.entry(name)).or_insert(Queued { numbered, ready_at });
+        }
+    }
+
+    /// Returns the head that the vote has made chosen, if any. Its entry must then be adopted.
+    pub fn on_vote(&mut self, cx: &mut Context, from: HostId, vote: ToSteward) -> Option<Head> {
+        let term = self.term.as_mut()?;
+        let ours = term.proposer.ballot;
+        match vote {
+            ToSteward::Promise {
+                ballot,
+                poll,
+                slot,
+                memory,
+            } if ballot == ours && !term.prepared => {
+                term.proposer.on_promise(from, poll, slot, (memory, 0));
+                if term.proposer.is_prepared() {
+                    (term.prepared, term.found) = (true, term.proposer.take_latest());
+                    term.repeat(cx);
+                } else if term.proposer.is_nearly_prepared() && term.polled != term.proposer.poll()
+                {
+                    term.repeat(cx);
+                }
+            }
+            ToSteward::Accepted { version, memory } if version.ballot == ours => {
+                for (voter, boot) in term.proposer.on_accepted(from, version.write, memory) {
+                    tell(cx, voter, ToVoter::CaughtUp { ballot: ours, boot });
+                }
+                let write = term
+                    .write
+                    .take_if(|it| term.proposer.is_chosen(it.number))?;
+                return Some(self.announce(cx, write));
+            }
+            ToSteward::Refused { ballot, promised } if ballot == ours => {
+                (self.term, self.beaten_by) = (None, self.beaten_by.max(promised));
+                let longest = cx.link().patience() / 4;
+                self.rests_until = cx.now() + cx.rng().u64(..=longest);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn announce(&mut self, cx: &mut Context, write: Write) -> Head {
+        let mut answers = BTreeMap::<HostId, Vec<_>>::new();
+        for (name, refusal) in write.answers {
+            self.queue.remove(&name);
+            answers.entry(name.0).or_default().push((name.1, refusal));
+        }
+        let tip = match &write.head {
+            Head::At(tip) => *tip,
+            Head::Next(entry) => {
+                let pause = PAUSE_PER_HOST * cx.chain().active().len() as Nanos;
+                self.rests_until = cx.now() + pause.min(SECOND);
+                entry.tip()
+            }
+        };
+        for (host, answers) in answers {
+            cx.send(host, Message::Decided(tip, answers).into());
+        }
+        self.gives_up_at = cx.now() + patience(cx);
+        write.head
+    }
+
+    pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
+        if let Some(term) = &mut self.term
+            && term.proposer.keepers().any(|voter| voter == peer)
+        {
+            term.proposer.on_restart(peer);
+            term.repeat_to(cx, peer);
+        }
+    }
+
+    /// Does what is due, and returns when to call it again.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Nanos> {
+        let (now, voters) = (cx.now(), cx.generation(GroupId::ROOT)?.clone());
+        (self.term).take_if(|term| term.proposer.ballot.generation != voters.generation);
+        let is_busy = |term: &Term| term.write.is_some() || term.proposer.wants_write();
+        if self.queue.is_empty() && !self.term.as_ref().is_some_and(is_busy) {
+            return None;
+        } else if now >= self.gives_up_at {
+            (self.queue, self.term) = (BTreeMap::new(), None);
+            return None;
+        }
+        let term = match &mut self.term {
+            Some(term) => term,
+            None if now < self.rests_until => return Some(self.rests_until),
+            None => {
+                let known = self.beaten_by.max(cx.root.slot().promised);
+                let ballot = Ballot {
+                    generation: voters.generation,
+                    round: known.round.saturating_add(1),
+                    host: cx.host(),
+                    nonce: cx.rng().u32(..),
+                };
+                self.term.insert(Term {
+                    proposer: Proposer::new(ballot, voters.keepers()),
+                    prepared: false,
+                    polled: 0,
+                    found: None,
+                    write: None,
+                    repeat_at: now,
+                })
+            }
+        };
+        if term.is_free(cx.chain()) {
+            let first = self.queue.values().map(|queued| queued.ready_at).min();
+            let due = match term.proposer.wants_write() {
+                true => now,
+                false => first?.max(self.rests_until),
+            };
+            if now < due {
+                return Some(due);
+            }
+            // An entry that was found may have been chosen, so it is written again before any other.
+            let unsettled =
+                |head: &Head| matches!(head, Head::Next(it) if it.parent == cx.chain().tip());
+            let (head, answers) = match term.found.take().filter(unsettled) {
+                Some(head) => (head, Vec::new()),
+                None => draft(cx, &self.queue, now >= self.rests_until),
+            };
+            let number = term.proposer.next_write();
+            term.write = Some(Write {
+                number,
+                head,
+                answers,
+            });
+            term.repeat_at = now;
+        }
+        if now >= term.repeat_at {
+            term.repeat(cx);
+        }
+        Some(term.repeat_at)
+    }
+}
+
+impl Term {
+    fn is_free(&self, chain: &Chain) -> bool {
+        self.prepared
+            && self.write.is_none()
+            && self.found.as_ref().is_none_or(|head| head.follows(chain))
+    }
+
+    fn repeat(&mut self, cx: &mut Context) {
+        self.polled = self.proposer.poll();
+        self.repeat_at = cx.now() + cx.link().patience();
+        for voter in self.proposer.keepers() {
+            self.repeat_to(cx, voter);
+        }
+    }
+
+    fn repeat_to(&self, cx: &mut Context, voter: HostId) {
+        let ballot = self.proposer.ballot;
+        if cx.link().is_suspect(voter) {
+            // What it has been sent is still on its way.
+        } else if !self.prepared {
+            let poll = self.proposer.poll();
+            tell(cx, voter, ToVoter::Prepare { ballot, poll });
+        } else if let Some(Write { number, head, .. }) = &self.write {
+            let (write, head) = (*number, head.clone());
+            let version = Version { ballot, write };
+            tell(cx, voter, ToVoter::Accept { version, head });
+        } else if !self.is_free(cx.chain()) {
+            cx.send(voter, Message::Beat(cx.chain().tip()).into());
+        }
+    }
+}
+
+/// Judges the proposals that are ready, each after those before it.
+fn draft(
+    cx: &mut Context,
+    queue: &BTreeMap<Name, Queued>,
+    is_rested: bool,
+) -> (Head, Vec<(Name, Option<Error>)>) {
+    let (parent, id): (Tip, _) = (cx.chain().tip(), cx.rng().u64(..));
+    let (mut next, mut changes, mut answers) = (Chain::clone(cx.chain()), Vec::new(), Vec::new());
+    next.begin(id);
+    // The root's own move comes first. Or a voter could leave, and lose its key, before any group names it.
+    if let Some(voters) = cx.generation(GroupId::ROOT).cloned() {
+        let (group, seen) = (GroupId::ROOT, parent.epoch);
+        let moved = Proposal::Change(Change::Moved { group, voters });
+        if let Ok(Some(change)) = next.judge(&moved, seen, cx.wall_ms()) {
+            next.change(&change);
+            changes.push(change);
+        }
+    }
+    for (&name, Queued { numbered, ready_at }) in queue {
+        if !is_rested || cx.now() < *ready_at || changes.len() == MAX_CHANGES {
+            continue;
+        }
+        let outcome = match numbered.proposal {
+            Proposal::Change(Change::Evict(host)) if !cx.link().is_suspect(host) => {
+                Err(Error::new(Code::Conflict, format!("host {host} answers")))
+            }
+            _ => next.judge(&numbered.proposal, numbered.seen, cx.wall_ms()),
+        };
+        if let Ok(Some(change)) = &outcome {
+            next.change(change);
+            changes.push(change.clone());
+        }
+        answers.push((name, outcome.err()));
+    }
+    debug_assert_eq!(next.check(), Ok(()));
+    match changes.is_empty() {
+        true => (Head::At(parent), answers),
+        false => {
+            let entry = Entry {
+                parent,
+                id,
+                changes,
+            };
+            (Head::Next(entry), answers)
+        }
+    }
+}
+
+fn patience(cx: &Context) -> Nanos {
+    cx.config().call_timeout + 4 * cx.link().patience()
+}
+
+fn tell(cx: &mut Context, voter: HostId, request: ToVoter) {
+    cx.send(voter, Message::Voter(request).into());
+}

@@ -1,0 +1,77 @@
+//! Which voters each group should have, by rendezvous hashing over the stable hosts.
+//!
+//! A group takes the hosts that score highest for it, and passes over those whose racks have their
+//! share. So one host that joins or leaves changes at most one voter of a group of six.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Chain, GroupId, Standing};
+use crate::HostId;
+use crate::control::register::Keepers;
+
+/// Unless a few racks hold nearly all hosts, a group's voters are among its best so many.
+const SHORTLIST: usize = 32;
+
+impl Chain {
+    /// The voters that the group should have, in order of preference.
+    ///
+    /// Eviction never makes a group smaller: it keeps its evicted voters until others can take their places.
+    pub fn wanted(&self, group: GroupId) -> Vec<HostId> {
+        let present = self.voters(group).map_or(&[][..], |voters| &voters.hosts);
+        let is_evicted = |&host: &HostId| {
+            (self.seat(host)).is_some_and(|it| it.may_vote() && it.standing == Standing::Evicted)
+        };
+        let evicted = Vec::from_iter(present.iter().copied().filter(is_evicted));
+        let active = self.stable().len();
+        let kept = Keepers::size_for(active + evicted.len()).min(present.len());
+        let count = Keepers::size_for(active).max(kept);
+        if count == 0 {
+            return present.to_vec();
+        }
+        let mut hosts = self.best(group, count.min(active));
+        hosts.extend(evicted);
+        hosts.truncate(count);
+        hosts
+    }
+
+    /// If there are too few racks for each to keep to its share, the share rises.
+    fn best(&self, group: GroupId, count: usize) -> Vec<HostId> {
+        let rank = |&host: &HostId| (!score(group, host), host);
+        let mut ranked = Vec::from_iter(self.stable().iter().map(rank));
+        let (mut chosen, mut share) = (Vec::with_capacity(count), (count / 3).max(1));
+        if ranked.len() > SHORTLIST {
+            let (shortlist, ..) = ranked.select_nth_unstable(SHORTLIST);
+            shortlist.sort_unstable();
+            self.fill(&mut chosen, shortlist, count, share);
+        }
+        if chosen.len() < count {
+            ranked.sort_unstable();
+        }
+        while chosen.len() < count {
+            self.fill(&mut chosen, &ranked, count, share);
+            share += 1;
+        }
+        chosen
+    }
+
+    fn fill(&self, chosen: &mut Vec<HostId>, ranked: &[(u64, HostId)], count: usize, share: usize) {
+        for &(_, host) in ranked {
+            if chosen.len() == count {
+                break;
+            }
+            let mates = chosen.iter().filter(|&&it| self.share_a_rack(it, host));
+            if !chosen.contains(&host) && mates.count() < share {
+                chosen.push(host);
+            }
+        }
+    }
+
+    pub fn share_a_rack(&self, a: HostId, b: HostId) -> bool {
+        let rack = |host| self.seat(host)?.machine.rack.as_deref();
+        a == b || rack(a).is_some_and(|name| Some(name) == rack(b))
+    }
+}
+
+fn score(group: GroupId, host: HostId) -> u64 {
+    xxh3_64(&(u32::from(group.0) << 16 | u32::from(host)).to_le_bytes())
+}

@@ -1,0 +1,135 @@
+//! What a voter makes of one of its groups: whether it should move, and where to.
+
+use std::collections::BTreeSet;
+
+use crate::control::context::Context;
+use crate::control::keeper::{Keeper, list_to_inherit};
+use crate::control::membership::{Epoch, GroupId, Voters};
+use crate::control::register::Keepers;
+use crate::{HostId, Nanos};
+
+pub struct Plan {
+    pub old: Voters,
+    /// The old voters that a mover counts, which are all but the destroyed.
+    pub counted: Keepers,
+    /// The voters that the chain of this epoch wants.
+    pub wanted: Vec<HostId>,
+    epoch: Epoch,
+    pub is_sealed: bool,
+    /// The highest round that this voter has promised on `next`.
+    pub round: u32,
+    pub mover_heard_at: Option<Nanos>,
+    /// The counted voters that this one's recall still waits for.
+    unheard: Vec<HostId>,
+    /// The chain has this generation, so what it wants is no older than that.
+    pub is_recorded: bool,
+    /// The group has registers from before the upgrade to bring in, and whether this voter has them all.
+    has_inherited: Option<bool>,
+}
+
+impl Plan {
+    /// `None` unless this host votes in the group, and fewer than a quorum of it are destroyed.
+    pub fn of(
+        cx: &Context,
+        keeper: &Keeper,
+        group: GroupId,
+        declared: &BTreeSet<HostId>,
+    ) -> Option<Self> {
+        let (tenure, chain) = (keeper.office(group)?, cx.chain());
+        if group != GroupId::ROOT && !cx.is_confirmed() {
+            return None;
+        }
+        let old = tenure.voters().clone();
+        let is_declared = |host: &HostId| group == GroupId::ROOT && declared.contains(host);
+        // A number that has been lent again says nothing of the machine that voted under it.
+        let is_destroyed = |&host: &HostId| chain.is_destroyed(host) && old.names(chain, host);
+        let mut counted = old.keepers();
+        let quorum = counted.quorum();
+        counted
+            .hosts
+            .retain(|host| !is_declared(host) && !is_destroyed(host));
+        if old.hosts.len() - counted.hosts.len() >= quorum || !counted.hosts.contains(&cx.host()) {
+            return None;
+        }
+        let mut wanted = chain.wanted(group);
+        wanted.retain(|&host| !is_declared(&host) && !chain.is_destroyed(host));
+        wanted.truncate(Keepers::size_for(wanted.len()));
+        Some(Self {
+            is_recorded: chain.voters(group)?.generation == old.generation,
+            has_inherited: list_to_inherit(cx, group)
+                .map(|_| keeper.unheard_forebears(cx, group).next().is_none()),
+            unheard: (tenure.unheard(cx.host()))
+                .filter(|it| counted.hosts.contains(it))
+                .collect(),
+            old,
+            counted,
+            wanted,
+            epoch: chain.epoch(),
+            is_sealed: tenure.is_sealed(),
+            round: tenure.stored.next.promised.round,
+            mover_heard_at: tenure.mover_heard_at,
+        })
+    }
+
+    /// Whether the voter has anything to do: to move the group, or to have its generation recorded.
+    pub fn is_duty(&self) -> bool {
+        self.should_move() || !self.is_recorded || self.has_inherited.is_some()
+    }
+
+    pub fn should_move(&self) -> bool {
+        let differs =
+            self.wanted.len() != self.old.hosts.len() || self.newcomers().next().is_some();
+        let has_destroyed = self.counted.hosts.len() < self.old.hosts.len();
+        (self.has_inherited)
+            .unwrap_or(self.is_sealed || has_destroyed || (self.is_recorded && differs))
+    }
+
+    /// The old voters and the wanted ones.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.counted.hosts.iter().copied().chain(self.newcomers())
+    }
+
+    /// Whether a look would fail. If enough voters were sure, they would have ended this one's recall.
+    pub fn is_hopeless(&self, cx: &Context) -> bool {
+        let mut needed = self.newcomers().chain(self.unheard.iter().copied());
+        !self.is_sealed && needed.any(|host| cx.link().is_suspect(host))
+    }
+
+    fn newcomers(&self) -> impl Iterator<Item = HostId> {
+        let wanted = self.wanted.iter().copied();
+        wanted.filter(|host| !self.counted.hosts.contains(host))
+    }
+
+    /// Where a sealed group goes if the wanted voters do not answer: to those that it has, without
+    /// the destroyed if the others are too few for a quorum.
+    pub fn fallback(&self) -> Vec<HostId> {
+        let mut hosts = self.counted.hosts.clone();
+        if hosts.len() >= self.old.keepers().quorum() {
+            return self.old.hosts.clone();
+        }
+        hosts.truncate(Keepers::size_for(hosts.len()));
+        hosts
+    }
+
+    /// The epoch whose holders of these numbers are meant.
+    pub fn epoch_of(&self, target: &[HostId]) -> Epoch {
+        match target == self.wanted {
+            true => self.epoch,
+            false => self.old.epoch,
+        }
+    }
+
+    /// How long this voter leaves to the live ones before it, so that they do not all start at once.
+    pub fn delay(&self, cx: &Context) -> Nanos {
+        let is_live = |&&host: &&HostId| !cx.link().is_suspect(host) && cx.chain().is_active(host);
+        let hosts = self.counted.hosts.iter();
+        let ahead = match cx.chain().is_active(cx.host()) {
+            true => hosts
+                .take_while(|&&it| it != cx.host())
+                .filter(is_live)
+                .count(),
+            false => hosts.filter(is_live).count(),
+        };
+        2 * ahead as u64 * cx.link().patience()
+    }
+}

@@ -1,0 +1,98 @@
+//! Hosts whose disks may be behind with no mate to tell them: a lone one that lacks a disk, and copies.
+
+use tagflow_protocol::SECOND;
+use tagflow_protocol::request::{Call, Code, Verdict};
+
+use crate::cluster::*;
+use crate::membership::{await_handovers, change_list};
+use crate::moves::{admit, ask};
+use crate::proof::{brisk, complete};
+use crate::restored::issue;
+
+#[test]
+fn a_lone_host_decides_no_older_coflow_while_its_journal_is_away() {
+    let mut cluster = Cluster::new(1);
+    let [undecided, cancelled] = [(); 2].map(|()| cluster.id());
+    for id in [undecided, cancelled] {
+        cluster.ok(0, id, open());
+    }
+    cluster.ok(0, cancelled, Call::Cancel);
+    let unknown = cluster.id();
+    cluster.sleep(SECOND);
+    cluster.moved_journal = Some("segment-journal-1-2-*".into());
+    cluster.boot(0);
+    assert_eq!(cluster.refusal(0, unknown, open()).code, Code::Unavailable);
+    let error = cluster.refusal(0, undecided, Call::Cancel);
+    assert!(error.code == Code::Unavailable && error.message.contains("segment-journal-1-2-*"));
+    for id in [cancelled, cluster.id()] {
+        assert_eq!(cluster.refusal(0, id, Call::Status).code, Code::Unavailable);
+    }
+    let new = issue(&mut cluster, 0);
+    cluster.ok(0, new, open());
+    cluster.ok(0, new, Call::Cancel);
+    cluster.moved_journal = None;
+    cluster.boot(0);
+    cluster.ok(0, undecided, Call::Cancel);
+}
+
+#[test]
+fn a_lone_host_votes_on_no_older_id_while_a_disk_is_missing() {
+    let mut cluster = Cluster::new(1);
+    let mut ids = admit(&mut cluster, 0);
+    cluster.missing_disk = Some("/mnt/a".into());
+    cluster.boot(0);
+    ids.push(cluster.id());
+    for &id in &ids {
+        let error = cluster.refusal(0, id, Call::Status);
+        assert!(error.code == Code::Unavailable && error.message.contains("/mnt/a"));
+    }
+    let issued = issue(&mut cluster, 0);
+    cluster.ok(0, issued, open());
+    cluster.on(0, |host, _| host.handle_all_disks_read());
+    assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 9]);
+}
+
+#[test]
+fn copies_with_an_old_chain_deny_no_coflow_even_beside_an_empty_disk() {
+    for copies in [6, 5] {
+        let mut cluster = brisk(6);
+        cluster.sleep(SECOND);
+        let backup = cluster.disks.clone();
+        for size in [12, 18] {
+            change_list(&mut cluster, 0..size);
+            await_handovers(&mut cluster);
+        }
+        let ids = complete(&mut cluster, 20);
+        (0..18).for_each(|host| cluster.kill(host));
+        (cluster.list, cluster.copies) = ((0..6).collect(), (0..copies).collect());
+        for host in 0..6 {
+            let disk = (host < copies).then(|| backup[&host].clone());
+            cluster.disks.insert(host, disk.unwrap_or_default());
+            cluster.boot(host);
+        }
+        cluster.sleep(10 * SECOND);
+        assert_eq!(
+            ask(&mut cluster, 0, &ids, Call::Status),
+            vec![Err(Code::Unavailable); 20]
+        );
+    }
+}
+
+#[test]
+fn copies_vote_once_one_host_is_an_original_or_has_been_accepted() {
+    for copies in [2, 3] {
+        let mut cluster = brisk(3);
+        let ids = complete(&mut cluster, 3);
+        cluster.copies = (0..copies).collect();
+        (0..3).for_each(|host| cluster.boot(host));
+        if copies == 3 {
+            let error = cluster.refusal(0, ids[0], Call::Status);
+            assert!(error.code == Code::Unavailable && error.message.contains("restore accept"));
+            cluster.on(2, |host, now| host.handle_restore_accepted(now));
+        }
+        cluster.sleep(3 * SECOND);
+        let answers = ask(&mut cluster, 0, &ids, Call::Status);
+        assert_eq!(answers, vec![Ok(Some(Verdict::Complete)); 3]);
+        assert!((0..3).all(|host| cluster.on(host, |host, _| !host.is_copy())));
+    }
+}

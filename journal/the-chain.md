@@ -1,0 +1,103 @@
+# The chain of hosts
+
+## The problem
+
+Membership was a file, copied to every host. Nothing recorded which of two lists was later, so hosts inferred it from gaps, previous lists and vigils. Two scripts
+got wrong answers from changes that every reload accepted: an erased verdict, and two verdicts. The same rules allowed two dead hosts in the whole fleet, where 10,000 hosts always have 50 or more.
+
+The replacement is one agreed log. This file has the decisions about the log. The groups that keep coflows have their own.
+
+## What the root's register holds
+
+| Option | Why not |
+|---|---|
+| A coflow's register under a reserved ID, with entries as its batches | It would have needed a ticket, a tenant and a lease that mean nothing, and a log that can be cut. Expiry and quotas would each have needed an exception. |
+| The whole chain as the value | About a megabyte for each write at 10,000 hosts. |
+| **Only the last entry** | Chosen. Every host stores the chain anyway. A voter takes an entry only when its chain reaches the entry's parent, and stores it behind the chain, so a quorum that has the entry has all before it. |
+
+The root uses the shipped vote counter. It has no recall, since it always has a value to be caught up with by a write.
+
+Refusals also wait for a write. At first sight they need none, but a deposed steward would then refuse a token that a later epoch has.
+
+## Spreading epochs, and noticing silence
+
+A tree needs no duplicates, but with 2% dead, a fan-out of 16 and three inner levels about 6% of hosts hang below a dead one. Following one stable host each would give six stable hosts 1,700 followers apiece.
+One-way rings were the first draft, and fail in a cluster of three whose middle host is dead. Two hashed rings, used both ways, give each host up to four neighbours, and serve as the failure detector too.
+
+Hosts tell only their tip, and the one behind pulls from one peer. That costs a round trip more than pushing, but a snapshot is sent once and not four times, and there is one path for every lag.
+
+A first run of 10,000 simulated hosts, 2% of them dead, left some hosts behind after 1,000 joined at once and did not start. With a ninth of a ring silent, about one host in 6,000 has no live neighbour, and waits for its next beats.
+So an epoch is also told to the neighbours from before it.
+
+A beat first went on the reliable link like any message. The link repeats for two host timeouts, so each of 57 hosts sent 32 bytes a second for each of three dead ones. A beat is now given up after four ticks, and one beat serves both ends.
+
+An observer that is cut off finds all of its neighbours silent, and its proposals arrive when the cut heals. So the root's steward listens for the host itself before it evicts.
+
+## Eviction is not leaving
+
+The first design made an evicted host join again under a new identity. Its saved flows are named by its number, so that would lose confirmed data on mere suspicion.
+An evicted host therefore keeps its number and its key, and returns by one entry. Only an operator's word is final.
+
+An early rule for the size of a group counted evicted hosts, so that eviction would never shrink one. With it a cluster of three, whose dead host is replaced, grows to four with the dead one as a voter.
+Now a group keeps its present size only, and fills it with its own evicted voters.
+
+## Founding
+
+| Option | Why not |
+|---|---|
+| An empty disk founds from the host list | One host that has grown into a cluster, and is then wiped, runs its first generation again. |
+| `init` formats the data directory | `init` runs on another machine, and scripts change `storage.dir` afterwards. |
+| A mark makes the founder sure that it has never voted | Configuration tools put `init`'s files back on a reinstalled machine. One wrongly sure voter of three gives two verdicts. |
+| **A mark only permits the first epoch** | Chosen. The host is unsure and unconfirmed, as any empty disk is. |
+
+The mark is spent at the second epoch, and not at the first start. Until then, founding again gives the very same chain, so a lone host that is wiped starts as it always has. It is emptied and not deleted, because the packaged daemon cannot write `/etc/tagflow`.
+
+The cost is that a new cluster needs every founder up once.
+
+## Tokens
+
+A token is a shared secret in the chain, and keys one round trip of `Noise_NNpsk0`.
+
+Keeping only a public key in the chain would keep tokens from hosts that later leave. With Noise KK that fails: whoever holds the responder's key can forge the first message, and every seed must hold it.
+The alternatives needed a second round trip, and an answer to an address that nothing had authenticated. Hosts already trust each other with everything, and one could mint its own token, so the plain secret was kept, and the manual says to revoke tokens after a break-in.
+
+An unknown token gets no answer, since the address to answer is sealed under it. A token's ID is a hash of its secret, so a slip is caught before anything is sent.
+
+## New addresses
+
+If only the chain could change an address, a cluster whose hosts all restart at new ones could never reach its root. So a handshake carries its sender's address, and the answer goes there. A session is used only once data has come under it, so a replay moves nothing.
+
+Two machines with one key can then both get sessions. Each start asks the root for the latest epoch and claims the seat once, and a host that sees its seat taken afterwards stops. That ends the contest, but both can vote until it does.
+
+## The old procedures
+
+`drain --wait` promised that the host could be stopped, so it now gives the host's votes away first. A plain drain does not, because a cluster of three would fall to two voters during every rolling restart.
+
+Deleting a line and reloading still removes a host. But a removal is now final, and a file that was cut short would remove most of a fleet, so the reload is refused if any of the missing hosts answers.
+
+`init --replace` gave one number to two machines, which is what vigils, `former` keys and mates tried to make safe. It is gone.
+
+## Numbers
+
+Host numbers have 16 bits in the envelope, in tickets and in the store. Widening them would change all three. They are lent instead, and a coflow records its epoch.
+Plain rotation was the first draft, but its cursor can reach a number just after a long-lived host has given it up. So the number that has rested longest goes first.
+That protects every coflow. It does not protect a client that keeps a number for longer than it rests, which only a wider number in the API could.
+
+## Measurements
+
+All are single runs of a development build, on three shared cores.
+
+| Run | Result |
+|---|---|
+| 10,000 control planes in one process, 200 stable and 2% dead, with 100 joins and 100 leaves in a minute | The longest join took 2.1 s. Each host sent 8 datagrams a second. The cold start took 32 for each host. |
+| The same, with 1,000 admitted at once | Every running host had them within 3 s. |
+| 100 real daemons, two dead, with 250 joins in 150 s. One in ten was stable, and one in five vanished | A host had completed a stage 1.2 s after its start at the median, and 4.1 s at worst. All 3,674 stages and reads were right. |
+| 57 real daemons at rest beside three dead | 22 bytes a second for each dead host, against a target of 10. Two thirds of that is the recall of one group that had all three as voters. |
+| A transient daemon at rest, in a cluster of four | 26 MiB resident. |
+
+## Left open: a founder that never starts
+
+A new cluster is like one after a power cut: no voter is sure, so each group needs all of its voters once. That takes 60 ms among 30 hosts, and for ever beside a machine that is dead on arrival, until it is declared destroyed.
+
+One way to end it is untried. A founder with an unspent mark would become sure of generation 0 once most of a group's other voters have recorded this as its first start. Two starts cannot both get that, unless a recorder has forgotten too.
+It would allow two absent founders of six, one of four, and none of three.
