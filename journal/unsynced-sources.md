@@ -51,7 +51,17 @@ only a flush, and never forces a new file out. It starts 10 ms after the opening
 The kernel reports one to each descriptor that was open at the time, and to a later one only if nobody has been told and the inode is still cached. The sender used to hold no descriptor. It now holds one until the file is synced,
 and asks it with a `sync_file_range` that only waits, on a range past any page. That starts no writing and cannot block.
 
-For the time when the daemon was down, `syncfs` reports any error of the file system. But it writes out everything first, which can take long. A failed write of new data leaves holes or unwritten blocks, so only a source that has such gaps after its own sync pays for that.
+For the time when the daemon was down, the first version asked `syncfs`, if the source had gaps. But that error too goes only to the first who asks, and a paused sender never asked.
+`failed_writeback_is_taken_by_another` completed its coflows on XFS and Btrfs, both paused and down. So every opening now looks for marks that nobody can take.
+
+| File system | Mark | What was wrongly guessed |
+|---|---|---|
+| ext4 | `warning_count` and `errors_count` in sysfs | That the script would show it. There the first version refused too, so this mark has no test of its own |
+| XFS | Unwritten blocks | That it has a count too. It has none |
+| Btrfs | `write_errs`, and holes | That the count would do. It missed the writes that a full thin volume refused |
+
+A mark is no proof, so it never refuses a call: the source is digested while the call waits. It only fails a source whose call was missed.
+`syncfs` is kept, once for each mount and start, for failures that leave no mark.
 
 ## Cost
 
@@ -79,14 +89,19 @@ A quiet machine of the same kind did show it, on seed 7411 with under 0.3% stole
 
 That is 0.9% more, and inside 0.4.0's range. The median p99 went from 766 to 799 ms, also inside its range of 731 to 837.
 
-Under Spark the aim is not shown. `clients/spark/bench sort --rounds 1 --scale 0.01` ran in turn on the same kind of machine. One more run of 0.4.0 passed the limit of 100 s while the machine was cold.
+Under Spark a first try did not show the aim. `clients/spark/bench sort --rounds 1 --scale 0.01` ran in turn on the same kind of machine. One more run of 0.4.0 passed the limit of 100 s while the machine was cold.
 
 | | Sort on Tagflow, s | On stock shuffle in the same run, s |
 |---|---|---|
 | 0.4.0 | 3.01, 3.20 | 2.81, 3.05 |
 | b5011ce7 | 3.32, 3.46, 3.37 | 2.92, 3.39, 3.14 |
 
-The median is 8.6% longer, but stock shuffle's, which did not change, is 7% longer in those runs too. It needs more rounds.
+The median is 8.6% longer, but stock shuffle's, which did not change, is 7% longer in those runs too. Five more runs in turn, on the same kind of machine, showed no cost.
+
+| | Sort on Tagflow, s | Median |
+|---|---|---|
+| 0.4.0 | 3.67, 3.10, 3.48, 2.97, 3.04 | 3.10 |
+| 6f971ee6 | 4.29, 3.34, 3.05, 3.00, 3.09 | 3.09 |
 
 ## Wrong guesses
 
@@ -98,6 +113,7 @@ The median is 8.6% longer, but stock shuffle's, which did not change, is 7% long
 ## What cannot be done
 
 - **A synced source whose sender missed the call, and then lost power, fails.** The disk of a finished file of 1 MiB is the same as that of a file of 2 MiB whose second half was never written out. Nobody saw it before the cut. A declared `crc32c` is the only other witness.
-- **A writeback can fail unseen** if no daemon has the file open, another program takes the error or the inode is evicted, and the failure leaves older bytes, or another `syncfs` has taken the error too. The machine is then in a state that a mere restart of the daemon also gives, with another file.
-  To refuse it would be to refuse every unsynced source after a restart. A sender that was only paused for the call does not look at the blocks, since it cannot tell that it was.
+- **On XFS a writeback can fail unseen** if no daemon has the file open, another program takes the error or the inode is evicted, and the failure leaves older bytes or a shorter file. After a restart, another `syncfs` must have taken the error too.
+  The machine is then in a state that a mere restart of the daemon also gives, with another file. To refuse it would be to refuse every source whose call was missed, synced or not.
+  A sender that was only paused cannot tell that it was, and would have to sync the file system for every call.
 - **A producer that rewrites a submitted file** still has the new version sent whole, if no receiver has other bytes. To tell that from a rewrite with the same bytes takes a first reading.

@@ -8,6 +8,7 @@ mod filler;
 mod footing;
 mod late;
 mod links;
+mod lost_writes;
 mod measure;
 mod mounts;
 mod opened;

@@ -77,15 +77,22 @@ impl Table {
 impl Mount {
     /// `None` for other kinds of file system.
     pub fn of(file: &File) -> Option<Self> {
-        let device = file.metadata().ok()?.dev();
-        let name = match major(device) {
-            0 => btrfs_name(file)?,
-            major => fs::read_link(format!("/sys/dev/block/{major}:{}", minor(device))).ok()?,
-        };
-        let name = name.file_name()?;
-        let find = |directory| Path::new(directory).join(name).metadata().ok();
-        Some(Self(DIRECTORIES.iter().find_map(find)?.ino()))
+        directory_of(file).map(|(mount, _)| mount)
     }
+}
+
+/// The mount that has this file, and its directory in sysfs.
+pub(super) fn directory_of(file: &File) -> Option<(Mount, PathBuf)> {
+    let device = file.metadata().ok()?.dev();
+    let name = match major(device) {
+        0 => btrfs_name(file)?,
+        major => fs::read_link(format!("/sys/dev/block/{major}:{}", minor(device))).ok()?,
+    };
+    let name = name.file_name()?;
+    DIRECTORIES.iter().find_map(|kind| {
+        let directory = Path::new(kind).join(name);
+        Some((Mount(directory.metadata().ok()?.ino()), directory))
+    })
 }
 
 /// For how long a file system has been mounted, at least. One whose mounts cannot be told apart

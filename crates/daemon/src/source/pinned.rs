@@ -17,14 +17,18 @@ use tagflow_protocol::SECOND;
 use tagflow_protocol::io::{Assurance, FileState};
 use tagflow_protocol::request::{Code, Error};
 
+use super::lost_writes::{Sign, check_before_start};
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
-use super::writeback::{Writeback, check_file_system, has_gaps, take_error};
+use super::writeback::{Writeback, take_error};
 use super::{Fault, Wait, error, unusable};
 
-/// File system types, from `statfs(2)`: ext4, XFS and Btrfs, and then others.
-const DISKS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
+/// File system types, from `statfs(2)`.
+const XFS: u32 = 0x5846_5342;
+const EXT4: u32 = 0xef53;
+const BTRFS: u32 = 0x9123_683e;
+const DISKS: [u32; 3] = [XFS, EXT4, BTRFS];
 const OVERLAY: u32 = 0x794c_7630;
 const TMPFS: u32 = 0x0102_1994;
 /// NFS and the two of SMB. They refuse a lease whenever their server has granted none.
@@ -61,6 +65,10 @@ pub(super) struct Pinned {
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
     is_on_local_disk: bool,
+    /// Its file system does not count every failed writeback.
+    may_lack_sign: bool,
+    /// That a writeback failed before it was opened.
+    sign: Option<Sign>,
     /// Kept for such a file, if there was room. Without, it has no guard.
     writeback: Option<Arc<Writeback>>,
     /// A lease is refused only for a writer.
@@ -105,6 +113,13 @@ impl Pinned {
             true => guard.and(Err(Unrest::Unknown)),
             false => guard,
         };
+        let counted = || Sign::counted(&file, meta.created().ok());
+        let sign = match kind {
+            EXT4 => counted(),
+            XFS => Sign::unwritten(&file, meta.len()),
+            BTRFS => counted().or_else(|| Sign::holes(&file, meta.len())),
+            _ => None,
+        };
         let pinned = Self {
             path: path.into(),
             length: meta.len(),
@@ -118,6 +133,8 @@ impl Pinned {
             hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
             guard,
             is_on_local_disk: disk,
+            may_lack_sign: disk && kind != EXT4,
+            sign,
             writeback,
             shows_writers,
             cold: AtomicBool::new(false),
@@ -209,18 +226,27 @@ impl Pinned {
         checked.map_err(|cause| self.unwritten(cause))
     }
 
-    /// The same for the time when nobody followed it. Returns whether it has gaps, which may be its own
-    /// or be left by a failure, so that only [`Self::check_file_system`] can tell.
-    pub fn check_written(&self, file: &File, bytes: Range<u64>) -> Result<bool, Fault> {
-        if !self.is_on_local_disk || !has_gaps(file, bytes.clone()) {
-            return Ok(false);
-        }
-        file.sync_data().map_err(|cause| self.unwritten(cause))?;
-        Ok(has_gaps(file, bytes))
+    /// Whether it shows a sign of a failed writeback from before it was opened.
+    pub fn is_suspect(&self) -> bool {
+        self.sign.is_some()
     }
 
-    pub fn check_file_system(&self, file: &File) -> Result<(), Fault> {
-        check_file_system(file).map_err(|cause| self.unwritten(cause))
+    /// Succeeds if these bytes are whole in spite of that. It may write the file out.
+    pub fn clear_suspicion(&self, roots: &Roots, bytes: Range<u64>) -> Result<(), Fault> {
+        let Some(sign) = self.sign else {
+            return Ok(());
+        };
+        let refuted = sign.refute(&self.reopen(roots, Wait::AsNeeded)?, bytes);
+        refuted.map_err(|cause| self.unwritten(cause))
+    }
+
+    /// Looks for a failure from before this process that has left no sign.
+    pub fn check_before_start(&self, roots: &Roots) -> Result<(), Fault> {
+        if !self.may_lack_sign {
+            return Ok(());
+        }
+        let checked = check_before_start(&self.reopen(roots, Wait::AsNeeded)?);
+        checked.map_err(|cause| self.unwritten(cause))
     }
 
     fn unwritten(&self, cause: io::Error) -> Fault {

@@ -4,7 +4,6 @@
 //! older bytes, and none of its times has moved. Only a descriptor that was open at the time is sure
 //! to be told, so one is kept until the file is synced or no source needs it.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -13,11 +12,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock, Mutex};
 
 use rustc_hash::FxHashMap;
-use rustix::fs::{SeekFrom, seek, syncfs};
-use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
 
-use super::mounts::Mount;
 use super::pinned::Identity;
 
 const FS_IOC_FIEMAP: libc::Ioctl = 0xc020_660b_u32 as _;
@@ -146,22 +142,9 @@ pub(super) fn has_pending(file: &File, bytes: Range<u64>) -> bool {
     })
 }
 
-/// Whether some of these bytes are not on the disk, as after a failed write of new data.
-pub(super) fn has_gaps(file: &File, bytes: Range<u64>) -> bool {
-    seek(file, SeekFrom::Hole(bytes.start)).is_ok_and(|hole| hole < bytes.end)
-        || any_extent(file, bytes, |flags, _| flags & (DELAYED | UNWRITTEN) != 0)
-}
-
-/// Succeeds if no writeback is known to have failed on this file's whole file system. It writes all of that out.
-pub(super) fn check_file_system(file: &File) -> io::Result<()> {
-    /// The kernel tells of each failure only once.
-    static FAILED: Mutex<BTreeMap<Option<Mount>, Errno>> = Mutex::new(BTreeMap::new());
-    let (mount, synced) = (Mount::of(file), retry_on_intr(|| syncfs(file)));
-    let mut failed = FAILED.lock().unwrap();
-    failed.extend(synced.err().map(|error| (mount, error)));
-    failed
-        .get(&mount)
-        .map_or(Ok(()), |&error| Err(error.into()))
+/// Whether some of these bytes have blocks that no write has reached.
+pub(super) fn has_unwritten(file: &File, bytes: Range<u64>) -> bool {
+    any_extent(file, bytes, |flags, _| flags & UNWRITTEN != 0)
 }
 
 /// Asks `test` about the flags of each extent, and its part of these bytes. Some file systems show none.

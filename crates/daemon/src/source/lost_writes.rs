@@ -1,0 +1,105 @@
+//! What a file system shows of writebacks that failed before the sender had a descriptor of the file.
+//!
+//! The kernel reports such a failure only to the first program that asks. So this goes by the marks
+//! that nobody can take: the counts of ext4 and Btrfs, unwritten blocks on XFS, and holes on Btrfs.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::SystemTime;
+
+use rustix::fs::{SeekFrom, seek, syncfs};
+use rustix::io::{Errno, retry_on_intr};
+
+use super::mounts::{self, Mount};
+use super::writeback::has_unwritten;
+
+/// A sign that a file may have lost bytes.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Sign {
+    /// Its file system may have counted a failure since it was created.
+    Counted,
+    /// Some of its blocks are unwritten, which they also are until a writeback ends.
+    Unwritten,
+    /// It has holes, which is all that Btrfs shows of a write that a full thin volume refused.
+    Holes,
+}
+
+impl Sign {
+    /// For a file on ext4 or Btrfs.
+    pub fn counted(file: &File, born: Option<SystemTime>) -> Option<Self> {
+        /// Each mount's count of failures, and when that was first seen.
+        static COUNTS: Mutex<BTreeMap<Mount, (u64, SystemTime)>> = Mutex::new(BTreeMap::new());
+        let (mount, directory) = mounts::directory_of(file)?;
+        let read = |path| fs::read_to_string(path).ok();
+        let texts = counters(&directory).filter_map(read);
+        let found = (texts.map(|text| failures(&text)).sum(), SystemTime::now());
+        if found.0 == 0 {
+            return None;
+        }
+        let mut counts = COUNTS.lock().unwrap();
+        let known = counts.entry(mount).or_insert(found);
+        if known.0 != found.0 {
+            *known = found;
+        }
+        (born.is_none_or(|born| born <= known.1)).then_some(Self::Counted)
+    }
+
+    /// For a file on XFS.
+    pub fn unwritten(file: &File, length: u64) -> Option<Self> {
+        has_unwritten(file, 0..length).then_some(Self::Unwritten)
+    }
+
+    /// For a file on Btrfs.
+    pub fn holes(file: &File, length: u64) -> Option<Self> {
+        has_hole(file, 0..length).then_some(Self::Holes)
+    }
+
+    /// Succeeds if these bytes prove whole after all. It may write the file out.
+    pub fn refute(self, file: &File, bytes: Range<u64>) -> io::Result<()> {
+        let sign = match self {
+            Self::Counted => "its file system has counted errors or warnings",
+            Self::Holes if has_hole(file, bytes.clone()) => "it has holes",
+            Self::Unwritten if file.sync_data().map(|()| has_unwritten(file, bytes))? => {
+                "it has blocks that were never written"
+            }
+            Self::Holes | Self::Unwritten => return Ok(()),
+        };
+        Err(io::Error::other(format!(
+            "{sign}, and its sender has not had it open since its call; submit a new coflow"
+        )))
+    }
+}
+
+fn has_hole(file: &File, bytes: Range<u64>) -> bool {
+    seek(file, SeekFrom::Hole(bytes.start)).is_ok_and(|hole| hole < bytes.end)
+}
+
+/// The files that ext4 or Btrfs would keep its counts in.
+fn counters(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    let devices = fs::read_dir(directory.join("devinfo")).into_iter();
+    let btrfs = (devices.flatten().flatten()).map(|device| device.path().join("error_stats"));
+    btrfs.chain(["warning_count", "errors_count"].map(|name| directory.join(name)))
+}
+
+/// A file of ext4 has one number, and one of Btrfs has a name before each of several.
+fn failures(counter: &str) -> u64 {
+    let count = |line: &str| line.trim_start_matches("write_errs ").parse::<u64>().ok();
+    counter.lines().filter_map(count).sum()
+}
+
+/// Succeeds unless this file's file system has an unreported failure from before this process, which may have
+/// left older bytes or a shorter file. The first call for a mount writes all of it out.
+pub(super) fn check_before_start(file: &File) -> io::Result<()> {
+    static ANSWERS: Mutex<BTreeMap<Option<Mount>, Result<(), Errno>>> = Mutex::new(BTreeMap::new());
+    let mount = Mount::of(file);
+    let known = ANSWERS.lock().unwrap().get(&mount).copied();
+    let answer = known.unwrap_or_else(|| retry_on_intr(|| syncfs(file)));
+    let mut answers = ANSWERS.lock().unwrap();
+    let kept = answers.entry(mount).or_insert(answer);
+    *kept = kept.and(answer);
+    Ok((*kept)?)
+}
