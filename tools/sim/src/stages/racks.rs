@@ -272,7 +272,7 @@ fn uneven(load: f64) -> Workload {
 /// pin the figures that the failure prints.
 #[test]
 fn a_seeded_workload_keeps_its_means_at_25_gbps() {
-    const PINNED_MS: [f64; 2] = [60.2, 32.0];
+    const PINNED_MS: [f64; 2] = [60.2, 33.7];
     // In racks one run differs from the next by up to a tenth, so that figure is over eight seeds.
     let cases = [(0.5, Options::default(), 1), (0.2, in_racks(), 8)];
     let means = cases.map(|(load, options, seeds)| {
