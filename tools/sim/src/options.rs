@@ -12,7 +12,7 @@ use tagflow_protocol::{HostId, MICROSECOND, Nanos, control};
 use crate::Mix;
 use crate::world::{DiskSpeed, Setup, Wire, World, millis, nanos};
 
-/// Every host stores the host list, so memory grows with the square of this.
+/// Every host lists the numbers of all the others, so some memory grows with the square of this.
 const MOST_HOSTS: usize = 20_000;
 /// A window has too few events to share out unless each shard has this many data packets in it.
 const PACKETS_PER_SHARD: usize = 1;
@@ -137,6 +137,7 @@ impl Options {
             seed: self.seed,
             first: Arc::new(Chain::found(hosts.iter().map(machine))),
             hosts,
+            chains: Default::default(),
             shards: threads.clamp(1, workload.hosts) as u16,
             in_step: false,
             meets_at_start: false,

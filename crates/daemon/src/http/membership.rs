@@ -48,7 +48,9 @@ pub async fn membership(
             membership::Standing::Destroyed => Standing::Destroyed,
         },
         groups: match chain.forebears().is_some_and(|list| list.contains(host)) {
-            true => GroupId::all()
+            true => chain
+                .groups()
+                .all()
                 .filter(|&it| chain.inherits(it))
                 .count()
                 .max(chain.votes_of(host)),
@@ -70,7 +72,7 @@ pub async fn membership(
     let answer = Membership {
         epoch: chain.epoch(),
         root: root.map(|it| it.hosts.clone()).unwrap_or_default(),
-        groups_to_move: GroupId::all().filter(is_to_move).count() as u32,
+        groups_to_move: chain.groups().all().filter(is_to_move).count() as u32,
         upgrade_awaits,
         hosts: hosts.collect(),
     };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::membership::Chain;
+use super::membership::{Chain, Groups, SharedChains};
 use crate::{HostId, Nanos, SECOND, transport};
 
 /// The most flows in one coflow.
@@ -64,6 +64,8 @@ pub struct HostConfig {
     /// start, or with a disk from before there were chains. Any other empty disk must ask its `contacts`.
     pub first: Option<Arc<Chain>>,
     pub contacts: Vec<HostId>,
+    pub groups: Groups,
+    pub chains: SharedChains,
     pub transport: transport::Config,
     pub control: Config,
 }

@@ -8,7 +8,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Control;
 use super::context::{Clients, Timer};
-use super::membership::GroupId;
 use super::message::ToKeeper;
 use crate::request::{Code, Error, RequestId, Response};
 use crate::{CoflowId, HostId, Nanos};
@@ -109,7 +108,7 @@ impl Control {
 
     /// The boots of the ID's voters, if a quorum's are known. The others are asked.
     fn boots(&mut self, id: CoflowId) -> Option<Vec<(HostId, u32)>> {
-        let keepers = self.cx.generation(GroupId::of(id))?.keepers();
+        let keepers = self.cx.generation(self.cx.group_of(id))?.keepers();
         let boot = |&host| Some((host, self.keeper.boot_of(&mut self.cx, host)?));
         let boots = Vec::from_iter(keepers.hosts.iter().filter_map(boot));
         (boots.len() >= keepers.quorum()).then_some(boots)

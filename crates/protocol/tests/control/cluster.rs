@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tagflow_protocol::control::membership::{Chain, Change, Machine, Proposal};
+use tagflow_protocol::control::membership::{Chain, Change, Groups, Machine, Proposal};
 use tagflow_protocol::control::{Past, check_boot};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow, Writers};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
@@ -16,6 +16,8 @@ use crate::network::{Endpoint, Network, Packet};
 pub const HOP: Nanos = 100 * MICROSECOND;
 pub const SYNC: Nanos = MILLISECOND;
 pub const FLOW_BYTES: u64 = 1_000;
+/// Twice as many as a host moves at once. All 1,024 would take most of each test's time.
+const GROUPS: Groups = Groups::few(32);
 const EPOCH: Nanos = 1_800_000_000 * SECOND;
 
 pub type Forger = Box<dyn FnMut(&Packet) -> Option<Packet>>;
@@ -49,6 +51,7 @@ pub struct Cluster {
     pub list: Arc<[HostId]>,
     /// So many hosts in a row share a rack.
     pub rack_size: Option<HostId>,
+    pub groups: Groups,
     /// The first epoch, and the hosts that have yet to start from it.
     first: Arc<Chain>,
     pub unstarted: BTreeSet<HostId>,
@@ -127,12 +130,22 @@ impl Cluster {
         cluster
     }
 
+    /// With as many groups as daemons have.
+    pub fn with_all_groups(hosts: HostId) -> Self {
+        let mut cluster = Self::new(0);
+        cluster.groups = Groups::STANDARD;
+        cluster.found(hosts);
+        cluster.sleep(SECOND);
+        cluster
+    }
+
     /// Hosts that have yet to hear from each other.
     pub fn starting(hosts: HostId, limits: control::Config, transport: transport::Config) -> Self {
         let mut cluster = Self {
             now: 0,
             list: (0..hosts).collect(),
             rack_size: None,
+            groups: GROUPS,
             first: Arc::default(),
             unstarted: BTreeSet::new(),
             listed: BTreeMap::new(),
@@ -182,7 +195,7 @@ impl Cluster {
     pub fn found(&mut self, hosts: HostId) {
         if hosts > 0 {
             let machines = (0..hosts).map(|host| (host, self.machine(host)));
-            self.first = Arc::new(Chain::found(machines));
+            self.first = Arc::new(Chain::found_with(self.groups, machines));
         }
         (self.list, self.unstarted) = ((0..hosts).collect(), (0..hosts).collect());
         (0..hosts).for_each(|host| self.boot(host));
@@ -228,6 +241,8 @@ impl Cluster {
             host,
             first: self.unstarted.remove(&host).then(|| self.first.clone()),
             contacts: self.list.iter().copied().filter(|&it| it != host).collect(),
+            groups: self.groups,
+            chains: Default::default(),
             transport: self.transport.clone(),
             control: self.limits.clone(),
         };

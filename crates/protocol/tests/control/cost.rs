@@ -41,7 +41,7 @@ fn held_coflows_cost_probes_for_each_peer_and_little_else() {
 
 #[test]
 fn a_wide_shuffle_is_admitted_in_a_few_bytes_a_flow() {
-    let mut cluster = Cluster::new(100);
+    let mut cluster = Cluster::with_all_groups(100);
     let hosts: Vec<_> = (0..100).collect();
     cluster.sleep(SECOND);
     let before = cluster.hosts[&0].stats().bytes_sent;

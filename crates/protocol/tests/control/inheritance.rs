@@ -203,7 +203,7 @@ impl Old {
 
     fn give_file(&mut self, on: &[HostId], list: &[HostId]) {
         let machines = list.iter().map(|&host| (host, self.cluster.machine(host)));
-        let first = Arc::new(Chain::found(machines));
+        let first = Arc::new(Chain::found_with(self.cluster.groups, machines));
         (self.cluster.listed).extend(on.iter().map(|&host| (host, first.clone())));
         self.cluster.list = list.into();
     }
@@ -296,7 +296,7 @@ impl Old {
             .map(|it| self.ids(it))
             .concat()
         {
-            let group = GroupId::of(id);
+            let group = self.cluster.groups.of(id);
             let voters = &self.cluster.hosts[&0].chain().voters(group).unwrap().hosts;
             let holds = |host: &&HostId| {
                 let mut keys = self.cluster.disks[host].records.keys();
@@ -399,7 +399,7 @@ fn the_one_keeper_that_remembers_is_awaited_though_it_is_evicted_or_removed() {
             let id = old.coflows[at].id;
             let needed = [
                 first.wanted(GroupId::ROOT),
-                first.wanted(GroupId::of(id)),
+                first.wanted(old.cluster.groups.of(id)),
                 vec![0, 1],
             ];
             let spare = list
@@ -643,7 +643,7 @@ fn a_release_whose_tombstones_are_gone_is_not_undone() {
         old.cluster.limits.retention = 20 * SECOND;
         // No voter of this ID kept it, nor does any of its keepers under a new list.
         let is_apart = |id: CoflowId| {
-            let mut strangers = old.cluster.listed[&0].wanted(GroupId::of(id));
+            let mut strangers = old.cluster.listed[&0].wanted(old.cluster.groups.of(id));
             strangers.extend(
                 old.host_list(&all)
                     .keepers(id)

@@ -47,7 +47,7 @@ fn isolate(cluster: &mut Cluster, side: &[HostId]) {
 }
 
 fn voters_of(cluster: &Cluster, at: HostId, id: CoflowId) -> Vec<HostId> {
-    let voters = cluster.hosts[&at].chain().voters(GroupId::of(id));
+    let voters = cluster.hosts[&at].chain().voters(cluster.groups.of(id));
     voters.unwrap().hosts.clone()
 }
 
@@ -157,7 +157,12 @@ fn no_group_is_sealed_for_a_host_that_has_never_started() {
         assert!(cluster.now - start < 5 * MILLISECOND);
     }
     let chain = cluster.hosts[&0].chain();
-    assert!(GroupId::all().all(|it| chain.voters(it).unwrap().generation == 0));
+    assert!(
+        chain
+            .groups()
+            .all()
+            .all(|it| chain.voters(it).unwrap().generation == 0)
+    );
     cluster.boot(6);
     cluster.sleep(40 * SECOND);
     await_handovers(&mut cluster);
@@ -183,13 +188,18 @@ fn transient_hosts_come_and_go_with_no_move() {
         Some(Verdict::Complete)
     );
     let chain = cluster.hosts[&0].chain();
-    assert!(GroupId::all().all(|it| chain.voters(it).unwrap().generation == 0));
+    assert!(
+        chain
+            .groups()
+            .all()
+            .all(|it| chain.voters(it).unwrap().generation == 0)
+    );
     assert_eq!(cluster.total(|stats| stats.coflows_kept), 3);
 }
 
 #[test]
 fn a_restart_asks_only_the_hosts_that_share_a_group() {
-    let mut cluster = Cluster::new(6);
+    let mut cluster = Cluster::with_all_groups(6);
     (6..60).for_each(|host| cluster.join(host, false));
     (6..60).for_each(|host| cluster.boot(host));
     cluster.sleep(5 * SECOND);
@@ -341,7 +351,7 @@ fn hosts_that_leave_just_as_they_are_given_votes_take_no_group_with_them() {
 
 #[test]
 fn calls_wait_only_moments_for_a_move() {
-    let mut cluster = Cluster::new(6);
+    let mut cluster = Cluster::with_all_groups(6);
     let ids = admit(&mut cluster, 0);
     change_list(&mut cluster, 0..7);
     let (start, mut longest) = (cluster.now, 0);

@@ -118,7 +118,7 @@ pub fn saved_and_open(cluster: &mut Cluster) -> CoflowId {
 fn no_flow_moves_again_once_the_host_that_dies_has_admitted_its_coflow() {
     let mut answered = 0;
     for hops in 0..40 {
-        let mut cluster = Cluster::new(8);
+        let mut cluster = Cluster::with_all_groups(8);
         let (id, submit) = (cluster.id(), || whole(shuffle(&[1, 2], &[3, 4])));
         // It saves nothing, so there is no verdict before it dies.
         cluster.paces.insert(3, (1, 0));

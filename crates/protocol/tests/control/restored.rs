@@ -1,6 +1,5 @@
 //! Keepers that may have forgotten, and how they tell a new ID from one that they have.
 
-use tagflow_protocol::control::membership::GroupId;
 use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
@@ -239,7 +238,7 @@ fn new_coflows_do_not_wait_after_a_power_cut_with_a_host_still_down() {
         let chain = cluster.hosts[&0].chain().clone();
         let has_last = |id: &CoflowId| {
             chain
-                .voters(GroupId::of(*id))
+                .voters(chain.groups().of(*id))
                 .unwrap()
                 .hosts
                 .contains(&(size - 1))

@@ -235,6 +235,7 @@ fn a_steward_names_to_operators_a_member_that_is_far_behind_and_not_a_dead_one()
 fn a_cold_start_on_a_starved_network_leaves_room_for_calls() {
     let mut cluster = Cluster::starting(0, Config::default(), Cluster::new(1).transport);
     cluster.network.relay_time = 120 * MICROSECOND;
+    cluster.groups = Default::default();
     cluster.found(60);
     cluster.sleep(SECOND);
     cluster.submit(0, shuffle(&[1], &[2]));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tagflow_measure::history::{Disk, Event, Fault};
-use tagflow_protocol::control::membership::{Chain, Change, Machine, Proposal, Standing};
+use tagflow_protocol::control::membership::{Chain, Change, Groups, Machine, Proposal, Standing};
 use tagflow_protocol::control::{self, Quota};
 use tagflow_protocol::request::{Call, Caller, Request};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
@@ -19,6 +19,7 @@ use super::{Alarm, Chaos};
 use crate::world::{Input, Setup, World};
 
 const REPEAT: Nanos = 500 * MILLISECOND;
+const MOST_HOSTS_IN_FEW_GROUPS: HostId = 12;
 
 pub enum Task {
     /// Decides on some changes.
@@ -101,7 +102,12 @@ impl Operator {
             let rack = racked.then(|| rack.to_string());
             (host, Machine::imagined(host.into(), rack))
         };
-        setup.first = Arc::new(Chain::found((0..founders).map(machine)));
+        // With few groups, each has many of the run's coflows when it moves.
+        let groups = match Rng::with_seed(setup.seed.rotate_left(8)).u16(..256) {
+            draw if draw == 0 || first_spare > MOST_HOSTS_IN_FEW_GROUPS => Groups::STANDARD,
+            draw => Groups::few(2 << (draw % 4)),
+        };
+        setup.first = Arc::new(Chain::found_with(groups, (0..founders).map(machine)));
         let changes = match spares > 0 || (aged && habits.bool()) {
             true => habits.u32(1..=6),
             false => 0,

@@ -6,6 +6,7 @@
 //! summed rate, since any of them takes what another is too busy for.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
@@ -32,7 +33,7 @@ pub struct DiskSpeed {
 /// What would survive a power cut.
 #[derive(Clone, Debug, Default)]
 pub struct Image {
-    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub records: BTreeMap<Vec<u8>, Arc<[u8]>>,
     pub flows: FxHashMap<Ticket, FxHashMap<FlowId, Replica>>,
     /// The IDs that were written with the flows.
     pub names: BTreeMap<Ticket, CoflowId>,
@@ -100,7 +101,7 @@ pub enum Done {
 }
 
 enum Entry {
-    Record(Vec<u8>, Option<Vec<u8>>),
+    Record(Vec<u8>, Option<Arc<[u8]>>),
     /// Copies and their ID are hidden at once, and come back if a crash loses the entry.
     Discard(Vec<(FlowKey, Replica)>, Option<(Ticket, CoflowId)>),
 }
@@ -178,7 +179,7 @@ impl Disk {
         &mut self,
         now: Nanos,
         key: Vec<u8>,
-        value: Option<Vec<u8>>,
+        value: Option<Arc<[u8]>>,
         token: Option<u64>,
     ) {
         self.enter(now, Concern::of(&key), Entry::Record(key, value));

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tagflow_fabric::model::{Faults, Hop};
-use tagflow_protocol::control::membership::Chain;
+use tagflow_protocol::control::membership::{Chain, SharedChains};
 use tagflow_protocol::io::{StoredFlow, Writers};
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
@@ -39,6 +39,7 @@ pub struct Setup {
     pub hosts: Arc<[HostId]>,
     /// The cluster's first epoch. Any other host must join.
     pub first: Arc<Chain>,
+    pub chains: SharedChains,
     pub shards: u16,
     /// The scenario may act on any host at any time, so all events must run in order of time.
     /// Otherwise each rack runs a whole window at once, which is faster and changes no result.
@@ -189,6 +190,8 @@ pub struct World {
     calendar: Calendar<(HostId, Action)>,
     outbox: Vec<(usize, Event)>,
     notices: VecDeque<(HostId, Notice)>,
+    /// The last long record that was stored. Every host stores the same snapshot of the chain.
+    long_record: Arc<[u8]>,
 }
 
 impl World {
@@ -228,6 +231,7 @@ impl World {
             shard,
             outbox: Vec::new(),
             notices: VecDeque::new(),
+            long_record: Arc::default(),
         }
     }
 

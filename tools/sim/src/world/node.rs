@@ -1,5 +1,7 @@
 //! One machine: does for a [`Host`] what the daemon does.
 
+use std::sync::Arc;
+
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
@@ -17,6 +19,7 @@ use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
 
 /// A host with no chain asks so many of the first hosts.
 const MOST_SEEDS: usize = 32;
+const LONG_RECORD_BYTES: usize = 16 << 10;
 /// Room on a disk that is not full.
 const FREE_BYTES: u64 = 1 << 60;
 /// What a paused process's socket holds before it drops packets.
@@ -189,6 +192,8 @@ impl World {
                 .copied()
                 .take(MOST_SEEDS)
                 .collect(),
+            groups: setup.first.groups(),
+            chains: setup.chains.clone(),
             transport,
             control: setup.control.clone(),
         };
@@ -207,7 +212,9 @@ impl World {
             now: 0,
             unix_nanos: node.unix_nanos(now),
             seed: node.rng.u64(..),
-            records: node.disk.image.records.clone().into_iter().collect(),
+            records: (node.disk.image.records.iter())
+                .map(|(key, value)| (key.clone(), value.to_vec()))
+                .collect(),
             flows,
             names: node.disk.image.names.clone(),
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
@@ -420,6 +427,7 @@ impl World {
         };
         let notice = match output {
             Output::Persist { key, value, token } => {
+                let value = value.map(|bytes| share(&mut self.long_record, bytes));
                 return node.disk.persist(now, key, value, token);
             }
             Output::Name(ticket, id) => return node.disk.name(ticket, id),
@@ -513,6 +521,16 @@ impl World {
             self.input(id, Input::Source(request.token, Box::new(result)));
         }
     }
+}
+
+/// The bytes of a record. Hosts that store the same long one in turn hold one copy.
+fn share(long_record: &mut Arc<[u8]>, bytes: Vec<u8>) -> Arc<[u8]> {
+    if bytes.len() < LONG_RECORD_BYTES {
+        return bytes.into();
+    } else if **long_record != *bytes {
+        *long_record = bytes.into();
+    }
+    long_record.clone()
 }
 
 impl Process {

@@ -7,7 +7,7 @@ use super::quota::{Charge, Usage};
 use super::tombstones::Tombstones;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
-use crate::control::membership::GroupId;
+use crate::control::membership::{GroupId, Groups};
 use crate::control::message::{Age, Final, Mark};
 use crate::control::payer::Payer;
 use crate::control::record::Value;
@@ -35,6 +35,14 @@ pub struct Archive {
 }
 
 impl Archive {
+    pub fn new(groups: Groups) -> Self {
+        Self {
+            records: ByGroup::new(groups),
+            tombstones: Tombstones::new(groups),
+            ..Self::default()
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.records.len()
     }

@@ -5,47 +5,55 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 
 use crate::CoflowId;
-use crate::control::membership::GroupId;
+use crate::control::membership::{GroupId, Groups};
 
-pub struct ByGroup<V>(BTreeMap<(GroupId, CoflowId), V>);
+pub struct ByGroup<V> {
+    groups: Groups,
+    entries: BTreeMap<(GroupId, CoflowId), V>,
+}
 
 impl<V> Default for ByGroup<V> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self::new(Groups::STANDARD)
     }
-}
-
-fn key(id: CoflowId) -> (GroupId, CoflowId) {
-    (GroupId::of(id), id)
 }
 
 impl<V> ByGroup<V> {
+    pub fn new(groups: Groups) -> Self {
+        let entries = BTreeMap::new();
+        Self { groups, entries }
+    }
+
+    pub fn group_of(&self, id: CoflowId) -> GroupId {
+        self.groups.of(id)
+    }
+
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.entries.len()
     }
 
     pub fn contains(&self, id: CoflowId) -> bool {
-        self.0.contains_key(&key(id))
+        self.entries.contains_key(&(self.group_of(id), id))
     }
 
     pub fn get(&self, id: CoflowId) -> Option<&V> {
-        self.0.get(&key(id))
+        self.entries.get(&(self.group_of(id), id))
     }
 
     pub fn get_mut(&mut self, id: CoflowId) -> Option<&mut V> {
-        self.0.get_mut(&key(id))
+        self.entries.get_mut(&(self.group_of(id), id))
     }
 
     pub fn insert(&mut self, id: CoflowId, value: V) -> Option<V> {
-        self.0.insert(key(id), value)
+        self.entries.insert((self.group_of(id), id), value)
     }
 
     pub fn remove(&mut self, id: CoflowId) -> Option<V> {
-        self.0.remove(&key(id))
+        self.entries.remove(&(self.group_of(id), id))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (CoflowId, &V)> {
-        self.0.iter().map(|(key, value)| (key.1, value))
+        self.entries.iter().map(|(key, value)| (key.1, value))
     }
 
     /// The group's entries, in order of ID. With `after`, only the later ones.
@@ -56,7 +64,7 @@ impl<V> ByGroup<V> {
     ) -> impl Iterator<Item = (CoflowId, &V)> {
         let (first, last) = (CoflowId([0; 16]), CoflowId([0xff; 16]));
         let start = after.map_or(Included((group, first)), |id| Excluded((group, id)));
-        let entries = self.0.range((start, Included((group, last))));
+        let entries = self.entries.range((start, Included((group, last))));
         entries.map(|(key, value)| (key.1, value))
     }
 

@@ -41,8 +41,8 @@ impl Postponed {
         }
     }
 
-    pub fn withdraw(&mut self, id: CoflowId, term: Ballot) {
-        let Some(held) = self.groups.get_mut(&GroupId::of(id)) else {
+    pub fn withdraw(&mut self, group: GroupId, id: CoflowId, term: Ballot) {
+        let Some(held) = self.groups.get_mut(&group) else {
             return;
         };
         let is_withdrawn = |(_, request): &mut (HostId, Request)| matches!(request, Request::Coflow(of, ToKeeper::Prepare(it)) if (*of, it.ballot) == (id, term));

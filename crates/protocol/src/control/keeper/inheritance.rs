@@ -86,7 +86,7 @@ impl Keeper {
 
     /// The forebears that a promise on this ID waits for.
     pub(super) fn unheard_keepers(&self, cx: &Context, id: CoflowId) -> Vec<HostId> {
-        let group = GroupId::of(id);
+        let group = cx.group_of(id);
         let Some(list) = list_to_inherit(cx, group).filter(|_| !self.is_past_lists(id)) else {
             return Vec::new();
         };
@@ -129,7 +129,7 @@ impl Keeper {
     /// this voter has dropped of other IDs says nothing of it. A bare promise may have come before the
     /// marks that make it blank.
     pub(super) fn inherit_blank(&mut self, cx: &mut Context, id: CoflowId) {
-        let list = list_to_inherit(cx, GroupId::of(id)).filter(|_| !self.is_past_lists(id));
+        let list = list_to_inherit(cx, cx.group_of(id)).filter(|_| !self.is_past_lists(id));
         let Some((list, copy)) = list.zip(self.copies.get_mut(id)) else {
             return;
         };

@@ -8,7 +8,6 @@ use super::archive::old_until_ms;
 use super::copy::Past;
 use super::returned::lacks_witness;
 use crate::control::context::Context;
-use crate::control::membership::GroupId;
 use crate::control::message::Message;
 use crate::control::register::{self, Memory};
 use crate::{CoflowId, HostId, Nanos};
@@ -120,13 +119,13 @@ impl Keeper {
     /// That the ID was issued in this boot shows that it has had no vote, but not that no earlier boot
     /// has sealed the group. So it never stands in for a recall: `journal/groups.md`.
     pub(super) fn is_sure_if_unseen(&self, cx: &Context, id: CoflowId) -> bool {
-        (self.office(GroupId::of(id))).is_some_and(|tenure| tenure.recall.is_whole())
+        (self.office(cx.group_of(id))).is_some_and(|tenure| tenure.recall.is_whole())
             && (self.boot.has_issued(id) || !self.may_lack_trace(cx, id))
     }
 
     /// Whether the ID's only trace may be a tombstone that was held back, or on a disk that is missing.
     fn may_lack_trace(&self, cx: &Context, id: CoflowId) -> bool {
-        id.created_ms() < self.boot.unsure_before_ms(cx) || lacks_witness(cx, GroupId::of(id))
+        id.created_ms() < self.boot.unsure_before_ms(cx) || lacks_witness(cx, cx.group_of(id))
     }
 
     pub fn knows_boot_of(&self, cx: &Context, host: HostId) -> bool {
@@ -166,7 +165,7 @@ impl Keeper {
         if boot != self.boot.name {
             return;
         }
-        let has_recalled = (self.office(GroupId::of(id))).is_some_and(|it| it.recall.is_whole());
+        let has_recalled = (self.office(cx.group_of(id))).is_some_and(|it| it.recall.is_whole());
         let is_news = self.archive.is_blank(cx, id)
             || self.may_lack_trace(cx, id)
             || !has_recalled

@@ -80,6 +80,8 @@ pub struct Keeper {
 impl Keeper {
     pub fn boot(cx: &mut Context, records: Vec<(Key, Vec<u8>)>, founding: bool) -> Self {
         let mut keeper = Self {
+            copies: ByGroup::new(cx.groups()),
+            archive: Archive::new(cx.groups()),
             boot: Boot::new(cx, founding),
             ..Self::default()
         };
@@ -143,7 +145,7 @@ impl Keeper {
     /// Whether the ID's group has gone on without this host. It may have stopped as it dropped the
     /// registers, or have some pieces of a copy that a mover will send again.
     fn has_retired(&self, cx: &Context, id: CoflowId) -> bool {
-        let group = GroupId::of(id);
+        let group = cx.group_of(id);
         (self.tenures.get(&group)).is_some_and(|it| !it.is_voter && !it.stored.has_copy)
             && list_to_inherit(cx, group).is_none()
     }
@@ -225,7 +227,9 @@ impl Keeper {
 
     /// The latest term that this keeper knows of.
     pub fn promised(&self, id: CoflowId) -> Option<Ballot> {
-        let copy = self.office(GroupId::of(id)).and(self.copies.get(id))?;
+        let copy = self
+            .office(self.copies.group_of(id))
+            .and(self.copies.get(id))?;
         Some(copy.slot.promised).filter(|ballot| !ballot.is_floor())
     }
 
@@ -306,7 +310,7 @@ impl Keeper {
 
     /// Counts the copy as what it now is.
     fn recount(&mut self, cx: &mut Context, id: CoflowId) {
-        let office = self.office(GroupId::of(id));
+        let office = self.office(cx.group_of(id));
         let (is_voter, is_new) = (office.is_some(), self.is_sure_if_unseen(cx, id));
         let Some(copy) = self.copies.get_mut(id) else {
             return;

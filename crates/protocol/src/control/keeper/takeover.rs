@@ -4,7 +4,6 @@ use super::Keeper;
 use super::copy::{Past, RegisterCopy};
 use crate::control::context::{Context, Timer};
 use crate::control::link::Watch;
-use crate::control::membership::GroupId;
 use crate::control::message::{Message, ToSteward};
 use crate::control::register::Ballot;
 use crate::{CoflowId, HostId, Nanos};
@@ -12,7 +11,7 @@ use crate::{CoflowId, HostId, Nanos};
 impl Keeper {
     /// A host that holds a register only for the next generation leaves it to this one's voters.
     pub(super) fn term_to_watch(&self, id: CoflowId, copy: &RegisterCopy) -> Option<Ballot> {
-        self.office(GroupId::of(id))?;
+        self.office(self.copies.group_of(id))?;
         copy.value().map(|_| copy.slot.promised)
     }
 

@@ -95,7 +95,7 @@ impl Tenure {
 impl Keeper {
     /// The chain has a new epoch, or has been confirmed.
     pub fn on_epoch(&mut self, cx: &mut Context) {
-        for group in GroupId::all() {
+        for group in cx.groups().all() {
             self.enter_latest(cx, group, &[]);
         }
         self.recall_soon(cx);

@@ -10,7 +10,7 @@ use super::archive::old_until_ms;
 use super::by_group::ByGroup;
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
-use crate::control::membership::GroupId;
+use crate::control::membership::{GroupId, Groups};
 use crate::{CoflowId, Ticket};
 
 /// They are stored in about so many records.
@@ -30,6 +30,13 @@ pub struct Tombstones {
 }
 
 impl Tombstones {
+    pub fn new(groups: Groups) -> Self {
+        Self {
+            by_group: ByGroup::new(groups),
+            ..Self::default()
+        }
+    }
+
     pub fn restore(&mut self, number: u32, mut page: Page) {
         page.retain(|&(id, ticket)| self.insert(id, ticket));
         let ids = page.into_iter().map(|tombstone| tombstone.0);

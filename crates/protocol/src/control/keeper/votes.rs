@@ -6,7 +6,6 @@ use super::copy::{LogChange, Past, RegisterCopy};
 use super::fence::{Fence, Request};
 use super::quota::Charge;
 use crate::control::context::Context;
-use crate::control::membership::GroupId;
 use crate::control::message::{Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::payer::Payer;
 use crate::control::record::{Entry, Tip, Value};
@@ -21,7 +20,7 @@ impl Keeper {
         let ballot = match message {
             ToKeeper::Withdraw(ballot) => return self.withdraw(cx, id, ballot),
             ToKeeper::CaughtUp { boot, generation } => {
-                let tenure = self.office(GroupId::of(id));
+                let tenure = self.office(cx.group_of(id));
                 if boot == self.boot.name && tenure.is_some_and(|it| it.generation() == generation)
                 {
                     self.on_caught_up(cx, id);
@@ -38,7 +37,7 @@ impl Keeper {
         if self.answer_if_released(cx, from, id) || self.unsynced.len() >= MAX_HELD_VOTES {
             return;
         }
-        let (group, is_prepare) = (GroupId::of(id), matches!(message, ToKeeper::Prepare(_)));
+        let (group, is_prepare) = (cx.group_of(id), matches!(message, ToKeeper::Prepare(_)));
         self.recall_group(cx, group);
         match self.fence(cx, from, group, ballot.generation) {
             Fence::Shut => return,
@@ -150,7 +149,7 @@ impl Keeper {
         if ballot != promised {
             copy.store(cx, id, None, self.next_token());
         }
-        let tenure = &self.tenures[&GroupId::of(id)];
+        let tenure = &self.tenures[&cx.group_of(id)];
         // A blank keeper that has recalled has either never had the register, or has dropped its release.
         let is_cleared =
             copy.slot.blank && copy.slot.accepted.is_none() && tenure.recall.is_whole();
@@ -169,7 +168,7 @@ impl Keeper {
     }
 
     fn withdraw(&mut self, cx: &mut Context, id: CoflowId, ballot: Ballot) {
-        self.postponed.withdraw(id, ballot);
+        self.postponed.withdraw(cx.group_of(id), id, ballot);
         if let Some(copy) = self.copies.get_mut(id)
             && let Some(bidders) = &mut copy.bidders
         {
@@ -224,7 +223,7 @@ impl Keeper {
         (id, generation): (CoflowId, u32),
         piece: (Slot<Value>, Vec<Entry>),
     ) {
-        let tenure = self.tenures.get(&GroupId::of(id));
+        let tenure = self.tenures.get(&cx.group_of(id));
         let Some(tenure) = tenure.filter(|it| it.generation() == generation && !it.stored.has_copy)
         else {
             return;

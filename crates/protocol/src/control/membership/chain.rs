@@ -22,7 +22,7 @@ use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::entry::{Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId};
-use super::{GroupId, HostList, Voters};
+use super::{GroupId, Groups, HostList, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;
 
@@ -87,6 +87,10 @@ impl Chain {
     /// The first epoch of a cluster of these hosts, which are all stable. Hosts that found it from
     /// the same numbers, keys and racks get the same cluster.
     pub fn found(hosts: impl IntoIterator<Item = (HostId, Machine)>) -> Self {
+        Self::found_with(Groups::STANDARD, hosts)
+    }
+
+    pub fn found_with(groups: Groups, hosts: impl IntoIterator<Item = (HostId, Machine)>) -> Self {
         let mut chain = Self::default();
         chain.tip.epoch = 1;
         let mut digest = Xxh3::new();
@@ -104,7 +108,7 @@ impl Chain {
             epoch: 1,
             hosts: chain.wanted(group),
         };
-        chain.groups = Arc::new(GroupId::all().map(first).collect());
+        chain.groups = Arc::new(groups.all().map(first).collect());
         chain.index = chain.make_index();
         chain
     }
@@ -222,14 +226,19 @@ impl Chain {
         numbers.find(|&host| !self.has_lent(host))
     }
 
+    /// A chain at epoch 0 has none.
+    pub fn groups(&self) -> Groups {
+        Groups(self.groups.len().saturating_sub(1) as u16)
+    }
+
     /// The group's latest recorded generation. The group itself may be further on.
     pub fn voters(&self, group: GroupId) -> Option<&Voters> {
-        self.groups.get(usize::from(group.0))
+        self.groups.get(self.groups().position(group)?)
     }
 
     /// The groups whose recorded generations name the host.
     pub fn groups_of(&self, host: HostId) -> impl Iterator<Item = GroupId> {
-        let groups = GroupId::all().zip(self.groups.iter());
+        let groups = self.groups().all().zip(self.groups.iter());
         let named = groups.filter(move |(_, voters)| voters.hosts.contains(&host));
         named.map(|(group, _)| group).take(self.votes_of(host))
     }
@@ -357,17 +366,20 @@ impl Chain {
     }
 
     fn record_move(&mut self, group: GroupId, voters: Voters) {
+        let Some(position) = self.groups().position(group) else {
+            return;
+        };
         for &host in &voters.hosts {
             *self.index.votes.entry(host).or_default() += 1;
         }
-        let held = &mut Arc::make_mut(&mut self.groups)[usize::from(group.0)];
+        let held = &mut Arc::make_mut(&mut self.groups)[position];
         for host in std::mem::replace(held, voters).hosts {
             match self.index.votes.get_mut(&host) {
                 Some(count) if *count > 1 => *count -= 1,
                 _ => _ = self.index.votes.remove(&host),
             }
         }
-        let keeping = &self.groups[..usize::from(GroupId::COUNT)];
+        let keeping = &self.groups[..self.groups.len() - 1];
         (self.forebears).take_if(|_| keeping.iter().all(|it| it.generation > HostList::HEIR));
     }
 
@@ -419,7 +431,7 @@ impl Chain {
                 "a voter has no seat",
             ),
             (
-                self.groups.len() == GroupId::all().count() && self.groups.iter().all(is_sized),
+                self.groups.len() > 1 && self.groups.iter().all(is_sized),
                 "a group has the wrong number of voters",
             ),
             (

@@ -168,7 +168,7 @@ impl Change {
 }
 
 /// Names a chain by its last entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Tip {
     #[n(0)]
     pub epoch: Epoch,

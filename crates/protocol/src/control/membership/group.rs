@@ -18,17 +18,41 @@ use crate::{CoflowId, HostId};
 pub struct GroupId(#[n(0)] pub u16);
 
 impl GroupId {
-    /// How many groups keep coflows.
-    pub const COUNT: u16 = 1_024;
-    pub const ROOT: Self = Self(Self::COUNT);
+    pub const ROOT: Self = Self(Groups::STANDARD.0);
+}
 
-    pub fn of(id: CoflowId) -> Self {
-        Self((xxh3_64(&id.0) % u64::from(Self::COUNT)) as u16)
+/// How many groups keep a cluster's coflows. All of its hosts must agree on that, for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Groups(pub(super) u16);
+
+impl Default for Groups {
+    fn default() -> Self {
+        Self::STANDARD
+    }
+}
+
+impl Groups {
+    /// What every daemon has.
+    pub const STANDARD: Self = Self(1_024);
+
+    /// For tests and simulations, which then start sooner and put several coflows into each group.
+    pub const fn few(count: u16) -> Self {
+        assert!(0 < count && count <= Self::STANDARD.0);
+        Self(count)
+    }
+
+    pub fn of(self, id: CoflowId) -> GroupId {
+        GroupId((xxh3_64(&id.0) % u64::from(self.0)) as u16)
     }
 
     /// Every group, with the root last.
-    pub fn all() -> impl Iterator<Item = Self> {
-        (0..=Self::COUNT).map(Self)
+    pub fn all(self) -> impl Iterator<Item = GroupId> {
+        (0..self.0).map(GroupId).chain([GroupId::ROOT])
+    }
+
+    /// The group's place in [`Self::all`].
+    pub(super) fn position(self, group: GroupId) -> Option<usize> {
+        (group.0 < self.0 || group == GroupId::ROOT).then_some(group.0.min(self.0).into())
     }
 }
 

@@ -21,6 +21,7 @@ mod replica;
 mod role;
 mod root;
 mod rules;
+mod shared;
 mod steward;
 #[cfg(test)]
 mod tests;
@@ -31,7 +32,7 @@ pub use self::chain::{Chain, Snapshot};
 pub use self::entry::{
     Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId,
 };
-pub use self::group::{GroupId, Voters};
+pub use self::group::{GroupId, Groups, Voters};
 pub use self::list::HostList;
 pub(super) use self::message::Message;
 pub(super) use self::proposals::no_chain;
@@ -40,4 +41,5 @@ pub(super) use self::role::Membership;
 pub(super) use self::root::{RootCopy, RootVoter};
 pub(super) use self::rules::lent_anew;
 pub use self::rules::{Proposal, has_left};
+pub use self::shared::SharedChains;
 pub use self::upgrade::lacks_hosts;

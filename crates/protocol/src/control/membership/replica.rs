@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::message::Message;
-use super::{Chain, Entry, Epoch, Snapshot, Tip};
+use super::{Chain, Entry, Epoch, SharedChains, Snapshot, Tip};
 use crate::codec;
 use crate::control::context::{Context, Epochs, Records};
 use crate::control::disk::{self, Key};
@@ -25,17 +25,17 @@ pub struct Replica {
     /// The epoch of the disk's snapshot, and the changes since.
     stored: Epoch,
     stored_changes: usize,
-    /// The last snapshot that a peer needed. Many hosts that join at once share it.
-    packed: Option<(Tip, Packed)>,
+    chains: SharedChains,
 }
 
 impl Replica {
     /// The disk's chain, which is at epoch 0 if it has none.
-    pub fn load(found: &Found) -> (Self, Chain) {
+    pub fn load(found: &Found, chains: SharedChains) -> (Self, Arc<Chain>) {
         let snapshot = found.value(Key::Chain).and_then(unpack);
         let mut chain = snapshot.map(Chain::from).unwrap_or_default();
         let mut replica = Self {
             stored: chain.epoch(),
+            chains,
             ..Self::default()
         };
         for entry in found.entries() {
@@ -44,11 +44,12 @@ impl Replica {
                 replica.remember(entry);
             }
         }
+        let chain = replica.chains.share(Arc::new(chain));
         (replica, chain)
     }
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) {
-        Arc::make_mut(cx.chain_mut()).apply(&entry);
+        self.chains.apply(cx.chain_mut(), &entry);
         cx.store(Key::Epoch(entry.tip().epoch), &entry);
         self.remember(entry);
         if self.stored_changes >= CHANGES_PER_SNAPSHOT {
@@ -57,7 +58,7 @@ impl Replica {
     }
 
     pub fn replace(&mut self, cx: &mut Context, chain: Arc<Chain>) {
-        let before = std::mem::replace(cx.chain_mut(), chain).epoch();
+        let before = std::mem::replace(cx.chain_mut(), self.chains.share(chain)).epoch();
         (self.recent, self.recent_changes) = Default::default();
         self.store_snapshot(cx, before);
     }
@@ -75,7 +76,7 @@ impl Replica {
 
     /// The disk has entries up to `last`, which the snapshot replaces.
     fn store_snapshot(&mut self, cx: &mut Context, last: Epoch) {
-        cx.store(Key::Chain, &pack(cx.chain()));
+        cx.store(Key::Chain, &self.chains.pack(cx.chain()));
         for epoch in self.stored + 1..=last {
             cx.erase(Key::Epoch(epoch));
         }
@@ -83,21 +84,15 @@ impl Replica {
     }
 
     /// What a peer needs whose chain ends at `tip`.
-    pub fn since(&mut self, chain: &Chain, tip: Tip) -> Message {
+    pub fn since(&self, chain: &Arc<Chain>, tip: Tip) -> Message {
         if tip.epoch >= chain.epoch() {
             return Message::Entries(Vec::new());
         }
         if let Some(at) = self.recent.iter().rposition(|entry| entry.parent == tip) {
             return Message::Entries(self.recent.range(at..).cloned().collect());
         }
-        self.packed.take_if(|(held, _)| *held != chain.tip());
-        let (_, packed) = (self.packed).get_or_insert_with(|| (chain.tip(), pack(chain)));
-        Message::Snapshot(packed.clone())
+        Message::Snapshot(self.chains.pack(chain))
     }
-}
-
-fn pack(chain: &Chain) -> Packed {
-    Packed::new(&codec::encode(&chain.snapshot()))
 }
 
 /// The value of [`Key::Chain`].

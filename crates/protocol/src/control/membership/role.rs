@@ -191,7 +191,7 @@ impl Membership {
         let (chain, own) = (Chain::from(snapshot), cx.chain());
         let is_bound = cx.is_confirmed() || own.epoch() > 1;
         let fits = chain.epoch() > own.epoch() && (chain.cluster() == own.cluster() || !is_bound);
-        (fits && chain.check().is_ok()).then(|| {
+        (fits && chain.groups() == cx.groups() && chain.check().is_ok()).then(|| {
             self.replica.replace(cx, Arc::new(chain));
             News::Anything
         })
@@ -347,8 +347,7 @@ impl Control {
         }
         let is_near = |host| chain.share_a_rack(own, host) || this.rack_mates.contains(&host);
         if changes.is_none_or(|all| all.iter().filter_map(Change::host).any(is_near)) {
-            let is_mate = |&host: &HostId| host != own && chain.share_a_rack(own, host);
-            let mates = Vec::from_iter(chain.active().iter().copied().filter(is_mate));
+            let mates = chain.rack_mates(own);
             if mates != this.rack_mates {
                 net.set_rack(mates.clone());
                 this.rack_mates = mates;

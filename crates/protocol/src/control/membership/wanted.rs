@@ -66,6 +66,17 @@ impl Chain {
         }
     }
 
+    /// The other active hosts of its rack, in ascending order.
+    pub fn rack_mates(&self, own: HostId) -> Vec<HostId> {
+        let Some(rack) = self.seat(own).and_then(|it| it.machine.rack.as_ref()) else {
+            return Vec::new();
+        };
+        let mates = self.seats().filter(|&(host, seat)| {
+            seat.machine.rack.as_ref() == Some(rack) && host != own && self.is_active(host)
+        });
+        mates.map(|(host, _)| host).collect()
+    }
+
     pub fn share_a_rack(&self, a: HostId, b: HostId) -> bool {
         let rack = |host| self.seat(host)?.machine.rack.as_deref();
         a == b || rack(a).is_some_and(|name| Some(name) == rack(b))

@@ -6,7 +6,6 @@ use crate::control::context::Context;
 use crate::control::earlier;
 use crate::control::keeper;
 use crate::control::link::Watch;
-use crate::control::membership::GroupId;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::payer::Payer;
 use crate::control::record::{Entry, Log, SharedRecord, Tip, Value};
@@ -97,7 +96,7 @@ pub struct Term {
 
 impl Term {
     pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log, payer: Payer) -> Self {
-        let voters = cx.generation(GroupId::of(id));
+        let voters = cx.generation(cx.group_of(id));
         let voters = voters.expect("a host with no chain is no steward");
         let keepers = voters.keepers();
         let ballot = Ballot {
@@ -169,7 +168,7 @@ impl Term {
 
     /// Whether its group has gone on to a later generation, in which it can choose nothing.
     pub fn is_stale(&self, cx: &Context) -> bool {
-        (cx.generation(GroupId::of(self.id)))
+        (cx.generation(cx.group_of(self.id)))
             .is_some_and(|it| it.generation > self.ballot().generation)
     }
 

@@ -10,7 +10,7 @@ use super::Found;
 use crate::codec::Owned;
 use crate::control::disk::{self, Key, StoredLists, StoredSlot};
 use crate::control::keeper::{StoredTenure, TombstonePage};
-use crate::control::membership::{GroupId, HostList};
+use crate::control::membership::{GroupId, Groups, HostList};
 use crate::control::message::{Final, Mark};
 use crate::control::record::{Entry, Record, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
@@ -156,7 +156,8 @@ pub fn missed_records<'a>(
                 );
             }
             Key::Slot(id) if is_open(id) => {
-                let [own, standing] = [&ours, &theirs].map(|it| it.standing(GroupId::of(id)));
+                let [own, standing] =
+                    [&ours, &theirs].map(|it| it.standing(Groups::STANDARD.of(id)));
                 // If the group has moved since, its registers have gone with it.
                 if own
                     .zip(standing)
@@ -343,7 +344,7 @@ mod tests {
         let released = (Key::Final(ID), disk::encode(&last()));
         let long_past = tombstone(1, CoflowId([0xff; 16]));
         for ours in [
-            (Key::Group(GroupId::of(ID)), disk::encode(&tenure())),
+            (Key::Group(Groups::STANDARD.of(ID)), disk::encode(&tenure())),
             register.clone(),
             released.clone(),
             tombstone(0, ID),

@@ -87,6 +87,8 @@ impl Network {
             host,
             first,
             contacts: Vec::from_iter(self.first.active().iter().copied().filter(|&it| it != host)),
+            groups: self.first.groups(),
+            chains: Default::default(),
             transport: crate::transport::Config::new(Default::default(), 1 << 30, 8_972),
             control: Config {
                 evict_after: self.evict_after,

@@ -4,7 +4,7 @@ use super::*;
 
 fn wanted(chain: &Chain) -> Vec<BTreeSet<HostId>> {
     let set = |group| BTreeSet::from_iter(chain.wanted(group));
-    GroupId::all().map(set).collect()
+    chain.groups().all().map(set).collect()
 }
 
 #[test]
