@@ -20,6 +20,7 @@ use crate::tuning;
 use crate::{Engine, log};
 
 const RELOAD_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_MEETING: Duration = Duration::from_secs(2);
 const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Runs the host that `config_path` describes, until the process is told to stop. Call
@@ -80,6 +81,7 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
         started = start => started??,
         () = &mut stop => return Ok(()),
     };
+    let _ = tokio::time::timeout(LONGEST_MEETING, meet_founders(&engine)).await;
     let mut server = Server::start(engine.clone())?;
     tokio::spawn(follow_mounts(engine.clone()));
     tokio::select! {
@@ -88,6 +90,14 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     }
     engine.shutdown();
     Ok(())
+}
+
+/// Founders that have all met can do without some of them. The last one opens its API only after that, so
+/// whoever has seen them all serve may stop any.
+async fn meet_founders(engine: &Engine) {
+    while engine.snapshot(0).await.is_ok_and(|it| it.control.meeting) {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
 }
 
 /// An idle store has no timer, and would hear of a disk's replacement only from its next write or failed read.

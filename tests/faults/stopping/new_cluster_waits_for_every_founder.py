@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A new cluster of six must take coflows though one of its hosts has never started."""
 
 import os

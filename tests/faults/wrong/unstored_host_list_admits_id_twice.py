@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """ "No answer is lost or changed when 3 keepers lose synced state at once", and one ID gets one ticket.
 
-Hosts 4 and 5 of a new cluster of six stop after its first seconds, and in its first minute coflows complete under issued IDs. The hosts are
+A new cluster of six starts with hosts 4 and 5 down, and in its first minute coflows complete under issued IDs. The hosts are
 stopped, and ten are added in one change of the list. Hosts 0, 2 and 3 come back with empty disks, and host 1, whose disk is
 intact, is late. Calls wait for it, as they should. It starts while the added hosts are paused, so it hears from the old ones first, and a few
 large manifests then hold up its registers on their way to the added hosts. Both only widen a race. Submissions of another manifest under
 those IDs must get `conflict` or `unavailable`, and no read may give their bytes.
 With --status the calls are lookups, which must not get `not_found`. No clock is wrong.
-Needs root, for ports of its own."""
+With --control hosts 4 and 5 run for the cluster's first seconds, and are down from then on. Needs root, for ports of its own."""
 
 import collections
 import os
@@ -28,7 +28,7 @@ if "FAULT_ISOLATED" not in os.environ:
         dict(os.environ, FAULT_ISOLATED="1"),
     )
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-ADDED, CALLS, LARGE = 10, 400, 24
+ADDED, CALLS, LARGE, CONTROL = 10, 400, 24, "--control" in sys.argv
 
 
 def stop(c, hosts):
@@ -68,13 +68,15 @@ def kept_on(c, host):
 
 
 def attempt(c, pool):
+    start, c.start = c.start, lambda host: (host < 4 or CONTROL) and start(host)
     c.boot(
         lambda host, text: text.replace("gbps = 1.0", "gbps = 0.1").replace(
             "host_timeout_ms = 60000", "host_timeout_ms = 600000"
         )
     )
+    c.start = start
     time.sleep(3)
-    stop(c, (4, 5))
+    stop(c, (4, 5) if CONTROL else ())
     first, rival = (
         {"flows": [{"from": 0, "to": 2, "path": c.file(name, name.encode())}]}
         for name in ("first", "rival")

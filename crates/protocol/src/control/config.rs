@@ -127,6 +127,8 @@ pub struct Stats {
     pub draining: bool,
     /// Its disk was empty, and the root has yet to confirm its chain.
     pub joining: bool,
+    /// It is a new founder, and is in the first exchange with the others, which all seem to run.
+    pub meeting: bool,
     /// Whether the drain, as it now stands, would survive a crash.
     pub settings_synced: bool,
     /// Admissions and verdicts that this host decided, and calls that it refused.

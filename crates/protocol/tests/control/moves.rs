@@ -39,7 +39,7 @@ pub fn ask(
 }
 
 /// Cuts every link between these hosts and the others.
-fn isolate(cluster: &mut Cluster, side: &[HostId]) {
+pub fn isolate(cluster: &mut Cluster, side: &[HostId]) {
     for other in (0..64).filter(|host| !side.contains(host)) {
         let both_ways = |&host: &HostId| [(host, other), (other, host)];
         cluster.network.cuts.extend(side.iter().flat_map(both_ways));

@@ -76,7 +76,7 @@ fn check_fails_for_a_host_that_is_cut_off_or_stopped_but_not_for_a_new_one() {
 #[test]
 fn check_fails_where_messages_pass_and_data_does_not() {
     let mut site = Site::new(2, 1.0);
-    // Host 1's listed address is a filter's, which passes only short datagrams on to it once the two have met.
+    // Host 1's listed address is a filter's, which passes only short datagrams on to it.
     let filter = UdpSocket::bind((site.claim.address, site.ports[&1])).unwrap();
     let behind = SocketAddr::from((site.claim.address, 7_399));
     site.configure(|config| config.link.bind = (config.host == Some(1)).then_some(behind));
@@ -84,20 +84,13 @@ fn check_fails_where_messages_pass_and_data_does_not() {
     filter.set_read_timeout(Some(pause)).unwrap();
     site.start_all();
     let (own, all) = std::thread::scope(|scope| {
-        let mut datagram = vec![0; 1 << 16];
-        let mut pass_under = |limit| {
-            if let Some(length) = filter.recv(&mut datagram).ok().filter(|&it| it < limit) {
-                filter.send_to(&datagram[..length], behind).unwrap();
-            }
-        };
-        let meeting = scope.spawn(|| site.await_calm());
-        while !meeting.is_finished() {
-            pass_under(usize::MAX);
-        }
         let own = scope.spawn(|| site.run(0, CHECK));
         let all = scope.spawn(|| site.run(0, &format!("{CHECK} --peers")));
+        let mut datagram = vec![0; 1 << 16];
         while !own.is_finished() || !all.is_finished() {
-            pass_under(1_000);
+            if let Ok(length @ ..1_000) = filter.recv(&mut datagram) {
+                filter.send_to(&datagram[..length], behind).unwrap();
+            }
         }
         (own.join().unwrap(), all.join().unwrap())
     });

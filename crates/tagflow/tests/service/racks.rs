@@ -14,7 +14,6 @@ fn racks(count: HostId, hosts_each: HostId) -> Site {
     site.rack_hosts = Some(hosts_each);
     site.init("");
     site.start_all();
-    site.await_calm();
     site
 }
 

@@ -47,7 +47,6 @@ impl Site {
     pub fn running(hosts: HostId, gbps: f64) -> Self {
         let mut site = Self::new(hosts, gbps);
         site.start_all();
-        site.await_calm();
         site
     }
 
@@ -164,15 +163,6 @@ impl Site {
     pub fn reload(&self) {
         for host in self.live() {
             self.run(host, "reload").unwrap();
-        }
-    }
-
-    /// Waits until every running host has heard from those that it keeps records with.
-    pub fn await_calm(&self) {
-        for host in self.live() {
-            until("the host has caught up", || {
-                block_on(self.client(host).host()).unwrap().handovers_left == 0
-            });
         }
     }
 }

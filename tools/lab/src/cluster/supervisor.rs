@@ -11,12 +11,10 @@ use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tagflow_api::Client;
 use tagflow_daemon::config::Join;
 use tagflow_fabric::address::{Claim, attachment};
 use tagflow_fabric::control;
@@ -82,7 +80,6 @@ struct Children {
 
 /// A new machine is given so many hosts as its seeds.
 const SEEDS: usize = 4;
-const LONGEST_MEETING: Duration = Duration::from_secs(30);
 
 /// The body of `tagflow cluster supervise`.
 pub fn supervise() -> Result<()> {
@@ -145,36 +142,12 @@ impl Supervisor {
             wait_for(&self.layout.socket(host), || self.act(host, Action::Look))
                 .with_context(|| format!("host {host} did not start"))?;
         }
-        if self.options.span.is_none() && self.options.faults.cuts.is_empty() {
-            self.await_meeting()?;
-        }
         report(Ok(()))?;
         let answer = |request| {
             self.answer(request, claim.address)
                 .map_err(|error| format!("{error:#}"))
         };
         Err(control::serve(&listener, answer).into())
-    }
-
-    /// A new cluster does without a host only once all have heard from each other. Network faults can
-    /// draw that out, and then the cluster is handed over as it is.
-    fn await_meeting(&self) -> Result<()> {
-        let meeting = async {
-            for host in self.options.local_hosts() {
-                let client = Client::unix(self.layout.socket(host));
-                while client.host().await?.handovers_left > 0 {
-                    tokio::time::sleep(Duration::from_millis(5)).await;
-                }
-            }
-            Ok(())
-        };
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        let in_time = async { tokio::time::timeout(LONGEST_MEETING, meeting).await };
-        builder
-            .enable_all()
-            .build()?
-            .block_on(in_time)
-            .unwrap_or(Ok(()))
     }
 
     fn start_fabric(&self) -> Result<()> {

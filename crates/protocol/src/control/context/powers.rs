@@ -186,6 +186,8 @@ pub trait Epochs {
     /// Tells the links of the chain as it now stands.
     fn publish_chain(&mut self);
     fn confirm(&mut self);
+    /// See [`Context::is_young`].
+    fn be_young(&mut self);
     fn vouch_for(&mut self, contacts: &[HostId]);
     fn take_proposals(&mut self) -> Vec<Change>;
 }
@@ -209,6 +211,10 @@ impl Epochs for Context {
 
     fn confirm(&mut self) {
         self.confirmed = true;
+    }
+
+    fn be_young(&mut self) {
+        self.young = true;
     }
 
     fn take_proposals(&mut self) -> Vec<Change> {

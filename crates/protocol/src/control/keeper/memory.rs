@@ -8,6 +8,7 @@ use super::archive::old_until_ms;
 use super::copy::Past;
 use super::returned::lacks_witness;
 use crate::control::context::Context;
+use crate::control::membership::GroupId;
 use crate::control::message::Message;
 use crate::control::register::{self, Memory};
 use crate::{CoflowId, HostId, Nanos};
@@ -115,12 +116,37 @@ impl Boot {
 
 impl Keeper {
     /// Whether it would have a trace of the ID, had it ever voted on it or been sealed.
-    ///
-    /// That the ID was issued in this boot shows that it has had no vote, but not that no earlier boot
-    /// has sealed the group. So it never stands in for a recall: `journal/groups.md`.
     pub(super) fn is_sure_if_unseen(&self, cx: &Context, id: CoflowId) -> bool {
-        (self.office(cx.group_of(id))).is_some_and(|tenure| tenure.recall.is_whole())
-            && (self.boot.has_issued(id) || !self.may_lack_trace(cx, id))
+        let group = cx.group_of(id);
+        match self.boot.has_issued(id) {
+            true => self.would_know_of_seal(cx, group),
+            false => self.has_recalled(group) && !self.may_lack_trace(cx, id),
+        }
+    }
+
+    fn has_recalled(&self, group: GroupId) -> bool {
+        self.office(group).is_some_and(|it| it.recall.is_whole())
+    }
+
+    /// An ID that was issued in this boot has had no vote, but an earlier boot may have sealed its group.
+    /// No first generation is sealed in the first epoch: `journal/founding.md`.
+    fn would_know_of_seal(&self, cx: &Context, group: GroupId) -> bool {
+        let is_first = || self.office(group).is_some_and(|it| it.generation() == 0);
+        self.has_recalled(group) || (cx.is_young() && is_first())
+    }
+
+    /// This boot has turned out to be [young](Context::is_young).
+    pub fn on_young(&mut self, cx: &mut Context) {
+        for id in self.boot.issued_order.clone() {
+            self.settle_issued(cx, id);
+        }
+    }
+
+    fn settle_issued(&mut self, cx: &mut Context, id: CoflowId) {
+        if self.would_know_of_seal(cx, cx.group_of(id)) {
+            self.on_caught_up(cx, id);
+            self.retry_postponed(cx, cx.group_of(id));
+        }
     }
 
     /// Whether the ID's only trace may be a tombstone that was held back, or on a disk that is missing.
@@ -165,10 +191,9 @@ impl Keeper {
         if boot != self.boot.name {
             return;
         }
-        let has_recalled = (self.office(cx.group_of(id))).is_some_and(|it| it.recall.is_whole());
         let is_news = self.archive.is_blank(cx, id)
             || self.may_lack_trace(cx, id)
-            || !has_recalled
+            || !self.has_recalled(cx.group_of(id))
             || cx.chain().forebears().is_some();
         let this = &mut self.boot;
         if is_news && this.issued.insert(id) {
@@ -183,8 +208,6 @@ impl Keeper {
         if let Some(copy) = self.copies.get_mut(id) {
             copy.slot.blank = false;
         }
-        if has_recalled {
-            self.on_caught_up(cx, id);
-        }
+        self.settle_issued(cx, id);
     }
 }

@@ -44,7 +44,8 @@ impl Keeper {
             Fence::Open if is_prepare && self.awaited_disk(cx, id).is_some() => return,
             Fence::Open if !is_prepare => {}
             Fence::Open
-                if !self.awaits_stock(cx, group) && self.unheard_keepers(cx, id).is_empty() =>
+                if (!self.awaits_stock(cx, group) || self.is_sure_if_unseen(cx, id))
+                    && self.unheard_keepers(cx, id).is_empty() =>
             {
                 self.inherit_blank(cx, id)
             }

@@ -2,6 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
+use super::founding::Testimony;
 use super::root::Head;
 use super::{Entry, Epoch, Proposal, Tip};
 use crate::control::packed::Packed;
@@ -34,6 +35,11 @@ pub enum Message {
     Voter(#[n(0)] ToVoter),
     #[n(8)]
     Steward(#[n(0)] ToSteward),
+    /// Asks one of the root's first voters whether the cluster is new.
+    #[n(9)]
+    IsNew(#[n(0)] u64),
+    #[n(10)]
+    Testimony(#[n(0)] Testimony),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

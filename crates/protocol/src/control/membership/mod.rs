@@ -6,11 +6,12 @@
 //! 2. **Each epoch is sound.** [`Chain::check`] lists what holds in every one.
 //! 3. **Nothing but a change waits for the root.** A host acts on the chain that it has, and takes
 //!    later epochs from any peer. Only an empty disk must first be *confirmed* by the root, since it
-//!    cannot tell how old a peer's chain is.
+//!    cannot tell how old a peer's chain is. In a [new cluster](founding) a quorum's word does that.
 //! 4. **Suspicion changes no quorum.** An eviction only changes which voters a group wants.
 
 mod chain;
 mod entry;
+mod founding;
 mod group;
 mod list;
 mod message;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use super::founding::Founding;
 use super::message::{Message, ToVoter};
 use super::neighbours::{BEATS_TO_EVICT, Neighbours};
 use super::proposals::Proposals;
@@ -27,6 +28,8 @@ pub struct Membership {
     neighbours: Neighbours,
     proposals: Proposals,
     steward: RootSteward,
+    /// Only a boot at the first epoch has it.
+    founding: Option<Founding>,
     /// Only a disk from before the upgrade has them, until it is confirmed.
     seconders: Option<Seconders>,
     /// The hosts that such a disk last ran with, and that the host list lacks.
@@ -64,6 +67,7 @@ impl Membership {
             neighbours: Neighbours::default(),
             proposals: Proposals::new(cx.rng().u32(..)),
             steward: RootSteward::default(),
+            founding: None,
             seconders: None,
             unlisted: Vec::new(),
             early_write: None,
@@ -88,6 +92,14 @@ impl Membership {
         if let Some(first) = first {
             self.replica.replace(cx, first);
         }
+        if cx.is_confirmed() {
+            root::skip_first_write(cx);
+        }
+    }
+
+    /// Asks whether the cluster is new, if it may be.
+    pub fn inquire(&mut self, cx: &mut Context) {
+        self.founding = (cx.chain().epoch() == 1).then(|| Founding::new(cx, &self.pull.contacts));
     }
 
     /// Starts a disk from before the upgrade that is not yet confirmed.
@@ -131,6 +143,9 @@ impl Membership {
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         self.proposals.on_reset(peer);
         self.steward.on_reset(cx, peer);
+        if let Some(founding) = &self.founding {
+            founding.on_reset(cx, peer);
+        }
         cx.hasten_timer(Timer::Membership, cx.now());
     }
 
@@ -296,6 +311,21 @@ impl Control {
                     this.proposals.on_decided(tip.epoch, answers);
                 }
             }
+            Message::IsNew(number) => {
+                let tenure = self.keeper.office(GroupId::ROOT);
+                let is_open = tenure.is_some_and(|it| !it.is_sealed()) && !cx.is_copy;
+                let answer = match &this.founding {
+                    Some(founding) => Message::Testimony(founding.testify(cx, number, is_open)),
+                    None => Message::At(cx.chain().tip()),
+                };
+                cx.send(from, answer.into());
+            }
+            Message::Testimony(testimony) => {
+                if let Some(founding) = &mut this.founding {
+                    founding.hear(cx, from, testimony);
+                }
+                return self.on_membership(net, from, Message::At(testimony.tip));
+            }
             Message::Voter(request) => self.vote_on_root(from, request),
             Message::Steward(vote) => {
                 if let Some(Head::Next(entry)) = this.steward.on_vote(cx, from, vote) {
@@ -318,6 +348,18 @@ impl Control {
             None => {}
         }
         self.cx.hasten_timer(Timer::Membership, self.cx.now());
+    }
+
+    /// Whether the founders all seem to run, and this host has yet to become sure among them.
+    pub(in crate::control) fn is_meeting(&self) -> bool {
+        let (cx, this) = (&self.cx, &self.membership);
+        let is_unsure = || {
+            let is_voter = self.keeper.office(GroupId::ROOT).is_some();
+            !this.has_heard_root
+                || is_voter && !cx.is_sure_of_root()
+                || self.keeper.recalls_left(cx) > 0
+        };
+        (this.founding.as_ref()).is_some_and(|it| it.was_empty && is_unsure() && !it.misses_one(cx))
     }
 
     fn vote_on_root(&mut self, from: HostId, request: ToVoter) {
@@ -365,7 +407,15 @@ impl Control {
         self.membership.has_heard_root |= self.membership.proposals.settle(&mut self.cx);
         let is_seconded =
             (self.membership.seconders.as_ref()).is_some_and(|it| it.are_enough(&self.cx));
-        if (self.membership.has_heard_root || is_seconded) && !self.cx.is_confirmed() {
+        let has_heard_root = self.membership.has_heard_root;
+        let is_young = |it: &Founding| {
+            it.shows_youth(&self.cx) || has_heard_root && self.cx.chain().epoch() == 1
+        };
+        if !self.cx.is_young() && self.membership.founding.as_ref().is_some_and(is_young) {
+            self.cx.be_young();
+            self.keeper.on_young(&mut self.cx);
+        }
+        if (has_heard_root || is_seconded || self.cx.is_young()) && !self.cx.is_confirmed() {
             self.membership.seconders = None;
             self.cx.confirm();
             self.cx.erase(Key::Unconfirmed);
@@ -378,6 +428,7 @@ impl Control {
         let due = [
             this.propose_own(cx),
             this.seconders.as_mut().and_then(|it| it.advance(cx)),
+            this.founding.as_mut().and_then(|it| it.advance(cx)),
             this.pull.advance(cx),
             this.proposals.advance(cx),
             this.steward.advance(cx),

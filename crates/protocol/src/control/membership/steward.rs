@@ -184,9 +184,11 @@ impl RootSteward {
             // An entry that was found may have been chosen, so it is written again before any other.
             let unsettled =
                 |head: &Head| matches!(head, Head::Next(it) if it.parent == cx.chain().tip());
+            // No entry is proposed until some write has been chosen, which `founding` relies on.
+            let may_be_first = cx.chain().epoch() == 1 && term.proposer.last_write() == 0;
             let (head, answers) = match term.found.take().filter(unsettled) {
                 Some(head) => (head, Vec::new()),
-                None => draft(cx, &self.queue, now >= self.rests_until),
+                None => draft(cx, &self.queue, now >= self.rests_until && !may_be_first),
             };
             let number = term.proposer.next_write();
             term.write = Some(Write {

@@ -82,6 +82,8 @@ fn the_chain_keeps_its_bytes() {
     let messages = [
         ("at", Message::At(tip)),
         ("beat", Message::Beat(tip)),
+        ("is-new", Message::IsNew(7)),
+        ("testimony", Message::Testimony(Default::default())),
         ("pull", Message::Pull(tip)),
         ("entries", Message::Entries(vec![entry])),
         ("propose", Message::Propose(proposals.map(numbered).into())),

@@ -1,0 +1,110 @@
+//! New clusters whose founders start late, die early, or are wiped and may found again.
+
+use tagflow_protocol::control::membership::GroupId;
+use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
+
+use crate::cluster::*;
+use crate::membership::{await_handovers, change_list, destroy};
+use crate::moves::{admit, ask, isolate};
+use crate::restored::issue;
+
+/// A new cluster, and those of the root's voters that have never run.
+fn without(hosts: HostId, absent: usize) -> (Cluster, Vec<HostId>) {
+    let mut cluster = Cluster::new(0);
+    cluster.found(hosts);
+    let root = cluster.hosts[&0]
+        .chain()
+        .voters(GroupId::ROOT)
+        .unwrap()
+        .hosts
+        .clone();
+    let absent = Vec::from_iter(root.into_iter().filter(|&it| it != 0).take(absent));
+    absent.iter().for_each(|&it| reinstall(&mut cluster, it));
+    (cluster, absent)
+}
+
+/// Stops the host, and leaves it an empty disk and the files of `init`.
+fn reinstall(cluster: &mut Cluster, host: HostId) {
+    cluster.kill(host);
+    cluster.disks.remove(&host);
+    cluster.unstarted.insert(host);
+}
+
+fn admit_issued(cluster: &mut Cluster) -> CoflowId {
+    let id = issue(cluster, 0);
+    cluster.ok(0, id, open());
+    id
+}
+
+#[test]
+fn a_quorum_of_founders_takes_issued_ids_and_the_rest_may_come_later() {
+    for (hosts, absent) in [(3, 1), (4, 1), (5, 1), (6, 1), (6, 2), (7, 2), (20, 2)] {
+        let (mut cluster, absent) = without(hosts, absent);
+        let began = cluster.now;
+        let mut ids = vec![admit_issued(&mut cluster)];
+        assert!(cluster.now - began < SECOND, "{hosts} hosts");
+        for host in Vec::from_iter(cluster.hosts.keys().copied()) {
+            cluster.boot(host);
+        }
+        ids.push(admit_issued(&mut cluster));
+        absent.iter().for_each(|&host| cluster.boot(host));
+        ids.extend(admit(&mut cluster, absent[0]));
+        change_list(&mut cluster, 1..hosts + 2);
+        await_handovers(&mut cluster);
+        assert_eq!(ask(&mut cluster, 1, &ids, Call::Status), vec![Ok(None); 10]);
+    }
+}
+
+#[test]
+fn a_clients_own_id_names_the_founder_that_it_waits_for() {
+    let (mut cluster, absent) = without(6, 1);
+    let (issued, own) = (admit_issued(&mut cluster), cluster.id());
+    let message = cluster.refusal(0, own, open()).message;
+    let advice = format!("Start host {}, or run `tagflow hosts destroyed", absent[0]);
+    assert!(message.contains(&advice), "{message}");
+    destroy(&mut cluster, absent[0]);
+    cluster.ok(0, own, open());
+    cluster.ok(0, issued, Call::Status);
+}
+
+#[test]
+fn a_founder_may_die_at_any_point_of_the_first_exchange() {
+    for hosts in [3, 6] {
+        for step in 0..24 {
+            let (mut cluster, _) = without(hosts, 0);
+            cluster.sleep(step * step * MILLISECOND / 50);
+            let has_met = cluster.total(|it| it.handovers_left) == 0;
+            cluster.kill(1 + step as HostId % (hosts - 1));
+            admit_issued(&mut cluster);
+            if has_met {
+                admit(&mut cluster, 0);
+            }
+        }
+    }
+}
+
+/// All that may forget are reinstalled, and hear only the voters that have missed every move.
+#[test]
+fn reinstalled_founders_do_not_run_the_first_generation_again() {
+    for (hosts, stale, wiped) in [(3, 1, 1), (4, 1, 2), (6, 2, 3)] {
+        let mut cluster = Cluster::new(hosts);
+        isolate(&mut cluster, &Vec::from_iter(0..stale));
+        change_list(&mut cluster, hosts..2 * hosts);
+        cluster.sleep(60 * SECOND);
+        assert_eq!(cluster.hosts[&hosts].chain().votes_of(0), 0);
+        (stale..stale + wiped).for_each(|host| reinstall(&mut cluster, host));
+        cluster.network.cuts.clear();
+        isolate(&mut cluster, &Vec::from_iter(0..stale + wiped));
+        cluster.list = (0..hosts).collect();
+        (stale..stale + wiped).for_each(|host| cluster.boot(host));
+        cluster.sleep(5 * SECOND);
+        for at in [0, stale] {
+            let id = cluster.id().as_issued();
+            if let Response::Issued(id) = cluster.call(at, id, Call::Issue) {
+                assert_eq!(cluster.refusal(at, id, open()).code, Code::Unavailable);
+            }
+        }
+        assert!(!cluster.hosts[&stale].is_confirmed());
+    }
+}
