@@ -82,6 +82,6 @@ the old coflows waited for the dead hosts, and none was wrong. The 1,024 moves e
 - A forebear keeps the last records and tombstones that it had, beside those of its new groups, until they expire. So it may hold twice as many for one retention time.
 - A coflow that is older than every tombstone is disputed if one of its keepers lacks it and has dropped tombstones, as after a power cut under 0.4.0. A stop
   within seconds of a change of the list can cause that, which is why the steps begin with `handovers_left` at 0.
-- The first epoch does not know which numbers the old release had removed. If the highest host was, the first machine to join gets its number, as `init` allowed under 0.4.0.
-  A coflow from before the upgrade that still names that number then reaches the new machine.
+- The first epoch does not know which numbers the old release had removed. If the highest host was, the first machine to join got its number, and an old coflow
+  that still named it reached the new machine. So tokens now pass over the next 10,000 numbers. A removed number further above the list's highest is not protected.
 - If every host is given a list that is stale, and one disk is as stale, the cluster is founded without the hosts that were added since. No disk can tell that from a removal.

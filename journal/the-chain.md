@@ -52,7 +52,7 @@ Now a group keeps its present size only, and fills it with its own evicted voter
 
 The mark is spent at the second epoch, and not at the first start. Until then, founding again gives the very same chain, so a lone host that is wiped starts as it always has. It is emptied and not deleted, because the packaged daemon cannot write `/etc/tagflow`.
 
-The cost is that a new cluster needs every founder up once.
+A new cluster then needed every founder up once. [founding.md](founding.md) has how that ended.
 
 ## Tokens
 
@@ -69,6 +69,9 @@ If only the chain could change an address, a cluster whose hosts all restart at 
 
 Two machines with one key can then both get sessions. Each start asks the root for the latest epoch and claims the seat once, and a host that sees its seat taken afterwards stops. That ends the contest, but both can vote until it does.
 
+That also let a cloned image throw a live host out. The root could refuse the new address while the old one answers, but the clone votes before it has asked the root. So each peer now tries the old address itself, for half a second and
+three handshakes, before it gives the new one a session. What is left is an earlier machine that is paused or cut off just then. No peer can tell that from one that has died, and a host that has died must be able to return elsewhere.
+
 ## The old procedures
 
 `drain --wait` promised that the host could be stopped, so it now gives the host's votes away first. A plain drain does not, because a cluster of three would fall to two voters during every rolling restart.
@@ -82,6 +85,10 @@ Deleting a line and reloading still removes a host. But a removal is now final, 
 Host numbers have 16 bits in the envelope, in tickets and in the store. Widening them would change all three. They are lent instead, and a coflow records its epoch.
 Plain rotation was the first draft, but its cursor can reach a number just after a long-lived host has given it up. So the number that has rested longest goes first.
 That protects every coflow. It does not protect a client that keeps a number for longer than it rests, which only a wider number in the API could.
+Such a client's request has the very bytes of one that means the new holder, so no rule in the daemon can tell them apart. An optional epoch in the submission would protect only clients that send it, and a required one would
+stop every older client at the 65,536th join. The mend is an API number of 32 bits, whose upper half counts the number's holders. It changes the API's type of a host, and is not built.
+
+A front that was one epoch behind called a new host's number a bad manifest. It now holds such a call for a second. Asking the root would be exact, but would let any tenant cause writes there.
 
 ## Measurements
 
@@ -94,10 +101,3 @@ All are single runs of a development build, on three shared cores.
 | 100 real daemons, two dead, with 250 joins in 150 s. One in ten was stable, and one in five vanished | A host had completed a stage 1.2 s after its start at the median, and 4.1 s at worst. All 3,674 stages and reads were right. |
 | 57 real daemons at rest beside three dead | 22 bytes a second for each dead host, against a target of 10. Two thirds of that is the recall of one group that had all three as voters. |
 | A transient daemon at rest, in a cluster of four | 26 MiB resident. |
-
-## Left open: a founder that never starts
-
-A new cluster is like one after a power cut: no voter is sure, so each group needs all of its voters once. That takes 60 ms among 30 hosts, and for ever beside a machine that is dead on arrival, until it is declared destroyed.
-
-One way to end it is untried. A founder with an unspent mark would become sure of generation 0 once most of a group's other voters have recorded this as its first start. Two starts cannot both get that, unless a recorder has forgotten too.
-It would allow two absent founders of six, one of four, and none of three.

@@ -202,7 +202,14 @@ fn describe(cluster: &Cluster) {
 fn status(cluster: &Cluster, json: bool) -> Result<()> {
     let states = cluster.states()?;
     let running = matches!(states.fabric, Some(State::Running { .. }));
-    let fabric = running.then(|| cluster.fabric_status()).transpose()?;
+    let mut fabric = running.then(|| cluster.fabric_status()).transpose()?;
+    // A cut also names the spare ports, so that it holds for hosts that join later.
+    let joined = BTreeSet::from_iter(states.ports.values());
+    for cut in fabric.iter_mut().flat_map(|it| &mut it.faults.cuts) {
+        for side in [&mut cut.from, &mut cut.to] {
+            side.retain(|port| *port < cluster.options().hosts || joined.contains(port));
+        }
+    }
     if json {
         let all = serde_json::json!({"dir": cluster.dir(), "processes": states, "fabric": fabric});
         println!("{}", serde_json::to_string_pretty(&all)?);

@@ -20,6 +20,10 @@ const LONGEST_PAUSE: Nanos = 30 * SECOND;
 /// One search knocks at no more seeds than this.
 const SEEDS_AT_ONCE: usize = 16;
 
+pub const AS_COPY: &str = "this host runs on copies of its directories, so it votes on no older coflow \
+    and no change of the hosts. Start a host that is not a copy. If there is none, and no later state is to \
+    be expected, run `tagflow restore accept` here";
+
 /// What the host's other threads know of its cluster.
 #[derive(Clone, Default)]
 pub struct View {
@@ -193,24 +197,21 @@ impl Node {
     /// What an operator should know of the host's place in its cluster.
     pub fn belonging_warnings(&self) -> impl Iterator<Item = String> {
         let view = self.environment.view.read().unwrap().clone();
-        let root = view
-            .chain
-            .voters(tagflow_protocol::control::membership::GroupId::ROOT);
-        let waiting = match root {
-            _ if self.plane.is_confirmed() => None,
-            Some(root) => Some(format!(
-                "this host's disk was empty, and it votes on nothing until it has heard from hosts \
-                 {:?}, which keep the membership. Start them",
-                root.hosts
-            )),
-            None => Some(
-                "this host's disk is empty, and no host of its cluster has answered. Start them, and \
-                 if this host was added to the host list, roll that out, and see in `tagflow hosts` \
-                 that no other machine has had its number"
-                    .into(),
-            ),
+        let no_answer = || {
+            "this host's disk is empty, and no host of its cluster has answered. Start them, and \
+             if this host was added to the host list, roll that out, and see in `tagflow hosts` \
+             that no other machine has had its number"
+                .into()
         };
-        let all = [view.dismissal.or(waiting), view.may_found_again];
+        let waiting =
+            (!self.plane.is_confirmed()).then(|| self.plane.awaited().unwrap_or_else(no_answer));
+        let identity = self.environment.identity.read().unwrap();
+        let all = [
+            view.dismissal.or(waiting),
+            view.may_found_again,
+            self.plane.is_copy().then(|| AS_COPY.into()),
+            (identity.check_keys(&view.chain).err()).map(|error| error.to_string()),
+        ];
         all.into_iter().flatten()
     }
 }

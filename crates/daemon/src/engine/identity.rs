@@ -10,7 +10,8 @@ use tagflow_protocol::HostId;
 use tagflow_protocol::control::Past;
 use tagflow_protocol::control::membership::{Chain, Machine, lacks_hosts};
 
-use crate::config::{Config, HostList, Join, PrivateKey, PrivateKeys, files, founder};
+use crate::config::{Config, HostEntry, HostList, Join, PrivateKey, PrivateKeys, files, founder};
+use crate::ops::rekey::BOTH_KEYS_FILE;
 use crate::random::random;
 use crate::seal::gate::{Answer, Knock, Purpose, Visit};
 
@@ -125,10 +126,29 @@ impl Identity {
             (new.host, new.machine.address) == (self.host, self.machine.address),
             "a change to this host's own address needs a restart"
         );
+        let is_added = |entry: &&HostEntry| self.list.get(entry.host).is_none();
+        for added in new.list.entries().iter().filter(is_added) {
+            let holder = chain.seat(added.host).map(|seat| seat.machine.key);
+            if chain.has_lent(added.host) && holder != Some(added.key.into()) {
+                let free = chain.free_number().unwrap_or(HostId::MAX);
+                bail!(
+                    "the host list adds host {}, but the cluster has lent that number to another \
+                     machine. Delete its line, and add it again with a number well above {free}, or let it \
+                     join with a token",
+                    added.host
+                );
+            }
+        }
+        new.check_keys(chain)
+    }
+
+    /// Refuses a key file with which no peer that has this chain would talk to the host.
+    pub fn check_keys(&self, chain: &Chain) -> Result<()> {
         ensure!(
-            (chain.seat(self.host)).is_none_or(|seat| new.keys.has(seat.machine.key.into())),
+            (chain.seat(self.host)).is_none_or(|seat| self.keys.has(seat.machine.key.into())),
             "the key file lacks the key that the cluster has for this host. Keep both keys in it \
-             until the host has reloaded a list that has the new one"
+             until the host has run with a list that has the new one. `tagflow rekey finish` has left both in \
+             {BOTH_KEYS_FILE}: install that as the key file, and run `tagflow reload`"
         );
         Ok(())
     }

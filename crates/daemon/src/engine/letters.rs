@@ -155,6 +155,7 @@ impl Node {
             downlink: downlink.into_iter().map(entry).collect(),
             disk_bound,
             disk_fault: self.disk.fault().cloned(),
+            as_copy: self.plane.is_copy().then_some(super::belonging::AS_COPY),
             stalls,
             sent,
             received,

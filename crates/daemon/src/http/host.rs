@@ -267,12 +267,14 @@ pub async fn reload(
 /// Check that the host has recovered its disk, can write it, and is serving
 #[utoipa::path(get, path = "/healthz", security(()),
     responses((status = 200, description = "Serving", body = String, content_type = "text/plain")))]
-pub async fn health(State(app): State<App>) -> Result<&'static str, Refusal> {
+pub async fn health(State(app): State<App>) -> Result<String, Refusal> {
     if let Some(why) = app.engine.dismissal() {
         return Err(Refusal::new(Code::Unavailable, why));
     }
-    match app.engine.snapshot(0).await?.disk_fault {
-        None => Ok("ok\n"),
+    let snapshot = app.engine.snapshot(0).await?;
+    match snapshot.disk_fault {
+        // A copy takes calls and new coflows, and a restart would not help it.
+        None => Ok((snapshot.as_copy).map_or("ok\n".into(), |wait| format!("ok, but {wait}\n"))),
         Some(cause) => {
             let message = format!("the disk cannot be written: {cause}");
             Err(Refusal::new(Code::Unavailable, message))

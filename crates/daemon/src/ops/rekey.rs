@@ -8,6 +8,10 @@ use tagflow_protocol::HostId;
 
 use crate::config::{self, HOSTS_FILE, HostList, PrivateKey, PrivateKeys, config_path};
 
+/// The cluster takes a new key only from a host that shows the old one. So the last step leaves both in
+/// this file, which is not installed, for a host that was down during the others.
+pub const BOTH_KEYS_FILE: &str = "before-finish.key";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Gives each host a new key, after the listed one.
@@ -40,6 +44,7 @@ pub fn rekey(dir: &Path, hosts: &[HostId], step: Step) -> Result<usize> {
             (Step::Add, false) => files.push((path, vec![listed.clone(), PrivateKey::generate()])),
             (Step::Switch, true) => (entry.key, switched) = (newest, switched + 1),
             (Step::Finish, false) if keys.iter().count() > 1 => {
+                keys.replace_file(&path.with_file_name(BOTH_KEYS_FILE))?;
                 files.push((path, vec![listed.clone()]))
             }
             (Step::Finish, true) => {

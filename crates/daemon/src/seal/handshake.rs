@@ -73,6 +73,10 @@ pub enum Refusal {
     Versions(Versions),
     /// It is, and the two hosts began from different host lists.
     Cluster,
+    /// It is from a second machine with the peer's key, at this address.
+    Twin(SocketAddr),
+    /// The peer says that of this machine.
+    OwnTwin,
 }
 
 pub struct Identity {
@@ -136,18 +140,19 @@ impl Identity {
         })
     }
 
-    /// Whether the peer made this first message of a handshake. It may be a replay.
-    pub fn is_from(&self, peer: &HostEntry, message: &[u8]) -> bool {
-        self.keys.iter().any(|key| {
-            let state = begin(key, peer, &message[..HEADER_BYTES], false);
-            state.is_some_and(|mut state| read_message(&mut state, message).is_some())
+    /// What this first message of a handshake says, if the peer made it. It may be a replay.
+    pub fn open_first(&self, peer: &HostEntry, message: &[u8]) -> Option<Vec<u8>> {
+        self.keys.iter().find_map(|key| {
+            let mut state = begin(key, peer, &message[..HEADER_BYTES], false)?;
+            read_message(&mut state, message)
         })
     }
 
-    pub fn dismissal(&self, peer: &HostEntry) -> Option<Message> {
+    /// Turns away the peer's machine at the `address`, or with none says that the peer has left.
+    pub fn dismissal(&self, peer: &HostEntry, address: &[u8]) -> Option<Message> {
         let header = self.header(peer, Kind::Dismissal, 0);
         let mut state = begin(self.keys.iter().next()?, peer, &header, true)?;
-        write_message(&mut state, &header, &[])
+        write_message(&mut state, &header, address)
     }
 
     /// Takes a `Welcome`. After a forged one the real one is still accepted.

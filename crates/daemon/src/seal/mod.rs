@@ -2,6 +2,7 @@
 //! `docs/security.md` describes the design.
 
 mod cipher;
+mod contest;
 mod curve;
 mod directory;
 mod envelope;

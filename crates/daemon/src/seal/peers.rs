@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::control::membership::Machine;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
+use super::contest::{Contest, Ruling};
 use super::directory::Directory;
 use super::envelope::Kind;
 use super::handshake::{Agreed, Identity, Initiation, Message, Refusal};
@@ -80,6 +81,7 @@ struct Peer {
     offers: Vec<Offer>,
     initiation: Option<Box<Initiation>>,
     next_hello: Nanos,
+    contest: Option<Box<Contest>>,
     held: VecDeque<(Nanos, Vec<u8>)>,
     used_at: Nanos,
     way: Arc<Latch<Way>>,
@@ -294,7 +296,7 @@ impl Peers {
                     _ if !self.spend_budget(now) => None,
                     Kind::Knock => self.note(Event::Knock(message)),
                     Kind::Answer => self.note(Event::Answer(message)),
-                    _ => self.handle_dismissal(header.from, &message),
+                    _ => self.handle_dismissal(now, header.from, &message),
                 };
                 self.counters.rejected += u64::from(accepted.is_none());
             }
@@ -383,6 +385,9 @@ impl Peers {
                         return self.refuse(now, from, Refusal::Keys);
                     }
                 };
+                if !self.may_be_at(now, &entry, agreed.address) {
+                    return Some(());
+                }
                 let session = self.begin_session(now, &entry, id, agreed);
                 let peer = self.peers.entry(from).or_default();
                 peer.used_at = now;
@@ -404,6 +409,24 @@ impl Peers {
         Some(())
     }
 
+    /// Whether the host gets a session at the address that its `Hello` has named.
+    fn may_be_at(&mut self, now: Nanos, entry: &HostEntry, address: SocketAddr) -> bool {
+        if address == entry.address || self.directory.hints.get(&entry.host) == Some(&address) {
+            return true;
+        }
+        let peer = self.peers.entry(entry.host).or_default();
+        let ruling = peer.contest.get_or_insert_default().claim(now);
+        if ruling == Ruling::Twin {
+            self.refuse::<()>(now, entry.host, Refusal::Twin(address));
+            let notice = (self.identity).dismissal(entry, address.to_string().as_bytes());
+            self.ready.extend(notice.map(|it| (address, it)));
+        }
+        if ruling != Ruling::Moved {
+            self.greet(now, entry.host);
+        }
+        ruling == Ruling::Moved
+    }
+
     /// A `Hello` that names a host which may have no session.
     fn handle_outsider(&mut self, now: Nanos, from: HostId, hello: &[u8]) -> Option<()> {
         self.spend_budget(now).then_some(())?;
@@ -412,7 +435,7 @@ impl Peers {
             self.note(Event::Stranger);
             return None;
         };
-        self.identity.is_from(&entry, hello).then_some(())?;
+        self.identity.open_first(&entry, hello)?;
         self.note(Event::Newcomer(from, self.directory.list.machine(from)?))
     }
 
@@ -422,15 +445,20 @@ impl Peers {
             && now >= self.next_dismissal
         {
             self.next_dismissal = now + HELLO_INTERVAL;
-            let dismissal = self.identity.dismissal(&entry);
+            let dismissal = self.identity.dismissal(&entry, &[]);
             self.ready.extend(dismissal.map(|it| (entry.address, it)));
         }
     }
 
-    fn handle_dismissal(&mut self, from: HostId, message: &[u8]) -> Option<()> {
+    fn handle_dismissal(&mut self, now: Nanos, from: HostId, message: &[u8]) -> Option<()> {
         let entry = self.directory.get(from)?;
-        self.identity.is_from(&entry, message).then_some(())?;
-        self.note(Event::Dismissed)
+        let address = self.identity.open_first(&entry, message)?;
+        if address.is_empty() {
+            return self.note(Event::Dismissed);
+        }
+        // It may be a replay, so it only warns.
+        (address == self.identity.address.to_string().as_bytes()).then_some(())?;
+        self.refuse(now, from, Refusal::OwnTwin)
     }
 
     fn note(&mut self, event: Event) -> Option<()> {
@@ -451,6 +479,11 @@ impl Peers {
             Err(cause) => return self.refuse(now, from, cause),
         };
         let entry = self.directory.get(from)?;
+        if let Some(contest) = &mut self.peers.get_mut(&from)?.contest
+            && agreed.address == entry.address
+        {
+            contest.defend();
+        }
         let session = self.begin_session(now, &entry, id, agreed);
         session.confirmed.store(true, Relaxed);
         self.adopt(now, session.clone());

@@ -75,6 +75,14 @@ pub fn describe(peer: HostId, cause: Refusal, own: Versions) -> String {
             "handshakes with host {peer} fail: it and this host began from different host lists, and \
              so are of two clusters. Start one of them with the other's list and an empty disk"
         ),
+        Refusal::Twin(address) => format!(
+            "a second machine, at {address}, has started with host {peer}'s key, and is refused while \
+             host {peer} answers. Stop one of the two"
+        ),
+        Refusal::OwnTwin => format!(
+            "host {peer} refuses this machine, since another runs with the same key. Stop one of the two. \
+             To use this one as a new host, delete its key and its data, and join with a token"
+        ),
         Refusal::Versions(theirs) => format!(
             "handshakes with host {peer} fail: it speaks wire {theirs}, and this host {own}. \
              Upgrade one release at a time"

@@ -221,6 +221,7 @@ fn a_host_is_answered_at_its_new_address_and_keeps_that_session_when_the_chain_h
     let settings = Settings::new((1, machine.address), DATAGRAM_BYTES, 1_000_000);
     pair.hosts[0].follow(chain([0, 1]));
     pair.hosts[1] = Peers::new(settings, key(1).into(), hosts([0, 1]), 9);
+    // The wire goes by the port, so this machine also answers at the old address.
     assert!(pair.say(1, b"I have moved"));
     let (host, address) = (1, machine.address);
     pair.hosts[0].follow(changed(chain([0, 1]), Change::Update { host, machine }));

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use super::links::{Resolved, resolve, resolve_all};
 use super::rights::proc_path;
 use crate::config::files::staged_name;
+use crate::ops::rekey::BOTH_KEYS_FILE;
 
 #[derive(Clone, Debug, Default)]
 pub struct Private {
@@ -57,8 +58,12 @@ impl Private {
             real.starts_with(directory)
                 && (real.ends_with(name) || real.ends_with(staged_name(name)))
         };
+        let is_former = |place: &Path| {
+            let former = place.with_file_name(BOTH_KEYS_FILE);
+            real == former || real == staged_name(&former)
+        };
         // A new key lies beside the old one until its rename, or for good after a crash.
-        let is_at = |place: &Path| real.starts_with(place) || real == staged_name(place);
+        let is_at = |place: &Path| real.starts_with(place) || real == staged_name(place) || is_former(place);
         Ok(self.places.iter().any(|place| is_at(place.path()))
             || self.versions.iter().any(is_version))
     }

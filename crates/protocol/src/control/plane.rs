@@ -74,6 +74,11 @@ impl Plane {
         self.control.cx.is_confirmed()
     }
 
+    /// What a host that is not yet confirmed waits for, if it knows.
+    pub fn awaited(&self) -> Option<String> {
+        self.control.membership.awaited(&self.control.cx)
+    }
+
     /// Takes in what the last exchange brought.
     pub fn handle_notices(&mut self, now: Nanos) {
         for peer in self.port.take_silent() {

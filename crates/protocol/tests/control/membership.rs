@@ -232,3 +232,22 @@ fn an_old_host_that_has_lost_its_disk_vouches_for_no_added_one() {
         );
     }
 }
+
+#[test]
+fn a_front_that_is_behind_waits_for_the_host_that_a_manifest_names() {
+    let mut cluster = Cluster::new(6);
+    cluster.join(6, false);
+    cluster.boot(6);
+    cluster.sleep(SECOND);
+    cluster.kill(6);
+    cluster.join(7, false);
+    cluster.boot(7);
+    cluster.sleep(10 * SECOND);
+    cluster.boot(6);
+    let id = cluster.submit(6, shuffle(&[6], &[7]));
+    let verdict = cluster.ok(6, id, Call::Wait).verdict;
+    assert_eq!(verdict, Some(Verdict::Complete));
+    let id = cluster.id();
+    let refusal = cluster.refusal(6, id, whole(shuffle(&[6], &[8])));
+    assert_eq!(refusal.code, Code::BadManifest);
+}

@@ -68,6 +68,10 @@ pub async fn await_moves(client: &Client, is_done: impl Fn(&HostInfo) -> bool) -
 }
 
 pub async fn name_hosts_down(client: &Client) -> Result<()> {
+    if let Some(wait) = super::hosts::upgrade_wait(&client.membership().await?) {
+        println!("The upgrade {wait}.");
+        return Ok(());
+    }
     let fleet = client.fleet(&[]).await?.into_iter();
     let down = fleet.filter(|peer| peer.condition <= Condition::Faulty);
     let down = Vec::from_iter(down.map(|peer| peer.host));

@@ -112,7 +112,7 @@ async fn change(client: &Client, command: &Command, host: HostId) -> Result<Stri
     Ok(format!("Host {host} {outcome}."))
 }
 
-fn upgrade_wait(membership: &Membership) -> Option<String> {
+pub fn upgrade_wait(membership: &Membership) -> Option<String> {
     (!membership.upgrade_awaits.is_empty()).then(|| {
         format!(
             "waits for {}. Start each, or run `tagflow hosts destroyed HOST` for one that will never run again",

@@ -239,3 +239,67 @@ fn deleting_a_line_of_the_host_list_removes_that_host_unless_it_runs() {
     site.run(0, "reload").unwrap();
     site.await_standing(1, Standing::Left);
 }
+
+fn await_warning(site: &Site, host: HostId, words: &str) {
+    until(words, || {
+        let warnings = block_on(site.client(host).host()).unwrap().warnings;
+        warnings.iter().any(|it| it.contains(words))
+    });
+}
+
+#[test]
+fn a_second_machine_with_a_hosts_key_gets_no_session_until_the_first_stops() {
+    let mut site = Site::running(2, GBPS);
+    site.join(2, false);
+    site.await_moves();
+    let token = site.run(0, "token create").unwrap();
+    site.prepare(9, &token, false);
+    for name in ["host.key", "host.contacts"] {
+        let [from, to] = [2, 9].map(|host| site.path(&format!("host-{host}/{name}")));
+        fs::copy(from, to).unwrap();
+    }
+    site.start(9);
+    await_warning(&site, 9, "another runs with the same key");
+    std::thread::sleep(Duration::from_secs(2));
+    site.save(0, 2)(&site);
+    assert_eq!(block_on(site.client(9).host()).unwrap().peers_connected, 0);
+    site.stop(2, Signal::KILL);
+    until("the chain has the second machine", || {
+        let hosts = block_on(site.client(0).hosts()).unwrap();
+        hosts[2].address.ends_with(":7409")
+    });
+}
+
+#[test]
+fn a_host_that_was_down_for_a_whole_change_of_keys_is_told_how_to_return() {
+    let mut site = Site::running(4, GBPS);
+    let check = site.save(0, 3);
+    site.stop(3, Signal::KILL);
+    for step in ["add", "switch", "finish"] {
+        let line = format!("rekey {step} --dir . --hosts 3");
+        site.run(0, &line).unwrap();
+        site.reload();
+    }
+    site.start(3);
+    await_warning(&site, 3, "before-finish.key");
+    let key = site.path("host-3/host.key");
+    let newest = fs::read(&key).unwrap();
+    fs::copy(site.path("host-3/before-finish.key"), &key).unwrap();
+    site.run(3, "reload").unwrap();
+    fs::write(&key, newest).unwrap();
+    until("it needs only the new key", || {
+        site.run(3, "reload").is_ok()
+    });
+    check(&site);
+}
+
+#[test]
+fn a_reload_refuses_a_new_line_whose_number_a_joiner_has() {
+    let mut site = Site::running(1, GBPS);
+    site.join(1, true);
+    let list = fs::read_to_string(site.path("hosts.txt")).unwrap();
+    let line = format!("1 {}:9 {:064x}\n", site.claim.address, 9);
+    fs::write(site.path("hosts.txt"), list + &line).unwrap();
+    let refusal = site.run(0, "reload").unwrap_err();
+    assert!(refusal.contains("has lent that number"), "{refusal}");
+}

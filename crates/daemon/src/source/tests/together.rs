@@ -173,6 +173,9 @@ fn a_new_key_is_private_before_its_rename() {
     fs::write(crate::config::files::staged_name(&key), "new").unwrap();
     let refusal = disk.open(disk.whole("in/host.new"), 1).unwrap_err();
     assert_eq!(refusal.code, Code::SourceForbidden);
+    disk.write("in/before-finish.key", "both");
+    let refusal = disk.open(disk.whole("in/before-finish.key"), 1);
+    assert_eq!(refusal.unwrap_err().code, Code::SourceForbidden);
 }
 
 #[test]

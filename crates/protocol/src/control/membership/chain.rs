@@ -28,6 +28,9 @@ use crate::control::register::Keepers;
 
 /// Past this many seats of hosts that are not active, some are dropped.
 const MAX_ABSENT: usize = 16_384;
+/// No list says which higher numbers were removed before the upgrade, and old coflows may still name them.
+/// So this many are lent only after all the others.
+const SKIPPED_AT_UPGRADE: HostId = 10_000;
 const DROPPED_AT_ONCE: usize = 1_024;
 pub(super) const MAX_TOKENS: usize = 256;
 
@@ -122,6 +125,7 @@ impl Chain {
         for voters in Arc::make_mut(&mut self.groups) {
             voters.generation = HostList::HEIR;
         }
+        self.next_number = self.next_number.saturating_add(SKIPPED_AT_UPGRADE);
         self.tip = self.tip.upgraded();
         self.cluster = self.tip.id;
         self

@@ -66,6 +66,12 @@ impl Neighbours {
             .is_some_and(|&beats| beats > 1)
     }
 
+    /// Whether some have left their last beat unanswered, and at most one is left to bring news.
+    pub fn are_few_left(&self) -> bool {
+        let answering = self.unanswered.values().filter(|&&it| it == 0).count();
+        answering <= 1 && answering < self.unanswered.len()
+    }
+
     pub fn on_heard(&mut self, host: HostId, is_beat: bool) {
         if let Some(beats) = self.unanswered.get_mut(&host) {
             *beats = 0;

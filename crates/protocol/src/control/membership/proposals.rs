@@ -119,6 +119,12 @@ impl Proposals {
         let up = Vec::from_iter(voters.hosts.iter().copied().filter(is_up));
         let among = if up.is_empty() { &voters.hosts } else { &up };
         let voter = among[(self.tries / MOST_DOUBLINGS) as usize % among.len()];
+        // A caller that the root fails is told which of its voters are silent.
+        if is_late && deadline.is_some() {
+            for host in voters.hosts.clone() {
+                cx.probe(host);
+            }
+        }
         let repeats = self.asked.replace(voter) != Some(voter) || is_late;
         let mut due = Vec::new();
         for pending in self.pending.values_mut().filter(|it| it.answer.is_none()) {
@@ -148,16 +154,32 @@ impl Proposals {
 }
 
 fn root_is_down(cx: &Context) -> Error {
-    let Some(voters) = cx.generation(GroupId::ROOT) else {
-        return no_chain();
-    };
-    let message = format!(
-        "too few of hosts {:?}, which keep the membership, answer. The change may or may not take \
-         effect. `tagflow fleet` shows which are down. Start them, or run `tagflow hosts destroyed \
-         HOST` for one that will never run again",
-        voters.hosts
-    );
-    Error::new(Code::Unavailable, message)
+    root_advice(cx).map_or_else(no_chain, |advice| {
+        let message = format!(
+            "too few of the hosts that keep the membership answer, so the change may or may not take \
+             effect. {advice}"
+        );
+        Error::new(Code::Unavailable, message)
+    })
+}
+
+/// Names the voters that the root may be waiting for, and what to do about them.
+pub fn root_advice(cx: &Context) -> Option<String> {
+    let mut voters = cx.generation(GroupId::ROOT)?.hosts.clone();
+    voters.sort_unstable();
+    let silent = voters.iter().filter(|&&host| cx.link().is_suspect(host));
+    let silent = Vec::from_iter(silent.map(|host| format!("host {host}")));
+    Some(match silent.is_empty() {
+        true => format!(
+            "Start or mend any that `tagflow fleet {}` finds silent or faulty, or run `tagflow hosts \
+             destroyed HOST` for one that will never run again",
+            Vec::from_iter(voters.iter().map(HostId::to_string)).join(" ")
+        ),
+        false => format!(
+            "Start {}, or run `tagflow hosts destroyed HOST` for one that will never run again",
+            silent.join(", ")
+        ),
+    })
 }
 
 pub fn no_chain() -> Error {

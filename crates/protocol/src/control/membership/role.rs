@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::founding::Founding;
 use super::message::{Message, ToVoter};
 use super::neighbours::{BEATS_TO_EVICT, Neighbours};
-use super::proposals::Proposals;
+use super::proposals::{Proposals, root_advice};
 use super::pull::Pull;
 use super::replica;
 use super::root::{self, Head};
@@ -125,9 +125,15 @@ impl Membership {
         }
     }
 
-    /// Why a disk from before the upgrade takes no call yet, if it is one.
-    pub fn awaited_upgrade(&self, cx: &Context) -> Option<String> {
-        let seconders = self.seconders.as_ref()?;
+    /// What a host that is not yet confirmed waits for, if it knows.
+    pub fn awaited(&self, cx: &Context) -> Option<String> {
+        let Some(seconders) = &self.seconders else {
+            let advice = root_advice(cx).filter(|_| !cx.is_confirmed())?;
+            return Some(format!(
+                "this host's disk was empty, and it votes on no coflow until the hosts that keep the \
+                 membership have answered. {advice}"
+            ));
+        };
         match cx.chain().epoch() {
             0 => Some(lacks_hosts(&self.unlisted)),
             1 => Some(seconders.complaint(cx)),
@@ -254,17 +260,15 @@ impl Membership {
 
     fn beat(&mut self, cx: &mut Context) {
         self.beat_at = cx.now() + cx.config().evict_after / Nanos::from(BEATS_TO_EVICT);
-        let mut misses_one = false;
+        if self.neighbours.are_few_left() {
+            self.pull.look_around(cx);
+        }
         for (host, unanswered) in self.neighbours.beat() {
             cx.send_casually(host, Message::Beat(cx.chain().tip()).into());
-            misses_one |= unanswered > 0;
             if unanswered >= BEATS_TO_EVICT {
                 let eviction = Proposal::Change(Change::Evict(host));
                 self.proposals.add(cx, eviction, None);
             }
-        }
-        if misses_one {
-            self.pull.look_around(cx);
         }
     }
 }

@@ -194,11 +194,15 @@ pub fn check(batch: &Batch, chain: &Chain) -> Result<(), Error> {
         );
         return Err(Error::new(Code::TooLarge, message));
     }
-    let hosts = batch.groups.iter().flat_map(|group| {
+    check_hosts(hosts(batch), chain)
+}
+
+/// Every host that the batch names, some perhaps often.
+pub fn hosts(batch: &Batch) -> impl Iterator<Item = HostId> {
+    batch.groups.iter().flat_map(|group| {
         let senders = group.senders.iter().map(|sender| sender.host);
         senders.chain(group.receivers.iter().map(|receiver| receiver.host))
-    });
-    check_hosts(hosts, chain)
+    })
 }
 
 pub fn check_paths<'a>(sources: impl Iterator<Item = &'a Source>) -> Result<(), Error> {

@@ -1,0 +1,45 @@
+# A new cluster whose founders do not all start
+
+## The problem
+
+No voter starts out sure, since `init`'s files may have been put back on a wiped machine. So a new cluster was like one after a power cut, and took no call until every founder had been up. 0.4.0 took issued IDs
+with a quorum. Four test harnesses were made to wait, and `new_cluster_waits_for_every_founder.py` showed the loss.
+
+0.4.0 could do it because an ID that was issued during a keeper's boot has had no earlier vote. With groups that is not enough: the keeper may have forgotten a *seal*, and an ID that it then admits is unused in the successor.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| `host.founder` makes a host sure | One reinstalled voter of three gives two verdicts |
+| Most of a group's other voters record a founder's first start | Two such sets must share a voter that has not forgotten. With the allowed losses that takes five of six, and all of four or of three |
+| A first generation seals only with all of its voters | One dead host would block the first move for ever |
+| **Show that no seal can exist yet** | Chosen. No count changes |
+
+## The argument
+
+A group moves only when the chain wants other voters, so none but the root is sealed in the first epoch. A boot is *young* if the chain had no second epoch when it began. A young keeper has forgotten no seal, so
+0.4.0's rule holds for it in generation 0. Its chain is also current, which is all that confirmation means.
+
+The root's first chosen write has no sure voter, so every first voter accepted it. A term's first write in the first epoch has no entry, so no entry is proposed before that. These show a young boot, if it asked for them:
+
+1. **A quorum of the first voters is unsealed, and has accepted nothing.** Fewer than a quorum forget, so no write was chosen, and no entry proposed.
+2. **One voter of every quorum has seen the first in its own boot, and has accepted no entry.** Those can have forgotten none. This covers a founder that dies during the first write, when the others have accepted it and it cannot be chosen.
+3. **The root answers in the first epoch.**
+
+A voter that is young only by 2 or 3 does not vouch. It may have accepted an entry, forgotten it, and asked before the others got it, while a term still counts its vote.
+
+Two precautions go beyond the allowed faults. A host gives the remaining voters half a second to show a later epoch. And a voter whose host list has grown past its founders gives no testimony.
+If a whole quorum of the root's first voters is reinstalled with the first files, and hears no other host, they take issued IDs as a new cluster would. That is the second cost of [groups.md](groups.md). Older IDs still wait for all of their voters.
+
+## What must wait
+
+Take six voters, of which 0 and 1 have never started. Suppose that 2 to 5 could admit a client's own ID, or choose an entry, or seal a group. Now 2, 3 and 4 are reinstalled, 0 and 1 start, and 5 is down. The five that run have just
+the disks and files of a new cluster, so they can do the same again: a second verdict, a second chain, or an ID that the successor calls unused. Four voters with one absent, and three with one, have the same pair of histories.
+
+So those three things wait for every voter once, or for `tagflow hosts destroyed`. Clients' own IDs waited in 0.4.0 too. Five of six could be let through, since two such sets share four voters. That would be a rule for one size of group, and is not built.
+
+## A host that is killed just after the start
+
+The first exchange takes two syncs and a recall, where 0.4.0's took one round trip. A script that kills a host as soon as the last one listens would often get in between. So a new founder opens its API only when it
+has become sure, or some founder has missed two repeats, or 2 s have passed.
