@@ -13,7 +13,7 @@ pub struct Args {
     /// Write the report to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
-    /// Run only these scenarios [default: all but live-ids, many-flows and disks, which take minutes]
+    /// Run only these scenarios [default: all but live-ids, many-flows, disks and the fleets, which take minutes]
     #[arg(long, value_name = "SCENARIO", value_delimiter = ',')]
     only: Vec<Scenario>,
     /// Bulk scenarios run at each MTU, and the others at the first
@@ -25,6 +25,12 @@ pub struct Args {
     /// Multiply every scenario's bytes, flows or stages
     #[arg(long, default_value_t = 1.0, value_parser = positive)]
     scale: f64,
+    /// The daemons in fleet-costs and fleet-life
+    #[arg(long, default_value_t = 800, value_parser = value_parser!(u16).range(30..=3_000))]
+    fleet_hosts: u16,
+    /// For how long hosts join and leave in fleet-life
+    #[arg(long, default_value_t = 900, value_parser = value_parser!(u64).range(1..=36_000))]
+    fleet_seconds: u64,
     /// The rate that hosts are told their links have. The default never limits them
     #[arg(long, default_value_t = 50.0, value_parser = positive)]
     link_gbps: f64,
@@ -46,7 +52,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let chosen = |scenario: &Scenario| match args.only.is_empty() {
         true => !matches!(
             scenario,
-            Scenario::LiveIds | Scenario::ManyFlows | Scenario::Disks
+            Scenario::LiveIds
+                | Scenario::ManyFlows
+                | Scenario::Disks
+                | Scenario::FleetCosts
+                | Scenario::FleetLife
         ),
         false => args.only.contains(scenario),
     };
@@ -59,6 +69,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         mtus: args.mtu,
         runs: args.runs.into(),
         scale: args.scale,
+        fleet_hosts: args.fleet_hosts,
+        fleet_time: std::time::Duration::from_secs(args.fleet_seconds),
         link_gbps: args.link_gbps,
         disk_root: args.disk_root,
         memory_root: args.memory_root,

@@ -7,6 +7,7 @@ mod cold;
 mod disk;
 mod disks;
 mod figures;
+mod fleet;
 mod gaps;
 mod live;
 mod pauses;
@@ -50,6 +51,10 @@ pub enum Scenario {
     Idle,
     /// One host to another's disk with small socket buffers, without GSO, and without O_DIRECT
     Limited,
+    /// The time and datagrams of a fleet's start, joins, leaves, restarts, lapses and power cut
+    FleetCosts,
+    /// Stages in a fleet with dead hosts, while a tenth vanish, and while 100 a minute join and leave
+    FleetLife,
 }
 
 #[derive(Clone, Debug)]
@@ -57,10 +62,13 @@ pub struct Options {
     pub scenarios: Vec<Scenario>,
     /// Scenarios that measure a rate of bytes run at each. The others run at the first.
     pub mtus: Vec<u32>,
-    /// Each figure is the median of this many runs. `Idle` and `LiveIds` run once.
+    /// Each figure is the median of this many runs. `Idle`, `LiveIds` and the fleets run once.
     pub runs: usize,
     /// Multiplies the number of bytes, flows or stages in every scenario.
     pub scale: f64,
+    /// The size of the fleet scenarios, and for how long hosts join and leave.
+    pub fleet_hosts: tagflow_api::HostId,
+    pub fleet_time: std::time::Duration,
     pub link_gbps: f64,
     pub disk_root: PathBuf,
     pub memory_root: PathBuf,
@@ -105,6 +113,8 @@ pub fn run(options: &Options, mut progress: impl FnMut(&Figures)) -> Result<Figu
                     SmallStage => small::stage(bench, &mut figures).await,
                     Recovery => small::recovery(bench, &mut figures).await,
                     LiveIds => live::ids(bench, &mut figures).await,
+                    FleetCosts => fleet::costs(bench, &mut figures).await,
+                    FleetLife => fleet::life(bench, &mut figures).await,
                     Idle => small::idle(bench, &mut figures).await,
                 }
             });

@@ -209,7 +209,7 @@ impl Stage {
     }
 }
 
-async fn read(
+pub async fn read(
     client: Client,
     id: CoflowId,
     expected: Expected,
