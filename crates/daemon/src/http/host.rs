@@ -261,6 +261,7 @@ pub async fn reload(
         _ => Refusal::new(Code::BadRequest, format!("{error:#}")),
     };
     app.reload().await.map_err(refuse)?;
+    membership::await_own_key(&app).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -136,6 +136,23 @@ pub async fn remove_unlisted(app: &App, hosts: &[HostId]) -> anyhow::Result<()> 
     Ok(())
 }
 
+/// Waits until the chain has the host's listed key, since the next step of `rekey` drops the old one.
+pub async fn await_own_key(app: &App) -> Result<(), Refusal> {
+    let patience = Duration::from_millis(app.engine.config().limits.call_timeout_ms);
+    let began = tokio::time::Instant::now();
+    while app.engine.has_unrecorded_key() {
+        if began.elapsed() > patience {
+            // If the root is down, this names its silent voters.
+            propose(app, Proposal::Confirm).await?;
+            let message = "the files are in force, but the cluster has not taken this host's new key. \
+                           Reload again before `tagflow rekey finish`";
+            return Err(Refusal::new(Code::Unavailable, message));
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    Ok(())
+}
+
 /// Has groups take their votes from this host, or give them back.
 pub async fn set_retiring(app: &App, retiring: bool) -> Result<(), Error> {
     let (host, chain) = (app.engine.host(), app.engine.chain());
@@ -247,12 +264,16 @@ fn describe(token: &Token) -> TokenInfo {
 }
 
 async fn change(app: &App, change: Change) -> Result<(), Error> {
+    propose(app, Proposal::Change(change)).await
+}
+
+async fn propose(app: &App, proposal: Proposal) -> Result<(), Error> {
     let mut tries = 1..TRIES;
     loop {
         let request = Request {
             coflow: CoflowId([0; 16]),
             caller: Caller::default(),
-            call: Call::Propose(Proposal::Change(change.clone())),
+            call: Call::Propose(proposal.clone()),
         };
         match app.engine.request(request).await {
             request::Response::Chain(_) => return Ok(()),

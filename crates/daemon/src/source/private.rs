@@ -63,7 +63,9 @@ impl Private {
             real == former || real == staged_name(&former)
         };
         // A new key lies beside the old one until its rename, or for good after a crash.
-        let is_at = |place: &Path| real.starts_with(place) || real == staged_name(place) || is_former(place);
+        let is_at = |place: &Path| {
+            real.starts_with(place) || real == staged_name(place) || is_former(place)
+        };
         Ok(self.places.iter().any(|place| is_at(place.path()))
             || self.versions.iter().any(is_version))
     }

@@ -169,7 +169,7 @@ impl Membership {
 
     pub fn describe(&mut self, cx: &mut Context, machine: Machine) {
         self.is_seated &= self.machine.as_ref() == Some(&machine);
-        self.machine = Some(machine);
+        (self.machine, self.catch_up_at) = (Some(machine), cx.now());
         cx.hasten_timer(Timer::Membership, cx.now());
     }
 
