@@ -70,7 +70,9 @@ fn a_change_waits_for_a_quorum_of_the_root_and_says_for_whom() {
     network.crash(voters[2]);
     let refusal = network.propose(other, admit(101, false)).unwrap_err();
     assert_eq!(refusal.code, Code::Unavailable);
-    assert!(refusal.message.contains(&format!("{voters:?}")));
+    let is_named = |host: &HostId| refusal.message.contains(&format!("host {host}"));
+    let named = Vec::from_iter(voters.iter().copied().filter(is_named));
+    assert_eq!(named, voters[..3], "{}", refusal.message);
 }
 
 #[test]
