@@ -188,6 +188,11 @@ impl Journal {
         disk.sync()
     }
 
+    /// What its two files take beyond those of an idle host.
+    pub fn growth(&self) -> u64 {
+        2 * self.capacity.saturating_sub(LEAST_CAPACITY)
+    }
+
     pub fn has_room(&self, change_bytes: usize) -> bool {
         self.offset + frame::frame_bytes(0, Version::BYTES + change_bytes) as u64 <= self.capacity
     }

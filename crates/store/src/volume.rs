@@ -17,6 +17,8 @@ pub type VolumeId = usize;
 
 /// Flow data leaves this much of the file system for the journal to grow into.
 const JOURNAL_HEADROOM: u64 = 8 << 20;
+/// So much of that is left however large the journal is.
+const LEAST_HEADROOM: u64 = 4 << 20;
 
 /// Padding may take this much of what a file system is to keep free. It is never promised.
 pub const PADDING_RESERVE: u64 = 1 << 20;
@@ -37,6 +39,8 @@ pub struct Volume {
     pub file_system: AtomicU64,
     pub in_memory: AtomicBool,
     pub held_bytes: AtomicU64,
+    /// What the journal's files have grown by.
+    journal_growth: AtomicU64,
     pub bytes_written: AtomicU64,
     /// What compactions onto it are writing, and what its other writes under way will add.
     pub moving_bytes: AtomicU64,
@@ -78,6 +82,7 @@ impl Volume {
             file_system: UNSHARED.into(),
             in_memory: false.into(),
             held_bytes: 0.into(),
+            journal_growth: 0.into(),
             bytes_written: 0.into(),
             moving_bytes: 0.into(),
             writing_bytes: 0.into(),
@@ -132,7 +137,19 @@ impl Volume {
     /// Writes that were promised room may go on into the space that is kept free, since to stop
     /// them would free nothing.
     pub fn can_grow(&self) -> bool {
-        self.available_bytes.load(Relaxed) > JOURNAL_HEADROOM - PADDING_RESERVE
+        self.available_bytes.load(Relaxed) > self.headroom() - PADDING_RESERVE
+    }
+
+    /// The journal grows into its headroom, and so takes no room that was promised.
+    fn headroom(&self) -> u64 {
+        (JOURNAL_HEADROOM.saturating_sub(self.journal_growth.load(Relaxed))).max(LEAST_HEADROOM)
+    }
+
+    pub fn set_journal_growth(&self, bytes: u64) {
+        if bytes != self.journal_growth.load(Relaxed) {
+            self.measure_free();
+            self.journal_growth.store(bytes, Relaxed);
+        }
     }
 
     /// A move of so many bytes onto it has ended, and the ledger counts them.
@@ -147,6 +164,6 @@ impl Volume {
             let least = self.total_bytes.load(Relaxed) / LEAST_KEPT_SHARE;
             (available.saturating_add(held) / KEPT_SHARE).max(least.min(LEAST_KEPT_BYTES))
         });
-        available.saturating_sub(kept.max(JOURNAL_HEADROOM))
+        available.saturating_sub(kept.max(self.headroom()))
     }
 }
