@@ -11,7 +11,7 @@ use tagflow_daemon::Engine;
 use tagflow_daemon::config::{Link, provision};
 use tagflow_daemon::engine::Snapshot;
 use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
-use tagflow_protocol::request::{Call, Request, Response, Verdict};
+use tagflow_protocol::request::{Call, Location, Request, Response, Verdict};
 use tagflow_protocol::{CoflowId, FlowId};
 use tagflow_store::Span;
 use tempfile::TempDir;
@@ -112,7 +112,7 @@ impl Pair {
                 batch: 0,
                 index: host as u32,
             };
-            let Response::Located { key, length, .. } =
+            let Response::Located(Location { key, length, .. }) =
                 self.call(host, coflow, Call::Locate { flow }).await
             else {
                 panic!("host {host} has no copy");

@@ -159,6 +159,22 @@ pub fn fetch(storage: &Arc<Storage>, needs: &[Need]) -> Result<Vec<Bytes>, ReadE
     Ok(chunks)
 }
 
+/// The same, if no call can wait for a device.
+pub fn fetch_promptly(storage: &Storage, needs: &[Need]) -> Option<Vec<Bytes>> {
+    let recent = storage.recent.lock();
+    let are_kept = needs.iter().all(|need| recent.has(&need.extent));
+    drop(recent);
+    match are_kept {
+        true => find_kept(storage, needs).into_iter().collect(),
+        false if is_memory(storage) => load_here(storage, needs, &Progress::default()).ok(),
+        false => None,
+    }
+}
+
+fn is_memory(storage: &Storage) -> bool {
+    storage.volumes.iter().all(|it| it.disk.is_memory())
+}
+
 fn find_kept(storage: &Storage, needs: &[Need]) -> Vec<Option<Bytes>> {
     let (now, mut recent) = (Instant::now(), storage.recent.lock());
     let find = |need: &Need| recent.read(now, &need.extent, need.wanted.len());
@@ -255,7 +271,7 @@ fn load(
     needs: &[Need],
 ) -> Result<Vec<Bytes>, ReadError> {
     let at = Progress::default();
-    if needs.is_empty() || storage.volumes.iter().all(|it| it.disk.is_memory()) {
+    if needs.is_empty() || is_memory(storage) {
         return load_or_inspect(storage, needs, &at);
     }
     let own = (storage.clone(), needs.to_vec(), at.clone());

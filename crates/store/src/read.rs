@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
+use either::Either;
 use tagflow_protocol::{Digest, FlowKey, Ticket};
 
+use crate::buffer::{Buffer, LEAST_STREAMING_BYTES};
 use crate::catalog::Change;
 use crate::digest::Partial;
 use crate::doubt::{Doubt, MISSING};
-use crate::fetch::{Need, ReadError, fetch};
+use crate::fetch::{Need, ReadError, fetch, fetch_promptly};
 use crate::index::{Extent, Index, Target};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
@@ -31,6 +33,33 @@ pub struct Content {
     pub length: u64,
     pub crc32c: u32,
     pub digest: Digest,
+}
+
+/// The bytes of some spans, and the content of the flow that each came from.
+pub type Whole = (Vec<Bytes>, Vec<Content>);
+
+/// Memory with arbitrary contents. Much of it is taken from the store's pool, which spares its page faults.
+pub struct Room(Either<Buffer, Vec<u8>>);
+
+impl Room {
+    pub fn new(reader: Option<&Reader>, bytes: usize) -> Self {
+        Self(match reader.filter(|_| bytes >= LEAST_STREAMING_BYTES) {
+            Some(reader) => Either::Left(reader.storage.pool.take(bytes, true)),
+            None => Either::Right(vec![0; bytes]),
+        })
+    }
+}
+
+impl AsRef<[u8]> for Room {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl AsMut<[u8]> for Room {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
 }
 
 /// Reads saved bytes on any thread. It does not keep the directory locked.
@@ -59,21 +88,31 @@ impl Reader {
 
     /// The same for spans of whole flows, with the content of the flow that each came from. A flow
     /// that is fetched again between two calls may come back as another version.
-    pub fn read_whole(&self, spans: &[Span]) -> Result<(Vec<Bytes>, Vec<Content>), ReadError> {
+    pub fn read_whole(&self, spans: &[Span]) -> Result<Whole, ReadError> {
         self.settled(|| {
             loop {
-                let ledger = self.storage.ledger.lock();
-                let index = &ledger.catalog.index;
-                let contents = (spans.iter()).map(|span| content(index, span.key).ok_or(span.key));
-                let planned = contents.collect::<Result<Vec<_>, _>>();
-                let planned = planned.map(|contents| (plan(index, spans), contents));
-                drop(ledger);
-                match planned {
+                match self.plan_whole(spans) {
                     Ok((needs, contents)) => return Ok((fetch(&self.storage, &needs?)?, contents)),
                     Err(unsummed) => drop(self.reread(unsummed)?),
                 }
             }
         })
+    }
+
+    /// The same, if all the bytes are in memory and sound. It waits for no disk.
+    pub fn read_promptly(&self, spans: &[Span]) -> Option<Whole> {
+        let (needs, contents) = self.plan_whole(spans).ok()?;
+        let chunks = fetch_promptly(&self.storage, &needs.ok()?)?;
+        self.storage.keep_watch();
+        Some((chunks, contents))
+    }
+
+    /// Fails with a flow that has no sums yet.
+    fn plan_whole(&self, spans: &[Span]) -> Result<(Plan, Vec<Content>), FlowKey> {
+        let index = &self.storage.ledger.lock().catalog.index;
+        let contents = (spans.iter()).map(|span| content(index, span.key).ok_or(span.key));
+        let contents = contents.collect::<Result<_, _>>()?;
+        Ok((plan(index, spans), contents))
     }
 
     /// The CRC-32C of a flow's first bytes. Only an extent that they end within is read.
@@ -218,9 +257,11 @@ fn content(index: &Index, key: FlowKey) -> Option<Content> {
     })
 }
 
+type Plan = Result<Vec<Need>, ReadError>;
+
 /// The extents that make up `spans`, in order.
-fn plan(index: &Index, spans: &[Span]) -> Result<Vec<Need>, ReadError> {
-    let mut needs = Vec::new();
+fn plan(index: &Index, spans: &[Span]) -> Plan {
+    let mut needs = Vec::with_capacity(spans.len());
     for &Span {
         key,
         mut offset,

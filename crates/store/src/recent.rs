@@ -77,9 +77,7 @@ impl Recent {
     /// count as read, and it is let go when all do.
     pub fn read(&mut self, now: Instant, extent: &Extent, wanted: usize) -> Option<(Bytes, usize)> {
         self.last_read = Some(now);
-        let has =
-            |kept: &Kept| kept.segment == extent.segment && kept.place.contains(&extent.position);
-        let at = self.frames.iter().position(has)?;
+        let at = self.position(extent)?;
         let kept = &mut self.frames[at];
         let found = (kept.bytes.clone(), kept.place.start as usize);
         kept.unread = kept.unread.saturating_sub(wanted);
@@ -87,6 +85,16 @@ impl Recent {
             self.frames.swap_remove(at);
         }
         Some(found)
+    }
+
+    pub fn has(&self, extent: &Extent) -> bool {
+        self.position(extent).is_some()
+    }
+
+    fn position(&self, extent: &Extent) -> Option<usize> {
+        let has =
+            |kept: &Kept| kept.segment == extent.segment && kept.place.contains(&extent.position);
+        self.frames.iter().position(has)
     }
 
     pub fn expire(&mut self, now: Instant) {

@@ -135,6 +135,10 @@ impl Allowance {
 }
 
 impl LoadMemory {
+    pub fn is_small(&self) -> bool {
+        self.bytes < Reader::BATCH_BYTES
+    }
+
     /// Waits until the load may be read.
     pub async fn ready(&mut self) {
         if let Some(written) = self.after.take() {
@@ -145,7 +149,7 @@ impl LoadMemory {
     /// Keeps the room taken until the socket has the last of `chunks`.
     pub fn fill(self, mut chunks: Vec<Bytes>) -> Vec<Bytes> {
         // Each of the store's buffers has the size of a large load, however little of it is used.
-        if self.bytes < Reader::BATCH_BYTES && !chunks.is_empty() {
+        if self.is_small() && !chunks.is_empty() {
             chunks = vec![chunks.concat().into()];
         }
         let last = chunks.pop().map(|bytes| holding(bytes, self));

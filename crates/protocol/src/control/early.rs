@@ -23,7 +23,7 @@ fn needs_chain(call: &Call) -> bool {
         call,
         Call::Hold
             | Call::Announce
-            | Call::AreSaved(_)
+            | Call::Look(_)
             | Call::List(_)
             | Call::Accounts
             | Call::Interview(_)

@@ -1,6 +1,6 @@
 //! Calls on a healthy cluster.
 
-use tagflow_protocol::request::{Call, Code, Holdup, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Holdup, Location, Response, Verdict};
 use tagflow_protocol::{MILLISECOND, SECOND};
 
 use crate::cluster::*;
@@ -21,10 +21,10 @@ fn any_host_answers_in_clusters_of_every_size() {
         let read = cluster.call(size / 2, id, locate(0, 1));
         assert!(matches!(
             read,
-            Response::Located {
+            Response::Located(Location {
                 length: FLOW_BYTES,
                 ..
-            }
+            })
         ));
         cluster.ok(size - 1, id, Call::Release);
         cluster.sleep(SECOND);

@@ -1,6 +1,6 @@
 //! Bytes decide whether a source is the same.
 
-use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Location, Response, Verdict};
 use tagflow_protocol::*;
 
 use crate::cluster::*;
@@ -60,7 +60,7 @@ pub fn outcome(cluster: &mut Cluster, id: CoflowId) -> Result<(), Code> {
 /// The copy that host 2 would serve.
 pub fn find(cluster: &mut Cluster, id: CoflowId, index: u32) -> Result<FlowKey, Code> {
     match cluster.call(2, id, locate(0, index)) {
-        Response::Located { key, .. } => Ok(key),
+        Response::Located(Location { key, .. }) => Ok(key),
         Response::Error(error) => Err(error.code),
         other => panic!("{other:?}"),
     }
@@ -265,7 +265,10 @@ fn a_receiver_that_has_been_there_all_along_knows_its_copy_to_be_the_first() {
     cluster.boot(1);
     assert_eq!(outcome(&mut cluster, id), Ok(()));
     let found = cluster.call(2, id, locate(0, 0));
-    assert!(matches!(found, Response::Located { original: true, .. }));
+    assert!(matches!(
+        found,
+        Response::Located(Location { original: true, .. })
+    ));
 }
 
 #[test]
@@ -295,7 +298,10 @@ fn so_does_one_that_has_just_started_and_is_sent_its_share_twice() {
             (Ok(()), u32::from(!has_met))
         );
         let found = cluster.call(2, id, locate(0, 0));
-        assert!(matches!(found, Response::Located { original: true, .. }));
+        assert!(matches!(
+            found,
+            Response::Located(Location { original: true, .. })
+        ));
     }
 }
 

@@ -1,6 +1,6 @@
 //! No copy goes before its replacement is saved and proved.
 
-use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::request::{Call, Code, Location, Response};
 use tagflow_protocol::*;
 
 use crate::cluster::*;
@@ -327,7 +327,7 @@ fn a_failed_coflow_tries_every_copy_before_it_refuses_a_reader() {
         cluster.ok(0, id, Call::Cancel);
         let reply = cluster.finish(request);
         assert!(
-            matches!(reply, Response::Located { key, .. } if key == spare),
+            matches!(reply, Response::Located(Location { key, .. }) if key == spare),
             "{reply:?}"
         );
     }

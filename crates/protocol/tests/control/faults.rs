@@ -1,6 +1,6 @@
 //! Hosts that die, return, forget, or are cut off.
 
-use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Location, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
@@ -259,7 +259,9 @@ fn a_lost_copy_is_fetched_again_only_from_the_same_source() {
         cluster.files.insert(format!("data-{sender}"), file);
         cluster.replace(2);
         match cluster.call(2, id, locate(0, 0)) {
-            Response::Located { length, .. } => assert_eq!((file, length), (Some(0), FLOW_BYTES)),
+            Response::Located(Location { length, .. }) => {
+                assert_eq!((file, length), (Some(0), FLOW_BYTES))
+            }
             Response::Error(error) if file != Some(0) => assert_eq!(error.code, Code::DataLost),
             other => panic!("{other:?}"),
         }

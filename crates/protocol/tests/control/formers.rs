@@ -1,6 +1,6 @@
 //! A reroute deletes no saved copy before its successor is saved.
 
-use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::request::{Call, Code, Location, Response};
 use tagflow_protocol::{CoflowId, SECOND};
 
 use crate::cluster::*;
@@ -69,7 +69,7 @@ fn it_serves_no_other_bytes_than_a_reader_has_had_from_its_successor() {
         }
         cluster.ok(5, id, Call::Cancel);
         match cluster.call(3, id, locate(0, 0)) {
-            Response::Located { original, .. } => assert!(!was_read && !original),
+            Response::Located(Location { original, .. }) => assert!(!was_read && !original),
             other => assert!(was_read, "{other:?}"),
         }
     }

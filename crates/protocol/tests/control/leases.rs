@@ -2,7 +2,7 @@
 
 use tagflow_protocol::control::Config;
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::{Call, Code, Lapse, Response, Selection, Verdict};
+use tagflow_protocol::request::{Call, Code, Lapse, Location, Response, Selection, Verdict};
 use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
@@ -107,7 +107,7 @@ fn a_reader_learns_what_a_lapse_would_do_from_every_steward() {
         for restarted in [0, 2, 2] {
             cluster.sleep(10 * SECOND);
             let lapses = [early, whole].map(|id| match cluster.call(2, id, locate(0, 0)) {
-                Response::Located { lapse, .. } => lapse,
+                Response::Located(Location { lapse, .. }) => lapse,
                 other => panic!("{other:?}"),
             });
             match owners.or(operators) {

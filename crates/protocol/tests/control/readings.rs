@@ -1,8 +1,8 @@
 //! A coflow completes with the bytes that any reader was given, or fails.
 
-use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Location, Response, Sight, Verdict};
 use tagflow_protocol::transport::{self, Policy};
-use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND, control};
+use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, SECOND, control};
 
 use crate::cluster::*;
 use crate::reroutes::*;
@@ -10,7 +10,7 @@ use crate::reroutes::*;
 /// The version of flow 0 that a host serves.
 pub fn read(cluster: &mut Cluster, host: HostId, id: CoflowId) -> Result<u64, Code> {
     match cluster.call(host, id, locate(0, 0)) {
-        Response::Located { digest, .. } => Ok(u128::from(digest.unwrap()) as u64),
+        Response::Located(Location { digest, .. }) => Ok(u128::from(digest.unwrap()) as u64),
         Response::Error(error) => Err(error.code),
         other => panic!("{other:?}"),
     }
@@ -141,7 +141,10 @@ fn a_read_before_the_verdict_can_be_resumed_after_a_restart() {
     let id = saved_and_open(&mut cluster);
     for _ in 0..2 {
         let found = cluster.call(3, id, locate(0, 0));
-        assert!(matches!(found, Response::Located { original: true, .. }));
+        assert!(matches!(
+            found,
+            Response::Located(Location { original: true, .. })
+        ));
         cluster.boot(3);
     }
 }
@@ -260,4 +263,28 @@ fn readings_keep_to_the_budget_however_many_wait_and_a_lone_one_passes_them() {
         100 * sent < LINK_BYTES_PER_S * took / SECOND,
         "{sent} bytes in {took} ns"
     );
+}
+
+#[test]
+fn a_look_gives_only_what_a_locate_would_give_at_once() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    let look = |cluster: &mut Cluster| {
+        let flows = [0, 99].map(|index| FlowId { batch: 0, index });
+        match cluster.call(3, id, Call::Look(flows.into())) {
+            Response::Looked(sights) => sights,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(look(&mut cluster), [Sight::Withheld, Sight::Unsaved]);
+    let Response::Located(location) = cluster.call(3, id, locate(0, 0)) else {
+        panic!("it is saved")
+    };
+    assert_eq!(
+        look(&mut cluster),
+        [Sight::Readable(location), Sight::Unsaved]
+    );
+    cluster.ok(0, id, Call::Release);
+    cluster.sleep(SECOND);
+    assert_eq!(look(&mut cluster), [Sight::Unsaved; 2]);
 }

@@ -1,6 +1,6 @@
 //! A stand-in's bytes may differ from the former sender's, and a reader gets only one's.
 
-use tagflow_protocol::request::{Call, Code, Response, Trouble, Verdict};
+use tagflow_protocol::request::{Call, Code, Location, Response, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
@@ -73,7 +73,7 @@ fn a_former_senders_copy_on_an_old_disk_is_not_served() {
     cluster.disks.insert(3, backup);
     cluster.boot(3);
     let served = (0..20).find_map(|_| match cluster.call(3, id, locate(0, 0)) {
-        Response::Located { key, .. } => Some(cluster.disks[&3].flows[&key].sums),
+        Response::Located(Location { key, .. }) => Some(cluster.disks[&3].flows[&key].sums),
         _ => (cluster.sleep(SECOND), None).1,
     });
     assert_eq!(served, Some(Some(sums_of(9))));
@@ -99,7 +99,7 @@ fn boot_from(cluster: &mut Cluster, host: HostId, disk: Disk) {
 /// The version of the first flow that host 3 serves.
 fn read_first(cluster: &mut Cluster, id: CoflowId) -> Result<u64, Code> {
     match cluster.call(3, id, locate(0, 0)) {
-        Response::Located { key, .. } => {
+        Response::Located(Location { key, .. }) => {
             let sums = cluster.disks[&3].flows[&key].sums;
             Ok((0..10).find(|&it| sums == Some(sums_of(it))).unwrap())
         }
@@ -194,10 +194,10 @@ fn a_stand_in_does_not_vouch_that_a_reader_began_with_its_copy() {
     let read = cluster.call(6, id, locate(0, 0));
     assert!(matches!(
         read,
-        Response::Located {
+        Response::Located(Location {
             original: false,
             ..
-        }
+        })
     ));
 }
 
@@ -326,10 +326,10 @@ fn an_old_disk_of_a_failed_coflow_does_not_vouch_that_a_reader_began_with_its_co
     assert!(
         matches!(
             read,
-            Response::Located {
+            Response::Located(Location {
                 original: false,
                 ..
-            }
+            })
         ),
         "{read:?}"
     );
@@ -380,7 +380,7 @@ fn another_receivers_versions_cast_no_doubt_on_a_copy() {
     boot_from(&mut cluster, 4, backup);
     let read = cluster.call(4, id, locate(0, 2));
     assert!(
-        matches!(read, Response::Located { digest, .. } if digest == sums_of(9).digest),
+        matches!(read, Response::Located(Location { digest, .. }) if digest == sums_of(9).digest),
         "{read:?}"
     );
 }

@@ -1,6 +1,6 @@
 //! After the verdict, an unchanged source is enough to repair a flow, and no other bytes are served.
 
-use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Location, Response, Verdict};
 use tagflow_protocol::*;
 
 use crate::cluster::*;
@@ -52,10 +52,10 @@ fn sent_in_two_versions() -> (Cluster, CoflowId, [Disk; 2]) {
     cluster.replace(2);
     assert!(matches!(
         cluster.call(2, id, locate(0, 0)),
-        Response::Located {
+        Response::Located(Location {
             original: false,
             ..
-        }
+        })
     ));
     cluster.ok(0, id, Call::Seal);
     assert_eq!(outcome(&mut cluster, id), Ok(()));
@@ -295,17 +295,20 @@ fn a_flow_that_only_ever_had_one_version_can_be_resumed_after_a_repair() {
     let (mut cluster, id) = complete(&[1]);
     cluster.replace(2);
     let found = cluster.call(2, id, locate(0, 0));
-    assert!(matches!(found, Response::Located { original: true, .. }));
+    assert!(matches!(
+        found,
+        Response::Located(Location { original: true, .. })
+    ));
 
     let (mut cluster, id, _) = sent_in_two_versions();
     cluster.replace(2);
     let found = cluster.call(2, id, locate(0, 0));
     assert!(matches!(
         found,
-        Response::Located {
+        Response::Located(Location {
             original: false,
             ..
-        }
+        })
     ));
 }
 

@@ -1,6 +1,6 @@
 //! `tagflow read`: copies saved flows to files or standard output.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal, Write};
 use std::os::fd::AsFd;
@@ -8,10 +8,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tagflow_api::{CoflowId, FlowId};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::connect::Connect;
 use super::destination::{Destination, create_directory, sync_directory};
 use super::saved::Source;
+
+const SYNCS_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,17 +71,9 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |session| {
         let mut source = Source::new(session, args.id)?;
         match (&args.into, &args.output) {
-            (Some(dir), _) => {
-                create_directory(dir)?;
-                let mut changed = BTreeSet::new();
-                for span in wanted {
-                    let path = dir.join(format!("{}-{}", span.batch, span.first));
-                    changed.extend(save(&mut source, [span], &path).await?);
-                }
-                changed.iter().try_for_each(|dir| sync_directory(dir))
-            }
+            (Some(dir), _) => save_each(&mut source, wanted, dir).await,
             (None, Some(path)) => {
-                let changed = save(&mut source, wanted, path).await?;
+                let changed = save(&mut source, wanted, path.clone()).await?.await??;
                 changed.map_or(Ok(()), |dir| sync_directory(&dir))
             }
             (None, None) => {
@@ -90,19 +85,48 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-/// Returns the directory that must still be synced, if any.
+/// Files that are synced at the same time share the disk's flushes.
+async fn save_each(
+    source: &mut Source,
+    wanted: impl Iterator<Item = Span>,
+    dir: &Path,
+) -> Result<()> {
+    create_directory(dir)?;
+    let (mut finishing, mut changed) = (VecDeque::new(), BTreeSet::new());
+    let copied = async {
+        for span in wanted {
+            let path = dir.join(format!("{}-{}", span.batch, span.first));
+            finishing.push_back(save(source, [span], path).await?);
+            let is_full = finishing.len() == SYNCS_AT_ONCE;
+            if let Some(oldest) = finishing.pop_front_if(|it| is_full || it.is_finished()) {
+                changed.extend(oldest.await??);
+            }
+        }
+        Ok(())
+    }
+    .await;
+    // Whole files are kept even if a later flow has failed.
+    for file in finishing {
+        changed.extend(file.await??);
+    }
+    copied.and(changed.iter().try_for_each(|dir| sync_directory(dir)))
+}
+
+/// Returns the task that syncs and names the file. That gives the directory which must still be synced, if any.
 async fn save(
     source: &mut Source,
     wanted: impl IntoIterator<Item = Span>,
-    path: &Path,
-) -> Result<Option<PathBuf>> {
-    let cannot_write = || format!("cannot write {}", path.display());
+    path: PathBuf,
+) -> Result<JoinHandle<Result<Option<PathBuf>>>> {
+    let cannot_write = format!("cannot write {}", path.display());
     let mut wanted = wanted.into_iter().peekable();
     // A named pipe does not open until its consumer comes.
     wanted.peek().inspect(|span| source.hold(span.flow()));
-    let destination = Destination::open(path).with_context(cannot_write)?;
+    let destination = Destination::open(&path).context(cannot_write.clone())?;
     copy(source, wanted, destination.file()).await?;
-    destination.finish().with_context(cannot_write)
+    Ok(spawn_blocking(|| {
+        destination.finish().context(cannot_write)
+    }))
 }
 
 /// Copies the first flow of each span.

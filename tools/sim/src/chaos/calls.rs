@@ -2,7 +2,7 @@
 
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
-    Caller, Code, Error, Holdup, Request, RequestId, Response, Status, Verdict,
+    Caller, Code, Error, Holdup, Location, Request, RequestId, Response, Status, Verdict,
 };
 use tagflow_protocol::{CoflowId, FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
 
@@ -261,7 +261,7 @@ impl Chaos<'_> {
             }
             (response, Ask::Sweep) => self.swept(world.now, &call, response),
             (Response::Status(status), _) => self.status(world.now, &call, status),
-            (Response::Located { key, length, .. }, Ask::Read(id)) => {
+            (Response::Located(Location { key, length, .. }), Ask::Read(id)) => {
                 self.read(world, &call, id, key, length)
             }
             (Response::Error(error), _) => self.error(world.now, &call, error),

@@ -1,14 +1,16 @@
 //! Gives a read's flows as they are saved, however many it has. It can wait for only a window of
 //! them, so now and then it also looks for saved ones among the rest.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tagflow_api::{FlowId, FlowRange};
+use tagflow_protocol::request::Sight;
 
-use super::part::{Failure, Part};
+use super::part::Located;
 use super::reading::Reading;
 
 /// Between two looks. It grows with the flows, so that looking takes a small share of a core.
@@ -50,15 +52,15 @@ pub fn located(
     ranges: Vec<FlowRange>,
     count: usize,
     window: usize,
-) -> impl Stream<Item = Result<Part, Failure>> {
+) -> impl Stream<Item = Located> {
     let claimed = (0..count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
     let wanted = Arc::new(Wanted { ranges, claimed });
-    let in_turn = wanted.clone().unclaimed();
+    let in_turn = seen(reading.clone(), wanted.clone().unclaimed().chunks(window));
     let looks = if count > window { usize::MAX } else { 0 };
     let found = found(reading.clone(), wanted.clone(), count).take(looks);
-    let locate = move |(at, flow)| {
+    let locate = move |(at, flow, sight)| {
         let reading = wanted.claim(at).then(|| reading.clone());
-        std::future::ready(reading.map(|reading| async move { reading.locate(flow).await }))
+        ready(reading.map(|reading| reading.locate_seen(flow, sight)))
     };
     let in_turn = in_turn.filter_map(locate.clone()).buffer_unordered(window);
     let found = found.filter_map(locate);
@@ -71,16 +73,24 @@ fn found(
     reading: Arc<Reading>,
     wanted: Arc<Wanted>,
     count: usize,
-) -> impl Stream<Item = (usize, FlowId)> {
+) -> impl Stream<Item = (usize, FlowId, Sight)> {
     let pause = PAUSE + PAUSE_PER_FLOW * count as u32;
     let looks = stream::repeat(pause).then(tokio::time::sleep);
     let questions = looks.flat_map(move |()| wanted.clone().unclaimed().chunks(FLOWS_A_QUESTION));
-    let answers = questions.then(move |flows| {
+    seen(reading, questions).filter(|it| ready(it.2 != Sight::Unsaved))
+}
+
+/// Looks at each group of flows, with their places in the request.
+fn seen(
+    reading: Arc<Reading>,
+    groups: impl Stream<Item = Vec<(usize, FlowId)>>,
+) -> impl Stream<Item = (usize, FlowId, Sight)> {
+    let answers = groups.then(move |flows| {
         let reading = reading.clone();
         async move {
-            let saved = reading.are_saved(flows.iter().map(|it| it.1)).await;
-            let both = flows.into_iter().zip(saved);
-            stream::iter(both.filter_map(|(flow, saved)| saved.then_some(flow)))
+            let sights = reading.look(flows.iter().map(|it| it.1)).await;
+            let both = flows.into_iter().zip(sights);
+            stream::iter(both.map(|((at, flow), sight)| (at, flow, sight)))
         }
     });
     answers.flatten()
