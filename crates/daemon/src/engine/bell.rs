@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use tagflow_protocol::{Nanos, SECOND};
 
+use super::clock;
+
 pub struct Bell {
     rung: AtomicBool,
     watchers: AtomicUsize,
@@ -43,14 +45,20 @@ impl Bell {
         self.rung.load(SeqCst)
     }
 
-    /// Sleeps until the bell rings, the socket has a datagram or the time is up. `ppoll` keeps time to
+    /// Sleeps until the bell rings, a socket has a datagram or the time has come. `ppoll` keeps time to
     /// tens of microseconds, where `epoll_wait` and tokio round up to a millisecond.
-    pub fn watch(&self, socket: BorrowedFd, timeout: Option<Nanos>) {
+    pub fn watch<'a>(
+        &'a self,
+        sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
+        until: Option<Nanos>,
+    ) {
         self.watchers.fetch_add(1, SeqCst);
         if !self.rung.load(SeqCst) {
-            let watched = [self.event.as_fd(), socket];
-            let mut fds = watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-            let timeout = timeout.map(|nanos| Timespec {
+            let watched = [self.event.as_fd()].into_iter().chain(sockets);
+            let mut fds =
+                Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
+            let left = until.map(|at| at.saturating_sub(clock::now()));
+            let timeout = left.map(|nanos| Timespec {
                 tv_sec: (nanos / SECOND) as _,
                 tv_nsec: (nanos % SECOND) as _,
             });

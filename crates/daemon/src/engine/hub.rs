@@ -1,4 +1,4 @@
-//! What the workers share: the transport, and what it leaves for the control plane.
+//! What the engine's threads share: the transport, and what it leaves for the senders and the control plane.
 //!
 //! The latch is held only to tell the transport something, or to ask it. Reading, sealing, system
 //! calls, copies and all of control's work happen outside it.
@@ -6,10 +6,9 @@
 pub mod intake;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, OnceLock};
-use std::thread::Thread;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Burst, kind};
@@ -17,8 +16,12 @@ use tagflow_protocol::transport::Transport;
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
-use super::errand::Errand;
-use super::rota::{Outlook, Rota};
+use super::crew::Threads;
+use super::errands::Errands;
+use super::receiver::Inflow;
+use super::rota::{Load, Outlook, Rota};
+use super::shifts::Shifts;
+use super::sizing::{Sizing, Timing};
 use super::stalls::{Stall, Stalls};
 use super::{Mail, Mailer, clock};
 use crate::latch::{Held, Latch};
@@ -45,16 +48,22 @@ pub struct Hub {
     /// The most data that may wait in this machine for the link.
     pub most_unsent: AtomicU64,
     state: Latch<State>,
-    /// It may be taken while the state is held.
-    pub rota: Latch<Rota<Errand>>,
+    /// Either may be taken while the state is held.
+    pub rota: Latch<Rota>,
+    pub errands: Latch<Errands>,
+    pub shifts: Latch<Shifts>,
+    pub inflow: Arc<Inflow>,
     /// The opened sources, by the protocol's tokens.
     pub sources: Latch<FxHashMap<u64, Arc<Opened>>>,
     pub store: Store,
     /// Until this time workers take no bursts: those would only queue for the waiters.
     pub full_until: AtomicU64,
-    pub workers: OnceLock<Vec<Thread>>,
+    pub workers: Threads,
     /// How many of them are sending a burst, or about to hand it on.
     pub shipping: AtomicUsize,
+    pub senders: Threads,
+    pub receivers: Threads,
+    stopped: AtomicBool,
     pub outside: Outside,
 }
 
@@ -75,7 +84,6 @@ pub struct State {
     pub posted: Vec<Post>,
     /// When the control plane next has something to do of its own accord.
     pub node_due: Nanos,
-    pub stopped: bool,
     pub stalls: Stalls,
     /// What the store has told that the transport has yet to hear, and since when more may wait.
     disk_news: std::vec::IntoIter<Event>,
@@ -83,13 +91,12 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(transport: Transport) -> Self {
+    fn new(transport: Transport) -> Self {
         Self {
             transport,
             node_is_free: false,
             posted: Vec::new(),
             node_due: 0,
-            stopped: false,
             stalls: Stalls::default(),
             disk_news: Default::default(),
             disk_due: None,
@@ -110,18 +117,47 @@ impl State {
 }
 
 impl Hub {
-    pub fn new(outside: Outside, store: Store, state: State, rota: Rota<Errand>) -> Self {
+    pub fn new(
+        outside: Outside,
+        store: Store,
+        inflow: Arc<Inflow>,
+        transport: Transport,
+        sizing: Sizing,
+        timing: Timing,
+    ) -> Self {
+        let errands = Errands::new(sizing.senders, timing.patience, timing.load_bytes);
         Self {
-            most_unsent: state.transport.most_unsent().into(),
-            state: Latch::new(state),
-            rota: Latch::new(rota),
+            most_unsent: transport.most_unsent().into(),
+            state: Latch::new(State::new(transport)),
+            rota: Latch::new(Rota::new(sizing.workers, timing)),
+            errands: Latch::new(errands),
+            shifts: Latch::new(Shifts::new(
+                sizing.receivers,
+                timing.patience,
+                timing.backlog,
+            )),
+            inflow,
             sources: Latch::default(),
             store,
             full_until: 0.into(),
-            workers: OnceLock::new(),
+            workers: Threads::default(),
             shipping: AtomicUsize::new(0),
+            senders: Threads::default(),
+            receivers: Threads::default(),
+            stopped: false.into(),
             outside,
         }
+    }
+
+    pub fn stop(&self) {
+        self.stopped.store(true, Relaxed);
+        if let Some(engine) = self.outside.mailer.engine.get() {
+            engine.unpark();
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.load(Relaxed)
     }
 
     pub fn lock(&self) -> Held<'_, State> {
@@ -139,21 +175,11 @@ impl Hub {
         self.release_with(now, state, |_| ());
     }
 
-    /// The same for a thread that may be no worker, and so has to get one. If it `keeps_timer`, it
-    /// is told when to look again.
-    pub fn release_aside(
-        &self,
-        now: Nanos,
-        state: Held<State>,
-        keeps_timer: bool,
-    ) -> Option<Nanos> {
-        let (mut timer, mut unattended) = (None, false);
-        self.release_with(now, state, |rota| {
-            timer = rota.outlook.timer.filter(|_| keeps_timer);
-            unattended = rota.is_unattended(now, !keeps_timer);
-        });
-        // A timer that could not fire waits for messages to be read, which is for a worker.
-        if timer.take_if(|at| *at <= now).is_some() || unattended {
+    /// The same for a thread that may be no worker, and so has to get one. Returns the transport's next timer.
+    pub fn release_aside(&self, now: Nanos, state: Held<State>) -> Option<Nanos> {
+        let mut unattended = false;
+        let timer = self.release_with(now, state, |rota| unattended = rota.is_unattended());
+        if unattended {
             self.outside.mailer.bell.ring();
         }
         timer
@@ -164,8 +190,8 @@ impl Hub {
         &self,
         now: Nanos,
         mut state: Held<State>,
-        note: impl FnOnce(&mut Rota<Errand>),
-    ) {
+        note: impl FnOnce(&mut Rota),
+    ) -> Option<Nanos> {
         let mut frames = Vec::new();
         while let Some((to, bytes)) = state.transport.poll_datagram(now) {
             match to == self.outside.host {
@@ -173,12 +199,8 @@ impl Hub {
                 false => frames.push((to, bytes)),
             }
         }
-        let outlook = Outlook {
-            burst: (state.transport.next_burst()).map(|at| at.max(self.full_until.load(Relaxed))),
-            timer: (state.disk_due).or_else(|| state.transport.next_deadline()),
-            control: state.control_due(),
-            has_much_left: state.transport.has_much_left(),
-        };
+        let timer = state.transport.next_deadline();
+        let outlook = self.outlook(&state, timer);
         let mut rota = self.rota.lock();
         let links = state.transport.link_states();
         let stalls = state.stalls.note(now..clock::now(), links);
@@ -188,13 +210,35 @@ impl Hub {
         let called = rota.call(now);
         drop(rota);
         self.send_messages(now, frames);
-        self.wake(called);
+        self.workers.wake(called);
         stalls.into_iter().for_each(Stall::log);
+        timer
     }
 
-    pub fn wake(&self, worker: Option<usize>) {
-        if let Some((worker, threads)) = worker.zip(self.workers.get()) {
-            threads[worker].unpark();
+    fn outlook(&self, state: &State, timer: Option<Nanos>) -> Outlook {
+        let errands = self.errands.lock();
+        let has_errands = !errands.is_idle();
+        let room_at = errands.stuck_at().filter(|_| errands.is_full());
+        drop(errands);
+        let room_at = room_at.unwrap_or(0).max(self.full_until.load(Relaxed));
+        let burst = state.transport.next_burst().map(|at| at.max(room_at));
+        let (streams, [sends_much, receives_much]) =
+            (self.inflow.streams(), state.transport.has_much_left());
+        let load = if sends_much || receives_much || streams {
+            Load::Heavy
+        } else if has_errands || state.transport.has_flows() {
+            Load::Light
+        } else {
+            Load::None
+        };
+        Outlook {
+            work: [burst, state.disk_due, state.control_due()]
+                .into_iter()
+                .flatten()
+                .min(),
+            timer: timer.filter(|_| !streams),
+            load,
+            sends_much: sends_much && self.senders.count() > 0,
         }
     }
 
@@ -324,7 +368,7 @@ impl Hub {
                 let (host, bytes) = (self.outside.host, shipper.last_read());
                 let ends = (&self.store, &mut state.transport);
                 let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
-                self.release_aside(now, state, false);
+                self.release_aside(now, state);
                 drop(fill);
             }
             Shipped::Failed(error) => self.outside.mailer.send(Mail::Unreadable {

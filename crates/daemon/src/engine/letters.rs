@@ -131,7 +131,8 @@ impl Node {
             state.transport.downlink(limit),
         );
         let (transport, disk_bound) = (state.transport.counters(), state.transport.disk_bound());
-        let stalls = state.stalls;
+        let mut stalls = state.stalls;
+        stalls.bytes_taken_over = hub.errands.lock().bytes_taken_over;
         drop(state);
         let entry = |queued: Queued| QueueEntry {
             coflow: self.plane.coflow_of(queued.ticket),

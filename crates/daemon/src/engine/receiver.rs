@@ -1,143 +1,139 @@
-//! The threads that receive data on a fast link, one for each socket.
+//! The threads that receive data on a fast link. Each reads all the sockets for data in turn, and
+//! [`super::shifts`] says how many are awake.
 //!
-//! A thread that only receives keeps its buffer in its core's cache, and takes each batch while the
-//! kernel's copy is still warm. That costs a fifth less CPU than leaving data to the workers
-//! (`journal/workers.md`). Any other thread reads a socket whose own is late or behind.
+//! While much is coming they *stream*: data gathers between their turns and wakes nobody, and they
+//! take the transport's timers and the disk's news, so that the workers can sleep. See
+//! `journal/senders-and-receivers.md`.
 
+use std::io;
 use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-use tagflow_protocol::{MICROSECOND, Nanos};
+use tagflow_protocol::Nanos;
 
 use super::bell::Bell;
-use super::clock;
 use super::hub::Hub;
-use super::worker::QUIET;
+use super::sizing::Timing;
+use super::{QUIET, clock, crew};
 use crate::net::Reader;
 
-/// For this many spans of patience after its last data, it wakes to look at the other sockets.
-const ALERT_SPANS: u64 = 3;
-/// After so many batches in a row of under so many bytes, it lets the next one gather for so long:
-/// `journal/two-machines.md`.
-const TRICKLE: (u32, usize) = (8, 60_000);
-const GATHERING: Nanos = 160 * MICROSECOND;
+/// A stream ends once no data has come for this many spans of patience.
+const SILENT_SPANS: u64 = 8;
 
-/// Notices datagrams that nothing has joined, as from a tunnel. A wake-up for each would cost more
-/// than its bytes, and at real-time priority would displace the thread that delivers them.
-#[derive(Default)]
-struct Trickle {
-    batches: u32,
-    last_at: Nanos,
+/// What the receivers share.
+pub struct Inflow {
+    /// It changes only under the transport's latch, and before the store is polled there.
+    streams: AtomicBool,
+    data_at: AtomicU64,
+    /// Counts the sockets that have been read.
+    visits: AtomicUsize,
+    pub bell: Bell,
 }
 
-impl Trickle {
-    /// Counts a batch, and says whether the next should gather.
-    fn goes_on(&mut self, now: Nanos, bytes: usize) -> bool {
-        let is_soon = now < std::mem::replace(&mut self.last_at, now) + 3 * GATHERING;
-        self.batches = match is_soon && (1..TRICKLE.1).contains(&bytes) {
-            true => self.batches.saturating_add(1),
-            false => 0,
-        };
-        self.batches >= TRICKLE.0
+impl Inflow {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            streams: false.into(),
+            data_at: 0.into(),
+            visits: 0.into(),
+            bell: Bell::new()?,
+        })
+    }
+
+    pub fn streams(&self) -> bool {
+        self.streams.load(SeqCst)
     }
 }
 
 pub struct Receiver {
     pub hub: Arc<Hub>,
-    pub socket: usize,
+    pub number: usize,
+    pub realtime: bool,
+    pub data_sockets: usize,
+    pub timing: Timing,
     pub reader: Reader,
-    pub patience: Nanos,
-    /// Ends its sleep when the host stops.
-    pub closing: Arc<Bell>,
 }
 
 impl Receiver {
     pub fn run(mut self) {
-        let (mut received_at, mut timer) = (None, None::<Nanos>);
-        let mut trickle = Trickle::default();
-        while !self.closing.is_rung() {
-            let began = clock::now();
-            self.reader.batch.clear();
-            let more =
-                self.reader.drain(self.socket) | self.reader.drain_neglected(began, self.patience);
-            if more {
-                self.ask_for_help(began);
+        let (hub, mut shrink_at) = (self.hub.clone(), None);
+        while !hub.is_stopped() {
+            let is_behind = self.fill_batch();
+            let found_data = !self.reader.batch.items.is_empty();
+            let timer = match found_data || hub.inflow.streams() || hub.inflow.bell.is_rung() {
+                true => self.take_turn(found_data),
+                false => None,
+            };
+            let now = clock::now();
+            if found_data {
+                shrink_at = Some(now + QUIET);
+            } else if shrink_at.take_if(|at| *at <= now).is_some() {
+                self.reader.rest();
             }
-            let any = !self.reader.batch.items.is_empty();
-            let gathers = trickle.goes_on(began, self.reader.batch.bytes());
-            if any {
-                received_at = Some(began);
+            if !is_behind {
+                self.sleep(now, found_data, timer, shrink_at);
+                continue;
             }
-            if any || timer.is_some_and(|at| at <= began) {
-                timer = self.take_turn();
-            }
-            if !more && gathers {
-                let until = timer.unwrap_or(Nanos::MAX).min(began + GATHERING);
-                thread::sleep(Duration::from_nanos(until.saturating_sub(clock::now())));
-            } else if !more {
-                self.sleep(&mut received_at, &mut timer);
+            let called = hub.shifts.lock().is_behind(self.number, now);
+            hub.receivers.wake(called);
+            // A real-time thread would otherwise keep its core from others of its priority.
+            if self.realtime {
+                std::thread::yield_now();
             }
         }
     }
 
-    /// Calls a worker if a backlog has lasted.
-    fn ask_for_help(&self, now: Nanos) {
-        let outside = &self.hub.outside;
-        if (outside.sockets.neglected(now, self.patience)).any(|socket| socket == self.socket) {
-            outside.mailer.bell.ring();
-        }
+    /// Returns whether the batch was full before every socket had been emptied.
+    fn fill_batch(&mut self) -> bool {
+        self.reader.batch.clear();
+        let visits = &self.hub.inflow.visits;
+        (0..self.data_sockets).any(|_| {
+            let socket = 1 + visits.fetch_add(1, Relaxed) % self.data_sockets;
+            self.reader.drain(socket) || self.reader.is_full()
+        })
     }
 
-    /// Returns when the transport's next timer is due, which as a rule is for its next grant.
-    fn take_turn(&mut self) -> Option<Nanos> {
-        let hub = &*self.hub;
+    /// Returns the transport's next timer, if the receivers keep that.
+    fn take_turn(&mut self, found_data: bool) -> Option<Nanos> {
+        let (hub, inflow) = (&*self.hub, &self.hub.inflow);
+        inflow.bell.answer();
         let (mut state, now) = (hub.lock(), clock::now());
+        if found_data {
+            inflow.data_at.store(now, Relaxed);
+        }
+        let is_silent = now > inflow.data_at.load(Relaxed) + SILENT_SPANS * self.timing.patience;
+        let streams = !is_silent && state.transport.has_much_left()[1];
+        if streams != inflow.streams() {
+            inflow.streams.store(streams, SeqCst);
+        }
         let (fills, _) = hub.take_news(now, &mut state, &mut self.reader.batch);
-        let timer = hub.release_aside(now, state, true);
+        let timer = hub.release_aside(now, state);
         drop(fills);
-        timer
+        timer.filter(|_| streams)
     }
 
-    fn sleep(&mut self, received_at: &mut Option<Nanos>, timer: &mut Option<Nanos>) {
-        let (hub, now) = (&*self.hub, clock::now());
-        let until = match *received_at {
-            Some(at) if now < at + ALERT_SPANS * self.patience => {
-                Some(timer.unwrap_or(Nanos::MAX).min(now + self.patience))
-            }
-            Some(at) => {
-                if timer.take().is_some() && hub.rota.lock().is_unattended(now, true) {
-                    hub.outside.mailer.bell.ring();
-                }
-                if now >= at + QUIET {
-                    self.reader.rest();
-                    *received_at = None;
-                }
-                received_at.map(|at| at + QUIET)
-            }
-            None => None,
+    fn sleep(&self, now: Nanos, found_data: bool, timer: Option<Nanos>, tidy_at: Option<Nanos>) {
+        let (hub, streams) = (&*self.hub, self.hub.inflow.streams());
+        let (gathered, at_latest) = (now + self.timing.inflow, now + self.timing.patience);
+        // A timer gives up on nothing until the messages have been read past its time.
+        if timer.is_some_and(|at| at + self.timing.inflow <= now) {
+            hub.outside.mailer.bell.ring();
+        }
+        let next_look = match (streams, found_data) {
+            (true, true) => gathered,
+            (true, false) => timer.map_or(at_latest, |at| at.clamp(gathered, at_latest)),
+            (false, _) => now,
         };
-        let socket = hub.outside.sockets.listening(self.socket);
-        (self.closing).watch(socket, until.map(|at| at.saturating_sub(now)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_long_run_of_small_batches_is_left_to_gather() {
-        let gathered = |gap: Nanos, bytes: usize| {
-            let mut trickle = Trickle::default();
-            (1..=20)
-                .filter(|nth| trickle.goes_on(nth * gap, bytes))
-                .count()
-        };
-        assert_eq!(gathered(10 * MICROSECOND, 1_400), 13);
-        assert_eq!(gathered(GATHERING, 30_000), 13);
-        assert_eq!(gathered(10 * MICROSECOND, 62_000), 0);
-        assert_eq!(gathered(10 * MICROSECOND, 0), 0);
-        assert_eq!(gathered(4 * GATHERING, 1_400), 0);
+        let rests = (hub.shifts.lock()).has_caught_up(self.number, now, found_data, next_look);
+        if rests {
+            crew::park(tidy_at);
+        } else if streams && found_data {
+            crew::park(Some(next_look));
+        } else {
+            let sockets = (1..=self.data_sockets).map(|it| hub.outside.sockets.listening(it));
+            let until = if streams { Some(next_look) } else { tidy_at };
+            hub.inflow.bell.watch(sockets, until);
+        }
     }
 }

@@ -5,7 +5,6 @@ use std::num::NonZero;
 
 use tagflow_protocol::{MICROSECOND, Nanos, SECOND, transport};
 
-use super::rota::Timing;
 use crate::config::Link;
 use crate::net::Sockets;
 
@@ -21,8 +20,12 @@ const ORDINARY_LANES: usize = 6;
 /// Up to this rate one thread does all the work, and messages and data share a socket.
 const ONE_THREAD_GBPS: f64 = 1.5;
 const GRANTS_PER_BUFFER: usize = 3;
-/// A shorter tick would cost wake-ups, and a longer one would delay every message.
-const TICKS: (Nanos, Nanos) = (80 * MICROSECOND, 160 * MICROSECOND);
+/// A stream's data gathers for as long as so many bytes take, up to so long.
+const INFLOW: (u64, Nanos) = (500_000, 200 * MICROSECOND);
+/// Another receiver joins once a backlog has lasted for as long as so many bytes take, up to so long.
+const BACKLOG: (u64, Nanos) = (1_250_000, 400 * MICROSECOND);
+/// Bursts are shorter than this where the sockets' buffers are small.
+const LEAST_LOAD_BYTES: u64 = 64 << 10;
 /// An ordinary turn is shorter than this.
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
 /// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
@@ -36,8 +39,24 @@ pub struct Sizing {
     /// How many threads it takes to fill the link one way.
     pub lanes: usize,
     pub workers: usize,
+    pub senders: usize,
+    pub receivers: usize,
     pub data_sockets: usize,
     realtime: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Timing {
+    /// How long work waits for a late thread before another takes it.
+    pub patience: Nanos,
+    /// While a slow link has much to move, what arrives this soon before a worker's turn waits for it.
+    pub gathering: Nanos,
+    /// How long a stream's data gathers between a receiver's turns.
+    pub inflow: Nanos,
+    /// How long a backlog of data lasts before another receiver joins.
+    pub backlog: Nanos,
+    /// What a sender takes at once.
+    pub load_bytes: u64,
 }
 
 impl Sizing {
@@ -62,33 +81,31 @@ impl Sizing {
         };
         Self {
             lanes,
-            // Beyond the lanes they run the control plane, stand in, or let the others sleep.
-            workers: match (apart, realtime) {
-                (false, _) => 2,
-                (true, true) => lanes + 2,
-                (true, false) => 2 * lanes,
-            },
+            // One watches and one stands by. Beside senders, a third may be running the control plane.
+            workers: 2 + usize::from(apart),
+            // Those beyond the lanes stand in for any that lose their cores.
+            senders: if apart { lanes + 2 } else { 0 },
+            receivers: if apart { lanes + 1 } else { 0 },
             data_sockets: if apart { receivers } else { 0 },
             realtime,
         }
     }
 
-    pub fn timing(&self, link: &Link, config: &transport::Config) -> Timing {
+    pub fn timing(&self, config: &transport::Config) -> Timing {
         let burst = config.time_of(config.burst_bytes.into());
-        let (lined_up, most_active, patience) = match self.realtime {
-            true => (2, self.lanes.max(2), LEAST_PATIENCE),
-            false => (self.workers, self.workers, ORDINARY_PATIENCE),
+        let patience = match self.realtime {
+            true => LEAST_PATIENCE,
+            false => ORDINARY_PATIENCE,
         };
         let one_thread = self.data_sockets == 0;
         let bursts = if one_thread { LONE_PATIENCE_BURSTS } else { 1 };
+        let time_of = |(bytes, most): (u64, Nanos)| config.time_of(bytes).min(most);
         Timing {
-            tick: burst.clamp(TICKS.0, TICKS.1),
             patience: patience.max(bursts * burst),
-            lined_up,
-            most_active,
-            always_covered: link.gbps > ONE_THREAD_GBPS,
-            one_thread,
             gathering: u64::from(one_thread) * burst,
+            inflow: time_of(INFLOW),
+            backlog: time_of(BACKLOG),
+            load_bytes: LEAST_LOAD_BYTES.max(config.burst_bytes.into()),
         }
     }
 }

@@ -1,82 +1,62 @@
-//! The threads that do all of a host's prompt work. They are alike: in its turn, each takes whatever
-//! messages, control work, timers and bursts are waiting, and any data that has no thread of its own. [`super::rota`] says when.
+//! The threads that do a host's prompt work: messages, timers, the control plane and short bursts,
+//! and on a slow link all the data. As a rule one is awake at a time. [`super::rota`] says which.
 //!
-//! `journal/workers.md` has the measurements behind its numbers.
+//! `journal/senders-and-receivers.md` has the measurements behind its numbers.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use tagflow_protocol::{MICROSECOND, Nanos, SECOND};
+use tagflow_protocol::io::Burst;
+use tagflow_protocol::{MICROSECOND, Nanos};
 
-use super::clock;
-use super::errand::Errand;
+use super::courier::Courier;
+use super::errands::{Errand, cost_of};
 use super::hub::{Hub, State};
 use super::node::Berth;
-use super::rota::Sleep;
-use super::waiters::Waiters;
-use crate::net::{Job, Reader, Shipped, Shipper};
+use super::rota::{Load, Sleep};
+use super::{QUIET, clock, crew};
+use crate::net::Reader;
 
-/// A turn that moves this much is a sign of bulk data.
-const BULK_BYTES: usize = 96 << 10;
-/// A worker takes small bursts until it has this much, so that they share one hold of the latch.
-const TAKE_BYTES: u32 = 32 << 10;
+/// A worker sends so much itself, which is sooner than a sender could wake for it.
+const OWN_BYTES: u64 = 96 << 10;
 /// After a turn that has taken this long, a worker offers its core to others.
 const LONG_TURN: Nanos = 100 * MICROSECOND;
-/// A worker gives up its buffers when it has not used them for this long.
-pub const QUIET: Nanos = 2 * SECOND;
-/// It keeps a source open for this long at most. That holds the file's disk space.
-const KEEP_OPEN: Nanos = SECOND / 10;
 
 pub struct Worker {
     pub berth: Arc<Berth>,
-    pub waiters: Arc<Waiters>,
     pub hub: Arc<Hub>,
     pub number: usize,
     pub realtime: bool,
     pub patience: Nanos,
     pub reader: Reader,
-    pub shipper: Shipper,
-    /// When it will close its source, and give up its buffers.
-    pub close_at: Option<Nanos>,
+    pub courier: Courier,
+    /// When it will give up the reader's buffers.
     pub shrink_at: Option<Nanos>,
+    /// Whether its last turn ran the control plane.
+    pub controlled: bool,
 }
 
 impl Worker {
     pub fn run(mut self) {
-        let (mut worked, mut patience) = (false, self.patience);
-        loop {
+        let mut worked = false;
+        while !self.hub.is_stopped() {
             let began = clock::now();
-            self.reader.batch.clear();
-            let more = self.reader.drain(0) | self.reader.drain_neglected(began, patience);
-            match self.take_turn() {
-                Some(found) => worked |= found,
-                None => return,
-            }
+            let more = self.read(began);
+            worked |= self.take_turn();
             let (mut rota, now) = (self.hub.rota.lock(), clock::now());
-            rota.put_down(self.number);
-            // A timer gives up on nothing until every socket has been read past its time.
-            patience = if rota.awaits_timer(now) {
-                0
-            } else {
-                self.patience
-            };
-            // An ordinary thread that does not sleep soon loses its core with work in hand.
-            let was_long = now > began + LONG_TURN;
-            let steps_aside = was_long && !self.realtime && rota.is_polling(now);
-            if (more || rota.is_overdue(now)) && !steps_aside {
+            if more || rota.is_overdue(now) {
                 drop(rota);
                 // A real-time thread would otherwise keep its core from others of its priority.
-                if self.realtime && was_long {
+                if self.realtime && now > began + LONG_TURN {
                     std::thread::yield_now();
                 }
                 continue;
             }
             let (sleep, called) = (rota.sleep(self.number, now, worked), rota.call(now));
             drop(rota);
-            self.hub.wake(called);
+            self.hub.workers.wake(called);
             let mut next = Some(sleep);
-            while let Some(sleep) = next {
+            while let Some(sleep) = next.filter(|_| !self.hub.is_stopped()) {
                 self.sleep(sleep);
                 next = self.hub.rota.lock().sleep_on(self.number, clock::now());
             }
@@ -84,19 +64,39 @@ impl Worker {
         }
     }
 
+    /// Reads the messages, and stands in for receivers that have lost their cores. Returns whether
+    /// more may be there.
+    fn read(&mut self, now: Nanos) -> bool {
+        let hub = &*self.hub;
+        self.reader.batch.clear();
+        let mut more = self.reader.drain(0);
+        let (mut expects_data, outlook) = (hub.inflow.streams(), hub.rota.lock().outlook);
+        // A timer gives up on nothing until every socket has been read past its time.
+        let awaits_timer = outlook.timer.is_some_and(|at| at <= now);
+        if !expects_data && (awaits_timer || outlook.load != Load::None) {
+            let patience = if awaits_timer { 0 } else { self.patience };
+            expects_data = self.reader.drain_neglected(now, patience);
+            more |= expects_data;
+        }
+        if expects_data {
+            let called = hub.shifts.lock().call(now, self.patience);
+            hub.receivers.wake(called);
+        }
+        if !self.reader.batch.items.is_empty() {
+            self.shrink_at = Some(now + QUIET);
+        }
+        more
+    }
+
     /// Tells the transport all that has happened, in one hold of the latch, and does what is then
-    /// due. Returns whether there was anything,
-    /// or `None` once the host stops.
-    fn take_turn(&mut self) -> Option<bool> {
+    /// due. Returns whether there was anything.
+    fn take_turn(&mut self) -> bool {
         let (hub, batch) = (&*self.hub, &mut self.reader.batch);
-        let (received, any_received) = (batch.bytes(), !batch.items.is_empty());
+        let any_received = !batch.items.is_empty();
         hub.outside.mailer.bell.answer();
         let most_unsent = hub.most_unsent.load(Relaxed);
         let is_backed_up = hub.outside.sockets.is_backed_up(most_unsent);
         let (mut state, now) = (hub.lock(), clock::now());
-        if state.stopped {
-            return None;
-        }
         let (fills, any_news) = hub.take_news(now, &mut state, batch);
         if state.transport.most_unsent() != most_unsent {
             (hub.most_unsent).store(state.transport.most_unsent(), Relaxed);
@@ -107,106 +107,92 @@ impl Worker {
         if hub.outside.mailer.has_mail() {
             state.node_due = 0;
         }
-        let is_due = state.control_due().is_some_and(|due| due <= now);
-        let mut node = is_due.then(|| self.berth.take(&mut state));
-        let errands = match &mut node {
-            Some(node) => {
-                node.collect(now, &mut state);
-                Vec::new()
-            }
-            None => take_errands(now, hub, &mut state),
-        };
-        let taken: u32 = errands.iter().map(|errand| errand.burst.length).sum();
+        // Control work that never ends leaves every other turn to the bursts.
+        let is_due = |at: Option<Nanos>| at.is_some_and(|at| at <= now);
+        let owes_bursts = self.controlled && is_due(state.transport.next_burst());
+        let controls = is_due(state.control_due()) && !owes_bursts;
+        self.controlled = controls;
+        let mut node = controls.then(|| self.berth.take(&mut state));
+        if let Some(node) = &mut node {
+            node.collect(now, &mut state);
+        }
+        let (own, called) = dispatch(now, hub, &mut state, controls);
         hub.release_with(now, state, |rota| {
-            let large = (errands.last()).filter(|last| last.burst.length as usize >= BULK_BYTES);
-            rota.begin_turn(self.number, now, large.cloned());
-            if received.max(taken as usize) >= BULK_BYTES {
-                rota.note_bulk(now);
-            }
+            rota.begin_turn(self.number, now, controls)
         });
+        hub.senders.wake(called);
         drop(fills);
 
-        let worked = any_news || node.is_some() || !errands.is_empty();
+        let worked =
+            any_received || (any_news && !hub.inflow.streams()) || controls || !own.is_empty();
         if let Some(node) = node {
             node.run(hub, &self.berth);
         }
-        if any_received || !errands.is_empty() {
-            self.shrink_at = Some(now + QUIET);
+        for burst in own {
+            // Even a call that is told not to wait can hang, on a disk's full queue or on a virus scanner.
+            // So one worker always stays out of the sources, and the host goes on answering.
+            let others = hub.shipping.fetch_add(1, Relaxed);
+            let tries = others + 1 < hub.workers.count();
+            self.courier.ship(hub, now, &Errand::new(burst), tries);
+            hub.shipping.fetch_sub(1, Relaxed);
         }
-        errands
-            .into_iter()
-            .for_each(|errand| self.ship(now, errand));
-        Some(worked)
-    }
-
-    fn ship(&mut self, now: Nanos, errand: Errand) {
-        let Some(job) = self.hub.job_for(now, errand.burst) else {
-            return;
-        };
-        // Even a call that is told not to wait can hang, on a disk's full queue or on a virus scanner.
-        // So one worker always stays out of the sources, and the host goes on answering.
-        let others = self.hub.shipping.fetch_add(1, Relaxed);
-        let is_last = (self.hub.workers.get()).is_some_and(|all| others + 1 >= all.len());
-        let shipped = match is_last {
-            true => Shipped::NotReady,
-            false => self.shipper.ship(&job, &errand.progress),
-        };
-        self.hub.shipping.fetch_sub(1, Relaxed);
-        if !self.hub.settle(&job, shipped, &self.shipper)
-            && let Some(burst) = errand.progress.take_over(job.burst)
-        {
-            self.waiters.push(&self.hub, Job { burst, ..job }, is_last);
-            let mut state = self.hub.lock();
-            state.node_due = 0;
-            self.hub.release(clock::now(), state);
-        }
-        if self.shipper.cursor.is_open() {
-            self.close_at.get_or_insert(now + KEEP_OPEN);
-        }
+        worked
     }
 
     fn sleep(&mut self, sleep: Sleep) {
         let now = clock::now();
-        if self.close_at.take_if(|at| *at <= now).is_some() {
-            self.shipper.cursor.close();
-        }
         if self.shrink_at.take_if(|at| *at <= now).is_some() {
             self.reader.rest();
-            self.shipper.rest();
         }
         let until = match sleep {
             Sleep::Nap(until) | Sleep::Watch(until) => Some(until).filter(|&at| at < Nanos::MAX),
             Sleep::Rest => None,
         };
-        let until = [until, self.close_at, self.shrink_at].into_iter().flatten();
-        let timeout = until.min().map(|at| at.saturating_sub(now));
-        let outside = &self.hub.outside;
-        match (sleep, timeout) {
-            (Sleep::Watch(_), _) => {
-                (outside.mailer.bell).watch(outside.sockets.listening(0), timeout)
-            }
-            (_, Some(timeout)) => std::thread::park_timeout(Duration::from_nanos(timeout)),
-            (_, None) => std::thread::park(),
+        let times = [until, self.courier.tidy(now), self.shrink_at];
+        let (until, outside) = (times.into_iter().flatten().min(), &self.hub.outside);
+        match sleep {
+            Sleep::Watch(_) => (outside.mailer.bell).watch([outside.sockets.listening(0)], until),
+            Sleep::Nap(_) | Sleep::Rest => crew::park(until),
         }
     }
 }
 
-/// The rest of a burst whose worker must have lost its core, or else the bursts that are due.
-fn take_errands(now: Nanos, hub: &Hub, state: &mut State) -> Vec<Errand> {
-    let abandoned = hub.rota.lock().take_abandoned(now);
-    if let Some(errand) = abandoned
-        && let Some(rest) = errand.progress.take_over(errand.burst)
-    {
-        state.stalls.bytes_taken_over += u64::from(rest.length);
-        return vec![Errand::new(rest)];
+/// Takes the bursts that are due. Returns those that this worker is to send, which are none if it
+/// `controls`, and the senders to wake for the others.
+fn dispatch(now: Nanos, hub: &Hub, state: &mut State, controls: bool) -> (Vec<Burst>, Vec<usize>) {
+    let mut errands = hub.errands.lock();
+    let is_stuck = errands.stuck_at().is_some_and(|at| at <= now);
+    let is_alone = is_stuck || hub.senders.count() == 0;
+    let is_light = errands.is_idle() && !state.transport.has_much_left()[0];
+    if controls && (is_alone || is_light) {
+        return Default::default();
+    } else if is_alone {
+        let mut own = errands.take_back(now);
+        drop(errands);
+        own.extend(take_bursts(now, hub, state, OWN_BYTES / 3));
+        return (own, Vec::new());
     }
-    let (mut errands, mut taken) = (Vec::new(), 0);
-    while taken < TAKE_BYTES
+    let (room, is_idle) = (errands.room(), errands.is_idle());
+    drop(errands);
+    let bursts = take_bursts(now, hub, state, room);
+    if is_idle && bursts.iter().map(cost_of).sum::<u64>() <= OWN_BYTES {
+        return (bursts, Vec::new());
+    }
+    let mut errands = hub.errands.lock();
+    for burst in bursts {
+        errands.push(now, burst);
+    }
+    (Vec::new(), errands.call(now))
+}
+
+fn take_bursts(now: Nanos, hub: &Hub, state: &mut State, room: u64) -> Vec<Burst> {
+    let (mut bursts, mut cost) = (Vec::new(), 0);
+    while cost < room
         && hub.full_until.load(Relaxed) <= now
         && let Some(burst) = state.transport.poll_burst(now)
     {
-        taken += burst.length;
-        errands.push(Errand::new(burst));
+        cost += cost_of(&burst);
+        bursts.push(burst);
     }
-    errands
+    bursts
 }

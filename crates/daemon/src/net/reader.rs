@@ -53,7 +53,11 @@ impl Reader {
             true => MOST_MESSAGE_CALLS,
             false => MOST_CALLS,
         };
-        (0..calls).all(|_| self.batch.bytes() >= BATCH_BYTES || self.receive(socket) == BUFFERS)
+        (0..calls).all(|_| self.is_full() || self.receive(socket) == BUFFERS)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.batch.bytes() >= BATCH_BYTES
     }
 
     fn receive(&mut self, socket: usize) -> usize {

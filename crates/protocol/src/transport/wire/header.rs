@@ -26,6 +26,12 @@ impl News {
     pub const MOST_BYTES: usize = Self::LEAST_BYTES + size_of::<Report>() + 1;
     pub(crate) const TICK: Nanos = 16 * MICROSECOND;
 
+    /// Adds to the time that its credit has waited at the sender.
+    pub fn wait(&mut self, time: Nanos) {
+        let ticks = u16::try_from(time / Self::TICK).unwrap_or(u16::MAX);
+        self.waited = self.waited.saturating_add(ticks);
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
         let ((demand, waited), rest) = postcard::take_from_bytes(bytes).ok()?;
         let (report, probe) = rest.split_at(rest.len() / Report::WORD * Report::WORD);
