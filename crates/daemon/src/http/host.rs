@@ -52,7 +52,7 @@ pub async fn host(
     let mut info = HostInfo {
         host: app.engine.host(),
         epoch: app.engine.chain().epoch(),
-        groups: app.engine.chain().votes_of(app.engine.host()) as u32,
+        groups: app.engine.chain().ties_of(app.engine.host()) as u32,
         has_left: app.engine.dismissal().is_some(),
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),

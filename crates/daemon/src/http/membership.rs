@@ -53,13 +53,14 @@ pub async fn membership(
                 .all()
                 .filter(|&it| chain.inherits(it))
                 .count()
-                .max(chain.votes_of(host)),
-            false => chain.votes_of(host),
+                .max(chain.ties_of(host)),
+            false => chain.ties_of(host),
         } as u32,
     });
     let is_to_move = |&group: &GroupId| {
         let (recorded, wanted) = (chain.voters(group), chain.wanted(group));
         chain.inherits(group)
+            || chain.holds_back_nominee(group)
             || recorded.is_some_and(|it| {
                 it.hosts.len() != wanted.len() || wanted.iter().any(|host| !it.hosts.contains(host))
             })

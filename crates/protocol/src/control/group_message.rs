@@ -1,6 +1,6 @@
 //! What voters and movers say to each other about whole groups.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
@@ -47,6 +47,27 @@ pub struct RecallQuestion {
     /// By the asker's clock, no later ID is old.
     #[n(2)]
     pub old_until_ms: u64,
+    /// For the groups that it has anything of.
+    #[n(3)]
+    pub summaries: BTreeMap<GroupId, Summary>,
+}
+
+/// What an asker already has of a group, and so need not be sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Summary {
+    #[n(0)]
+    pub unreleased: Vec<Span>,
+    #[n(1)]
+    pub released: Vec<Span>,
+}
+
+/// A digest of the registers whose IDs were made in so many milliseconds, from the end of the span before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Span {
+    #[n(0)]
+    pub ms: u64,
+    #[n(1)]
+    pub digest: u64,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -106,13 +127,15 @@ pub enum ToVoter {
         /// Changes whenever pieces of the answer may have been lost.
         #[n(2)]
         number: u32,
+        #[n(3)]
+        summary: Summary,
     },
     /// The mover has the copy, and has picked this host from the chain of this epoch.
     #[n(2)]
     Install(#[n(0)] Ballot, #[n(1)] Epoch),
     /// A numbered question for the copy, to the mover's own host.
     #[n(3)]
-    Fetch(#[n(0)] u32),
+    Fetch(#[n(0)] u32, #[n(1)] Summary),
     #[n(4)]
     Fetched(#[n(0)] u32, #[n(1)] Inventory),
     /// A write to `next`.
@@ -138,6 +161,9 @@ pub struct Inventory {
     pub mark: Mark,
     #[cbor(n(2), decode_with = "crate::codec::strict")]
     pub root: Option<RootCopy>,
+    /// It may lack what a silent host kept before the upgrade, so the next generation must inherit too.
+    #[n(3)]
+    pub is_partial: bool,
 }
 
 /// An unreleased register of a copy.
@@ -168,6 +194,8 @@ pub enum ToMover {
     Installed {
         #[n(0)]
         boot: u32,
+        #[n(1)]
+        is_partial: bool,
     },
     #[n(3)]
     Accepted(#[n(0)] u32, #[n(1)] Memory),
@@ -194,6 +222,9 @@ pub struct Sealed {
     pub mark: Mark,
     #[cbor(n(7), decode_with = "crate::codec::strict")]
     pub root: Option<RootCopy>,
+    /// As in [`Inventory::is_partial`].
+    #[n(8)]
+    pub is_partial: bool,
 }
 
 /// Follows all that a host of the last list has of the groups that were claimed.

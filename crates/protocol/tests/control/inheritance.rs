@@ -387,6 +387,70 @@ fn a_dead_host_holds_up_only_what_it_may_know_until_it_returns_or_is_destroyed()
 }
 
 #[test]
+fn groups_move_beside_a_dead_forebear_and_still_take_what_only_it_has() {
+    for seed in seeds(4) {
+        let mut old = Old::settled(14, None, seed);
+        let (list, first) = (
+            old.host_list(&old.cluster.list),
+            old.cluster.listed[&0].clone(),
+        );
+        let root = first.wanted(GroupId::ROOT);
+        let dead = (2..14)
+            .filter(|it| !root.contains(it))
+            .nth(seed as usize % 6)
+            .unwrap();
+        for id in [Stage::Complete, Stage::Cancelled]
+            .map(|it| old.ids(it))
+            .concat()
+        {
+            if list.keepers(id).contains(&dead) {
+                for disk in old.cluster.disks.values_mut() {
+                    disk.records.retain(|key, _| !is_of_register(key, id));
+                }
+                let coflow = old.coflows.iter().find(|it| it.id == id).unwrap();
+                old.put(dead, coflow.latest.clone());
+            }
+        }
+        old.cluster.limits.evict_after = 30 * SECOND;
+        old.start(&[dead]);
+        let waiting = old.probe(0).len();
+        (14..20).for_each(|host| old.cluster.join(host, true));
+        (14..20).for_each(|host| old.cluster.boot(host));
+        old.cluster.sleep(100 * SECOND);
+        let chain = old.cluster.hosts[&0].chain().clone();
+        for group in chain.groups().all() {
+            // After the upgrade's stop, a group cannot do without a voter of its own.
+            let voters = BTreeSet::from_iter(chain.voters(group).unwrap().hosts.clone());
+            assert!(voters.contains(&dead) || voters == BTreeSet::from_iter(chain.wanted(group)));
+        }
+        assert!(chain.votes_of(14) > 0);
+        assert_eq!(old.probe(0).len(), waiting);
+        old.cluster.boot(dead);
+        old.cluster.sleep(old.rng.u64(..40 * MILLISECOND));
+        old.cluster.boot(old.rng.u16(2..20));
+        old.finish();
+    }
+}
+
+#[test]
+fn a_release_during_the_upgrade_reaches_the_old_keepers() {
+    let mut old = Old::settled(20, None, 1);
+    old.start(&[19]);
+    let (waiting, mut ids) = (old.probe(0), old.ids(Stage::Complete));
+    ids.retain(|id| !waiting.contains_key(id));
+    assert!(!ids.is_empty());
+    ask(&mut old.cluster, 0, &ids, Call::Release);
+    old.cluster.sleep(SECOND);
+    for id in ids {
+        assert_eq!(
+            records_of(&old.cluster, id).len(),
+            1,
+            "only the last record"
+        );
+    }
+}
+
+#[test]
 fn the_one_keeper_that_remembers_is_awaited_though_it_is_evicted_or_removed() {
     for seed in seeds(2) {
         let mut old = Old::settled(16, None, seed);

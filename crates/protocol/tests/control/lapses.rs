@@ -78,6 +78,27 @@ fn reads_need_no_keeper_again_once_a_roll_call_has_come_to_nothing() {
     }
 }
 
+#[test]
+fn in_a_large_cluster_a_lapse_asks_no_bystander_and_waits_for_their_calls() {
+    let host_timeout = 60 * SECOND;
+    for has_waiter in [true, false] {
+        let (mut cluster, id) = complete(100, 0, &[2]);
+        cluster.sleep(LEASE - SECOND);
+        cut_off(&mut cluster, 50);
+        while cluster.now < LEASE + host_timeout - 10 * SECOND {
+            cluster.refusal(50, id, Call::Status);
+        }
+        cluster.network.cuts.clear();
+        if has_waiter {
+            assert!(!cluster.ok(50, id, Call::Status).released);
+        }
+        // A roll call would wait for this one.
+        cluster.kill(51);
+        cluster.sleep(5 * SECOND);
+        assert_eq!(cluster.stored_bytes(2) > 0, has_waiter);
+    }
+}
+
 /// Has a receiver fail at every `gap`, for five minutes.
 fn assert_lapses_among(gap: Nanos, fault: fn(&mut Cluster, HostId)) {
     let receivers = Vec::from_iter(2..2 + 1 + (300 * SECOND / gap) as HostId);

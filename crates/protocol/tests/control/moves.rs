@@ -350,6 +350,54 @@ fn hosts_that_leave_just_as_they_are_given_votes_take_no_group_with_them() {
 }
 
 #[test]
+fn a_host_may_be_stopped_as_soon_as_the_chain_says_that_it_is_free() {
+    for delay_ms in 0..30 {
+        let mut cluster = Cluster::new(2);
+        let ids = admit(&mut cluster, 0);
+        change_list(&mut cluster, 0..4);
+        cluster.sleep(delay_ms * MILLISECOND);
+        cluster.list = (0..2).collect();
+        cluster.propose_all([2, 3].map(Change::Leave));
+        let limit = cluster.now + 100 * SECOND;
+        while cluster.hosts.len() > 2 {
+            let chain = cluster.hosts[&1].chain().clone();
+            for host in [2, 3].into_iter().filter(|&it| chain.ties_of(it) == 0) {
+                cluster.kill(host);
+            }
+            assert!(cluster.step(limit), "{delay_ms} ms");
+        }
+        await_handovers(&mut cluster);
+        assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), vec![Ok(None); 8]);
+    }
+}
+
+#[test]
+fn neither_a_restart_nor_a_move_sends_a_voter_what_it_has() {
+    let mut cluster = Cluster::new(6);
+    for number in 0..3_000 {
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Release);
+        if number == 2_980 {
+            cluster.kill(5);
+        }
+    }
+    let mut bytes_of = |change: fn(&mut Cluster)| {
+        cluster.sleep(5 * SECOND);
+        cluster.datagrams.clear();
+        change(&mut cluster);
+        await_handovers(&mut cluster);
+        assert_eq!(cluster.hosts[&5].stats().coflows_kept, 3_000);
+        cluster.datagrams.iter().map(Vec::len).sum::<usize>()
+    };
+    let restart = bytes_of(|cluster| cluster.boot(5));
+    let five_copies = bytes_of(|cluster| cluster.replace(5));
+    let growth = bytes_of(|cluster| change_list(cluster, 0..7));
+    println!("{restart}, {growth} and {five_copies} bytes");
+    assert!(restart < five_copies / 10 && growth < five_copies / 2);
+}
+
+#[test]
 fn calls_wait_only_moments_for_a_move() {
     let mut cluster = Cluster::with_all_groups(6);
     let ids = admit(&mut cluster, 0);

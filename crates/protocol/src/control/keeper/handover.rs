@@ -6,17 +6,18 @@
 
 use std::collections::BTreeMap;
 
-use super::Keeper;
 use super::copy::Past;
 use super::fence::{Fence, Request};
 use super::returned::lacks_witness;
+use super::summary::Likeness;
 use super::supply::{Closing, Part, Transfer};
 use super::tenure::{Fetch, Tenure};
 use super::tombstones::first_id_of;
+use super::{Estate, Keeper};
 use crate::HostId;
 use crate::control::context::Context;
 use crate::control::group_message::{
-    Carried, Inventory, Register, Sealed, Successor, ToMover, ToVoter,
+    Carried, Inventory, Register, Sealed, Successor, Summary, ToMover, ToVoter,
 };
 use crate::control::membership::{Epoch, GroupId, RootCopy, Voters};
 use crate::control::message::{Mark, Message};
@@ -44,8 +45,7 @@ impl Keeper {
             return;
         }
         self.recall_group(cx, group);
-        let is_heir =
-            self.office(group).is_some() && self.unheard_forebears(cx, group).next().is_some();
+        let is_heir = self.estate(cx, group) == Some(Estate::Coming);
         match message {
             ToVoter::Look(_) | ToVoter::Seal { .. } if is_heir => {}
             ToVoter::Look(ballot) => {
@@ -60,9 +60,10 @@ impl Keeper {
                 ballot,
                 poll,
                 number,
-            } => self.seal(cx, group, ballot, (poll, number)),
+                summary,
+            } => self.seal(cx, group, ballot, (poll, number), summary),
             ToVoter::Install(ballot, epoch) => self.install(cx, group, voters, (ballot, epoch)),
-            ToVoter::Fetch(number) => self.on_fetch(cx, from, group, number),
+            ToVoter::Fetch(number, summary) => self.on_fetch(cx, from, group, (number, summary)),
             ToVoter::Fetched(number, inventory) => self.on_fetched(cx, group, number, inventory),
             ToVoter::Accept(version, successor) => self.choose(cx, group, version, successor),
             ToVoter::CaughtUp { boot } => {
@@ -143,6 +144,7 @@ impl Keeper {
         group: GroupId,
         ballot: Ballot,
         (poll, number): (u32, u32),
+        summary: Summary,
     ) {
         if !self.promise_next(cx, group, ballot) {
             return;
@@ -155,12 +157,15 @@ impl Keeper {
             memory: self.boot.memory(tenure.knows_next),
             view: self.boot.view(cx, &tenure.voters().hosts),
             holdings,
+            // With a copy it has taken no more pieces, whoever has answered since.
+            is_partial: tenure.stored.is_partial || self.estate(cx, group) == Some(Estate::Partial),
             mark: Mark::default(),
             root: root_copy(cx, group),
         };
         let part = Part::whole(group, ballot.generation);
         let closing = Closing::Sealed(group, ballot, Box::new(sealed));
-        self.supply(cx, ballot.host, Transfer::new(vec![part], closing));
+        let transfer = Transfer::new(vec![part], closing).without([(group, summary)].into());
+        self.supply(cx, ballot.host, transfer);
     }
 
     pub(super) fn close_seal(
@@ -186,9 +191,7 @@ impl Keeper {
         voters: Voters,
         (ballot, epoch): (Ballot, Epoch),
     ) {
-        // A host that has left may be stopped at any moment, unless a group still names it.
-        let is_leaving = !cx.chain().is_member(cx.host()) && !voters.hosts.contains(&cx.host());
-        if is_leaving || cx.chain().joined(cx.host()) > Some(epoch) {
+        if cx.chain().joined(cx.host()) > Some(epoch) {
             return;
         }
         if !self.tenures.contains_key(&group) {
@@ -200,20 +203,29 @@ impl Keeper {
         let tenure = self.tenures.get_mut(&group).expect("it has begun");
         // Every mover's copy has all that the generation can choose, so any one will do.
         if tenure.stored.has_copy {
-            let boot = self.boot.name;
-            return self.tell_mover(cx, group, ballot, ToMover::Installed { boot });
+            return self.tell_installed(cx, group, ballot);
         }
         if tenure.fetch.is_none_or(|fetch| fetch.mover != ballot) {
             let (mover, number) = (ballot, cx.rng().u32(..));
             tenure.fetch = Some(Fetch { mover, number });
             cx.send(
                 mover.host,
-                Message::Voter(group, voters, ToVoter::Fetch(number)),
+                Message::Voter(
+                    group,
+                    voters,
+                    ToVoter::Fetch(number, self.summary(group, Likeness::Version)),
+                ),
             );
         }
     }
 
-    fn on_fetch(&mut self, cx: &mut Context, from: HostId, group: GroupId, number: u32) {
+    fn on_fetch(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        group: GroupId,
+        (number, summary): (u32, Summary),
+    ) {
         let Some(tenure) = self.tenures.get(&group).filter(|it| it.stored.has_copy) else {
             return;
         };
@@ -227,12 +239,14 @@ impl Keeper {
         }
         let inventory = Inventory {
             registers,
+            is_partial: tenure.stored.is_partial,
             mark: Mark::default(),
             root: root_copy(cx, group),
         };
         let part = Part::whole(group, tenure.generation());
         let closing = Closing::Fetched(part, number, inventory);
-        self.supply(cx, from, Transfer::new(vec![part], closing));
+        let transfer = Transfer::new(vec![part], closing).without([(group, summary)].into());
+        self.supply(cx, from, transfer);
     }
 
     pub(super) fn close_fetch(
@@ -266,9 +280,13 @@ impl Keeper {
             && take_root(cx, fetch.mover.host, inventory.root.take())
             && self.take_copy(cx, group, inventory)
         {
-            let boot = self.boot.name;
-            self.tell_mover(cx, group, fetch.mover, ToMover::Installed { boot });
+            self.tell_installed(cx, group, fetch.mover);
         }
+    }
+
+    fn tell_installed(&mut self, cx: &mut Context, group: GroupId, mover: Ballot) {
+        let (boot, is_partial) = (self.boot.name, self.tenures[&group].stored.is_partial);
+        self.tell_mover(cx, group, mover, ToMover::Installed { boot, is_partial });
     }
 
     /// Makes what it has of the group the next generation's copy. Returns false if a piece is missing.
@@ -287,7 +305,10 @@ impl Keeper {
         let carried = BTreeMap::from_iter(inventory.registers.iter().map(|it| (it.id, it)));
         for id in self.copies.ids_of(group) {
             let Some((copy, carried)) = self.copies.get_mut(id).zip(carried.get(&id)) else {
-                self.forget(cx, id);
+                // This host may be the forebear that the copy did without.
+                if !inventory.is_partial || self.is_past_lists(id) {
+                    self.forget(cx, id);
+                }
                 continue;
             };
             if std::mem::replace(&mut copy.slot.blank, carried.is_disputed) != carried.is_disputed {
@@ -295,7 +316,7 @@ impl Keeper {
             }
         }
         let tenure = self.tenures.get_mut(&group).expect("it was looked at");
-        tenure.stored.has_copy = true;
+        (tenure.stored.has_copy, tenure.stored.is_partial) = (true, inventory.is_partial);
         self.store_tenure(cx, group);
         true
     }

@@ -2,11 +2,11 @@
 //!
 //! The upgrade stopped every daemon, so no vote under the host lists is still to come. A group's first
 //! generation *inherits*: in each boot its voters claim its registers from every *forebear*, which is a
-//! host of the last list. Its first move ends that, and only then do forebears drop what they have.
-//! Nothing is written to say how far this has got, so a crash at any step only repeats some of it.
+//! host of the last list. So does each later one, until a move has had every forebear's answer. Only then
+//! do forebears drop what they have. No record says who has answered, so a crash only repeats some claims.
 //!
 //! A voter promises on an ID once all of the ID's old keepers have answered, as they all had to after
-//! a power cut. It seals once every forebear has. Only a destroyed host is excused.
+//! a power cut. Only a destroyed host is excused.
 //! `journal/inheritance.md` has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ use crate::control::disk::StoredLists;
 use crate::control::group_message::{Bequest, Lineage};
 use crate::control::link::Watch;
 use crate::control::membership::{GroupId, HostList};
-use crate::control::message::Message;
+use crate::control::message::{Final, Message};
 use crate::{CoflowId, HostId};
 
 /// The most live forebears that a voter waits for at a time.
@@ -30,14 +30,49 @@ pub struct Inheritance {
     /// What this host's own disk says of the lists.
     pub lists: Option<StoredLists>,
     pub has_gap: bool,
-    /// The number of each open claim.
-    claims: BTreeMap<HostId, u32>,
+    claims: BTreeMap<HostId, Claim>,
+    /// Counts the tenures that have begun since the boot.
+    era: u64,
+    /// The era in which each of those began, and up to which each forebear has answered for them.
+    began_in: BTreeMap<GroupId, u64>,
+    heard_to: BTreeMap<HostId, u64>,
     bequests: BTreeMap<HostId, Bequest>,
     /// Forebears that could not answer for every group, and are asked again after a pause.
     unready: BTreeSet<HostId>,
 }
 
+/// An open question about the tenures up to this era.
+#[derive(Clone, Copy)]
+struct Claim {
+    number: u32,
+    era: u64,
+}
+
+/// How much a voter has of what a group's forebears kept.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Estate {
+    Whole,
+    /// A forebear that may well be running has yet to answer.
+    Coming,
+    /// It lacks only the answers of silent hosts that were evicted or removed.
+    Partial,
+}
+
 impl Inheritance {
+    /// Each generation claims everything again, as its copy may lack some.
+    pub fn on_tenure(&mut self, group: GroupId) {
+        self.era += 1;
+        self.began_in.insert(group, self.era);
+    }
+
+    fn era_of(&self, group: GroupId) -> u64 {
+        self.began_in.get(&group).copied().unwrap_or(0)
+    }
+
+    fn is_unheard(&self, host: HostId, group: GroupId) -> bool {
+        self.heard_to.get(&host) < Some(&self.era_of(group))
+    }
+
     /// Whether a forebear that kept the ID, by the lists that it ran with, may have dropped its release.
     fn may_have_dropped(&self, last: &HostList, id: CoflowId) -> bool {
         // Most hosts ran with the same lists, and finding keepers takes a hash for each host.
@@ -62,8 +97,8 @@ impl Inheritance {
 
 /// The last host list, if this generation of the group has yet to bring in what was kept under it.
 pub fn list_to_inherit(cx: &Context, group: GroupId) -> Option<&HostList> {
-    let generation = cx.generation(group)?.generation;
-    (cx.chain().forebears()).filter(|_| group != GroupId::ROOT && generation == HostList::HEIR)
+    let inherits = cx.generation(group)?.inherits;
+    cx.chain().forebears().filter(|_| inherits)
 }
 
 impl Keeper {
@@ -72,16 +107,44 @@ impl Keeper {
         self.groups().filter(inherits).collect()
     }
 
-    fn is_unheard(&self, cx: &Context, host: HostId) -> bool {
-        !self.inheritance.bequests.contains_key(&host) && !cx.chain().is_destroyed(host)
+    fn is_unheard(&self, cx: &Context, host: HostId, group: GroupId) -> bool {
+        self.inheritance.is_unheard(host, group) && !cx.chain().is_destroyed(host)
     }
 
-    /// The forebears that the group's first move waits for.
-    pub fn unheard_forebears(&self, cx: &Context, group: GroupId) -> impl Iterator<Item = HostId> {
+    /// `None` unless the group inherits, and this host votes in it.
+    pub fn estate(&self, cx: &Context, group: GroupId) -> Option<Estate> {
+        list_to_inherit(cx, group).and(self.office(group))?;
+        let mut estate = Estate::Whole;
+        for host in self.unheard_forebears(cx, group) {
+            if cx.chain().is_active(host) || !cx.link().is_suspect(host) {
+                return Some(Estate::Coming);
+            }
+            estate = Estate::Partial;
+        }
+        Some(estate)
+    }
+
+    /// A forebear that never heard of the release would offer the coflow again after its tombstones are gone.
+    pub(super) fn tell_forebears(&self, cx: &mut Context, id: CoflowId, last: &Final) {
+        let group = cx.group_of(id);
+        if let Some(list) = list_to_inherit(cx, group)
+            && last.record.epoch == 1
+            && self.office(group).is_some()
+            && self.copies.contains(id)
+        {
+            for host in list.keepers(id) {
+                cx.send(host, Message::Final(id, last.clone()));
+            }
+        }
+    }
+
+    fn unheard_forebears(&self, cx: &Context, group: GroupId) -> impl Iterator<Item = HostId> {
         let hosts = list_to_inherit(cx, group)
             .into_iter()
             .flat_map(|it| it.hosts.iter());
-        hosts.copied().filter(|&host| self.is_unheard(cx, host))
+        hosts
+            .copied()
+            .filter(move |&host| self.is_unheard(cx, host, group))
     }
 
     /// The forebears that a promise on this ID waits for.
@@ -95,7 +158,7 @@ impl Keeper {
             .iter()
             .filter_map(|it| self.inheritance.bequests.get(it));
         let lineages = Vec::from_iter(bequests.map(|it| &it.lineage));
-        keepers.retain(|&host| self.is_unheard(cx, host));
+        keepers.retain(|&host| self.is_unheard(cx, host, group));
         // Otherwise the register may be with its keepers under another list.
         let settled = lineages.iter().filter(|it| matches!(it, Lineage::Settled));
         let is_moving = lineages.iter().any(|it| matches!(it, Lineage::Moving(_)));
@@ -120,7 +183,7 @@ impl Keeper {
     }
 
     /// Whether the ID is newer than the lists, or has a value that builds on all that was kept under them.
-    fn is_past_lists(&self, id: CoflowId) -> bool {
+    pub(super) fn is_past_lists(&self, id: CoflowId) -> bool {
         let version = self.copies.get(id).and_then(|copy| copy.slot.version());
         self.boot.has_issued(id) || version.is_some_and(|it| it.ballot.generation >= HostList::HEIR)
     }
@@ -148,9 +211,10 @@ impl Keeper {
             return;
         }
         let groups = self.inheriting(cx);
-        let first = groups.first().filter(|_| cx.is_confirmed());
+        let latest = groups.iter().max_by_key(|&&it| self.inheritance.era_of(it));
         let mut unheard = Vec::from_iter(
-            first
+            latest
+                .filter(|_| cx.is_confirmed())
                 .into_iter()
                 .flat_map(|&it| self.unheard_forebears(cx, it)),
         );
@@ -174,9 +238,12 @@ impl Keeper {
         }
         for host in unheard.into_iter().take(room) {
             let number = cx.rng().u32(..);
-            this.claims.insert(host, number);
+            let era = this.era;
+            this.claims.insert(host, Claim { number, era });
             cx.rewatch(None, Some(host), Watch::Loose);
-            cx.send(host, Message::Claim(number, groups.clone()));
+            let lacking = groups.iter().filter(|&&it| this.is_unheard(host, it));
+            let asked = lacking.map(|&it| (it, self.tenures[&it].generation()));
+            cx.send(host, Message::Claim(number, asked.collect()));
         }
     }
 
@@ -198,11 +265,14 @@ impl Keeper {
         cx: &mut Context,
         from: HostId,
         number: u32,
-        mut groups: Vec<GroupId>,
+        mut groups: Vec<(GroupId, u32)>,
     ) {
-        let generation = HostList::HEIR;
-        groups.retain(|&group| Self::compare(cx, from, group, generation) == Fence::Open);
-        let parts = groups.iter().map(|&group| Part::whole(group, generation));
+        groups.retain(|&(group, generation)| {
+            Self::compare(cx, from, group, generation) == Fence::Open
+        });
+        let parts = groups
+            .iter()
+            .map(|&(group, generation)| Part::whole(group, generation));
         let closing = Closing::Bequeathed(number, groups.clone());
         self.supply(cx, from, Transfer::new(parts.collect(), closing));
     }
@@ -212,9 +282,12 @@ impl Keeper {
         &self,
         cx: &Context,
         number: u32,
-        mut groups: Vec<GroupId>,
+        mut asked: Vec<(GroupId, u32)>,
     ) -> Message {
-        groups.retain(|&group| list_to_inherit(cx, group).is_some());
+        asked.retain(|&(group, generation)| {
+            (cx.generation(group)).is_some_and(|it| it.generation == generation)
+        });
+        let groups = Vec::from_iter(asked.into_iter().map(|(group, _)| group));
         let dropped_ms = (self.archive.mark().dropped_ms).min(self.archive.blank_before_ms(cx));
         let copies = groups.iter().flat_map(|&group| self.copies.of(group, None));
         let held = copies.filter(|(id, copy)| id.created_ms() < dropped_ms && !copy.slot.blank);
@@ -247,23 +320,31 @@ impl Keeper {
         number: u32,
         mut bequest: Bequest,
     ) {
-        if self.inheritance.claims.get(&from) != Some(&number) {
+        let claim = self.inheritance.claims.get(&from);
+        let Some(&Claim { era, .. }) = claim.filter(|it| it.number == number) else {
             return;
-        }
+        };
         self.inheritance.claims.remove(&from);
         cx.rewatch(Some(from), None, Watch::Loose);
-        let (groups, answered) = (self.inheriting(cx), std::mem::take(&mut bequest.groups));
+        let (mut groups, answered) = (self.inheriting(cx), std::mem::take(&mut bequest.groups));
+        let this = &mut self.inheritance;
+        groups.retain(|&it| this.is_unheard(from, it) && this.era_of(it) <= era);
         if groups.iter().all(|it| answered.binary_search(it).is_ok()) {
             self.archive.raise_mark(cx, bequest.mark);
-            self.inheritance.bequests.insert(from, bequest);
+            let held = this
+                .bequests
+                .remove(&from)
+                .into_iter()
+                .flat_map(|it| it.held);
+            let is_of_others = |&id: &CoflowId| answered.binary_search(&cx.group_of(id)).is_err();
+            bequest.held.extend(held.filter(is_of_others));
+            this.bequests.insert(from, bequest);
+            this.heard_to.insert(from, era);
         } else {
-            self.inheritance.unready.insert(from);
+            this.unready.insert(from);
         }
         self.claim(cx);
-        if groups
-            .first()
-            .is_some_and(|&it| self.unheard_forebears(cx, it).next().is_none())
-        {
+        if (groups.first()).is_some_and(|&it| self.estate(cx, it) != Some(Estate::Coming)) {
             self.changed.extend(groups);
         }
         self.retry_all_postponed(cx);

@@ -20,6 +20,7 @@ mod memory;
 mod quota;
 mod recall;
 mod returned;
+mod summary;
 mod supply;
 mod takeover;
 mod tenure;
@@ -33,9 +34,10 @@ pub use self::archive::age_of;
 use self::by_group::ByGroup;
 use self::copy::{Past, RegisterCopy, StoredBatches};
 pub use self::handover::take_root;
-pub use self::inheritance::list_to_inherit;
+pub use self::inheritance::{Estate, list_to_inherit};
 use self::memory::Boot;
 use self::quota::{Charge, Usage};
+pub use self::summary::Likeness;
 pub use self::tenure::StoredTenure;
 use self::tenure::Tenure;
 pub use self::tombstones::Page as TombstonePage;
@@ -272,6 +274,7 @@ impl Keeper {
     }
 
     pub fn on_final(&mut self, cx: &mut Context, id: CoflowId, last: &Final) {
+        self.tell_forebears(cx, id, last);
         self.archive.add(cx, &mut self.usage, id, last);
         self.forget(cx, id);
     }

@@ -4,13 +4,15 @@
 //! A transfer goes through each group in order of ID, and sends whatever the keeper then has of each:
 //! a slot, a last record or a tombstone. So it has all that was there when it began, or what has taken
 //! its place. The message that closes it has the mark, which stands for what was dropped meanwhile.
+//! It leaves out what the peer's [summary](super::summary) shows it to have.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Keeper;
+use super::summary::Likeness;
 use super::tombstones::{Page, last_id_before};
 use crate::control::context::{Context, Timer};
-use crate::control::group_message::{Inventory, RecallAnswer, Sealed};
+use crate::control::group_message::{Inventory, RecallAnswer, Sealed, Summary};
 use crate::control::membership::GroupId;
 use crate::control::message::{Message, ToKeeper};
 use crate::control::register::Ballot;
@@ -19,6 +21,8 @@ use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 /// Registers sent in one step, and the pause that lets the host do its other work.
 const STEP_IDS: usize = 256;
 const STEP_PAUSE: Nanos = MILLISECOND;
+/// To leave out so many is as much work as to send one.
+const ALIKE_PER_SENT: usize = 8;
 /// A peer that asks for more at once gets no answer to its oldest question.
 const MAX_TRANSFERS: usize = 1_024;
 
@@ -43,7 +47,7 @@ impl Part {
 /// What ends a transfer, as it stood when that began.
 pub enum Closing {
     Recalled(RecallAnswer),
-    Bequeathed(u32, Vec<GroupId>),
+    Bequeathed(u32, Vec<(GroupId, u32)>),
     Sealed(GroupId, Ballot, Box<Sealed>),
     Fetched(Part, u32, Inventory),
 }
@@ -73,6 +77,9 @@ pub struct Transfer {
     parts: VecDeque<Part>,
     /// The last ID that was sent of the first part.
     after: Option<CoflowId>,
+    /// What the peer has of the parts that have yet to begin, and of the first.
+    summaries: BTreeMap<GroupId, Summary>,
+    alike: BTreeSet<CoflowId>,
     closing: Closing,
 }
 
@@ -81,8 +88,14 @@ impl Transfer {
         Self {
             parts: parts.into(),
             after: None,
+            summaries: BTreeMap::new(),
+            alike: BTreeSet::new(),
             closing,
         }
+    }
+
+    pub fn without(self, summaries: BTreeMap<GroupId, Summary>) -> Self {
+        Self { summaries, ..self }
     }
 }
 
@@ -133,15 +146,28 @@ impl Keeper {
                 self.close(cx, to, done.closing);
                 continue;
             };
+            if let Some(summary) = transfer.summaries.remove(&part.group) {
+                let likeness = match transfer.closing.moving() {
+                    Some(_) => Likeness::Version,
+                    None => Likeness::Value,
+                };
+                transfer.alike = self.alike(part.group, likeness, &summary);
+                sent += transfer.alike.len() / ALIKE_PER_SENT;
+            }
             let Some(id) = self.next_id(cx, part, transfer.after) else {
+                transfer.alike.clear();
                 transfer.parts.pop_front();
                 transfer.after = None;
                 continue;
             };
-            if sent == STEP_IDS || cx.link().is_congested(to) {
+            if sent >= STEP_IDS || cx.link().is_congested(to) {
                 break;
             }
-            (sent, transfer.after) = (sent + 1, Some(id));
+            transfer.after = Some(id);
+            if transfer.alike.contains(&id) {
+                continue;
+            }
+            sent += 1;
             if let Some(last) = self.archive.get(id) {
                 cx.send(to, Message::Final(id, last));
             } else if let Some(copy) = self.copies.get(id) {
@@ -154,7 +180,7 @@ impl Keeper {
         send_tombstones(cx, to, &mut tombstones);
         if !queue.is_empty() {
             self.transfers.insert(to, queue);
-            let pause = if sent == STEP_IDS {
+            let pause = if sent >= STEP_IDS {
                 STEP_PAUSE
             } else {
                 10 * STEP_PAUSE

@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 
 use super::copy::Past;
 use super::{Keeper, list_to_inherit};
-use crate::control::context::{Context, Records};
+use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
 use crate::control::group_message::Successor;
 use crate::control::membership::{GroupId, Voters};
@@ -27,6 +27,9 @@ pub struct StoredTenure {
     pub has_copy: bool,
     #[n(3)]
     pub next: Slot<Successor>,
+    /// The copy is [partial](crate::control::group_message::Inventory::is_partial).
+    #[n(4)]
+    pub is_partial: bool,
 }
 
 /// A host has one for each group that it votes in, has voted in, or has been asked to take.
@@ -155,6 +158,7 @@ impl Keeper {
             is_stocked: old.as_ref().is_some_and(has_copy),
             voters: voters.clone(),
             has_copy: false,
+            is_partial: false,
             next: Slot::default(),
         };
         let tenure = Tenure::new(cx, stored);
@@ -162,6 +166,10 @@ impl Keeper {
         self.tenures.insert(group, tenure);
         self.note_tenure(cx, group);
         self.changed.insert(group);
+        if is_voter && voters.inherits {
+            self.inheritance.on_tenure(group);
+            cx.hasten_timer(Timer::Inheritance, cx.now());
+        }
 
         let mut told = old.map_or_else(BTreeSet::new, |old| old.turned_away);
         let mut terms = Vec::new();
@@ -172,7 +180,7 @@ impl Keeper {
                     terms.extend(copy.value().map(|_| (id, copy.slot.promised)));
                     self.follow(cx, id);
                 }
-                None if list_to_inherit(cx, group).is_some() => {}
+                None if list_to_inherit(cx, group).is_some() => self.follow(cx, id),
                 None => self.forget(cx, id),
             }
         }

@@ -46,6 +46,7 @@ pub struct Chain {
     next_number: HostId,
     /// By group. It is empty at epoch 0.
     groups: Arc<Vec<Voters>>,
+    pub(super) nominees: Arc<BTreeMap<GroupId, Vec<HostId>>>,
     /// Oldest first.
     tokens: Vec<Token>,
     /// The last host list of an upgraded cluster, until every group has brought in what was kept under it.
@@ -84,6 +85,8 @@ pub struct Snapshot {
     tokens: Vec<Token>,
     #[n(7)]
     forebears: Option<HostList>,
+    #[n(8)]
+    nominees: BTreeMap<GroupId, Vec<HostId>>,
 }
 
 impl Chain {
@@ -110,6 +113,7 @@ impl Chain {
             generation: 0,
             epoch: 1,
             hosts: chain.wanted(group),
+            inherits: false,
         };
         chain.groups = Arc::new(groups.all().map(first).collect());
         chain.index = chain.make_index();
@@ -122,8 +126,8 @@ impl Chain {
             .seats()
             .map(|(host, seat)| (host, seat.machine.rack.as_deref()));
         self.forebears = Some(Arc::new(HostList::new(racks)));
-        for voters in Arc::make_mut(&mut self.groups) {
-            voters.generation = HostList::HEIR;
+        for (group, voters) in self.groups().all().zip(Arc::make_mut(&mut self.groups)) {
+            (voters.generation, voters.inherits) = (HostList::HEIR, group != GroupId::ROOT);
         }
         self.next_number = self.next_number.saturating_add(SKIPPED_AT_UPGRADE);
         self.tip = self.tip.upgraded();
@@ -137,15 +141,15 @@ impl Chain {
 
     /// Whether the group has yet to be recorded as having all that was kept under the last list.
     pub fn inherits(&self, group: GroupId) -> bool {
-        let is_heir = |it: &Voters| it.generation == HostList::HEIR;
-        self.forebears.is_some()
-            && group != GroupId::ROOT
-            && self.voters(group).is_some_and(is_heir)
+        self.voters(group).is_some_and(|it| it.inherits)
     }
 
-    /// Whether the host may have the only copy of something: a group names it, or has yet to inherit from it.
+    /// Whether the host may have the only copy of something: a group names it, may be moving onto it, or
+    /// has yet to inherit from it.
     pub fn depends_on(&self, host: HostId) -> bool {
-        self.votes_of(host) > 0 || self.forebears().is_some_and(|list| list.contains(host))
+        self.votes_of(host) > 0
+            || self.nominations_of(host) > 0
+            || self.forebears().is_some_and(|list| list.contains(host))
     }
 
     pub fn cluster(&self) -> u64 {
@@ -310,6 +314,10 @@ impl Chain {
             Change::Leave(host) => self.demote(host, Standing::Left),
             Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
             Change::Moved { group, voters } => self.record_move(group, voters),
+            Change::Nominate { group, hosts } => {
+                let nominees = Arc::make_mut(&mut self.nominees);
+                nominees.entry(group).or_default().extend(hosts);
+            }
             Change::AddToken(token) => {
                 if self.tokens.len() >= MAX_TOKENS
                     && let Some(at) = self.tokens.iter().position(|token| token.revoked)
@@ -376,6 +384,7 @@ impl Chain {
         for &host in &voters.hosts {
             *self.index.votes.entry(host).or_default() += 1;
         }
+        Arc::make_mut(&mut self.nominees).remove(&group);
         let held = &mut Arc::make_mut(&mut self.groups)[position];
         for host in std::mem::replace(held, voters).hosts {
             match self.index.votes.get_mut(&host) {
@@ -383,8 +392,7 @@ impl Chain {
                 _ => _ = self.index.votes.remove(&host),
             }
         }
-        let keeping = &self.groups[..self.groups.len() - 1];
-        (self.forebears).take_if(|_| keeping.iter().all(|it| it.generation > HostList::HEIR));
+        (self.forebears).take_if(|_| !self.groups.iter().any(|it| it.inherits));
     }
 
     fn make_index(&self) -> Index {
@@ -407,6 +415,7 @@ impl Chain {
             vacated: self.vacated.clone().into_iter().collect(),
             next_number: self.next_number,
             groups: self.groups.to_vec(),
+            nominees: (*self.nominees).clone(),
             tokens: self.tokens.clone(),
             forebears: self.forebears().cloned(),
         }
@@ -462,6 +471,7 @@ impl From<Snapshot> for Chain {
             vacated: snapshot.vacated.into_iter().collect(),
             next_number: snapshot.next_number,
             groups: Arc::new(snapshot.groups),
+            nominees: Arc::new(snapshot.nominees),
             tokens: snapshot.tokens,
             forebears: snapshot.forebears.map(Arc::new),
             index: Index::default(),

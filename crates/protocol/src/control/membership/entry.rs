@@ -149,6 +149,14 @@ pub enum Change {
         #[n(1)]
         retiring: bool,
     },
+    /// The group may pick these hosts for its next generation. Only the root's steward adds this.
+    #[n(10)]
+    Nominate {
+        #[n(0)]
+        group: GroupId,
+        #[n(1)]
+        hosts: Vec<HostId>,
+    },
 }
 
 impl Change {
@@ -162,7 +170,10 @@ impl Change {
             | Self::Evict(host)
             | Self::Leave(host)
             | Self::Destroyed(host) => Some(host),
-            Self::Moved { .. } | Self::AddToken(_) | Self::RevokeToken(_) => None,
+            Self::Moved { .. }
+            | Self::Nominate { .. }
+            | Self::AddToken(_)
+            | Self::RevokeToken(_) => None,
         }
     }
 }

@@ -77,6 +77,9 @@ pub struct Voters {
     /// In order of preference.
     #[n(2)]
     pub hosts: Vec<HostId>,
+    /// Some registers from before the upgrade may still be with their old keepers alone.
+    #[n(3)]
+    pub inherits: bool,
 }
 
 impl Voters {

@@ -16,6 +16,7 @@ mod group;
 mod list;
 mod message;
 mod neighbours;
+mod nominees;
 mod proposals;
 mod pull;
 mod replica;

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use minicbor::{Decode, Encode};
 
 use super::message::{Message, ToSteward, ToVoter};
-use super::{Chain, Change, Entry, GroupId, Tip};
+use super::{Chain, Entry, GroupId, Tip};
 use crate::HostId;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
@@ -52,16 +52,6 @@ impl Head {
 pub struct RootCopy(#[n(0)] Slot<Head>);
 
 impl RootCopy {
-    /// Whether its entry, which the next generation may yet choose, has the host leave.
-    pub fn removes(&self, host: HostId) -> bool {
-        let Some((_, Head::Next(entry))) = &self.0.accepted else {
-            return false;
-        };
-        (entry.changes)
-            .iter()
-            .any(|it| matches!(*it, Change::Leave(of) | Change::Destroyed(of) if of == host))
-    }
-
     pub fn version(&self) -> Option<Version> {
         self.0.version()
     }

@@ -126,6 +126,7 @@ impl Chain {
                 Ok(!self.is_destroyed(host))
             }
             Change::Moved { group, voters } => self.may_record(*group, voters),
+            Change::Nominate { .. } => Ok(false),
             Change::AddToken(token) => self.may_add(token),
             &Change::RevokeToken(id) => Ok(!self.known_token(id)?.revoked),
         }

@@ -271,6 +271,7 @@ fn draft(
         }
         answers.push((name, outcome.err()));
     }
+    changes.extend(next.nominations(&changes));
     debug_assert_eq!(next.check(), Ok(()));
     match changes.is_empty() {
         true => (Head::At(parent), answers),

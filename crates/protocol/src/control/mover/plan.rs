@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use crate::control::context::Context;
-use crate::control::keeper::{Keeper, list_to_inherit};
-use crate::control::membership::{Epoch, GroupId, Voters};
+use crate::control::keeper::{Estate, Keeper};
+use crate::control::membership::{Epoch, GroupId, HostList, Voters};
 use crate::control::register::Keepers;
 use crate::{HostId, Nanos};
 
@@ -23,8 +23,9 @@ pub struct Plan {
     unheard: Vec<HostId>,
     /// The chain has this generation, so what it wants is no older than that.
     pub is_recorded: bool,
-    /// The group has registers from before the upgrade to bring in, and whether this voter has them all.
-    has_inherited: Option<bool>,
+    holds_back_nominee: bool,
+    /// What this voter has of the registers from before the upgrade, if the group has yet to bring them in.
+    estate: Option<Estate>,
 }
 
 impl Plan {
@@ -53,18 +54,28 @@ impl Plan {
         }
         let mut wanted = chain.wanted(group);
         wanted.retain(|&host| !is_declared(&host) && !chain.is_destroyed(host));
+        // Only the recorded generation has nominees.
+        let is_recorded = chain.voters(group)?.generation == old.generation;
+        let nominees = if is_recorded {
+            chain.nominees(group)
+        } else {
+            &[]
+        };
+        if !(wanted.iter()).all(|host| old.hosts.contains(host) || nominees.contains(host)) {
+            wanted.clone_from(&counted.hosts);
+        }
         wanted.truncate(Keepers::size_for(wanted.len()));
         Some(Self {
-            is_recorded: chain.voters(group)?.generation == old.generation,
-            has_inherited: list_to_inherit(cx, group)
-                .map(|_| keeper.unheard_forebears(cx, group).next().is_none()),
+            is_recorded,
+            holds_back_nominee: chain.holds_back_nominee(group),
+            estate: keeper.estate(cx, group),
+            epoch: chain.epoch().max(old.epoch),
             unheard: (tenure.unheard(cx.host()))
                 .filter(|it| counted.hosts.contains(it))
                 .collect(),
             old,
             counted,
             wanted,
-            epoch: chain.epoch(),
             is_sealed: tenure.is_sealed(),
             round: tenure.stored.next.promised.round,
             mover_heard_at: tenure.mover_heard_at,
@@ -73,15 +84,21 @@ impl Plan {
 
     /// Whether the voter has anything to do: to move the group, or to have its generation recorded.
     pub fn is_duty(&self) -> bool {
-        self.should_move() || !self.is_recorded || self.has_inherited.is_some()
+        self.should_move() || !self.is_recorded || self.estate.is_some()
     }
 
     pub fn should_move(&self) -> bool {
         let differs =
             self.wanted.len() != self.old.hosts.len() || self.newcomers().next().is_some();
         let has_destroyed = self.counted.hosts.len() < self.old.hosts.len();
-        (self.has_inherited)
-            .unwrap_or(self.is_sealed || has_destroyed || (self.is_recorded && differs))
+        let is_asked_to = self.is_recorded && (differs || self.holds_back_nominee);
+        match self.estate {
+            Some(Estate::Whole) => true,
+            Some(Estate::Coming) => false,
+            // Its voters are unsure of the coflows that wait, and a move makes them sure.
+            Some(Estate::Partial) if self.old.generation == HostList::HEIR => true,
+            Some(Estate::Partial) | None => self.is_sealed || has_destroyed || is_asked_to,
+        }
     }
 
     /// The old voters and the wanted ones.

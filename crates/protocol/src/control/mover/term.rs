@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::plan::Plan;
 use crate::control::context::{Context, Timer};
 use crate::control::group_message::{
-    Carried, Inventory, Register, Sealed, Successor, ToMover, ToVoter,
+    Carried, Inventory, Register, Sealed, Successor, Summary, ToMover, ToVoter,
 };
-use crate::control::keeper::{Keeper, take_root};
+use crate::control::keeper::{Keeper, Likeness, take_root};
 use crate::control::link::Watch;
 use crate::control::membership::{Change, GroupId, Voters};
 use crate::control::message::{Mark, Message};
@@ -44,6 +44,8 @@ struct Seal {
     /// is no news when the others show it.
     polled: Option<u32>,
     mark: Mark,
+    /// What the mover's own host had when the step began.
+    summary: Summary,
 }
 
 pub struct Move {
@@ -53,6 +55,8 @@ pub struct Move {
     /// The voters that it is installing the copy on.
     target: Vec<HostId>,
     step: Step,
+    /// Some answer or copy may lack registers from before the upgrade.
+    is_partial: bool,
     /// When the step began or last made progress, and when its requests were last sent.
     since: Nanos,
     repeated_at: Nanos,
@@ -75,6 +79,7 @@ impl Move {
             step: Step::Look(BTreeMap::new()),
             since: cx.now(),
             repeated_at: cx.now(),
+            is_partial: false,
             end: None,
         };
         for host in this.hosts() {
@@ -142,6 +147,7 @@ impl Move {
                     ballot,
                     poll,
                     number,
+                    summary: seal.summary.clone(),
                 }
             }
             Step::Install(holders)
@@ -203,7 +209,10 @@ impl Move {
             (ToMover::Refused(by), _) => self.end = Some(End::Deposed(by)),
             (ToMover::Ready { is_sure }, Step::Look(ready)) => _ = ready.insert(from, is_sure),
             (ToMover::Sealed(sealed), Step::Seal(_)) => self.on_sealed(cx, from, *sealed),
-            (ToMover::Installed { boot }, Step::Install(holders)) => _ = holders.insert(from, boot),
+            (ToMover::Installed { boot, is_partial }, Step::Install(holders)) => {
+                holders.insert(from, boot);
+                self.is_partial |= is_partial;
+            }
             (ToMover::Accepted(write, memory), Step::Choose(_, accepted)) => {
                 if write == self.census.next.last_write() {
                     accepted.insert(from);
@@ -227,6 +236,7 @@ impl Move {
         if !take_root(cx, from, sealed.root) {
             return;
         }
+        self.is_partial |= sealed.is_partial;
         seal.mark = seal.mark.joined(sealed.mark);
         let next = (sealed.next, (sealed.memory, sealed.view));
         (self.census).on_sealed(from, sealed.poll, next, sealed.holdings);
@@ -240,7 +250,7 @@ impl Move {
         }
         if self.end.is_none() {
             match self.step {
-                Step::Look(_) => self.end_look(cx),
+                Step::Look(_) => self.end_look(cx, keeper),
                 Step::Seal(_) => self.count(cx, keeper),
                 Step::Install(_) => self.end_install(cx),
                 Step::Choose(..) => self.end_choice(cx),
@@ -258,7 +268,7 @@ impl Move {
         cx.now() >= self.since + patiences * cx.link().patience()
     }
 
-    fn end_look(&mut self, cx: &mut Context) {
+    fn end_look(&mut self, cx: &mut Context, keeper: &Keeper) {
         let Step::Look(ready) = &self.step else {
             return;
         };
@@ -284,7 +294,11 @@ impl Move {
         if !can_install {
             self.target = self.plan.fallback();
         }
-        self.begin(cx, Step::Seal(Seal::default()));
+        let seal = Seal {
+            summary: keeper.summary(self.group, Likeness::Version),
+            ..Seal::default()
+        };
+        self.begin(cx, Step::Seal(seal));
     }
 
     fn count(&mut self, cx: &mut Context, keeper: &mut Keeper) {
@@ -367,6 +381,7 @@ impl Move {
                 ..Mark::default()
             }),
             root: None,
+            is_partial: self.is_partial,
         })
     }
 
@@ -375,10 +390,7 @@ impl Move {
             return;
         };
         let is_old = |host: &HostId| self.plan.old.hosts.contains(host);
-        // The root could not record a generation that needs a host which nobody hears any more.
-        let is_leaving = |host| self.group == GroupId::ROOT && cx.root.copy().removes(host);
-        let stays =
-            |&host: &HostId| is_old(&host) || (cx.chain().is_member(host) && !is_leaving(host));
+        let stays = |&host: &HostId| is_old(&host) || cx.chain().is_member(host);
         let holds = |host: &HostId| holders.contains_key(host) && stays(host);
         let is_awaited =
             |host: &HostId| !holds(host) && stays(host) && !cx.link().is_suspect(*host);
@@ -396,6 +408,7 @@ impl Move {
                 generation: self.plan.old.generation + 1,
                 epoch: self.plan.epoch_of(&self.target),
                 hosts: self.target.clone(),
+                inherits: self.is_partial,
             };
             let named = holders
                 .iter()

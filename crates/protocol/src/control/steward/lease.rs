@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::Steward;
 use super::calls::Hold;
 use super::crew::Crew;
-use super::roll_call::{RollCall, is_gone};
+use super::roll_call::{RollCall, is_gone, time_for_unasked};
 use super::term::Term;
 use crate::control::context::Context;
 use crate::control::record::{Record, renewal_period};
@@ -39,9 +39,9 @@ pub struct Lease {
 }
 
 /// How long the steward lets a lease of `ms` run. A receiver may stop with a read that it has yet to tell of.
-fn length_of(record: &Record, ms: u64) -> Nanos {
+fn length_of(cx: &Context, record: &Record, ms: u64) -> Nanos {
     let untold = (record.flows > 0).then(|| renewal_period(record.lease.shortest_ms()));
-    ms * MILLISECOND + untold.unwrap_or(0)
+    ms * MILLISECOND + untold.unwrap_or(0) + time_for_unasked(cx)
 }
 
 /// The end of a lease, in which the keepers must answer promptly. A call keeps trying for as long.
@@ -170,7 +170,7 @@ impl Steward {
         self.end_if_abandoned(cx);
         let is_released = self.term.value.as_ref().is_some_and(|it| it.released);
         let is_closing =
-            (self.lease_length()).is_some_and(|it| self.lease.rests_on_answers(cx, it));
+            (self.lease_length(cx)).is_some_and(|it| self.lease.rests_on_answers(cx, it));
         if !is_released
             && !is_closing
             && let (Some(crew), Some(record)) = (&mut self.crew, &self.term.chosen.value)
@@ -179,9 +179,9 @@ impl Steward {
         }
     }
 
-    fn lease_length(&self) -> Option<Nanos> {
+    fn lease_length(&self, cx: &Context) -> Option<Nanos> {
         let record = self.term.value.as_ref()?;
-        Some(length_of(record, record.lease_ms()?))
+        Some(length_of(cx, record, record.lease_ms()?))
     }
 
     /// A lease that runs out fails the coflow. Only one that someone chose also deletes its flows.
@@ -190,7 +190,7 @@ impl Steward {
         let Some((ms, record)) = record.and_then(Record::lease_ms).zip(record) else {
             return self.lease.close(cx);
         };
-        let length = length_of(record, ms);
+        let length = length_of(cx, record, ms);
         let releases = record.release_ms().is_some_and(|after| after <= ms);
         for held in self.held.iter().filter(|held| held.from != cx.host()) {
             if held.renews || matches!(held.hold, Hold::Admission { .. }) {
@@ -218,7 +218,7 @@ impl Steward {
     }
 
     pub(super) fn next_look_at_lease(&self, cx: &Context) -> Option<Nanos> {
-        Some(self.lease.next_look(cx, self.lease_length()?))
+        Some(self.lease.next_look(cx, self.lease_length(cx)?))
     }
 
     /// A host has answered the roll call of this term.

@@ -1,5 +1,7 @@
-//! What a steward does before it lets a lease lapse: it shows that it still leads, and asks every host,
-//! since the owner may call at any. A host renews for the calls that it has, ahead of its answer.
+//! What a steward does before it lets a lease lapse: it shows that it still leads, and asks the coflow's
+//! own hosts. A host renews for the calls that it has, ahead of its answer. The owner may call at any other
+//! host too, and **each of those is either asked, or given a host timeout** for its calls to arrive.
+//!
 //! A member serves reads without the steward, so its answer must also be recent, and it serves none
 //! by itself while that is so.
 
@@ -12,6 +14,22 @@ use crate::control::link::Watch;
 use crate::control::message::Message;
 use crate::control::presence::ANSWER_PAUSE;
 use crate::{CoflowId, HostId, Nanos};
+
+/// In a cluster of up to so many hosts, all are asked.
+const MOST_ASKED: usize = 24;
+
+fn asks_all(cx: &Context) -> bool {
+    cx.chain().active().len() <= MOST_ASKED
+}
+
+/// How long a lease runs on for the sake of the hosts that are not asked.
+pub fn time_for_unasked(cx: &Context) -> Nanos {
+    if asks_all(cx) {
+        0
+    } else {
+        cx.config().host_timeout
+    }
+}
 
 /// Whether to do without the host's answer.
 pub fn is_gone(cx: &Context, host: HostId) -> bool {
@@ -49,15 +67,17 @@ impl RollCall {
             awaited: BTreeMap::new(),
             excused: None,
         };
-        let hosts = cx.chain().active().to_vec();
+        let hosts = match asks_all(cx) {
+            true => cx.chain().active().to_vec(),
+            false => crew.hosts_to_ask(),
+        };
         (roll_call.begin_round(cx, term, crew, &hosts)).then(|| Box::new(roll_call))
     }
 
     /// Asks the members again, if it is this host's turn. At any other host a call succeeds only
     /// through the steward, so no trouble there can draw the roll call out any further.
     pub fn repeat(&mut self, cx: &mut Context, term: &mut Term, crew: &mut Crew, took: Nanos) {
-        let hosts = cx.chain().seats().map(|(host, _)| host);
-        let members = Vec::from_iter(hosts.filter(|&host| crew.has(host)));
+        let members = crew.hosts_to_ask();
         if self.begin_round(cx, term, crew, &members) {
             self.give_up(cx, |host| !crew.has(host));
             self.excused = Some(self.excused.map_or(0, |before| before.max(2 * took)));

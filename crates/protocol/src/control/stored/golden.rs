@@ -121,6 +121,7 @@ pub fn last() -> Final {
 
 pub fn successor() -> Successor {
     let voters = Voters {
+        inherits: true,
         generation: 190,
         epoch: 191,
         hosts: vec![192, 193],
@@ -136,6 +137,7 @@ pub fn tenure() -> StoredTenure {
         blank: false,
     };
     StoredTenure {
+        is_partial: true,
         voters: successor().voters,
         is_stocked: true,
         has_copy: false,

@@ -12,6 +12,7 @@ use crate::control::stored::golden::{assert_golden, hex};
 fn entry(parent: Tip) -> Entry {
     let (host, machine) = (9, Machine::imagined(9, Some("r".into())));
     let voters = Voters {
+        inherits: true,
         generation: 1,
         epoch: 1,
         hosts: vec![2, 0],
@@ -30,6 +31,10 @@ fn entry(parent: Tip) -> Entry {
         Change::SetRetiring {
             host: 2,
             retiring: true,
+        },
+        Change::Nominate {
+            group: GroupId(5),
+            hosts: vec![6, 7],
         },
         Change::Evict(host),
         Change::Leave(1),

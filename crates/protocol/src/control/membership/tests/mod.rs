@@ -59,6 +59,7 @@ fn decide(chain: &mut Chain, change: Change) -> Result<bool, String> {
 /// Records that the group has moved to the voters that it should have.
 fn record_move(chain: &mut Chain, group: GroupId) {
     let voters = Voters {
+        inherits: false,
         generation: chain.voters(group).unwrap().generation + 1,
         epoch: chain.epoch(),
         hosts: chain.wanted(group),

@@ -152,6 +152,7 @@ fn numbers_go_round_and_a_new_holder_is_never_taken_for_the_old() {
     assert!(!chain.was_lent_anew(evicted, 1));
     assert!(decide_as_of(&mut chain, &Proposal::Change(Change::Leave(5)), began + 2).is_err());
     let voters = Voters {
+        inherits: false,
         generation: 1,
         epoch: began + 2,
         hosts: vec![0, 5],
@@ -170,6 +171,7 @@ fn whatever_is_proposed_and_however_late_every_epoch_is_sound() {
             let (host, machine) = (rng.u16(..16), Machine::imagined(rng.u32(..24), None));
             let (stable, group) = (rng.bool(), GroupId(rng.u16(..3)));
             let voters = Voters {
+                inherits: false,
                 generation: rng.u32(..8),
                 epoch: chain.epoch(),
                 hosts: chain.wanted(group),

@@ -2,6 +2,7 @@
 //! while a lease may lapse on their answers to a roll call, their readers must go through the steward.
 
 use super::{Crew, MemberView};
+use crate::HostId;
 use crate::control::context::Context;
 use crate::control::record::Record;
 
@@ -16,6 +17,10 @@ impl MemberView {
 }
 
 impl Crew {
+    pub fn hosts_to_ask(&self) -> Vec<HostId> {
+        self.members.iter().map(|member| member.host).collect()
+    }
+
     pub fn is_closing(&self) -> bool {
         self.closing
     }
