@@ -46,6 +46,7 @@ mod operator;
 mod replay;
 mod run_args;
 mod sim;
+mod sim_fleet;
 mod soak;
 mod testbed;
 
@@ -108,6 +109,8 @@ subcommands! {
     Ideal => ideal,
     /// Check the promises on many small simulated clusters, under seeded faults
     Soak => soak,
+    /// Measure a simulated fleet while its hosts join, leave, vanish and restart
+    SimFleet => sim_fleet,
     /// Compare fair sharing with the default policy on a small local cluster
     Demo => demo,
     /// Run a workload on real daemons, and check every byte

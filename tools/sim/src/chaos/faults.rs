@@ -18,6 +18,9 @@ impl Chaos<'_> {
             Fault::Restart(host, disk) => {
                 self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
                 world.node_mut(host).is_founder &= disk != Disk::Empty;
+                let is_copied = host > 0 && self.operator.copies && self.rng.bool();
+                let node = world.node_mut(host);
+                node.is_copy = (node.is_copy || is_copied) && disk != Disk::Empty;
                 world.boot(host);
             }
             Fault::Snapshot(host) => {

@@ -25,7 +25,7 @@ use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::io::Writers;
 use tagflow_protocol::request::{Code, Error, RequestId, Verdict};
-use tagflow_protocol::{FlowKey, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket, control};
+use tagflow_protocol::{FlowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket, control};
 
 use crate::alarms::Alarms;
 use crate::world::{
@@ -95,7 +95,8 @@ struct Chaos<'a> {
     recorder: Recorder,
     trace: Option<Vec<(f64, String)>>,
     latest_progress: Nanos,
-    times_saved: BTreeMap<FlowKey, u32>,
+    /// By job, since each draft of one has another ticket.
+    times_saved: BTreeMap<(Option<u32>, HostId, FlowId), u32>,
     unswept: bool,
     /// The tickets that some status has had.
     admitted: BTreeSet<Ticket>,
@@ -322,6 +323,7 @@ impl<'a> Chaos<'a> {
             self.ended = true;
             return;
         }
+        self.accept_copies(world);
         let limits = &self.limits;
         if self.jobs.iter().all(|job| job.phase == Phase::Gone) && !self.operator.is_busy() {
             // A record whose ID is ahead of the clock is held for up to one retention time more.
@@ -456,9 +458,10 @@ impl Scenario for Chaos<'_> {
                 self.later(world, pause, Alarm::Source(host, request));
             }
             Notice::Written(written) => {
+                let job = written.append.origin.map(|it| it.coflow);
                 let times = self
                     .times_saved
-                    .entry(written.append.piece.key.with_copy(0))
+                    .entry((job, host, written.append.piece.key.with_copy(0).flow))
                     .or_default();
                 *times += u32::from(written.whole && world.now > self.healed);
                 let progress = if *times < MOST_TIMES_SAVED {

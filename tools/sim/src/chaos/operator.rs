@@ -2,7 +2,8 @@
 //! makes any change that the chain accepts, at any time, without waiting for the one before.
 //!
 //! The hosts that come and go are spares, which no job names. They still vote and take calls, so groups
-//! must move. One that leaves goes on running, and clients go on calling it until all is healed.
+//! must move. Every other one that leaves is stopped as soon as a chain shows it to be free. The rest go on
+//! running, and clients go on calling them until all is healed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,8 +12,7 @@ use fastrand::Rng;
 use tagflow_measure::history::{Disk, Event, Fault};
 use tagflow_protocol::control::membership::{Chain, Change, Groups, Machine, Proposal, Standing};
 use tagflow_protocol::control::{self, Quota};
-use tagflow_protocol::request::{Call, Caller, Request};
-use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::job::spread;
 use super::{Alarm, Chaos};
@@ -48,6 +48,10 @@ pub struct Operator {
     changes_left: u32,
     replacements_left: u32,
     pub rationed: bool,
+    /// Hosts often restart on copies of their directories.
+    pub copies: bool,
+    /// Of four spares that join, so many are transient.
+    transient_quarters: u32,
     /// Spares join and leave many at a time.
     leaps: bool,
     /// Hosts that jobs name may lose their votes too, so groups can shrink to one voter.
@@ -134,6 +138,8 @@ impl Operator {
                 0
             },
             rationed,
+            copies: habits.u32(..4) == 0,
+            transient_quarters: [1, 1, 3][habits.usize(..3)],
         }
     }
 
@@ -237,6 +243,17 @@ impl Chaos<'_> {
         }
     }
 
+    /// Host 0 is always stable and no copy, so the others need an operator only if it is not confirmed.
+    pub(super) fn accept_copies(&mut self, world: &mut World) {
+        let is_waiting = world.node(0).running().is_some_and(|it| !it.is_confirmed());
+        for host in self.operator.list.clone() {
+            if is_waiting && world.node(host).running().is_some_and(|it| it.is_copy()) {
+                self.trace(world, host, format_args!("has its restore accepted"));
+                world.input(host, Input::AcceptRestore);
+            }
+        }
+    }
+
     fn decide_change(&mut self, world: &mut World) {
         let (operator, rng) = (&mut self.operator, &mut self.rng);
         let is_up = |host: &HostId| world.node(*host).boots > 0;
@@ -256,7 +273,10 @@ impl Chaos<'_> {
         let change = match (rng.u32(..8), spare, voter.or(spare)) {
             (0..4, ..) if let Some(host) = operator.waiting.pop() => {
                 operator.joined.push(host);
-                let (machine, stable) = (machine(host, rng), rng.u32(..4) > 0);
+                let (machine, stable) = (
+                    machine(host, rng),
+                    rng.u32(..4) >= operator.transient_quarters,
+                );
                 Change::Join {
                     host,
                     machine,
@@ -311,7 +331,7 @@ impl Chaos<'_> {
     /// Has any running host propose each host's next change. It goes on until all groups have moved.
     fn repeat_changes(&mut self, world: &mut World) {
         let at = self.rng.u16(..self.operator.first_spare);
-        let mut changes = Vec::new();
+        let (mut changes, mut free) = (Vec::new(), Vec::new());
         if let Some(host) = world.node(at).running() {
             self.operator.unseen.retain(|_, unseen| {
                 if is_shown(host.chain(), &unseen[0]) {
@@ -320,18 +340,15 @@ impl Chaos<'_> {
                 changes.extend(unseen.first().cloned());
                 !unseen.is_empty()
             });
+            let has_left = |it| host.chain().seat(it).is_some_and(|seat| seat.has_left());
+            let is_free =
+                |it: &mut HostId| *it % 2 == 1 && has_left(*it) && host.chain().ties_of(*it) == 0;
+            free.extend(self.operator.list.extract_if(.., is_free));
         }
+        free.into_iter().for_each(|host| world.crash(host));
         for change in changes {
             self.calls_made += 1;
-            let request = Request {
-                coflow: CoflowId([0; 16]),
-                caller: Caller {
-                    operator: true,
-                    ..Caller::default()
-                },
-                call: Call::Propose(Proposal::Change(change)),
-            };
-            world.input(at, Input::Request(self.calls_made, Box::new(request)));
+            world.propose(at, self.calls_made, Proposal::Change(change));
         }
         let operator = &mut self.operator;
         operator.is_settled =

@@ -19,15 +19,27 @@ use crate::world::{
 use crate::{Mix, Options, Outage};
 
 /// Long enough that no stage needs to renew it.
-const LEASE: Nanos = 86_400 * SECOND;
+pub const LEASE: Nanos = 86_400 * SECOND;
 /// Coflows further back than this get no share of a link, so their order does not matter.
 const VIEW_DEPTH: usize = 16;
 const MOST_VIOLATIONS: usize = 20;
+
+/// Where clients get their IDs.
+#[derive(Clone, Copy)]
+pub enum Ids {
+    Own,
+    Issued,
+    /// Their own, from this host's groups. It then keeps as many as in a far longer run.
+    KeptBy(HostId),
+}
 
 /// What all shards share.
 pub struct Cast<'a> {
     pub workload: &'a Workload,
     pub outage: &'a Outage,
+    pub ids: Ids,
+    /// The stages that are never released, and their leases.
+    pub abandoned: BTreeMap<usize, Nanos>,
     mix: Mix,
     numberings: Vec<Numbering>,
     accounts: Vec<Mutex<Account>>,
@@ -50,6 +62,8 @@ impl<'a> Cast<'a> {
             quanta: super::focus::schedule(workload, wire),
             workload,
             outage: &options.outage,
+            ids: Ids::Own,
+            abandoned: BTreeMap::new(),
             mix: options.mix,
             numberings: workload.stages.iter().map(Stage::numbering).collect(),
             accounts: workload
@@ -91,6 +105,7 @@ enum Alarm {
 /// Where a stage's client is. Each step ends when all its calls are answered.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
+    Issue,
     Submit,
     Add { unanswered: usize },
     Seal,
@@ -154,8 +169,8 @@ impl<'a> Clients<'a> {
     fn alarm(&mut self, world: &mut World, host: HostId, alarm: Alarm) {
         match alarm {
             Alarm::Arrival(stage) => {
-                self.calls
-                    .insert(stage, (world.coflow_id(host), Step::Submit, stage as u64));
+                let (coflow, step) = self.first_step(world, host);
+                self.calls.insert(stage, (coflow, step, stage as u64));
                 self.call_again(world, host, stage);
             }
             Alarm::Stop if self.cast.outage.killed.contains(&host) => world.crash(host),
@@ -187,6 +202,17 @@ impl<'a> Clients<'a> {
         }
     }
 
+    fn first_step(&self, world: &mut World, host: HostId) -> (CoflowId, Step) {
+        loop {
+            let id = world.coflow_id(host);
+            match self.cast.ids {
+                Ids::Issued => return (id.as_issued(), Step::Issue),
+                Ids::KeptBy(keeper) if !world.first_keepers(id).contains(&keeper) => {}
+                Ids::Own | Ids::KeptBy(_) => return (id, Step::Submit),
+            }
+        }
+    }
+
     /// Makes all the calls of a stage's step. Answers to earlier calls are ignored from now on.
     fn call_again(&mut self, world: &mut World, host: HostId, number: usize) {
         let (coflow, step, id) = self.calls.get_mut(&number).expect("the stage is under way");
@@ -201,11 +227,13 @@ impl<'a> Clients<'a> {
             }
         };
         let open = stage.open_batches.is_some();
+        let lease = self.cast.abandoned.get(&number).copied().unwrap_or(LEASE);
         let calls = match step {
+            Step::Issue => vec![Call::Issue],
             Step::Submit => vec![Call::Submit {
                 whole: (!open).then(|| batch(0..stage.senders.len())),
                 estimate: (open && stage.declared).then(estimate),
-                lease_ms: Some(millis(LEASE) as u64),
+                lease_ms: Some(millis(lease) as u64),
             }],
             Step::Add { unanswered } => {
                 *unanswered = stage.batches().count();
@@ -231,6 +259,10 @@ impl<'a> Clients<'a> {
             return;
         };
         let (outcome, error) = match response {
+            Response::Issued(issued) => {
+                (*coflow, *step) = (issued, Step::Submit);
+                return self.call_again(world, host, stage);
+            }
             Response::Status(status) => match status.verdict {
                 Some(Verdict::Complete) => (Outcome::Complete, None),
                 Some(Verdict::Failed(error)) => (Outcome::Failed, Some(*error)),
@@ -253,7 +285,9 @@ impl<'a> Clients<'a> {
             Response::Error(error) => (Outcome::Failed, Some(error)),
             _ => return,
         };
-        call(world, self.cast, host, stage as u64, *coflow, Call::Release);
+        if !self.cast.abandoned.contains_key(&stage) {
+            call(world, self.cast, host, stage as u64, *coflow, Call::Release);
+        }
         self.calls.remove(&stage);
         let shortfall = self.cast.account(stage).shortfall();
         if let (Outcome::Complete, Some(shortfall)) = (outcome, shortfall) {

@@ -1,6 +1,6 @@
 //! Replays a workload under one policy, and measures it.
 
-mod clients;
+pub(crate) mod clients;
 mod divergence;
 mod figures;
 mod focus;
@@ -88,12 +88,11 @@ fn last_ready(workload: &Workload) -> Nanos {
 }
 
 /// A declared stage in which each receiver gets `bytes`, in equal parts from all senders.
-#[cfg(test)]
-fn even_mesh(
+pub(crate) fn even_mesh(
     id: String,
     arrival_ms: f64,
-    senders: std::ops::Range<u16>,
-    receivers: std::ops::Range<u16>,
+    senders: impl IntoIterator<Item = u16>,
+    receivers: impl IntoIterator<Item = u16>,
     bytes: u64,
 ) -> tagflow_measure::workload::Stage {
     use tagflow_measure::workload::{Receiver, Sender, Stage};
@@ -107,8 +106,11 @@ fn even_mesh(
         id,
         arrival_ms,
         declared: true,
-        senders: senders.map(sender).collect(),
-        receivers: receivers.map(|host| Receiver { host, bytes }).collect(),
+        senders: senders.into_iter().map(sender).collect(),
+        receivers: receivers
+            .into_iter()
+            .map(|host| Receiver { host, bytes })
+            .collect(),
         percents: Vec::new(),
         open_batches: None,
     }

@@ -265,6 +265,12 @@ impl World {
         CoflowId((millis << 80 | version | variant | random).to_be_bytes())
     }
 
+    /// The voters of the ID's group in the first epoch.
+    pub fn first_keepers(&self, id: CoflowId) -> &[HostId] {
+        let first = &self.setup.first;
+        (first.voters(first.groups().of(id))).map_or(&[], |it| &it.hosts)
+    }
+
     /// Takes an event from another shard.
     pub fn accept(&mut self, event: Event) {
         let Event {

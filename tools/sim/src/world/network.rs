@@ -108,6 +108,8 @@ pub struct Port {
     is_gray: bool,
     pub sent: Meter,
     pub received: Meter,
+    /// The control plane's datagrams that it has sent.
+    pub control_datagrams: u64,
     /// Running means of a credit datagram's size, sent and received.
     credit_bytes: [f32; 2],
 }
@@ -127,6 +129,7 @@ impl Port {
             is_gray: false,
             sent: Meter::default(),
             received: Meter::default(),
+            control_datagrams: 0,
             credit_bytes: [0.0; 2],
         }
     }
@@ -154,7 +157,9 @@ impl Port {
         match *body {
             Body::Datagram(ref datagram) => {
                 along.add(now, plain(bytes));
-                if datagram.first() != Some(&kind::CONTROL) {
+                if datagram.first() == Some(&kind::CONTROL) {
+                    self.control_datagrams += u64::from(outward);
+                } else {
                     let mean = &mut self.credit_bytes[usize::from(outward)];
                     *mean += (bytes as f32 - *mean) / 16.0;
                 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
+use tagflow_protocol::control::membership::Proposal;
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo, SourceNews, Writers};
-use tagflow_protocol::request::{Code, Error, Request, RequestId};
+use tagflow_protocol::request::{Call, Caller, Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
-    Checksums, FlowId, FlowKey, Host, HostConfig, HostId, MILLISECOND, Nanos, Ticket,
+    Checksums, CoflowId, FlowId, FlowKey, Host, HostConfig, HostId, MILLISECOND, Nanos, Ticket,
 };
 
 use super::disk::{Append, Disk, Done, Replica, digest_of};
@@ -53,6 +54,7 @@ pub enum Input {
     /// The disk has filled up, or been freed.
     Space,
     Drain(bool),
+    AcceptRestore,
 }
 
 enum SourceState {
@@ -94,6 +96,8 @@ pub struct Node {
     pub id: HostId,
     /// Its disk is the one that the cluster was founded with, or a backup of that.
     pub is_founder: bool,
+    /// Its directories are copies, and nobody has vouched for them yet.
+    pub is_copy: bool,
     /// How late its control plane and its transport hear each other.
     pub lag: Nanos,
     pub process: Option<Process>,
@@ -120,6 +124,7 @@ impl Node {
         Self {
             id,
             is_founder,
+            is_copy: false,
             lag: 0,
             process: None,
             disk,
@@ -220,7 +225,7 @@ impl World {
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
             missing_disk: None,
             moved_journal: None,
-            is_copy: false,
+            is_copy: node.is_copy,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);
@@ -238,6 +243,7 @@ impl World {
     /// Cuts a host's power.
     pub fn crash(&mut self, id: HostId) {
         let node = &mut self.nodes[self.setup.index_of(id)];
+        node.is_copy &= node.process.as_ref().is_none_or(|it| it.host.is_copy());
         node.ended
             .extend(node.process.take().map(|process| process.counted()));
         let survivors = node.disk.crash(&mut node.rng).into_iter();
@@ -271,6 +277,19 @@ impl World {
         for input in backlog.into_iter().flatten() {
             self.input(id, input);
         }
+    }
+
+    /// Makes an operator's call for a change of the chain.
+    pub fn propose(&mut self, id: HostId, request_id: RequestId, proposal: Proposal) {
+        let request = Request {
+            coflow: CoflowId([0; 16]),
+            caller: Caller {
+                operator: true,
+                ..Caller::default()
+            },
+            call: Call::Propose(proposal),
+        };
+        self.input(id, Input::Request(request_id, Box::new(request)));
     }
 
     /// Hands something to a host. One that is down never hears of it.
@@ -323,6 +342,7 @@ impl World {
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
             Input::Drain(draining) => host.set_draining(draining),
+            Input::AcceptRestore => host.handle_restore_accepted(now),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Reread(boot, key) if boot == node.boots => {
                 let sums = node.disk.image.reread(key).filter(|_| !node.reads_fail);
