@@ -3,6 +3,7 @@ mod golden;
 mod network;
 mod rules;
 mod wanted;
+mod youth;
 
 use super::*;
 use crate::HostId;
