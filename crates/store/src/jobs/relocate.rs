@@ -129,12 +129,12 @@ fn copy(
         }
         let writer = match writer {
             Some(writer) => writer,
-            None => writer.insert(Writer::create(disk, &storage.next_segment)?),
+            None => writer.insert(Writer::create(disk, storage.new_segment())?),
         };
         let entries = Vec::from_iter(starts.iter().map(|(entry, ..)| *entry));
         let (segment, start) = (writer.id, writer.end);
         let frame = moved::seal(&mut buffer, segment, found.count, &entries);
-        let written = writer.append(disk, [frame].into_iter())?.bytes as u64;
+        let written = writer.append(disk, [frame].into_iter(), || {})?.bytes as u64;
         let onto = &storage.volumes[volume];
         onto.measure_free();
         onto.copied_bytes.fetch_add(written, Relaxed);

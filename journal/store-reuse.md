@@ -1,0 +1,35 @@
+# Reusing the files of freed segments
+
+## The problem
+
+Into tmpfs a receiver spent 0.79 of its 1.28 CPU-s/GB in the kernel's write, and its five writers capped it near 42 Gbps. A probe that reused files removed most of that cost, and made a disk faster, but left old frames where a start would take them for new.
+
+A bare program gives the roofline, on 32 virtual cores of an AMD EPYC. Each is one run.
+
+| Writing | Threads | Gbps | CPU-s/GB | To free it |
+|---|---|---|---|---|
+| New tmpfs pages | 5, 10, 16 | 74, 127, 167 | 0.48, 0.58, 0.69 | 0.15 |
+| The same, which the virtual machine has never touched | 16 | 34 | 3.4 | 0.16 |
+| Huge pages, by `MADV_COLLAPSE` 16 MiB ahead | 5 | 23 | 1.19 | 0.003 |
+| Over old tmpfs pages | 5 | 134 | 0.29 | |
+| Direct I/O that extends a file | 2 | 30, 34 | 0.05 | |
+| Direct I/O after `fallocate` | 2 | 32 | 0.05 | |
+| Direct I/O over old blocks | 2 | 41 | 0.03 | |
+
+So a store that has released nothing needs only more threads. It now has up to half of the cores, from 5 to 16, and starts one only when a batch is due and none is free.
+I had expected huge pages to make that cheap. But each collapse drains every core's page lists under one lock, and took up to 70 ms. `fallocate` on tmpfs only moved the cost.
+
+## What makes reuse safe
+
+| Danger | Answer |
+|---|---|
+| An old frame lies where the next would | Its stream is another segment's. |
+| A tenant's old bytes imitate the next segment's frames, whose number can be guessed | Streams have a 64-bit salt, which is drawn after those bytes were written. Random jumps in the numbers would have needed no new layout, but jumps of 2^32 use the numbers up in a year. |
+| A start without the journal keeps the old bytes for good, as unaccounted for | Each write ends with a mark. To search for a later header instead would infer the end, and read the whole file. |
+| A backup has an earlier state of the file, with the same length | The mark is the length. A start reads one more block of each segment for that. |
+| A backup overtook the writer, and has old bytes amid the new | Reads fail their checksums. A directory that is known for a copy resumes no unfinished flow from a reused file. |
+| A power cut gives the file its old name again | The rename, and then the salt, are synced before any frame. |
+| A reader or a backup has the file open, or a hard link to it | It is removed instead. A write lease shows any other opening. |
+| Room is promised that a blank holds | Blanks count as held, as unpunched holes do, with the same limits of 1/32 and about 5 s. To count them as free would have needed a way to take them back in the middle of a write. |
+
+A write that a power cut tears is still found only by its CRC-32C, as in a new file.
