@@ -14,7 +14,7 @@ use crate::catalog::Change;
 use crate::digest::Partial;
 use crate::doubt::{Doubt, MISSING};
 use crate::fetch::{Need, ReadError, fetch, fetch_promptly};
-use crate::index::{Extent, Index, Target};
+use crate::index::{Extent, Flow, Index, Target};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
 use crate::{crc, frame, replace};
@@ -110,9 +110,11 @@ impl Reader {
     /// Fails with a flow that has no sums yet.
     fn plan_whole(&self, spans: &[Span]) -> Result<(Plan, Vec<Content>), FlowKey> {
         let index = &self.storage.ledger.lock().catalog.index;
-        let contents = (spans.iter()).map(|span| content(index, span.key).ok_or(span.key));
+        let flow_of = |span: &Span| index.get(span.key).ok_or(span.key);
+        let flows = spans.iter().map(flow_of).collect::<Result<Vec<_>, _>>()?;
+        let contents = (spans.iter().zip(&flows)).map(|(span, flow)| content(flow).ok_or(span.key));
         let contents = contents.collect::<Result<_, _>>()?;
-        Ok((plan(index, spans), contents))
+        Ok((plan_in(spans, flows.into_iter().map(Some)), contents))
     }
 
     /// The CRC-32C of a flow's first bytes. Only an extent that they end within is read.
@@ -186,7 +188,7 @@ impl Reader {
             crc32c,
             digest,
         };
-        if content(&ledger.catalog.index, key) != Some(found) {
+        if ledger.catalog.index.get(key).and_then(content) != Some(found) {
             ledger.record(Change::Sums {
                 key,
                 crc32c,
@@ -248,8 +250,7 @@ impl Reader {
     }
 }
 
-fn content(index: &Index, key: FlowKey) -> Option<Content> {
-    let flow = index.get(key)?;
+fn content(flow: &Flow) -> Option<Content> {
     Some(Content {
         length: flow.meta.length,
         crc32c: flow.sums?.crc32c,
@@ -261,15 +262,15 @@ type Plan = Result<Vec<Need>, ReadError>;
 
 /// The extents that make up `spans`, in order.
 fn plan(index: &Index, spans: &[Span]) -> Plan {
+    plan_in(spans, spans.iter().map(|span| index.get(span.key)))
+}
+
+fn plan_in<'a>(spans: &[Span], flows: impl Iterator<Item = Option<&'a Flow>>) -> Plan {
     let mut needs = Vec::with_capacity(spans.len());
-    for &Span {
-        key,
-        mut offset,
-        length,
-    } in spans
-    {
+    for (span, flow) in spans.iter().zip(flows) {
+        let (key, mut offset, length) = (span.key, span.offset, span.length);
         let damaged = |reason| ReadError::Damaged { key, reason };
-        let flow = index.get(key).ok_or_else(|| damaged("is gone".into()))?;
+        let flow = flow.ok_or_else(|| damaged("is gone".into()))?;
         let end = offset.saturating_add(length);
         for &extent in flow.extents_from(offset) {
             if offset == end || extent.offset > offset {
