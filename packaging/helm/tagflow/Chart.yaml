@@ -1,0 +1,5 @@
+apiVersion: v2
+name: tagflow
+description: A Tagflow daemon on each node, in a stable and a transient pool
+version: 0.5.0
+appVersion: 0.5.0

@@ -1,0 +1,71 @@
+{{- define "tagflow.labels" -}}
+app.kubernetes.io/name: tagflow
+app.kubernetes.io/instance: {{ .top.Release.Name }}
+app.kubernetes.io/component: {{ .pool }}
+{{- end }}
+
+{{/* A pod of either pool. It ends within its list of volumes. */}}
+{{- define "tagflow.pod" -}}
+{{- $values := .top.Values }}
+{{- $name := .top.Release.Name -}}
+metadata:
+  labels: {{- include "tagflow.labels" . | nindent 4 }}
+  annotations:
+    checksum/config: {{ include (print .top.Template.BasePath "/config.yaml") .top | sha256sum }}
+spec:
+  hostNetwork: true
+  dnsPolicy: ClusterFirstWithHostNet
+  automountServiceAccountToken: false
+  enableServiceLinks: false
+  tolerations: {{ toJson (get $values .pool).tolerations }}
+  containers:
+    - name: tagflow
+      image: {{ required "set image" $values.image | quote }}
+      command: [sh, /run/tagflow-config/start]
+      env:
+        - {name: NODE_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+        - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+        - {name: FOUNDER, value: {{ $name }}-stable-0}
+        - {name: SEEDS, value: {{ $name }}-seeds.{{ .top.Release.Namespace }}.svc}
+        - {name: SECRET, value: {{ $name }}-tokens}
+        - {name: TRANSIENT, value: {{ eq .pool "transient" | quote }}}
+        - {name: RACK_FILE, value: {{ $values.rackFile | quote }}}
+      ports:
+        - {containerPort: 7400, protocol: UDP}
+      readinessProbe:
+        exec:
+          command: [curl, -fsS, --unix-socket, /run/tagflow/api.sock, "http://localhost/healthz"]
+        timeoutSeconds: 5
+      resources: {{ toJson $values.resources }}
+      securityContext:
+        allowPrivilegeEscalation: false
+        readOnlyRootFilesystem: true
+        capabilities:
+          drop: [ALL]
+          add: [DAC_READ_SEARCH, LEASE{{ if $values.link.realtime }}, SYS_NICE{{ end }}]
+      volumeMounts:
+        - {name: state, mountPath: /var/lib/tagflow}
+        - {name: socket, mountPath: /run/tagflow}
+        - {name: config, mountPath: /run/tagflow-config}
+        - {name: token, mountPath: /run/tagflow-token}
+        {{- range $at, $root := $values.roots }}
+        - {name: root-{{ $at }}, mountPath: {{ quote $root }}, readOnly: true, mountPropagation: HostToContainer}
+        {{- end }}
+        {{- with $values.rackFile }}
+        - {name: rack, mountPath: {{ quote . }}, readOnly: true}
+        {{- end }}
+  volumes:
+    - {name: socket, hostPath: {path: /run/tagflow, type: DirectoryOrCreate}}
+    - {name: config, secret: {secretName: {{ $name }}-config}}
+    - name: token
+      secret:
+        secretName: {{ $name }}-tokens
+        optional: true
+        items: [{key: {{ .pool }}, path: token, mode: 256}]
+    {{- range $at, $root := $values.roots }}
+    - {name: root-{{ $at }}, hostPath: {path: {{ quote $root }}, type: DirectoryOrCreate}}
+    {{- end }}
+    {{- with $values.rackFile }}
+    - {name: rack, hostPath: {path: {{ quote . }}, type: File}}
+    {{- end }}
+{{- end }}

@@ -1,0 +1,35 @@
+# Built from packaging/Containerfile.
+image: ""
+# Directories of each node that sources may be read from. They have the same paths in the pods.
+roots: []
+# A file of each node that has its rack's name.
+rackFile: ""
+
+link:
+  gbps: 25
+  mtu: 9000
+  # Gives the pods CAP_SYS_NICE.
+  realtime: true
+
+# More tables for every host's configuration, such as [limits] or [tenants.NAME].
+config: ""
+
+resources:
+  requests:
+    cpu: 500m
+    memory: 1Gi
+
+# These hosts vote, and each has a volume that outlives its pod.
+stable:
+  replicas: 6
+  # They run on the nodes that have this label, with any value. Transient hosts run on the others.
+  nodeLabel: tagflow-stable
+  tolerations: []
+  storageClass: ""
+  size: 100Gi
+
+transient:
+  # A directory of each node, for its key and its flows.
+  dir: /var/lib/tagflow
+  nodeSelector: {}
+  tolerations: []
