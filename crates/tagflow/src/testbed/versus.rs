@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1.0, value_parser = positive)]
     scale: f64,
     /// What to run
-    #[arg(long, value_delimiter = ',', default_value = "cubic,tagflow")]
+    #[arg(long, value_delimiter = ',', default_value = "cubic,pooled,tagflow")]
     systems: Vec<Contender>,
     /// Where the source goes. With --cold it is as large as the workload
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]

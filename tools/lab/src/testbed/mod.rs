@@ -51,7 +51,10 @@ pub struct Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Contender {
+    /// TCP with a connection for each flow
     Cubic,
+    /// TCP with a few lasting connections for each pair of hosts
+    Pooled,
     Tagflow,
 }
 
@@ -73,7 +76,11 @@ impl Contender {
     /// Call it from the main thread: hosts die with the thread that started them.
     pub(crate) fn start(self, subject: &Subject, site: Site) -> Result<Box<dyn System>> {
         Ok(match self {
-            Self::Cubic => Box::new(tcp::Hosts::saving(site)?),
+            Self::Cubic => Box::new(tcp::Hosts::saving(site, tcp::Design::ByFlow)?),
+            Self::Pooled => {
+                let gbps = site.told_gbps;
+                Box::new(tcp::Hosts::saving(site, tcp::Design::Pooled { gbps })?)
+            }
             Self::Tagflow => Box::new(daemons::Daemons::start(subject, site)?),
         })
     }
@@ -83,6 +90,7 @@ impl fmt::Display for Contender {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(match self {
             Self::Cubic => "cubic",
+            Self::Pooled => "pooled",
             Self::Tagflow => "tagflow",
         })
     }

@@ -77,7 +77,9 @@ pub fn compare(options: &Options, workload: &Workload, seed: u64) -> Result<Comp
         };
         (run(options, &plan, contender, site).map(Some)).context(contender)
     };
-    let (cubic, tagflow) = (measure(Contender::Cubic)?, measure(Contender::Tagflow)?);
+    let (cubic, pooled) = (measure(Contender::Cubic)?, measure(Contender::Pooled)?);
+    let tagflow = measure(Contender::Tagflow)?;
+    let tcp = (cubic.into_iter().chain(pooled)).min_by(|a, b| a.mean_ms.total_cmp(&b.mean_ms));
 
     let mut model = fluid::Network {
         link_rate: links.bytes_per_s(),
@@ -100,10 +102,11 @@ pub fn compare(options: &Options, workload: &Workload, seed: u64) -> Result<Comp
         stages: plan.stages.len(),
         bytes: plan.bytes(),
         cubic,
+        pooled,
         tagflow,
         ideal_fair,
         ideal,
-        ratios: cubic.zip(tagflow).map(|(a, b)| a.over(&b)),
+        ratios: tcp.zip(tagflow).map(|(a, b)| a.over(&b)),
         over_ideal: tagflow.map(|tagflow| tagflow.over(&ideal)),
     })
 }

@@ -60,11 +60,12 @@ pub struct Comparison {
     pub stages: usize,
     pub bytes: u64,
     pub cubic: Option<Figures>,
+    pub pooled: Option<Figures>,
     pub tagflow: Option<Figures>,
     /// The fluid model's fair sharing, and its Sincronia.
     pub ideal_fair: Figures,
     pub ideal: Figures,
-    /// Cubic's figures over Tagflow's, so Tagflow is the better above 1.
+    /// The figures of the TCP with the lower mean over Tagflow's, so Tagflow is the better above 1.
     pub ratios: Option<Ratios>,
     /// Tagflow's over the ideal's.
     pub over_ideal: Option<Ratios>,
@@ -122,9 +123,9 @@ impl Figures {
 }
 
 impl Summary {
-    /// Of cubic over Tagflow. `None` unless both ran.
+    /// Of the better TCP over Tagflow. `None` unless both ran.
     pub fn of_gains(runs: &[Comparison]) -> Option<Self> {
-        Self::of("cubic / tagflow", runs, |run| run.ratios.as_ref(), 0.0)
+        Self::of("tcp / tagflow", runs, |run| run.ratios.as_ref(), 0.0)
     }
 
     pub fn over_ideal(runs: &[Comparison]) -> Option<Self> {
@@ -195,17 +196,22 @@ impl fmt::Display for Comparison {
         };
         let rows = [
             ("cubic", self.cubic.map(cells)),
+            ("pooled", self.pooled.map(cells)),
             ("tagflow", self.tagflow.map(cells)),
             ("ideal fair", Some(cells(self.ideal_fair))),
             ("ideal", Some(cells(self.ideal))),
-            ("cubic / tagflow", self.ratios.clone()),
+            ("tcp / tagflow", self.ratios.clone()),
             ("tagflow / ideal", self.over_ideal.clone()),
         ];
         let rows = rows
             .into_iter()
             .filter_map(|(title, row)| Some((title, row?)));
         write_table(f, "", &Vec::from_iter(rows))?;
-        for (name, figures) in [("cubic", self.cubic), ("tagflow", self.tagflow)] {
+        for (name, figures) in [
+            ("cubic", self.cubic),
+            ("pooled", self.pooled),
+            ("tagflow", self.tagflow),
+        ] {
             if let Some(load) = figures.and_then(|figures| figures.machine) {
                 let [busy, stolen] = [load.busy_share, load.stolen_share].map(|s| s * 100.0);
                 writeln!(

@@ -1,6 +1,6 @@
 //! The process that is one TCP host.
 //!
-//! A flow is a random name, its offset in the source and its length, then its bytes. The receiver
+//! Unless it is [pooled], a flow is a random name, its offset in the source and its length, then its bytes. The receiver
 //! answers with one byte when they are synced.
 
 use std::collections::HashMap;
@@ -11,14 +11,15 @@ use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::{Value, to_value};
 use tagflow_api::HostId;
 use tagflow_fabric::control;
 
 use super::disk::SlowDisk;
 use super::log::Log;
-use super::{Request, Setup};
+use super::pooled::{self, Frame, Peer};
+use super::{Design, Request, Setup, send_file};
 use crate::pool::Pool;
 use crate::testbed::{Flow, Network, PATIENCE, in_parallel, sleep_until};
 
@@ -33,6 +34,7 @@ struct Host {
     source: File,
     /// For each peer. The last one used goes first, since its window is the most open.
     idle: Vec<Mutex<Vec<TcpStream>>>,
+    peers: Vec<Arc<Peer>>,
     logs: Mutex<Vec<Arc<Log>>>,
     disk: Option<SlowDisk>,
     /// The length of each flow that was saved since the last check, once or more.
@@ -47,6 +49,7 @@ pub fn serve(setup: &str) -> Result<()> {
     let host = Arc::new(Host {
         source: File::open(&setup.source)?,
         idle: (0..setup.hosts).map(|_| Mutex::default()).collect(),
+        peers: (0..setup.hosts).map(|_| Arc::default()).collect(),
         logs: Mutex::default(),
         disk: setup.disk_bytes_per_s.map(SlowDisk::new),
         saved: Mutex::default(),
@@ -68,22 +71,33 @@ impl Host {
         Ok(match request {
             Request::Connect => {
                 for peer in (0..self.setup.hosts).filter(|&peer| peer != self.setup.host) {
+                    if let Design::Pooled { gbps } = self.setup.design {
+                        self.peers[usize::from(peer)]
+                            .open(gbps, &self.source, || self.connect(peer))?;
+                        continue;
+                    }
                     for _ in 0..READY_CONNECTIONS {
                         self.keep(peer, self.connect(peer)?);
                     }
                 }
                 Value::Null
             }
-            Request::Send(plan) => to_value(self.send_on_time(plan)?)?,
+            Request::Send(plan) => to_value(match self.setup.design {
+                Design::ByFlow => self.send_on_time(plan)?,
+                Design::Pooled { .. } => self.send_pooled(&plan)?,
+            })?,
             Request::Check => {
                 let logs = self.logs.lock().expect("no holder panics").clone();
                 let seed = self.setup.seed;
                 let check = |logs: &[Arc<Log>]| -> Result<u64> {
                     logs.iter().map(|log| log.check(Pool { seed })).sum()
                 };
-                in_parallel(logs.chunks(logs.len() / 4 + 1), check)?;
+                let found = in_parallel(logs.chunks(logs.len() / 4 + 1), check)?;
                 let mut saved = self.saved.lock().expect("no holder panics");
-                saved.drain().map(|(_, length)| length).sum::<u64>().into()
+                Value::from(match self.setup.design {
+                    Design::ByFlow => saved.drain().map(|(_, length)| length).sum::<u64>(),
+                    Design::Pooled { .. } => found.iter().sum(),
+                })
             }
         })
     }
@@ -109,6 +123,52 @@ impl Host {
         Ok(took)
     }
 
+    fn send_pooled(&self, plan: &[(SystemTime, Flow)]) -> Result<Vec<Duration>> {
+        let (saved, news) = std::sync::mpsc::channel();
+        let mut numbers = 0..;
+        for due in plan.chunk_by(|a, b| a.0 == b.0) {
+            let mut arrived = vec![Vec::new(); self.peers.len()];
+            for (
+                &(
+                    _,
+                    Flow {
+                        to, offset, length, ..
+                    },
+                ),
+                flow,
+            ) in due.iter().zip(&mut numbers)
+            {
+                let saved = saved.clone();
+                arrived[usize::from(to)].extend((length > 0).then_some(Frame {
+                    flow,
+                    offset,
+                    length,
+                    saved,
+                }));
+            }
+            sleep_until(due[0].0);
+            for (peer, flows) in self.peers.iter().zip(arrived) {
+                peer.add(flows);
+            }
+        }
+        let mut left: u64 = plan.iter().map(|(_, flow)| flow.length).sum();
+        let mut took = vec![Duration::ZERO; plan.len()];
+        while left > 0 {
+            let (flow, bytes, at) = news.recv_timeout(PATIENCE)?;
+            took[flow] = took[flow].max(at.duration_since(plan[flow].0)?);
+            left -= bytes;
+        }
+        Ok(took)
+    }
+
+    fn append(&self, log: &Log, bytes: &[u8]) -> io::Result<()> {
+        let Some(disk) = &self.disk else {
+            return log.append(bytes);
+        };
+        (bytes.chunks(SlowDisk::TURN_BYTES))
+            .try_for_each(|turn| disk.take_turn(turn.len(), || log.append(turn)))
+    }
+
     fn send(&self, flow: Flow) -> Result<()> {
         let name = fastrand::u64(..);
         (0..RETRIES).fold(self.try_to_send(name, flow), |sent, _| {
@@ -125,12 +185,7 @@ impl Host {
                 .map(u64::to_be_bytes)
                 .as_flattened(),
         )?;
-        let (mut at, end) = (flow.offset, flow.offset + flow.length);
-        while at < end {
-            let left = (end - at) as usize;
-            let sent = rustix::fs::sendfile(&stream, &self.source, Some(&mut at), left)?;
-            ensure!(sent > 0, "the source is too short");
-        }
+        send_file(&stream, &self.source, flow.offset, flow.length)?;
         stream.read_exact(&mut [0])?;
         self.keep(flow.to, stream);
         Ok(())
@@ -162,19 +217,30 @@ impl Host {
         loop {
             let (stream, _) = listener.accept()?;
             let mut logs = self.logs.lock().expect("no holder panics");
-            let create = |dir: &std::path::Path| Log::create(&dir.join(logs.len().to_string()));
+            stream.set_nodelay(true)?;
+            let is_pooled = matches!(self.setup.design, Design::Pooled { .. });
+            let header_bytes = if is_pooled {
+                pooled::HEADER_BYTES as u64
+            } else {
+                0
+            };
+            let create = |dir: &std::path::Path| {
+                Log::create(&dir.join(logs.len().to_string()), header_bytes)
+            };
             let log = self.setup.data.as_deref().map(create).transpose()?;
             let log = log.map(Arc::new);
             logs.extend(log.clone());
             // On an error the connection closes, and the flow's sender reports it.
             let host = Arc::clone(self);
-            std::thread::spawn(move || receive(&host, stream, log.as_deref()));
+            std::thread::spawn(move || match log.as_deref() {
+                Some(log) if is_pooled => pooled::receive(&stream, log, |it| host.append(log, it)),
+                log => receive(&host, stream, log),
+            });
         }
     }
 }
 
 fn receive(host: &Host, mut stream: TcpStream, log: Option<&Log>) -> io::Result<()> {
-    stream.set_nodelay(true)?;
     let mut buffer = vec![0; RECEIVE_BYTES];
     loop {
         let mut header = [[0; 8]; 3];
@@ -183,14 +249,12 @@ fn receive(host: &Host, mut stream: TcpStream, log: Option<&Log>) -> io::Result<
         for done in (0..length).step_by(RECEIVE_BYTES) {
             let piece = &mut buffer[..RECEIVE_BYTES.min((length - done) as usize)];
             stream.read_exact(piece)?;
-            match (log, &host.disk) {
-                (None, _) => {}
-                (Some(log), None) => log.append(piece)?,
-                (Some(log), Some(disk)) => (piece.chunks(SlowDisk::TURN_BYTES))
-                    .try_for_each(|turn| disk.take_turn(turn.len(), || log.append(turn)))?,
-            }
+            log.map_or(Ok(()), |log| host.append(log, piece))?;
         }
-        (log.iter()).try_for_each(|log| log.finish_flow(offset, length))?;
+        if let Some(log) = log {
+            log.note(offset, length);
+            log.sync()?;
+        }
         (host.saved.lock().expect("no holder panics")).insert(name, length);
         stream.write_all(&[0])?;
     }

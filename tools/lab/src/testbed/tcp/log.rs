@@ -14,12 +14,14 @@ const CHECK_BYTES: u64 = 1 << 20;
 
 pub struct Log {
     file: File,
+    /// What stands before each flow.
+    header_bytes: u64,
     /// Each flow since the last check: its offset in the source, and its length.
     flows: Mutex<Vec<(u64, u64)>>,
 }
 
 impl Log {
-    pub fn create(path: &Path) -> io::Result<Self> {
+    pub fn create(path: &Path, header_bytes: u64) -> io::Result<Self> {
         let mut options = File::options();
         Ok(Self {
             file: options
@@ -27,6 +29,7 @@ impl Log {
                 .append(true)
                 .create_new(true)
                 .open(path)?,
+            header_bytes,
             flows: Mutex::default(),
         })
     }
@@ -35,26 +38,30 @@ impl Log {
         (&self.file).write_all(bytes)
     }
 
-    pub fn finish_flow(&self, offset: u64, length: u64) -> io::Result<()> {
+    pub fn note(&self, offset: u64, length: u64) {
         let mut flows = self.flows.lock().expect("no holder panics");
         flows.push((offset, length));
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
 
-    /// Compares the file with the source, empties it, and returns the number of bytes it had.
+    /// Compares the file with the source, empties it, and returns the number of bytes that its flows had.
     pub fn check(&self, pool: Pool) -> Result<u64> {
-        let (mut buffer, mut position) = (vec![0; CHECK_BYTES as usize], 0);
+        let (mut buffer, mut position, mut bytes) = (vec![0; CHECK_BYTES as usize], 0, 0);
         for (offset, length) in self.flows.lock().expect("no holder panics").drain(..) {
+            position += self.header_bytes;
             for done in (0..length).step_by(CHECK_BYTES as usize) {
                 let piece = &mut buffer[..(length - done).min(CHECK_BYTES) as usize];
                 self.file.read_exact_at(piece, position + done)?;
                 let wrong = pool.mismatches(offset + done, piece);
                 ensure!(wrong == 0, "TCP saved wrong bytes");
             }
-            position += length;
+            (position, bytes) = (position + length, bytes + length);
         }
         self.file.set_len(0)?;
-        Ok(position)
+        Ok(bytes)
     }
 }
 
@@ -68,11 +75,11 @@ mod tests {
         pool.write(&dir.path().join("pool"), 0).unwrap();
         let source = std::fs::read(dir.path().join("pool")).unwrap();
         let check = |name: &str, second: &[u8]| {
-            let log = Log::create(&dir.path().join(name)).unwrap();
+            let log = Log::create(&dir.path().join(name), 0).unwrap();
             log.append(&source[900..1000]).unwrap();
-            log.finish_flow(900, 100).unwrap();
+            log.note(900, 100);
             log.append(second).unwrap();
-            log.finish_flow(5, 3_000_000).unwrap();
+            log.note(5, 3_000_000);
             log.check(pool).ok()
         };
         let mut second = source[5..3_000_005].to_vec();

@@ -1,4 +1,4 @@
-//! Plain kernel TCP on a testbed, with a connection for each flow under way.
+//! Plain kernel TCP on a testbed, with a connection for each flow under way, or with [pooled] ones.
 //!
 //! It has every advantage: no encryption, checksum or admission, a plan known in advance,
 //! connections that are already open, `sendfile`, and one file to append to for each connection.
@@ -6,7 +6,10 @@
 mod disk;
 mod host;
 mod log;
+mod pooled;
 
+use std::fs::File;
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -27,8 +30,16 @@ use crate::cluster::process::Process;
 const SAVING_PORT: u16 = 7_500;
 const DISCARDING_PORT: u16 = 7_501;
 
+/// How flows get their connections.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Design {
+    ByFlow,
+    Pooled { gbps: f64 },
+}
+
 #[derive(Serialize, Deserialize)]
 struct Setup {
+    design: Design,
     host: HostId,
     hosts: HostId,
     port: u16,
@@ -58,21 +69,22 @@ pub(crate) struct Hosts {
 }
 
 impl Hosts {
-    pub fn saving(site: Site) -> Result<Self> {
-        Self::start(site, Some(Scratch::under(site.data_root)?))
+    pub fn saving(site: Site, design: Design) -> Result<Self> {
+        Self::start(site, design, Some(Scratch::under(site.data_root)?))
     }
 
     /// Hosts that only load the network.
     pub fn discarding(site: Site) -> Result<Self> {
-        Self::start(site, None)
+        Self::start(site, Design::ByFlow, None)
     }
 
-    fn start(site: Site, data: Option<Scratch>) -> Result<Self> {
+    fn start(site: Site, design: Design, data: Option<Scratch>) -> Result<Self> {
         let (network, hosts, source) = (site.network, site.hosts, site.source);
         let homes = Scratch::short()?;
         let (mut setups, mut processes) = (Vec::new(), Vec::new());
         for host in 0..hosts {
             let setup = Setup {
+                design,
                 host,
                 hosts,
                 port: data.as_ref().map_or(DISCARDING_PORT, |_| SAVING_PORT),
@@ -146,4 +158,14 @@ impl System for Hosts {
     fn pids(&self) -> &[u32] {
         self.group.pids()
     }
+}
+
+fn send_file(stream: &TcpStream, source: &File, mut offset: u64, length: u64) -> Result<()> {
+    let end = offset + length;
+    while offset < end {
+        let left = (end - offset) as usize;
+        let sent = rustix::fs::sendfile(stream, source, Some(&mut offset), left)?;
+        ensure!(sent > 0, "the source is too short");
+    }
+    Ok(())
 }
