@@ -45,8 +45,9 @@ it has finished no first look at a source that is ahead. A call that is checked 
 | Any progress on the host holds the call | Not built. On a host that always has work, a source on a dead mount would hold its call for the host timeout |
 | Only sources named before the call's last turn count | Kept. There are finitely many, so a source that hangs costs the backlog that it found, and a second |
 
-A submission that waited so also kept its own release and cancel parked (`awaited_sender_blocks_release`). Either now ends the wait, and shares the write of the admission. Its status still waits,
-because there is no record to report. A call that times out names the sender if the steward is on its host. Elsewhere it can only name both causes.
+A submission that waited so also kept its own release and cancel parked (`awaited_sender_blocks_release`). Either now ends the wait, and shares the write of the admission. Its status, and a seal, get `not_found`
+with the sender's name once the draft is a second old, behind a write of "not admitted". We considered admitting it then, as a batch is. But a client that saw `running` could take its call for answered, and write to a file
+whose digest would still count as in time. A call that times out names the sender if the steward is on its host. Elsewhere it can only name both causes.
 
 ## What cannot be done
 

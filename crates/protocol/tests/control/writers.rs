@@ -337,3 +337,30 @@ fn a_coflow_can_have_its_calls_await_a_silent_sender_until_that_is_lost() {
         assert!(cluster.ok(5, id, Call::Status).verdict.is_some());
     }
 }
+
+#[test]
+fn other_calls_do_not_wait_behind_a_submission_that_awaits_its_sender() {
+    let (mut cluster, id, request) = begin(false, 10 * SECOND);
+    cluster.sleep(2 * SECOND);
+    let (began, wait) = (cluster.now, cluster.start(4, id, Call::Wait));
+    for (host, call) in [(0, Call::Status), (3, Call::Status), (5, Call::Seal)] {
+        let error = cluster.refusal(host, id, call);
+        assert_eq!((error.code, error.host), (Code::NotFound, Some(1)));
+    }
+    assert!(cluster.now - began < SECOND / 10);
+    await_answer(&mut cluster, request);
+    await_answer(&mut cluster, wait);
+    assert!(is_sent(&mut cluster, id));
+}
+
+#[test]
+fn a_deposed_steward_that_awaits_a_sender_does_not_deny_the_coflow() {
+    let (mut cluster, id, _) = begin(false, 15 * SECOND);
+    cluster.sleep(2 * SECOND);
+    split_off(&mut cluster, &[0, 1]);
+    cluster.ok(3, id, open());
+    let lookup = cluster.start(0, id, Call::Status);
+    cluster.sleep(SECOND);
+    cluster.network.cuts.clear();
+    await_answer(&mut cluster, lookup);
+}

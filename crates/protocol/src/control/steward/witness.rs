@@ -86,6 +86,11 @@ impl Unanswered {
         self.0.edit(|all| all.remove(&position));
     }
 
+    /// A sender that one of the calls waits for.
+    pub fn first_holder(&self) -> Option<HostId> {
+        (self.0.values()).find_map(|call| call.holders.keys().next().copied())
+    }
+
     pub fn has(&self, position: u32) -> bool {
         self.0.contains_key(&position)
     }
@@ -145,10 +150,7 @@ impl Steward {
     pub fn awaited_sender(&self) -> Option<HostId> {
         let term = &self.term;
         let is_written = term.is_prepared() && term.chosen.number == term.latest_write();
-        let calls = &self.crew.as_ref().filter(|_| is_written)?.unanswered.0;
-        calls
-            .values()
-            .find_map(|call| call.holders.keys().next().copied())
+        (self.crew.as_ref().filter(|_| is_written)?.unanswered).first_holder()
     }
 
     pub(super) fn on_digesting(
