@@ -19,7 +19,7 @@ with Cluster(6) as c:
     c.boot(
         lambda host, text: text.replace(
             "retention_ms = 3600000", "retention_ms = %d" % (RETENTION_S * 1000)
-        ).replace("max_records = 400000", "max_records = %d" % RECORDS)
+        ).replace("max_records = 4000000", "max_records = %d" % RECORDS)
     )
     manifest = {"flows": [{"from": 1, "to": 2, "path": c.file("a", b"x")}]}
     began, restarts, refused, urls = time.time(), 0, 0, []

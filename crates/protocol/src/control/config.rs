@@ -41,7 +41,7 @@ pub struct Config {
     /// The most unreleased coflows that a host takes part in, keeps, or is steward of.
     pub max_coflows: usize,
     /// The most registers that a host keeps, those that wait to expire included. Each of those takes
-    /// about 500 bytes: see `journal/deleting-on-proof.md`.
+    /// about 140 bytes in all: see `journal/released-records.md`.
     pub max_records: usize,
     /// The most tombstones that a host keeps. The default takes 17 MiB, and lasts four months at 60,000
     /// coflows an hour on 4,000 hosts. Only tests lower it.
@@ -81,7 +81,7 @@ impl Default for Config {
             max_lease: 86_400 * SECOND,
             retention: 3_600 * SECOND,
             max_coflows: 100_000,
-            max_records: 400_000,
+            max_records: 4_000_000,
             max_tombstones: 262_144,
             max_host_flows: HOST_FLOWS,
             max_calls: 100_000,

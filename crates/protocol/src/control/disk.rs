@@ -5,6 +5,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use super::keeper::PageNumber;
 use super::member::Reservation;
 use super::membership::{Epoch, GroupId, HostList};
 use super::positional;
@@ -29,7 +30,7 @@ pub enum Key {
     Batch(CoflowId, u64),
     /// A keeper's copy of an unreleased coflow's register.
     Slot(CoflowId),
-    /// A released coflow's last record.
+    /// A released coflow's last record, until it is in a page.
     Final(CoflowId),
     /// The ID of a coflow that this host takes part in.
     Member(Ticket),
@@ -57,6 +58,8 @@ pub enum Key {
     Unconfirmed,
     /// A voter's copy of the root's register.
     Root,
+    /// A numbered page of last records.
+    Finals(PageNumber),
 }
 
 impl Key {

@@ -1,35 +1,27 @@
 //! The last records of released coflows, kept until they expire, and what is left of them then.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::by_group::ByGroup;
-use super::quota::{Charge, Usage};
+use super::last_page::{Last, LastPage};
+use super::last_records::{LastRecords, PageNumber};
+use super::quota::Usage;
 use super::tombstones::Tombstones;
 use crate::control::context::{Context, Records, Timer};
-use crate::control::disk::{self, Key};
+use crate::control::disk::Key;
 use crate::control::membership::{GroupId, Groups};
 use crate::control::message::{Age, Final, Mark};
-use crate::control::payer::Payer;
 use crate::control::record::Value;
 use crate::control::register::{Ballot, Slot};
 use crate::{CoflowId, MILLISECOND, SECOND, Ticket};
 
 const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
 const DATING_TICKETS: usize = 255;
-
-struct Queued {
-    /// By the host's running time.
-    came_ms: u64,
-    id: CoflowId,
-    ticket: Ticket,
-}
+/// Records that expire in one step, between which the host does its other work.
+const STEP_RECORDS: usize = 256;
 
 #[derive(Default)]
 pub struct Archive {
-    /// Encoded, as they are many and seldom read.
-    records: ByGroup<Box<[u8]>>,
-    /// Oldest first.
-    queue: VecDeque<Queued>,
+    records: LastRecords,
     pub tombstones: Tombstones,
     mark: Mark,
 }
@@ -37,7 +29,7 @@ pub struct Archive {
 impl Archive {
     pub fn new(groups: Groups) -> Self {
         Self {
-            records: ByGroup::new(groups),
+            records: LastRecords::new(groups),
             tombstones: Tombstones::new(groups),
             ..Self::default()
         }
@@ -52,44 +44,47 @@ impl Archive {
     }
 
     pub fn first_of(&self, group: GroupId, after: Option<CoflowId>) -> Option<CoflowId> {
-        self.records.first_of(group, after)
+        self.records.ids_of(group, after).next()
+    }
+
+    /// In order.
+    pub fn ids_of(&self, group: GroupId) -> impl Iterator<Item = CoflowId> {
+        self.records.ids_of(group, None)
     }
 
     pub fn get(&self, id: CoflowId) -> Option<Final> {
-        disk::decode(self.records.get(id)?)
+        self.records.get(id)
     }
 
     /// Those of these tickets that this keeper knows to be released.
     pub fn released_among(&self, tickets: &BTreeSet<Ticket>) -> Vec<Ticket> {
-        let kept = self.queue.iter().map(|queued| queued.ticket);
-        let all = kept.chain(self.tombstones.tickets());
-        all.filter(|ticket| tickets.contains(ticket)).collect()
+        let mut released = self.records.among(tickets);
+        released.extend(self.tombstones.tickets().filter(|it| tickets.contains(it)));
+        released
     }
 
     /// A tombstone outranks the record, or peers could pass that back and forth for ever.
     pub fn add(&mut self, cx: &mut Context, usage: &mut Usage, id: CoflowId, last: &Final) {
         if !self.records.contains(id) && self.tombstones.get(id).is_none() {
-            // Rounded up, so that it is held for all of its time.
-            let came_ms = cx.start_ageing() + 1;
-            cx.store_since(Key::Final(id), last, came_ms);
-            self.restore(usage, id, last, came_ms);
-            self.schedule(cx);
+            self.hold_from_now(cx, usage, id, last.clone());
         }
     }
 
-    pub fn restore(&mut self, usage: &mut Usage, id: CoflowId, last: &Final, came_ms: u64) {
-        self.records.insert(id, disk::encode(last).into());
-        let ticket = last.record.ticket;
-        self.queue.push_back(Queued {
-            came_ms,
-            id,
-            ticket,
-        });
-        usage.replace(None, Some(charge(last)));
+    fn hold_from_now(&mut self, cx: &mut Context, usage: &mut Usage, id: CoflowId, last: Final) {
+        // Rounded up, so that it is held for all of its time.
+        let came_ms = cx.start_ageing() + 1;
+        self.records.push(cx, usage, Last { id, came_ms, last });
+        schedule_expiry(cx, came_ms);
     }
 
-    pub fn end_boot(&mut self, cx: &mut Context) {
-        (self.queue.make_contiguous()).sort_by_key(|queued| queued.came_ms);
+    /// Takes the records that the disk has, once its tombstones are restored.
+    pub fn end_boot(
+        &mut self,
+        cx: &mut Context,
+        usage: &mut Usage,
+        stored: (BTreeMap<PageNumber, LastPage>, Vec<Last>),
+    ) {
+        (self.records).load(cx, usage, stored, |id| self.tombstones.get(id).is_some());
         self.schedule(cx);
     }
 
@@ -173,11 +168,15 @@ impl Archive {
 
     pub fn expire(&mut self, cx: &mut Context, usage: &mut Usage) {
         let (now_ms, retention_ms) = (cx.running_ms(), cx.config().retention / MILLISECOND);
-        let (mut gone, mut room_ahead) = (Vec::new(), None);
         let date_ms = self.date_ms(cx);
-        while let Some(queued) = (self.queue).pop_front_if(|q| q.came_ms + retention_ms <= now_ms) {
-            let last = self.get(queued.id).expect("what is queued is kept");
-            let lead_ms = queued.id.created_ms().saturating_sub(date_ms);
+        let is_due = |one: &Last| one.came_ms + retention_ms <= now_ms;
+        let (due, mut spent) = self.records.take_due(usage, STEP_RECORDS, is_due);
+        if due.len() >= STEP_RECORDS {
+            cx.hasten_timer(Timer::Expiry, cx.now() + MILLISECOND);
+        }
+        let (mut buried, mut room_ahead) = (Vec::new(), None);
+        for Last { id, last, .. } in due {
+            let lead_ms = id.created_ms().saturating_sub(date_ms);
             let mut fits = true;
             if lead_ms >= retention_ms {
                 let room = || self.tombstones.room_ahead(cx, date_ms);
@@ -185,24 +184,18 @@ impl Archive {
                 (fits, *room) = (*room > 0, room.saturating_sub(1));
             }
             // To hold it for days would let one wild clock fill the keepers for as long.
-            if (fits || lead_ms > MAX_ID_LEAD_MS) && self.retire(cx, queued.id, last.round) {
+            if (fits || lead_ms > MAX_ID_LEAD_MS) && self.retire(cx, id, last.round) {
                 // Any tenant can release unused IDs, but only a wrong clock admits one so far ahead.
                 let is_buried = fits || !last.record.is_void();
-                self.records.remove(queued.id);
-                usage.replace(Some(charge(&last)), None);
-                gone.push((queued.id, queued.ticket, is_buried));
+                buried.extend(is_buried.then_some((id, last.record.ticket)));
             } else {
-                let came_ms = now_ms + 1;
-                self.queue.push_back(Queued { came_ms, ..queued });
+                spent.retain(|key| *key != Key::Final(id));
+                self.hold_from_now(cx, usage, id, last);
             }
         }
-        let buried = gone.iter().filter(|it| it.2).map(|it| (it.0, it.1));
-        self.bury(cx, &Vec::from_iter(buried));
-        for (id, ..) in gone {
-            cx.erase(Key::Final(id));
-        }
-        if self.queue.len() < self.queue.capacity() / 4 {
-            self.queue.shrink_to_fit();
+        self.bury(cx, &buried);
+        for key in spent {
+            cx.erase(key);
         }
         self.schedule(cx);
     }
@@ -210,8 +203,8 @@ impl Archive {
     /// The time by this host's clock, or by most of the latest tickets if that is later. A slow clock
     /// would find every ID ahead.
     fn date_ms(&self, cx: &Context) -> u64 {
-        let latest = self.queue.iter().rev().take(DATING_TICKETS);
-        let mut times = Vec::from_iter(latest.map(|queued| queued.ticket.micros / 1_000));
+        let latest = self.records.iter().rev().take(DATING_TICKETS);
+        let mut times = Vec::from_iter(latest.map(|one| one.last.record.ticket.micros / 1_000));
         times.sort_unstable();
         cx.wall_ms()
             .max(times.get(times.len() / 2).copied().unwrap_or(0))
@@ -229,12 +222,16 @@ impl Archive {
     }
 
     fn schedule(&self, cx: &mut Context) {
-        if let Some(first) = self.queue.front() {
-            let due = first.came_ms * MILLISECOND + cx.config().retention;
-            let wait = due.saturating_sub(cx.running_ms() * MILLISECOND);
-            cx.hasten_timer(Timer::Expiry, cx.now() + wait.max(SECOND));
+        if let Some(first) = self.records.iter().next() {
+            schedule_expiry(cx, first.came_ms);
         }
     }
+}
+
+fn schedule_expiry(cx: &mut Context, came_ms: u64) {
+    let due = came_ms * MILLISECOND + cx.config().retention;
+    let wait = due.saturating_sub(cx.running_ms() * MILLISECOND);
+    cx.hasten_timer(Timer::Expiry, cx.now() + wait.max(SECOND));
 }
 
 /// The latest date of an ID that is [old](Age::Old).
@@ -250,8 +247,4 @@ pub fn age_of(cx: &Context, id: CoflowId) -> Age {
     } else {
         Age::Current
     }
-}
-
-fn charge(last: &Final) -> Charge {
-    Charge::record(Payer::of(&last.record.tenant))
 }

@@ -16,6 +16,8 @@ mod copy;
 mod fence;
 mod handover;
 mod inheritance;
+mod last_page;
+mod last_records;
 mod memory;
 mod quota;
 mod recall;
@@ -35,6 +37,8 @@ use self::by_group::ByGroup;
 use self::copy::{Past, RegisterCopy, StoredBatches};
 pub use self::handover::take_root;
 pub use self::inheritance::{Estate, list_to_inherit};
+pub use self::last_page::{Last, LastPage};
+pub use self::last_records::PageNumber;
 use self::memory::Boot;
 use self::quota::{Charge, Usage};
 pub use self::summary::Likeness;
@@ -88,6 +92,7 @@ impl Keeper {
             ..Self::default()
         };
         let (mut slots, mut batches) = (Vec::new(), StoredBatches::new());
+        let (mut pages, mut loose) = (BTreeMap::new(), Vec::new());
         for (key, bytes) in records {
             match key {
                 Key::Mark => keeper
@@ -95,10 +100,11 @@ impl Keeper {
                     .restore_mark(disk::decode(&bytes).unwrap_or_default()),
                 Key::Final(id) => {
                     if let Some(last) = disk::decode(&bytes) {
-                        let since_ms = cx.running.since_ms(key);
-                        (keeper.archive).restore(&mut keeper.usage, id, &last, since_ms);
+                        let came_ms = cx.running.since_ms(key);
+                        loose.push(Last { id, came_ms, last });
                     }
                 }
+                Key::Finals(number) => pages.extend(disk::decode(&bytes).map(|it| (number, it))),
                 Key::Tombstones(number) => {
                     let page = disk::decode(&bytes).unwrap_or_default();
                     keeper.archive.tombstones.restore(number, page);
@@ -120,7 +126,7 @@ impl Keeper {
                 _ => {}
             }
         }
-        keeper.archive.end_boot(cx);
+        (keeper.archive).end_boot(cx, &mut keeper.usage, (pages, loose));
         cx.start_ageing();
         for (id, slot) in slots {
             let slot = slot.filter(|_| !keeper.is_released(id) && !keeper.has_retired(cx, id));
@@ -321,10 +327,10 @@ impl Keeper {
         copy.review_past(is_new);
         let charge = match copy.value() {
             Some(record) => Charge {
-                payer: Payer::of(&record.tenant),
                 live: true,
                 unsure: is_voter && copy.past != Past::Known,
                 bytes: copy.log.bytes(),
+                ..Charge::record(Payer::of(&record.tenant))
             },
             None => Charge::record(copy.charge.map(|old| old.payer).unwrap_or_default()),
         };

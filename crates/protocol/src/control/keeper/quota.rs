@@ -7,6 +7,13 @@ use crate::control::context::{Context, Stewardship};
 use crate::control::message::Full;
 use crate::control::payer::Payer;
 
+/// What [`Config::max_records`] allows for each. A last record that packs to more counts for more.
+pub const RECORD_BYTES: usize = 48;
+/// A register takes twenty times that until it is released. So there may be only so many, or so many
+/// for each coflow that the host may keep.
+const REGISTERS: usize = 400_000;
+const REGISTERS_PER_COFLOW: usize = 4;
+
 /// What one register counts as.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Charge {
@@ -16,6 +23,9 @@ pub struct Charge {
     pub unsure: bool,
     /// Those of its compressed manifests.
     pub bytes: u64,
+    pub is_released: bool,
+    /// At least [`RECORD_BYTES`].
+    pub record_bytes: u32,
 }
 
 impl Charge {
@@ -26,6 +36,16 @@ impl Charge {
             live: false,
             unsure: false,
             bytes: 0,
+            is_released: false,
+            record_bytes: RECORD_BYTES as u32,
+        }
+    }
+
+    pub fn last_record(payer: Payer, packed_bytes: usize) -> Self {
+        Self {
+            is_released: true,
+            record_bytes: packed_bytes.max(RECORD_BYTES) as u32,
+            ..Self::record(payer)
         }
     }
 }
@@ -33,6 +53,8 @@ impl Charge {
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
     pub records: usize,
+    record_bytes: usize,
+    unreleased: usize,
     pub live: usize,
     pub unsure: usize,
     pub bytes: u64,
@@ -53,6 +75,10 @@ impl Usage {
             let own = self.payers.entry(charge.payer).or_default();
             for counts in [&mut *own, &mut self.total] {
                 counts.records = counts.records.strict_add_signed(step);
+                counts.record_bytes =
+                    (counts.record_bytes).strict_add_signed(step * charge.record_bytes as isize);
+                counts.unreleased =
+                    (counts.unreleased).strict_add_signed(step * isize::from(!charge.is_released));
                 counts.bytes = (counts.bytes).strict_add_signed(step as i64 * charge.bytes as i64);
                 counts.live = counts
                     .live
@@ -82,7 +108,9 @@ impl Usage {
             let others = count(self.total) - count(own);
             count(own) as u64 >= config.portion(limit as u64, others as u64)
         };
-        if is_over(|counts| counts.records, config.max_records) {
+        let most_bytes = config.max_records.saturating_mul(RECORD_BYTES);
+        let registers = REGISTERS.max(config.max_coflows.saturating_mul(REGISTERS_PER_COFLOW));
+        if is_over(|it| it.record_bytes, most_bytes) || is_over(|it| it.unreleased, registers) {
             Some(Full::Records)
         } else {
             is_over(|counts| counts.live, config.max_coflows).then_some(Full::Coflows)

@@ -69,12 +69,7 @@ impl Keeper {
     }
 
     fn released_hashes(&self, group: GroupId) -> Hashes {
-        let (mut hashes, mut after) = (Vec::new(), None);
-        while let Some(id) = self.archive.first_of(group, after) {
-            hashes.push((id, xxh3_64(&id.0)));
-            after = Some(id);
-        }
-        hashes
+        Vec::from_iter(self.archive.ids_of(group).map(|id| (id, xxh3_64(&id.0))))
     }
 }
 

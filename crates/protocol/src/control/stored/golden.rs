@@ -6,7 +6,7 @@ use minicbor::Encode;
 use super::*;
 use crate::codec::LaterFields;
 use crate::control::group_message::Successor;
-use crate::control::keeper::StoredTenure;
+use crate::control::keeper::{Last, LastPage, StoredTenure};
 use crate::control::member::Reservation;
 use crate::control::membership::{GroupId, HostList, Voters};
 use crate::control::positional;
@@ -315,6 +315,11 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         logged("receipts", 111, Entry::pack_receipts(112, &receipts())),
         ("final", Key::Final(ID), encode_since(&last(), 113)),
         ("debtors", Key::Final(ID), encode_since(&in_debt, 113)),
+        (
+            "finals",
+            Key::Finals(117.try_into().unwrap()),
+            encode_since(&page_of_last(), 118),
+        ),
         ("member", Key::Member(TICKET), encode_since(&ID, 114)),
         (
             "footing",
@@ -334,6 +339,11 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
             encode(&vec![(ID, TICKET)]),
         ),
     ]
+}
+
+pub fn page_of_last() -> LastPage {
+    let (id, came_ms, last) = (ID, 118, last());
+    LastPage::pack(&[Last { id, came_ms, last }])
 }
 
 pub fn hex(value: &impl Encode<()>) -> String {

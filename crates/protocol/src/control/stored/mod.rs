@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map};
 pub use self::returned::missed_records;
 use super::context::Records;
 use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
-use super::keeper::{StoredTenure, TombstonePage};
+use super::keeper::{LastPage, StoredTenure, TombstonePage};
 use super::member::{Fingerprint, ProofPage};
 use super::membership;
 use super::message::{Final, Mark};
@@ -140,6 +140,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<StoredSlot>(value),
         Key::Final(_) => is::<Final>(value),
+        Key::Finals(_) => disk::decode(value).is_some_and(|it: LastPage| it.unpack().is_some()),
         Key::Batch(..) => disk::decode(value).is_some_and(unpacks),
         Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
         Key::Tombstones(_) => is::<TombstonePage>(value),

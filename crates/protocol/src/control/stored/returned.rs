@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Found;
 use crate::codec::Owned;
 use crate::control::disk::{self, Key, StoredLists, StoredSlot};
-use crate::control::keeper::{StoredTenure, TombstonePage};
+use crate::control::keeper::{LastPage, StoredTenure, TombstonePage};
 use crate::control::membership::{GroupId, Groups, HostList};
 use crate::control::message::{Final, Mark};
 use crate::control::record::{Entry, Record, SharedRecord, Tip, Value};
@@ -59,6 +59,18 @@ impl Records {
         pages.filter_map(|(&key, _)| match key {
             Key::Tombstones(number) => Some((number, self.get(key)?)),
             _ => None,
+        })
+    }
+
+    /// Its last records, loose or in pages.
+    fn finals(&self) -> impl Iterator<Item = (CoflowId, Final)> {
+        self.0.keys().flat_map(|&key| match key {
+            Key::Final(id) => Vec::from_iter(self.get(key).map(|last| (id, last))),
+            Key::Finals(_) => {
+                let all = self.get(key).and_then(|page: LastPage| page.unpack());
+                Vec::from_iter(all.into_iter().flatten().map(|one| (one.id, one.last)))
+            }
+            _ => Vec::new(),
         })
     }
 
@@ -138,15 +150,15 @@ pub fn missed_records<'a>(
             number += 1;
         }
     }
-    let is_open =
-        |id| !is_past(id) && !buried.contains(&id) && !ours.0.contains_key(&Key::Final(id));
+    let released = BTreeSet::from_iter(ours.finals().map(|(id, _)| id));
+    let is_open = |id| !is_past(id) && !buried.contains(&id) && !released.contains(&id);
+    for (id, last) in theirs.finals() {
+        if is_open(id) && !ours.has_rival(id, last.record.ticket) {
+            missed.push((Key::Final(id), disk::encode(&last)));
+        }
+    }
     for &key in theirs.0.keys() {
         match key {
-            Key::Final(id) if is_open(id) => {
-                let last = theirs.get::<Final>(key);
-                let last = last.filter(|last| !ours.has_rival(id, last.record.ticket));
-                missed.extend(last.map(|last| (key, disk::encode(&last))));
-            }
             // It follows the group's slots, which it may say are a whole copy.
             Key::Group(group) if theirs.progress(group) > ours.progress(group) => {
                 missed.extend(
@@ -342,11 +354,14 @@ mod tests {
         );
         let tombstone = |page, id| (Key::Tombstones(page), disk::encode(&vec![(id, TICKET)]));
         let released = (Key::Final(ID), disk::encode(&last()));
+        let page = disk::encode(&super::super::golden::page_of_last());
+        let paged = (Key::Finals(1.try_into().unwrap()), page);
         let long_past = tombstone(1, CoflowId([0xff; 16]));
         for ours in [
             (Key::Group(Groups::STANDARD.of(ID)), disk::encode(&tenure())),
             register.clone(),
             released.clone(),
+            paged.clone(),
             tombstone(0, ID),
             long_past,
         ] {
@@ -354,6 +369,7 @@ mod tests {
         }
         let ours = [register];
         assert_eq!(missed(&ours, &[released]), [Key::Final(ID)]);
+        assert_eq!(missed(&ours, &[paged]), [Key::Final(ID)]);
         assert_eq!(missed(&ours, &[tombstone(7, ID)]), [Key::Tombstones(0)]);
     }
 }
