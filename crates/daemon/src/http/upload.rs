@@ -3,6 +3,7 @@
 //!
 //! `journal/sharing-the-api.md` has the measurements behind its numbers.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
@@ -130,8 +131,18 @@ impl Uploads {
             Code::BadManifest => parsed_bytes,
             _ => <[u8]>::len,
         };
-        let measured = pool.run(tenant(), move || (measure(&bytes), bytes)).await;
-        let (needed, bytes) = measured.map_err(|_| Refusal::stopping())?;
+        let parsing = self.parsing.clone();
+        let first_try = pool.run(tenant(), move || {
+            let needed = measure(&bytes);
+            match parsing.try_acquire_many_owned(needed.min(PARSED_BYTES + 1) as u32) {
+                Ok(permit) => Break(parse(bytes).map(|value| (value, Some(permit)))),
+                Err(_) => Continue((needed, bytes, parse)),
+            }
+        });
+        let (needed, bytes, parse) = match first_try.await.map_err(|_| Refusal::stopping())? {
+            Break(parsed) => return parsed,
+            Continue(unparsed) => unparsed,
+        };
         if needed > PARSED_BYTES {
             let message = format!(
                 "the body would take {needed} bytes of memory, and the limit is {PARSED_BYTES}: send it in several batches"

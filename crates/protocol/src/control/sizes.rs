@@ -1,6 +1,28 @@
 //! The sizes that a batch declares.
 
+use crate::FlowId;
 use crate::manifest::{Batch, Group};
+
+/// A group with several receivers. In any other, each flow has its own source.
+#[derive(Clone, Copy, Debug)]
+pub struct Fan {
+    pub first: FlowId,
+    pub flows: u32,
+    pub receivers: u32,
+}
+
+/// Those of the batch with this number, in order.
+pub fn fans(number: u32, batch: &Batch) -> Vec<Fan> {
+    let groups = groups(batch).filter(|(_, group)| group.receivers.len() > 1);
+    Vec::from_iter(groups.map(|(index, group)| Fan {
+        first: FlowId {
+            batch: number,
+            index,
+        },
+        flows: width(group) as u32,
+        receivers: group.receivers.len() as u32,
+    }))
+}
 
 /// The batch's bytes, if every group declares them.
 pub fn bytes(batch: &Batch) -> Option<u64> {

@@ -12,6 +12,7 @@ use crate::request::Estimate;
 use crate::transport::{Basis, Line, Load, Profile, Size, Stake};
 use crate::{HostId, Ticket};
 
+#[derive(Clone, Debug)]
 pub struct Survey {
     pub profile: Profile,
     /// The receivers' work in an open coflow's batches so far.
@@ -21,16 +22,17 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn of(record: &Record, whole: Option<&Batch>) -> Self {
-        let mut survey = Self::new(record.ticket, whole, record.estimate);
-        survey.profile.basis = record.basis;
-        survey.profile.tenant = xxh3_64(record.tenant.as_bytes()) as u32;
-        survey
+    /// Gives it the ticket and the tenant of its coflow, on which no stake depends.
+    pub fn of(mut self, record: &Record) -> Self {
+        (self.profile.ticket, self.profile.basis) = (record.ticket, record.basis);
+        self.profile.tenant = xxh3_64(record.tenant.as_bytes()) as u32;
+        self
     }
 
-    fn new(ticket: Ticket, whole: Option<&Batch>, estimate: Option<Estimate>) -> Self {
+    pub fn new(whole: Option<&Batch>, estimate: Option<Estimate>) -> Self {
+        let (micros, host, salt) = Default::default();
         let mut profile = Profile {
-            ticket,
+            ticket: Ticket { micros, host, salt },
             basis: Basis::default(),
             tenant: 0,
             size: estimate.map(|estimate| Size {
@@ -184,11 +186,24 @@ fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
         flows: 0,
         bytes: sizes::bytes(batch).map(|_| 0),
     };
-    let mut loads = BTreeMap::new();
+    let mut loads = FxHashMap::default();
+    let mut add = |host: HostId, side: usize, flows: u32, bytes: u64| {
+        let load = &mut loads.entry(host).or_insert([none; 2])[side];
+        load.flows += flows;
+        load.bytes = load.bytes.map(|sum| sum.saturating_add(bytes));
+    };
     // A host's entries in one group, and their bytes: as a sender, then as a receiver.
     let mut gross: FxHashMap<HostId, [(u32, u64); 2]> = FxHashMap::default();
     for (_, group) in groups(batch) {
         let total = total(group).unwrap_or(0);
+        if let ([sender], [receiver]) = (&group.senders[..], &group.receivers[..])
+            && sender.host != receiver.host
+        {
+            // A listed flow, of which there may be very many.
+            add(sender.host, 0, 1, declared(sender.bytes, total, 1));
+            add(receiver.host, 1, 1, declared(receiver.bytes, total, 1));
+            continue;
+        }
         let entries = [group.senders.len(), group.receivers.len()];
         let senders = group.senders.iter().map(|s| (0, s.host, s.bytes));
         let receivers = group.receivers.iter().map(|r| (1, r.host, r.bytes));
@@ -202,27 +217,19 @@ fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
             let (sends, receives) = (own[0].1, own[1].1);
             let local = u128::from(sends) * u128::from(receives) / u128::from(total.max(1));
             let local = local.min(sends.min(receives).into()) as u64;
-            let sides = loads.entry(host).or_insert([none; 2]);
-            for (side, load) in sides.iter_mut().enumerate() {
+            for side in 0..2 {
                 let remote_ends = entries[1 - side] as u32 - own[1 - side].0;
-                load.flows += own[side].0 * remote_ends;
-                load.bytes = (load.bytes).map(|sum| sum.saturating_add(own[side].1 - local));
+                add(host, side, own[side].0 * remote_ends, own[side].1 - local);
             }
         }
     }
-    loads
+    loads.into_iter().collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::manifest::{Group, Receiver, Sender, Source};
-
-    const TICKET: Ticket = Ticket {
-        micros: 0,
-        host: 0,
-        salt: 0,
-    };
 
     fn batch(flows: &[(HostId, HostId, u64)]) -> Batch {
         let group = |&(from, to, bytes): &(HostId, HostId, u64)| Group {
@@ -249,7 +256,7 @@ mod tests {
         let remote = [(0, 1, 100), (0, 2, 200), (1, 0, 260), (1, 2, 400)];
         let local = [(0, 0, 5000), (1, 1, 5000)];
         for batch in [batch(&remote), batch(&[&remote[..], &local].concat())] {
-            let mut survey = Survey::new(TICKET, Some(&batch), None);
+            let mut survey = Survey::new(Some(&batch), None);
             let size = survey.profile.size.unwrap();
             assert_eq!(
                 (size.total, size.most_sent, size.most_received),
@@ -262,17 +269,13 @@ mod tests {
             let marks: Vec<_> = stakes.into_values().map(|stake| stake.marks).collect();
             assert_eq!(marks, [0..5, 5..6, 6..32]);
         }
-        assert!(
-            !Survey::new(TICKET, Some(&batch(&remote[..3])), None)
-                .profile
-                .mesh
-        );
+        assert!(!Survey::new(Some(&batch(&remote[..3])), None).profile.mesh);
     }
 
     #[test]
     fn a_new_steward_deals_the_same_stakes() {
         let log = [&[(0, 1, 70)][..], &[(2, 1, 900), (3, 4, 50)], &[(0, 4, 9)]].map(batch);
-        let mut survey = Survey::new(TICKET, None, None);
+        let mut survey = Survey::new(None, None);
         let first = log.each_ref().map(|batch| survey.stakes(batch));
         assert_eq!((first[0][&1].width, first[2][&4].width), (1, 2));
         assert_eq!((first[0][&1].spread, first[1][&1].spread), (false, true));

@@ -29,7 +29,7 @@ pub struct Span {
 }
 
 /// The steward's end of the sample: it deals out the marks.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Line {
     /// The space between marks before any halving.
     unit: u64,

@@ -180,7 +180,8 @@ impl Part {
     }
 }
 
-pub fn check(batch: &Batch, chain: &Chain) -> Result<(), Error> {
+/// Checks all but its hosts, and returns what it expands to.
+pub fn check(batch: &Batch) -> Result<u64, Error> {
     let flows = flows(batch);
     if flows > MAX_FLOWS {
         let message = format!("the batch has {flows} flows, and the limit is {MAX_FLOWS}");
@@ -194,7 +195,7 @@ pub fn check(batch: &Batch, chain: &Chain) -> Result<(), Error> {
         );
         return Err(Error::new(Code::TooLarge, message));
     }
-    check_hosts(hosts(batch), chain)
+    Ok(expanded)
 }
 
 /// Every host that the batch names, some perhaps often.

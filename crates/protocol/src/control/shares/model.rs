@@ -114,7 +114,7 @@ fn views(sequence: &[&Reroute]) -> Option<(Batch, Vec<Vec<View>>)> {
         }
         (!parts.is_empty()).then_some(())
     };
-    let mut survey = Survey::of(&record(), Some(&shuffle()));
+    let mut survey = Survey::new(Some(&shuffle()), record().estimate).of(&record());
     hear(split(&mut survey, 0, shuffle(), |_| true));
     let mut routed = Routed::new(0, 0, shuffle());
     for (position, &reroute) in (1..).zip(sequence) {

@@ -10,9 +10,8 @@ use super::receipts::Receipts;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
-use crate::control::sizes;
+use crate::control::sizes::Fan;
 use crate::control::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Sums};
-use crate::manifest::Batch;
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, HostId, Nanos, Ticket};
 
@@ -22,20 +21,13 @@ const MOST_DOUBLINGS: u8 = 6;
 
 #[derive(Default)]
 pub struct Gathering {
-    /// The groups with several receivers, in order. In any other, each flow has its own source.
+    /// In order.
     fans: Sparse<Vec<Fan>>,
     /// The sums of wide sources at their first openings.
     pub firsts: Sparse<BTreeMap<FlowId, Digest>>,
     /// From a comparison that gave no verdict, until anything that it rested on changes.
     impasse: Option<Box<Impasse>>,
     pub receipts: Receipts,
-}
-
-#[derive(Clone, Copy)]
-struct Fan {
-    first: FlowId,
-    flows: u32,
-    receivers: u32,
 }
 
 enum Comparison {
@@ -54,20 +46,11 @@ struct Impasse {
 
 impl Gathering {
     /// Notes which of a batch's flows share a source. It may have been noted before.
-    fn survey(&mut self, number: u32, batch: &Batch) {
+    fn survey(&mut self, number: u32, fans: Vec<Fan>) {
         let at = self.fans.partition_point(|fan| fan.first.batch < number);
         if self.fans.get(at).is_some_and(|it| it.first.batch == number) {
             return;
         }
-        let groups = sizes::groups(batch).filter(|(_, group)| group.receivers.len() > 1);
-        let fans = groups.map(|(index, group)| Fan {
-            first: FlowId {
-                batch: number,
-                index,
-            },
-            flows: (group.senders.len() * group.receivers.len()) as u32,
-            receivers: group.receivers.len() as u32,
-        });
         self.fans.edit(|all| drop(all.splice(at..at, fans)));
     }
 
@@ -132,9 +115,9 @@ pub fn sum_of(sums: &[SourceSum], first: FlowId) -> Option<Digest> {
 }
 
 impl Crew {
-    pub(super) fn note_sources(&mut self, number: u32, batch: &Batch) {
+    pub(super) fn note_sources(&mut self, number: u32, fans: Vec<Fan>) {
         if let Some(gathering) = &mut self.gathering {
-            gathering.survey(number, batch);
+            gathering.survey(number, fans);
         }
     }
 

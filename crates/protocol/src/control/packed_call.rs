@@ -1,0 +1,97 @@
+//! All the work on a call's manifest that needs none of the host's state. It grows with the flows, so a
+//! driver does it on a thread of its own, and other coflows do not wait for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::record::Entry;
+use super::shares::{self, Part};
+use super::sizes::{self, Fan};
+use super::survey::Survey;
+use crate::HostId;
+use crate::manifest::Batch;
+use crate::request::{Call, Error, Estimate};
+
+/// A call whose batch has been checked and compressed.
+#[derive(Clone, Debug)]
+pub struct PackedCall {
+    pub(super) entry: Entry,
+    /// Those that it names, which only the chain can check.
+    pub(super) hosts: BTreeSet<HostId>,
+    pub(super) expanded_bytes: u64,
+    pub(super) purpose: Purpose,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Purpose {
+    Submit {
+        estimate: Option<Estimate>,
+        lease_ms: Option<u64>,
+        cut: Box<Cut>,
+    },
+    Add,
+}
+
+/// A whole coflow, cut into its members' parts.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub flows: u64,
+    pub bytes: Option<u64>,
+    pub survey: Survey,
+    pub fans: Vec<Fan>,
+    pub parts: BTreeMap<HostId, Part>,
+}
+
+impl Cut {
+    pub fn of(batch: Batch, estimate: Option<Estimate>) -> Self {
+        let mut survey = Survey::new(Some(&batch), estimate);
+        Self {
+            flows: shares::flows(&batch),
+            bytes: sizes::bytes(&batch),
+            fans: sizes::fans(0, &batch),
+            parts: shares::split(&mut survey, 0, batch, |_| true),
+            survey,
+        }
+    }
+}
+
+impl PackedCall {
+    fn of(
+        number: u32,
+        batch: Batch,
+        purpose: impl FnOnce(Batch) -> Purpose,
+    ) -> Result<Self, Error> {
+        let expanded_bytes = shares::check(&batch)?;
+        let mut hosts = BTreeSet::new();
+        hosts.extend(shares::hosts(&batch));
+        Ok(Self {
+            entry: Entry::pack(number, &batch)?,
+            hosts,
+            expanded_bytes,
+            purpose: purpose(batch),
+        })
+    }
+
+    pub fn is_submission(&self) -> bool {
+        matches!(self.purpose, Purpose::Submit { .. })
+    }
+}
+
+impl Call {
+    /// Turns a call that has a batch into a [`Call::Packed`], and leaves any other as it is.
+    pub fn packed(self) -> Result<Self, Error> {
+        let packed = match self {
+            Self::Submit {
+                whole: Some(batch),
+                estimate,
+                lease_ms,
+            } => PackedCall::of(0, batch, |batch| Purpose::Submit {
+                estimate,
+                lease_ms,
+                cut: Box::new(Cut::of(batch, estimate)),
+            }),
+            Self::Add { number, batch } => PackedCall::of(number, batch, |_| Purpose::Add),
+            call => return Ok(call),
+        };
+        Ok(Self::Packed(Box::new(packed?)))
+    }
+}
