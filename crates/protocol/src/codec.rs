@@ -15,6 +15,8 @@ pub const MADE_UP_MESSAGE: &[u8] = b"\x81\x18\xff";
 pub const MADE_UP_TAG: usize = 8;
 
 const NULL: u8 = 0xf6;
+/// Most messages and records fit in this, and so need one allocation.
+const USUAL_BYTES: usize = 248;
 
 pub type Written<W> = Result<(), minicbor::encode::Error<<W as Write>::Error>>;
 
@@ -23,7 +25,9 @@ pub trait Owned: for<'b> Decode<'b, ()> {}
 impl<T: for<'b> Decode<'b, ()>> Owned for T {}
 
 pub fn encode(value: &impl Encode<()>) -> Vec<u8> {
-    minicbor::to_vec(value).expect("a vector has room")
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    minicbor::encode(value, &mut bytes).expect("a vector has room");
+    bytes
 }
 
 /// `None` unless the bytes are exactly one value of this type.
@@ -78,6 +82,10 @@ impl LaterFields {
     pub fn made_up() -> Self {
         let field = <&ByteSlice>::from(&b"from the next version"[..]);
         Self(Some(Box::new((1, encode(&field)))))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
     }
 
     /// Reads those of a struct whose tags are `first_tag` or higher.

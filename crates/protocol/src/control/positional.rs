@@ -5,7 +5,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every protocol type can be encoded")
+    // Keys and most sources fit, and so need one allocation.
+    append(value, Vec::with_capacity(88))
+}
+
+pub fn append(value: &impl Serialize, to: Vec<u8>) -> Vec<u8> {
+    postcard::to_io(value, to).expect("every protocol type can be encoded")
 }
 
 /// Bytes left over mean that they were some other type.

@@ -56,7 +56,11 @@ impl DerefMut for SharedRecord {
 }
 
 impl<C> Encode<C> for SharedRecord {
-    fn encode<W: Write>(&self, e: &mut Encoder<W>, _: &mut C) -> codec::Written<W> {
+    fn encode<W: Write>(&self, e: &mut Encoder<W>, ctx: &mut C) -> codec::Written<W> {
+        // The other way also checks that no known field has a later release's tag.
+        if self.later.is_empty() && !cfg!(debug_assertions) {
+            return Record::encode(self, e, ctx);
+        }
         let bytes = self.later.append_to(codec::encode(&**self), RECORD_FIELDS);
         (e.writer_mut().write_all(&bytes)).map_err(encode::Error::write)
     }

@@ -69,7 +69,10 @@ impl Outbound {
     /// Appends the next `count` bytes to a datagram.
     pub fn cut(&mut self, count: u64, datagram: &mut Vec<u8>) {
         let start = (self.next - self.base) as usize;
-        datagram.extend(self.bytes.range(start..start + count as usize));
+        let (end, (front, back)) = (start + count as usize, self.bytes.as_slices());
+        let seam = front.len();
+        datagram.extend_from_slice(&front[start.min(seam)..end.min(seam)]);
+        datagram.extend_from_slice(&back[start.saturating_sub(seam)..end.saturating_sub(seam)]);
         self.next += count;
         self.sent = self.sent.max(self.next);
     }
