@@ -121,6 +121,20 @@ impl Socket {
     }
 }
 
+/// How many of these messages one send can carry. A retry goes alone, since it may take several ways.
+fn leading_batch(all: &[Vec<u8>], most: usize) -> usize {
+    let follows = |pair: &&[Vec<u8>]| {
+        pair[0].len() == all[0].len()
+            && pair[1].len() <= pair[0].len()
+            && !pair.iter().any(|it| is_retry(it))
+    };
+    1 + all
+        .windows(2)
+        .take(most.saturating_sub(1))
+        .take_while(follows)
+        .count()
+}
+
 /// Takes any port that no listed host has, since one on this machine may be about to start.
 fn bind_unlisted(any_port: SocketAddr, hosts: &HostList) -> io::Result<UdpSocket> {
     // They are held meanwhile, so that the kernel cannot choose one twice.
@@ -317,6 +331,48 @@ impl Sockets {
         }
     }
 
+    /// The same for several. Those of one length share a system call, with a shorter one after them.
+    pub fn send_messages(
+        &self,
+        now: Nanos,
+        to: SocketAddr,
+        session: &Session,
+        mut all: &[Vec<u8>],
+    ) {
+        while let Some(first) = all.first() {
+            let size = first.len() + ENVELOPE_BYTES;
+            let batch = all.split_off(..leading_batch(all, self.batch_datagrams(size)));
+            match batch.expect("it is part of them") {
+                [only] => self.send_message(now, to, session, only),
+                batch => self.send_batch(to, session, batch, size),
+            }
+        }
+    }
+
+    fn send_batch(&self, to: SocketAddr, session: &Session, batch: &[Vec<u8>], size: usize) {
+        let (port, mark) = session.way.lock().usual();
+        let sealed = batch
+            .iter()
+            .map_while(|it| session.seal(Kind::Message, mark, it));
+        let sealed = Vec::from_iter(sealed).concat();
+        if !sealed.is_empty() && self.at_port(port).send(to, &sealed, size).is_ok() {
+            let mut counted = Count::default();
+            sealed
+                .chunks(size)
+                .for_each(|one| counted.message(one.len()));
+            return self.count_sent(counted);
+        }
+        // The device may be unable to segment.
+        (sealed.chunks(size)).for_each(|one| self.send_from(port, to, one));
+    }
+
+    fn at_port(&self, port: u8) -> &Socket {
+        let unlisted = port
+            .checked_sub(1)
+            .and_then(|at| self.messaging.get(usize::from(at)));
+        unlisted.unwrap_or(&self.listening[0])
+    }
+
     /// Sends a datagram of a handshake, or one that has waited for it.
     pub fn send_handshake(&self, now: Nanos, to: SocketAddr, datagram: &[u8]) {
         self.send_from(Ports::for_handshake(now), to, datagram);
@@ -324,11 +380,7 @@ impl Sockets {
 
     /// Sends one datagram without waiting. A failure is a loss, which the protocol repairs.
     fn send_from(&self, port: u8, to: SocketAddr, datagram: &[u8]) {
-        let unlisted = port
-            .checked_sub(1)
-            .and_then(|at| self.messaging.get(usize::from(at)));
-        let socket = unlisted.unwrap_or(&self.listening[0]);
-        match socket.send(to, datagram, datagram.len()) {
+        match self.at_port(port).send(to, datagram, datagram.len()) {
             Ok(()) => {
                 let mut counted = Count::default();
                 counted.message(datagram.len());
@@ -493,6 +545,19 @@ mod tests {
             let socket = bind_unlisted("127.0.0.1:0".parse().unwrap(), &hosts).unwrap();
             let address = socket.local_addr().unwrap();
             assert!(hosts.entries().iter().all(|host| host.address != address));
+        }
+    }
+
+    #[test]
+    fn a_batch_of_messages_has_one_length_but_for_a_shorter_last() {
+        for (lengths, count) in [
+            (&[5][..], 1),
+            (&[4, 5], 1),
+            (&[5, 5, 3, 3], 3),
+            (&[5; 9], 4),
+        ] {
+            let all = Vec::from_iter(lengths.iter().map(|&length| vec![0xee; length]));
+            assert_eq!(leading_batch(&all, 4), count);
         }
     }
 }
