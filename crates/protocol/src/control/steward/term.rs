@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::spared::Spared;
 use crate::control::context::Context;
 use crate::control::earlier;
 use crate::control::keeper;
@@ -92,10 +93,19 @@ pub struct Term {
     /// Keepers that lack the log and whose links are busy, with how much of it they have.
     /// For a long log that is forgotten while they wait, since a peer's copy may come meanwhile.
     behind: Sparse<Vec<(HostId, Option<Tip>)>>,
+    /// Before the first write, those that were not asked for promises. Then, for the last write.
+    spared: Option<Box<Spared>>,
 }
 
 impl Term {
     pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log, payer: Payer) -> Self {
+        let mut term = Self::new(cx, id, above_round, log, payer);
+        term.ask_for_promises(cx);
+        term
+    }
+
+    /// It has yet to [ask for promises](Self::ask_for_promises).
+    pub fn new(cx: &mut Context, id: CoflowId, above_round: u32, log: Log, payer: Payer) -> Self {
         let voters = cx.generation(cx.group_of(id));
         let voters = voters.expect("a host with no chain is no steward");
         let keepers = voters.keepers();
@@ -105,7 +115,7 @@ impl Term {
             host: cx.host(),
             nonce: cx.rng().u32(..),
         };
-        let mut term = Self {
+        Self {
             id,
             proposer: Proposer::new(ballot, keepers),
             prepared: false,
@@ -129,12 +139,46 @@ impl Term {
             waiting: Some(Wait::starting(cx.now())),
             repaired: Sparse::default(),
             behind: Sparse::default(),
-        };
-        for keeper in Vec::from_iter(term.keepers()) {
-            cx.rewatch(None, Some(keeper), Watch::Loose);
-            term.repeat_to(cx, keeper);
+            spared: None,
         }
-        term
+    }
+
+    pub fn ask_for_promises(&mut self, cx: &mut Context) {
+        for keeper in Vec::from_iter(self.keepers()) {
+            cx.rewatch(None, Some(keeper), Watch::Loose);
+            if !self.is_spared(keeper) {
+                self.repeat_to(cx, keeper);
+            }
+        }
+    }
+
+    /// Has the next request go only to a quorum at first. That is for promises, or for a write that the
+    /// term's farewell stands in for.
+    pub fn spare_keepers(&mut self, cx: &Context, hears_anyway: impl Fn(HostId) -> bool) {
+        let is_quorum = |hosts: &[HostId]| self.has_quorum_of(|it| hosts.contains(&it));
+        if self.spared.is_none() && (!self.prepared || self.proposer.last_write() > 0) {
+            self.spared = Spared::choose(cx, self.keepers(), is_quorum, hears_anyway);
+        }
+    }
+
+    fn is_spared(&self, keeper: HostId) -> bool {
+        (self.spared.as_ref()).is_some_and(|it| it.keepers.contains(&keeper))
+    }
+
+    fn take_spared(&mut self) -> impl Iterator<Item = HostId> + use<> {
+        self.spared.take().into_iter().flat_map(|it| it.keepers)
+    }
+
+    fn ask_spared_if_needed(&mut self, cx: &mut Context) {
+        if self.waiting.is_some() {
+            for keeper in self.take_spared() {
+                self.repeat_to(cx, keeper);
+            }
+        }
+    }
+
+    fn spared_until(&self) -> Option<Nanos> {
+        Some(self.waiting.as_ref().and(self.spared.as_ref())?.until)
     }
 
     pub fn ballot(&self) -> Ballot {
@@ -197,6 +241,12 @@ impl Term {
             Tip::of(&self.value),
             "a record names its log"
         );
+        if self.proposer.last_write() == 0 {
+            // A keeper judges the ID's age at a request for a promise. That shares the write's sync.
+            for keeper in self.take_spared() {
+                self.send_prepare(cx, keeper);
+            }
+        }
         let write = Write {
             number: self.proposer.next_write(),
             value: self.value.clone(),
@@ -205,7 +255,7 @@ impl Term {
         self.unchosen.edit(|all| all.push_back(write));
         self.waiting.get_or_insert_with(|| Wait::starting(cx.now()));
         let from = std::mem::replace(&mut self.sent, self.log.len());
-        for keeper in self.proposer.keepers() {
+        for keeper in self.keepers().filter(|&it| !self.is_spared(it)) {
             self.send_write(cx, keeper, from);
         }
     }
@@ -231,7 +281,7 @@ impl Term {
     }
 
     fn repeat_to_all(&mut self, cx: &mut Context) {
-        self.polled = self.proposer.poll();
+        (self.polled, self.spared) = (self.proposer.poll(), None);
         for keeper in self.proposer.keepers().collect::<Vec<_>>() {
             if !cx.link().is_suspect(keeper) {
                 self.repeat_to(cx, keeper);
@@ -244,20 +294,32 @@ impl Term {
         self.repaired
             .edit(|all| all.retain(|repair| repair.0 != keeper));
         if !self.prepared {
-            let prepare = Prepare {
-                ballot: self.ballot(),
-                poll: self.proposer.poll(),
-                payer: self.payer,
-                old: keeper::age_of(cx, self.id) == Age::Old,
-                have: self.log.tip(),
-            };
-            cx.tell_keeper(keeper, self.id, ToKeeper::Prepare(prepare));
+            self.send_prepare(cx, keeper);
         } else if self.proposer.last_write() > 0 {
             self.send_write(cx, keeper, self.sent);
         }
     }
 
+    fn send_prepare(&self, cx: &mut Context, keeper: HostId) {
+        let prepare = Prepare {
+            ballot: self.ballot(),
+            poll: self.proposer.poll(),
+            payer: self.payer,
+            old: keeper::age_of(cx, self.id) == Age::Old,
+            have: self.log.tip(),
+        };
+        cx.tell_keeper(keeper, self.id, ToKeeper::Prepare(prepare));
+    }
+
     pub fn on_vote(&mut self, cx: &mut Context, from: HostId, vote: ToSteward) -> Option<Outcome> {
+        let outcome = self.count_vote(cx, from, vote);
+        if outcome.is_none() && self.spared.as_mut().is_some_and(|it| it.on_answer(from)) {
+            self.ask_spared_if_needed(cx);
+        }
+        outcome
+    }
+
+    fn count_vote(&mut self, cx: &mut Context, from: HostId, vote: ToSteward) -> Option<Outcome> {
         let ours = self.ballot();
         match vote {
             ToSteward::Promise(ballot, promise) if ballot == ours && !self.prepared => {
@@ -381,7 +443,7 @@ impl Term {
     /// When to call [`Self::keep_trying`] and [`Self::flush`].
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
         let repair = (!self.behind.is_empty()).then(|| cx.now() + cx.link().patience() / 10);
-        earlier(self.repeat_at(cx), repair)
+        earlier(earlier(self.repeat_at(cx), self.spared_until()), repair)
     }
 
     fn repeat_at(&self, cx: &Context) -> Option<Nanos> {
@@ -392,6 +454,9 @@ impl Term {
 
     /// Returns false once the keepers have had long enough.
     pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
+        if self.spared_until().is_some_and(|at| at <= cx.now()) {
+            self.ask_spared_if_needed(cx);
+        }
         let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now());
         let Some(&Wait { since, .. }) = self.waiting.as_deref().filter(|_| due) else {
             return true;
