@@ -61,7 +61,8 @@ fn serve(queue: &Receiver<Job>, report: impl Fn(u64, Footing)) {
             new => new.ok(),
         };
         let old = unsynced.pop_front_if(|job| job.wait().is_zero());
-        for job in old.into_iter().chain(new) {
+        let is_open = |job: &Job| job.source.strong_count() > 0;
+        for job in old.into_iter().chain(new).filter(is_open) {
             std::thread::sleep(job.wait());
             unsynced.extend(job.look(&report));
         }
