@@ -70,13 +70,16 @@ impl PackedCall {
             purpose: purpose(batch),
         })
     }
-
-    pub fn is_submission(&self) -> bool {
-        matches!(self.purpose, Purpose::Submit { .. })
-    }
 }
 
 impl Call {
+    pub fn is_submission(&self) -> bool {
+        match self {
+            Self::Packed(packed) => matches!(packed.purpose, Purpose::Submit { .. }),
+            call => matches!(call, Self::Submit { .. }),
+        }
+    }
+
     /// Turns a call that has a batch into a [`Call::Packed`], and leaves any other as it is.
     pub fn packed(self) -> Result<Self, Error> {
         let packed = match self {

@@ -105,6 +105,8 @@ pub struct Cluster {
     pub paces: BTreeMap<HostId, (u64, Nanos)>,
     /// The hosts whose records take so much longer to sync.
     pub record_times: BTreeMap<HostId, Nanos>,
+    /// Where and when a record's sync was waited for. Records of one instant share theirs.
+    pub awaited_syncs: BTreeSet<(HostId, Nanos)>,
     /// Every control datagram sent.
     pub datagrams: Vec<Vec<u8>>,
     /// Each host that reported an unknown message, its peer, and whether it was the sender.
@@ -178,6 +180,7 @@ impl Cluster {
             digests_need_a_read: false,
             capacities: BTreeMap::new(),
             paces: BTreeMap::new(),
+            awaited_syncs: BTreeSet::new(),
             datagrams: Vec::new(),
             unknown: BTreeSet::new(),
             disputed: BTreeSet::new(),
@@ -549,6 +552,7 @@ impl Cluster {
                     Some(value) => disk.records.insert(key, value),
                     None => disk.records.remove(&key),
                 };
+                self.awaited_syncs.extend(token.map(|_| (host, self.now)));
                 token
                     .into_iter()
                     .for_each(|token| self.after_sync(host, Input::Persisted(token)));

@@ -1,7 +1,7 @@
 //! What the control plane costs in hops, syncs and bytes. Time here is virtual, so these are exact.
 
-use tagflow_protocol::SECOND;
-use tagflow_protocol::request::Call;
+use tagflow_protocol::request::{Call, Verdict};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
 
@@ -76,4 +76,54 @@ fn a_short_stage_whose_client_waits_takes_one_write_and_no_other_call_waits_for_
     let asked = cluster.now;
     cluster.ok(0, id, Call::Seal);
     assert!(cluster.now - asked <= 2 * HOP + SYNC);
+}
+
+/// Submits a short stage, waits for it and releases it. Returns how long each of the two calls took.
+fn short_stage(cluster: &mut Cluster) -> [Nanos; 2] {
+    let (id, first) = (cluster.id(), Box::new(whole(shuffle(&[1], &[2]))));
+    let wait_ms = 10_000;
+    [Call::ThenWait { first, wait_ms }, Call::Release].map(|call| {
+        let began = cluster.now;
+        assert_eq!(cluster.ok(0, id, call).verdict, Some(Verdict::Complete));
+        cluster.now - began
+    })
+}
+
+#[test]
+fn only_the_verdict_of_a_short_stage_takes_a_sync_at_every_keeper() {
+    let mut cluster = Cluster::new(6);
+    short_stage(&mut cluster);
+    cluster.sleep(SECOND);
+    let before = cluster.awaited_syncs.len();
+    short_stage(&mut cluster);
+    cluster.sleep(SECOND);
+    assert_eq!(cluster.awaited_syncs.len() - before, 4 + 6 + 4);
+    assert_eq!(cluster.total(|stats| stats.coflows_kept), 2 * 6);
+}
+
+#[test]
+fn a_keeper_that_has_just_died_costs_a_short_stage_a_few_milliseconds_and_later_ones_nothing() {
+    for dead in [[3, 4], [3, 5], [4, 5]] {
+        let mut cluster = Cluster::new(6);
+        let healthy = short_stage(&mut cluster);
+        dead.into_iter().for_each(|host| cluster.kill(host));
+        for slack in [5 * MILLISECOND, 0] {
+            let times = short_stage(&mut cluster);
+            assert!(
+                (0..2).all(|at| times[at] <= healthy[at] + slack),
+                "{times:?}"
+            );
+            cluster.sleep(SECOND / 10);
+        }
+    }
+}
+
+#[test]
+fn a_read_just_after_the_verdict_asks_no_other_host() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.ok(0, id, Call::Wait);
+    cluster.sleep(HOP);
+    let read = cluster.start(2, id, locate(0, 0));
+    assert!(cluster.take_reply(read).is_some());
 }

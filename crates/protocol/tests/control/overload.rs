@@ -2,7 +2,7 @@
 
 use tagflow_protocol::control::Config;
 use tagflow_protocol::request::{Call, Code, Response};
-use tagflow_protocol::{CoflowId, HostId, SECOND};
+use tagflow_protocol::{CoflowId, HostId, Nanos, SECOND};
 
 use crate::cluster::*;
 
@@ -165,4 +165,42 @@ fn a_busy_cluster_keeps_verdicts_and_takes_ids_for_the_whole_retention_time() {
     cluster.sleep(3_500 * SECOND);
     assert!(cluster.ok(1, released[0], Call::Status).released);
     cluster.ok(0, planned, open());
+}
+
+/// Submits 100 coflows a second to a sender that opens a source in `each`, with `queues` one at a time.
+/// Returns how many were admitted, and the longest wait at that sender in the second half.
+fn offer(cluster: &mut Cluster, each: Nanos, queues: bool) -> (usize, Nanos) {
+    let (mut free_at, mut longest, mut taken) = (0, 0, Vec::new());
+    for n in 0..1_000 {
+        let wait = each + free_at.max(cluster.now) - cluster.now;
+        cluster.queued.insert("data-1".into(), wait);
+        let id = cluster.id();
+        let request = cluster.start(0, id, whole(shuffle(&[1], &[2])));
+        if let Some(Response::Error(error)) = cluster.take_reply(request) {
+            assert!(error.code == Code::Overloaded && error.retry_after_ms.is_some());
+            let other = std::mem::replace(&mut cluster.caller.tenant, "other".into());
+            let request = cluster.start(0, id, open());
+            assert!(cluster.take_reply(request).is_none());
+            cluster.caller.tenant = other;
+        } else {
+            free_at = if queues { cluster.now + wait } else { 0 };
+            longest = if n < 500 { 0 } else { wait.max(longest) };
+            taken.push(request);
+        }
+        cluster.sleep(SECOND / 100);
+    }
+    for &request in &taken {
+        assert!(matches!(cluster.finish(request), Response::Status(_)));
+    }
+    (taken.len(), longest)
+}
+
+#[test]
+fn coflows_that_would_only_queue_are_refused_at_once_and_the_rest_keep_the_cluster_busy() {
+    let mut cluster = Cluster::new(3);
+    let (admitted, longest) = offer(&mut cluster, SECOND / 25, true);
+    assert!(admitted >= 240 && longest < SECOND, "{admitted}, {longest}");
+    cluster.sleep(5 * SECOND);
+    // A delay that is no queue is no overload.
+    assert_eq!(offer(&mut cluster, 2 * SECOND / 5, false).0, 1_000);
 }
