@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Cluster
-from tagflow import Client, Flow, UnreachableError, _http, new_id
+from tagflow import Client, Flow, RefusedError, UnreachableError, _http, new_id
 
 
 @pytest.fixture(autouse=True)
@@ -87,3 +87,23 @@ def test_a_proxy_with_tls_is_checked_and_waited_for(
             assert Client(url).host() == {} and not statuses
         finally:
             server.shutdown()
+
+
+def test_only_a_brief_overload_is_waited_out() -> None:
+    hints = [200, 200, 1000, 200]
+
+    class Daemon(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = b'{"code":"overloaded","message":"","retry_after_ms":%d}'
+            body %= hints.pop(0)
+            self.send_response(429)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Daemon) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(RefusedError):
+            Client(f"http://127.0.0.1:{server.server_port}").host()
+        server.shutdown()
+    assert hints == [200]

@@ -73,8 +73,8 @@ impl Client {
         self
     }
 
-    /// Repeats a call that fails [transiently](Error::is_transient) for this long, which rides out
-    /// a restart, and afresh for each. By default nothing is repeated. A stream that breaks is never resumed.
+    /// Repeats a call that fails [transiently](Error::is_transient), or for a [brief overload](Error::is_brief_overload),
+    /// for this long, which rides out a restart, and afresh for each. By default nothing is repeated. A stream that breaks is never resumed.
     pub fn with_patience(mut self, patience: Duration) -> Self {
         self.patience = patience;
         self
@@ -490,11 +490,15 @@ impl Client {
             }
             (was_held_in_vain, absent) = (in_vain, matches!(error, Error::Unreachable { .. }));
             let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
-            if !error.is_transient() || waited >= self.patience {
+            if !(error.is_transient() || error.is_brief_overload()) || waited >= self.patience {
                 return Err(error);
             }
+            let longest = Duration::from_millis(200);
+            if error.is_brief_overload() {
+                pause = longest;
+            }
             tokio::time::sleep(pause).await;
-            pause = (pause * 2).min(Duration::from_millis(200));
+            pause = (pause * 2).min(longest);
         }
     }
 

@@ -121,4 +121,10 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable { .. }) || self.code() == Some(Code::Unavailable)
     }
+
+    /// Whether the call was refused for a load that may pass within a second. It had no effect.
+    pub fn is_brief_overload(&self) -> bool {
+        matches!(self, Self::Refused(problem)
+            if problem.code == Code::Overloaded && problem.retry_after_ms.is_some_and(|ms| ms < 1_000))
+    }
 }

@@ -430,11 +430,17 @@ class _Retry:
         unknown = isinstance(error, UnreachableError) or (
             isinstance(error, RefusedError) and error.problem.code == "unavailable"
         )
+        overloaded = isinstance(error, RefusedError) and _is_brief_overload(error)
         self._first_failure = self._first_failure or time.monotonic()
         waited = time.monotonic() - self._first_failure
-        if not unknown or waited >= self._daemon.patience:
+        if not (unknown or overloaded) or waited >= self._daemon.patience:
             raise error
-        time.sleep(min(max(waited, 0.005), 0.2))
+        time.sleep(0.2 if overloaded else min(max(waited, 0.005), 0.2))
+
+
+def _is_brief_overload(error: RefusedError) -> bool:
+    after_ms = error.problem.retry_after_ms
+    return error.problem.code == "overloaded" and after_ms in range(1000)
 
 
 def _path(coflow: str, rest: str) -> str:

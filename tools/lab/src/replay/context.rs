@@ -165,6 +165,7 @@ impl Context {
                 .unwrap_or_else(|_| Err(silent(*host)))
             {
                 Err(error) if error.is_transient() && begun.elapsed() < self.patience() => {}
+                Err(error) if error.is_brief_overload() && begun.elapsed() < self.patience() => {}
                 outcome => return outcome,
             }
             *host = self.after(*host);
