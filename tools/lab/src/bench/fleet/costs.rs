@@ -23,8 +23,13 @@ struct Meter<'a> {
     per_s_at_rest: f64,
 }
 
+/// `procfs::net::snmp` fails on this file in a new namespace.
 fn datagrams() -> Result<f64> {
-    Ok(procfs::net::snmp()?.udp_out_datagrams as f64)
+    let text = std::fs::read_to_string("/proc/net/snmp")?;
+    let mut rows = text.lines().filter_map(|line| line.strip_prefix("Udp: "));
+    let (names, counts) = rows.next().zip(rows.next()).unwrap_or_default();
+    let sent = (names.split(' ').zip(counts.split(' '))).find(|it| it.0 == "OutDatagrams");
+    Ok(sent.context("the kernel counts no datagrams")?.1.parse()?)
 }
 
 impl Meter<'_> {
