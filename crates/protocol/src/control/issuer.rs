@@ -14,6 +14,8 @@ use crate::{CoflowId, HostId, Nanos};
 
 /// With one voter of seven down, so many draws miss every group without it once in 20,000 times.
 const DRAWS: usize = 64;
+/// Until a disk has run so long, its peers may have yet to hear of its host. A request then waits for them.
+const NEWCOMER_MS: u64 = 10_000;
 /// The bytes of an ID between its variant and its mark.
 const RANDOM_BYTES: std::ops::Range<usize> = 9..13;
 
@@ -95,13 +97,14 @@ impl Control {
                 cx.tell_keeper(host, id, ToKeeper::Issued { boot });
             }
             cx.reply(unissued.request, Response::Issued(id));
-        } else if is_late {
+        } else if is_late && cx.running_ms() >= NEWCOMER_MS {
             let message = "too few hosts have answered to keep a new coflow";
             let error = Error::new(Code::Unavailable, message).retry_after(100);
             cx.reply(unissued.request, Response::Error(error));
         } else if cx.is_waiting(unissued.request) {
             let again_at = cx.now() + cx.link().doubt_time();
-            cx.hasten_timer(Timer::Issue, again_at.min(unissued.until));
+            let until = if is_late { again_at } else { unissued.until };
+            cx.hasten_timer(Timer::Issue, again_at.min(until));
             self.unissued.push(Unissued { id, ..unissued });
         }
     }

@@ -154,13 +154,15 @@ impl Proposals {
 }
 
 fn root_is_down(cx: &Context) -> Error {
-    root_advice(cx).map_or_else(no_chain, |advice| {
-        let message = format!(
-            "too few of the hosts that keep the membership answer, so the change may or may not take \
-             effect. {advice}"
-        );
-        Error::new(Code::Unavailable, message)
-    })
+    let Some((voters, advice)) = cx.generation(GroupId::ROOT).zip(root_advice(cx)) else {
+        return no_chain();
+    };
+    let message = format!(
+        "too few of hosts {:?}, which keep the membership, answer. The change may or may not take \
+         effect. {advice}",
+        voters.hosts
+    );
+    Error::new(Code::Unavailable, message)
 }
 
 /// Names the voters that the root may be waiting for, and what to do about them.
