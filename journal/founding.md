@@ -30,7 +30,11 @@ The root's first chosen write has no sure voter, so every first voter accepted i
 A voter that is young only by 2 or 3 does not vouch. It may have accepted an entry, forgotten it, and asked before the others got it, while a term still counts its vote.
 
 Two precautions go beyond the allowed faults. A host gives the remaining voters half a second to show a later epoch. And a voter whose host list has grown past its founders gives no testimony.
-If a whole quorum of the root's first voters is reinstalled with the first files, and hears no other host, they take issued IDs as a new cluster would. That is the second cost of [groups.md](groups.md). Older IDs still wait for all of their voters.
+If a whole quorum of the root's first voters is reinstalled with the first files, and hears no other host, they take issued IDs as a new cluster would. That is the second cost of [groups.md](groups.md).
+
+The first version let youth confirm a disk for good, and for every ID. `reracked_empty_hosts_admit_id_twice.py` then had 14 of 60 IDs admitted again: eight wiped hosts of nine founded from a list with other racks, whose groups
+lacked the one host that remembered. So youth is now *provisional*. It is not stored, and until the root has answered, a keeper promises only on IDs that were issued in its boot or that it has a value for.
+That script is safe only because the ninth host votes in the root. If all of the root's voters are wiped and get another list, they are a new cluster.
 
 ## What must wait
 

@@ -78,55 +78,24 @@ crates/protocol/src/control/membership/{mod,chain}.rs.
 | API; `hosts`, `token`, `leave`, `drain`; `cluster join/leave` | http/membership.rs; tagflow/src/operator; lab/src/cluster/churn.rs, fabric's spare ports |
 | Tests | membership/tests, seal/tests.rs, service/joining.rs, tests/faults/fleet (helper pool.py) |
 
-### What works (development builds on 3 shared cores, one run each unless said)
-- Protocol `membership` and `golden` tests: 31 pass (14:29). Daemon lib: 151 pass (14:10, not since).
-- Ignored `ten_thousand_hosts_follow_joins_and_leaves_beside_dead_ones` (5 min, 5 GB; control planes only, no load, no handshakes, ONE minute of churn):
-  longest join 2.1 s, 8 datagrams/s a host, cold start 32 a host, 1,000 at once level in 3 s. Its first run FAILED (hosts behind after the 1,000); mended by telling former neighbours.
-- `churn_under_load.py 100 150 100`: 100 daemons, 2 dead, 250 joins and 250 leaves or kills in 150 s; served in 1.2 s median, 4.1 s worst; 3,674 of 3,674 right.
-- tests/faults/fleet: 10 of 11 pass. Seven of the eight old fleet scripts pass.
-- wrong/{replaced_live_hosts_give_two_verdicts (14:29), removals_in_turn_erase_verdict, removals_alone_give_two_verdicts (13:54)} pass.
-- Service suite at 53aa356c: 99 pass, 2 ignored (the forty-host racks test was ported and never run). Three earlier runs had 2, 3 and 2 failures: founding races and set-up of mine, and one of main's.
-- wrong/restored_hosts_deny_coflow passes at 53aa356c, with the copy mark.
-- A transient daemon idles at 26 MiB in a cluster of four (not measured with a chain of 10,000).
-
-### What fails
-1. **A new cluster needs every founder up once** (60 ms; for ever beside a dead-on-arrival host, until `tagflow hosts destroyed`). b0b15fdf took IDs there.
-   This is a THIRD cost, which nobody has accepted, and it breaks "init and daemon go on as they do" for a script that kills a host right after boot or never starts one.
-   stopping/new_cluster_waits_for_every_founder (expected to fail). I made the harnesses wait (marked LOOSENED below); the outside scripts' rig does NOT wait.
-   Setting Boot.founding from host.founder would end it in ten lines, but is unsafe: the install recipe copies `host.*` again onto a wiped machine. The journal has an untried safe design.
-2. fleet/restarted_hosts_probe_dead_ones_for_ever: 22 B/s a dead host, limit 10 (marked expected to fail). Two thirds: keeper/recall.rs watches dead mates for ever in a group that lacks a quorum.
-   The rest (about 11) is beats: in role.rs `beat`, call `look_around` only when at most one neighbour answers. Both are needed.
+### What works (development builds on four shared cores, one run each)
+- A quorum of founders takes issued IDs, and no harness waits for a new cluster. [founding.md](founding.md) proves what must still wait. `control/founding.rs` tests it, but no safeguard was removed to see those tests fail.
+- A second machine with a host's key is refused while the first answers. A front that is behind holds a manifest that names a new host. A host that missed a change of keys can return. A reload refuses a number that is lent.
+- An idle host sends 8 bytes a second for each dead one, where it sent 22. The limit is 10.
+- `tagflow bench --only fleet-life --fleet-hosts 60 --fleet-seconds 60`, beside other tests: 99 joins and 99 leaves a minute, the longest join in 5.8 s, and none of 1,530 stages failed.
+- Earlier: 10,000 control planes in one process, and 100 real daemons under churn ([the-chain.md](the-chain.md#measurements)).
 
 ### What is left, in order
-1. Decide on and mend failure 1. Then take the waits out of rig.py, Site::running, racks.rs and the lab's start.
-2. Run ALL of tests/faults, the outside fault scripts, the comparison with TCP, checks/ (I edited maintenance.py and never ran it), the Python and Spark clients, and tagflow/tests/{cluster,faults,replay,bench}.rs on this branch.
-   I ran only the 36 scripts that touch lists. Outside scripts that use `init --replace` now fail by design.
-3. "A manifest that names a host which has left never reaches another machine" holds for every admitted coflow (Record.epoch), and for new manifests until that number is lent again (after 65,535 joins, then 38,000+ of rest).
-   A client that keeps a number longer names the new holder. A full fix needs a wider number in the API, or an `epoch` in the submission. After a wrap, a very old open coflow fails if the new holder refuses a share.
-4. Failure 2.
-5. Two running machines with one key can both vote until the later one's Update is chosen. Nothing tests that on real daemons; the root could refuse a voter's new address while the old one answers.
-6. A front that is a moment behind refuses a manifest that names a brand-new host as bad_manifest. It should pull and retry.
-7. Beside a dead stable host that is not yet evicted (5 min), moves onto it wait, so handovers_left stays above 0 and `drain --wait`/`leave` can wait that long in a small cluster (drain_hands_over_no_record, removals_lock_out_rebooted_host).
-8. Mutation checks: I have not shown that the root's fault test fails with a safeguard removed. The root is not in the model checker with its chain. No review by anyone else yet, of the gate's use of Noise above all.
-9. Small gaps: a joined host cannot change its key (leave and join). `rekey finish` plus a RESTART before the root has recorded the new key locks the host out (a reload refuses). A restart with a shorter list removes nobody (a reload does).
-   Numbers from `init` can collide with those of token joins (the host then waits, with a warning). A host forgotten after 16,384 absentees must wipe its disk. store's `is_alone` goes by the list, not the chain.
-   An entry with an unknown Change does not decode, so a later release must not write a new kind until all hosts run it. Joining through the lab's fabric bypasses its cuts. No metrics for the epoch or evictions.
-10. Not started: container image and Helm chart (a stable pool still needs one host from `init` as its founder), `tagflow bench` scenarios, 800 daemons for 15 minutes, the tenth that vanishes with stage times, a power cut at scale.
-
-### Changelog
-Upgrade steps:
-- `init --replace` and `--replace-rack` are gone. Add the new machine and run `tagflow hosts remove` for the old one. If the old one is destroyed, you may instead install its key on the new one, with an empty disk.
-- A removed host never returns, and its number is not given to an added one. Deleting its line and reloading still removes a stopped host, and is refused for one that runs. A restart with a shorter list removes nobody.
-- A new cluster takes coflows once all of its hosts have been up, or are declared destroyed. Install `host.founder` with each key; for a list made by hand, write the highest host number into it. Host numbers end at 65534.
-- `joins`, `former` lines and `host.mates` are ignored. `Vitals.host_list`, `previous_list` and `lists` give way to `epoch`. In Rust, `Config.host` and `hosts_file` are optional.
-
-New:
-- Machines join by themselves with seeds and a token, as stable or transient hosts. Tokens expire, can be revoked, and say whether they admit stable hosts.
-- `tagflow leave`, `tagflow hosts`, `tagflow token`, `tagflow cluster join` and `tagflow cluster leave`.
-- A silent host is evicted after `limits.evict_after_ms`, and returns with its flows. A host may start at a new address. Idle hosts exchange a few datagrams every 30 s.
-- `tagflow drain --wait` gives the host's votes to others.
-
-README: add docs/membership.md to the table of pages. Rows ended: the once-replaced host that waits; the live host taken off the list (it now refuses calls at once). Rows to add: failures 1 and 2, and items 3 and 5.
+1. `tagflow bench --only fleet-costs,fleet-life` has not run with 800 daemons. Its churn has only transient hosts.
+2. A client that keeps a host's number until it is lent again names the new holder. That takes 65,535 joins, and 38,000 after the host left. [the-chain.md](the-chain.md#numbers) has the mend, which is a wider number in the API.
+   After a wrap, a very old open coflow fails if the new holder refuses a share.
+3. Two machines with one key can both vote if the earlier was paused or cut off when the later started, until it hears so. A refused machine still passes `/healthz`.
+4. A founder that never runs holds up clients' own IDs and moves in its groups, and all such IDs and every change if it votes in the root. If all of the root's voters are wiped and found again from another list, they can admit an older ID again.
+5. Beside a dead stable host that is not yet evicted, moves onto it wait. So `drain --wait` and `leave` can take five minutes in a small cluster.
+6. The root is not in the model checker with its chain. Nobody else has reviewed the gate's use of Noise, or `seal/contest.rs`.
+7. A joined host cannot change its key. A restart with a shorter list removes nobody. A host that is forgotten after 16,384 absentees must wipe its disk. The store's `is_alone` goes by the list, and not the chain.
+   An entry with an unknown change does not decode, so a later release must not write a new kind until all hosts run it. Joining through the lab's fabric bypasses its cuts.
+   The numbers that the upgrade passes over, the new metrics and the warning of a copy have no test of their own.
 
 ## The upgrade
 
@@ -148,13 +117,13 @@ Design and argument: journal/inheritance.md. Steps: docs/upgrades.md. Code: keep
 - stopping/upgrade_fails_open_coflow_for_memory (360,000 flows; marked "Needs a quiet machine") is not reliable on a debug build that shares 3 cores. With -n 3 it passed at 14:14 and 14:34, and FAILED at 14:46 (line 36, the first status after the upgrade). Three diagnostic copies at once: first answers took 10-24 s, two runs had an `unavailable`, and none had a wrong answer or a failed coflow. Alone, once: 1 passed, 397 deselected in 34.73s. The script is unchanged. Unproved guess: the upgrade adds real work for a huge coflow, as its log is sent by each claim, recall and seal, and the group's move then starts a second term. FIRST run it on a release build against main's, and if it is slower, send a log only where the peer lacks it.
 
 ### Left, in order
-1. A number that the OLD release removed can be lent again: if it was the highest, the first joiner gets it, and an old coflow that names it reaches the new machine (records from before the upgrade have epoch 1, and `vacated` is 0). Found by reading; no test. Idea: give old records a mark, and refuse their ORIGINAL shares on hosts that joined after epoch 1.
+1. Tokens now pass over the 10,000 numbers above the highest listed one. A number that the old release removed is lent again only if it is higher still, or after all numbers have been used.
 2. One dead listed host blocks EVERY group's move (joins of voters, evictions) until it runs or is declared destroyed, and about 12/N of old coflows wait (70-75% with 2 of 12 dead). The coflows' wait is proved necessary for its old keepers; the wait of moves is a choice (journal). `hosts destroyed` refuses a possible quorum of old keepers (4 hosts in different racks), so 2% dead of 800 needs empty-disk starts, or removal under the old release. That guard knows only the last list, not a previous one.
 3. Scale is unmeasured above 30 simulated and 12 real hosts. Claims and the first epoch's beats are N^2, and forebears hold up to twice the records and tombstones for one retention time (quota effect untested). `GET /v1/membership` surveys all forebears while the upgrade lasts.
 4. Crashes are at sampled writes, not at every one (only the rewriting of records is crashed at every write). The protocol tests' old disks are format-4 records dealt out by ID with a format-3 list record. They never set Gap or under_repair, and do not use Boot.is_copy or a missing disk.
 5. The simulator's soak has no upgrade, and nobody else has checked this work.
 6. Mid-change stop + a coflow older than every tombstone can be disputed (waits; never wrong). A stale list on EVERY host plus one equally stale disk founds without the later hosts. Both are in the journal's limits.
-7. `tagflow leave` and `drain --wait` wait during the upgrade without naming the dead forebear (`hosts` and `hosts ... --wait` do). Key::Hosts and Key::Gap are never erased (harmless). Old `init` + all-empty disks waits with only the "empty disk" message.
+7. Key::Hosts and Key::Gap are never erased (harmless). Old `init` + all-empty disks waits with only the "empty disk" message.
 8. Not done: attacking moves, joins and evictions on real daemons, beyond the kills during the upgrade's 1,024 moves.
 
 27da416e also re-pinned golden.txt and stored/golden.txt, which were stale on the branch; one line of that was mine (Lineage::Moving). I deleted or loosened no test.
@@ -171,8 +140,6 @@ Design and argument: journal/inheritance.md. Steps: docs/upgrades.md. Code: keep
   - register/model: keepers_can_be_replaced..., keepers_that_do_not_know_the_old_list..., four_that_move(_with_gaps), proposer's the_old_keepers_must_remember went with joint quorums; model/moves.rs replaces them. roster.rs's tests went, but for the golden placement (membership/list.rs).
   - soak: the operator is rewritten, so every seed with spares is another history; the pinned seeds (51,909, 146,552, 7,000,293) may no longer reach what they were kept for.
 - chain (branch membership), "Port the daemon's tests to the chain": seal/tests.rs's three tests of notices and vigils, seal/vigil.rs's own, provision's `a_list_is_the_first...`, drain.rs's six gate tests and init.rs's `--replace` halves went with their mechanisms. New in their place: five seal tests (dismissal, newcomer, new address, two clusters, gate) and service/joining.rs. service/maintenance.rs: `a_host_drains_and_leaves` uses `tagflow leave`; the replacement test became two (new number; same key on an empty disk); the "offers itself to no application" test uses an added host. racks.rs: `a_rack_is_replaced_in_one_step` became add + remove, and then also kills another rack; `a_rack_that_gets_work_before_its_host_list_is_out_fails_none` went with `--replace-rack`. fleet.rs: the "another host list" remark is gone (no lists); its unit test checks a lagging epoch.
-- chain, LOOSENED, needs review: service/racks.rs `racks()` now waits for handovers_left == 0 before a rack is killed, service/fleet.rs `check_fails_where_messages_pass...` lets the two hosts meet before its filter starts (same 1,000 bytes), and wrong/unstored_host_list_admits_id_twice always runs its old --control setup. All three failed because a NEW cluster now needs each founder up once (about 60 ms). That loss is real, and stopping/new_cluster_waits_for_every_founder (expected to fail) shows it. hogs.rs writes host.founder for its hand-made list.
 - chain, "Have a host that has left serve nothing, and port the scripts of replacements": wrong/{replaced_live_host_votes_twice,replaced_live_host_admits_id_twice,removal_ends_vigil,paused_host_revives_replaced_rack,paused_host_revives_hosts_replaced_in_turn} -> wrong/replaced_live_hosts_give_two_verdicts (the same five stories by join + remove, old and new IDs, and it must heal; it cannot be run on b0b15fdf). Deleted with former keys and mates: stopping/{replace_drops_former_key_in_silence,old_mates_hold_empty_disk,restarted_peers_forget_replacement,once_replaced_host_never_rejoins}; the last three also had one host down and one wiped take a new issued ID, which now WAITS (the accepted cost). unlisted_live_host_strands_coflows: a removed host now refuses every call at once, where the (expected to fail) script wanted it to answer. replace_drops_acls adds a host and switches keys. check_passes_on_host_that_cannot_start changes key_file for `joins`. removals_in_turn_erase_verdict finds the keepers by kept_coflows, reloads in parallel, and restarts ALL the dead at the end, since a removed host still votes. machines.py: call timeout 2.5 s. checks/maintenance.py: replace keeps the key; the shut-gate step went with previous lists (not run).
 - chain, "Port the fleet's scripts": five of the outside fleet scripts are unchanged but for formatting; three_dead_hosts_block_replacement and waiting_replacement_stops_all_leases use join + remove, and host_numbers_run_out founds at 65529-65534 and joins by token (65535 is no longer a host number).
-- chain, LOOSENED, needs review, "Have new test clusters meet before they are used": Site::running, rig.py boot() (up to 5 s) and the lab cluster start wait for handovers_left == 0. service/reroutes.rs failed once by killing a host in the first ~60 ms. Same cause, and same expected-to-fail script, as above.
   - groups, later: moves::a_move_ends_whoever_stops_at_any_point (new today) went from 25 to 10 cases for CI's time, after passing with 25. stored/upgrades.rs maps 0.4.0's "novice" record to "gap". The soak's clients give up within 4 s on a host that has LEFT (it is cut off, and answers only at call_timeout); members are held to the old limit. The soak's operator no longer queues Destroyed behind other changes of that host (seed 426).

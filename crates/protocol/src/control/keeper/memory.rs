@@ -124,6 +124,12 @@ impl Keeper {
         }
     }
 
+    /// Whether the ID may be of a cluster that wiped hosts are founding again, from another list.
+    pub(super) fn awaits_root(&self, cx: &Context, id: CoflowId) -> bool {
+        let has_value = || self.copies.get(id).is_some_and(|it| it.value().is_some());
+        cx.is_provisional && !self.boot.has_issued(id) && !has_value()
+    }
+
     fn has_recalled(&self, group: GroupId) -> bool {
         self.office(group).is_some_and(|it| it.recall.is_whole())
     }
@@ -193,6 +199,7 @@ impl Keeper {
         }
         let is_news = self.archive.is_blank(cx, id)
             || self.may_lack_trace(cx, id)
+            || cx.is_provisional
             || !self.has_recalled(cx.group_of(id))
             || cx.chain().forebears().is_some();
         let this = &mut self.boot;

@@ -43,6 +43,9 @@ impl Keeper {
             Fence::Shut => return,
             Fence::Open if is_prepare && self.awaited_disk(cx, id).is_some() => return,
             Fence::Open if !is_prepare => {}
+            Fence::Open if self.awaits_root(cx, id) => {
+                return (self.postponed).push(group, from, Request::Coflow(id, message));
+            }
             Fence::Open
                 if (!self.awaits_stock(cx, group) || self.is_sure_if_unseen(cx, id))
                     && self.unheard_keepers(cx, id).is_empty() =>

@@ -128,9 +128,9 @@ impl Membership {
     /// What a host that is not yet confirmed waits for, if it knows.
     pub fn awaited(&self, cx: &Context) -> Option<String> {
         let Some(seconders) = &self.seconders else {
-            let advice = root_advice(cx).filter(|_| !cx.is_confirmed())?;
+            let advice = root_advice(cx).filter(|_| !cx.is_confirmed() || cx.is_provisional)?;
             return Some(format!(
-                "this host's disk was empty, and it votes on no coflow until the hosts that keep the \
+                "this host's disk was empty, and it votes on no older ID until the hosts that keep the \
                  membership have answered. {advice}"
             ));
         };
@@ -419,10 +419,16 @@ impl Control {
             self.cx.be_young();
             self.keeper.on_young(&mut self.cx);
         }
-        if (has_heard_root || is_seconded || self.cx.is_young()) && !self.cx.is_confirmed() {
+        let is_open = !self.cx.is_confirmed() || self.cx.is_provisional;
+        if (has_heard_root || is_seconded) && is_open {
+            self.cx.is_provisional = false;
             self.membership.seconders = None;
             self.cx.confirm();
             self.cx.erase(Key::Unconfirmed);
+            self.on_epoch(net, None);
+        } else if self.cx.is_young() && !self.cx.is_confirmed() {
+            self.cx.is_provisional = true;
+            self.cx.confirm();
             self.on_epoch(net, None);
         }
         let (cx, this) = (&mut self.cx, &mut self.membership);
