@@ -32,8 +32,8 @@ pub struct Backlog {
     /// Oldest first. At most one for each home and lane is open.
     pub batches: Vec<Batch>,
     begun: u64,
-    /// For each lane, whether its batches are large.
-    streaming: [bool; 2],
+    /// The short lane's batches are large.
+    streaming: bool,
     /// Handles of flows whose last byte has come. What else comes fills a gap, and may end them.
     ended: Vec<Option<u64>>,
 }
@@ -43,7 +43,7 @@ impl Backlog {
         Self {
             batches: Vec::new(),
             begun: 0,
-            streaming: [false; 2],
+            streaming: false,
             ended: vec![None; REMEMBERED],
         }
     }
@@ -61,7 +61,9 @@ impl Backlog {
         let at = match self.batches.iter().rposition(is_open) {
             Some(at) => at,
             None => {
-                let huge = self.streaming[lane as usize] && shape.most_bytes >= BUFFER_BYTES / 2;
+                let is_long =
+                    lane == Lane::Bulk || piece.meta.length >= LEAST_STREAMING_BYTES as u64;
+                let huge = (is_long || self.streaming) && shape.most_bytes >= BUFFER_BYTES / 2;
                 let buffer = spare.take().ok_or(WantsBuffer { huge })?;
                 let (serial, due) = (self.begun, now + LINGER);
                 (self.batches).push(Batch::new(buffer, serial, (home, lane, shape), era, due));
@@ -75,7 +77,7 @@ impl Backlog {
         if !batch.is_small() {
             batch.due = batch.due.min(now);
         }
-        self.streaming[lane as usize] |= batch.data_bytes >= LEAST_STREAMING_BYTES;
+        self.streaming |= lane == Lane::Short && batch.data_bytes >= LEAST_STREAMING_BYTES;
         // A coflow's rank improves as it goes. Its earlier bytes keep up, or its later ones would
         // pass them. They may also have had another home or lane, and linger there.
         for batch in &mut self.batches {
@@ -125,9 +127,10 @@ impl Backlog {
         let passes = self.batches[oldest].passed < MOST_PASSES;
         self.batches[oldest].passed += 1;
         let batch = self.batches.remove(if passes { best } else { oldest });
-        let has_backlog = self.batches.iter().any(|it| it.lane == batch.lane);
-        self.streaming[batch.lane as usize] =
-            has_backlog || batch.data_bytes >= LEAST_STREAMING_BYTES;
+        if batch.lane == Lane::Short {
+            let has_backlog = self.batches.iter().any(|it| it.lane == Lane::Short);
+            self.streaming = has_backlog || batch.data_bytes >= LEAST_STREAMING_BYTES;
+        }
         Some(batch)
     }
 }

@@ -3,9 +3,10 @@
 //! `journal/store-layout.md` has the measurements behind its numbers.
 
 use std::alloc::{Layout, handle_alloc_error};
+use std::mem::take;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use memmap2::{Advice, MmapMut, MmapRaw};
 
@@ -23,6 +24,10 @@ pub const POOLED_BYTES: usize = BUFFER_BYTES + TAIL_BYTES;
 
 /// The most buffers of each kind kept for reuse.
 const SPARE_LIMIT: usize = 64;
+const MOST_RESTOCKED: usize = 4;
+
+/// A pool that is in use frees this fraction of its unneeded buffers at each trim, since bursts recur.
+const TRIMMED_SHARE: usize = 8;
 
 /// Buffers of one huge page move data to and from the disk much faster. Those of small pages cost
 /// memory only for what is touched. The kinds are kept apart so that each serves its own use.
@@ -30,8 +35,8 @@ const SPARE_LIMIT: usize = 64;
 pub struct Pool {
     huge: Arc<Latch<Spares>>,
     small: Arc<Latch<Spares>>,
-    /// [`Pool::take_promptly`] has found no huge buffer.
-    lacking: AtomicBool,
+    /// How often [`Pool::take_promptly`] has found no huge buffer, since the last restocking.
+    lacking: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -39,17 +44,25 @@ struct Spares {
     maps: Vec<Map>,
     /// How many of `maps` have not been needed since the last trim.
     unneeded: usize,
+    /// Whether any has been.
+    is_used: bool,
 }
 
 impl Spares {
     fn pop(&mut self) -> Option<Map> {
         let map = self.maps.pop();
+        self.is_used = true;
         self.unneeded = self.unneeded.min(self.maps.len());
         map
     }
 
     fn take_unneeded(&mut self) -> Vec<Map> {
-        let unneeded = self.maps.drain(..self.unneeded).collect();
+        let share = if take(&mut self.is_used) {
+            TRIMMED_SHARE
+        } else {
+            1
+        };
+        let unneeded = self.maps.drain(..self.unneeded.div_ceil(share)).collect();
         self.unneeded = self.maps.len();
         unneeded
     }
@@ -74,15 +87,15 @@ impl Pool {
         if let Some(map) = spare {
             return Buffer::new(map, &self.huge);
         }
-        self.lacking.fetch_or(filled, Relaxed);
+        self.lacking.fetch_add(filled.into(), Relaxed);
         let mut buffer = self.take(BUFFER_BYTES, false);
         buffer.stands_in_for = filled.then(|| self.huge.clone());
         buffer
     }
 
-    /// Whether the caller is to restock.
-    pub fn take_lack(&self) -> bool {
-        self.lacking.swap(false, Relaxed)
+    /// How many buffers the caller is to restock.
+    pub fn take_lack(&self) -> usize {
+        self.lacking.swap(0, Relaxed).min(MOST_RESTOCKED)
     }
 
     /// Adds a huge buffer that has its memory.
@@ -90,7 +103,7 @@ impl Pool {
         drop(Buffer::new(Map::new(POOLED_BYTES, true), &self.huge));
     }
 
-    /// Frees the buffers that were not needed since the last call. Returns whether any remain,
+    /// Frees buffers that were not needed since the last call. Returns whether any remain,
     /// spare or in use.
     pub fn trim(&self) -> bool {
         let remain = [&self.huge, &self.small].map(|spares| {
@@ -209,10 +222,21 @@ mod tests {
     fn a_prompt_taker_gets_a_huge_buffer_only_from_stock() {
         let pool = Pool::default();
         let is_huge = |buffer: Buffer| Arc::ptr_eq(&buffer.spares, &pool.huge);
-        assert!(!is_huge(pool.take_promptly(false)) && !pool.take_lack());
-        assert!(!is_huge(pool.take_promptly(true)) && pool.take_lack());
+        assert!(!is_huge(pool.take_promptly(false)) && pool.take_lack() == 0);
+        assert!(!is_huge(pool.take_promptly(true)) && pool.take_lack() == 1);
         pool.restock();
-        assert!(is_huge(pool.take_promptly(true)) && !pool.take_lack());
+        assert!(is_huge(pool.take_promptly(true)) && pool.take_lack() == 0);
+    }
+
+    #[test]
+    fn a_pool_shrinks_slowly_while_it_is_used_and_at_once_when_it_is_not() {
+        let pool = Pool::default();
+        drop([false; 9].map(|filled| pool.take(1, filled)));
+        pool.trim();
+        drop(pool.take(1, false));
+        assert!(pool.trim());
+        assert_eq!(pool.small.lock().maps.len(), 8);
+        assert!(!pool.trim());
     }
 
     #[test]

@@ -87,6 +87,15 @@ fn work(storage: &Arc<Storage>) {
     let mut queue = storage.queue.lock();
     queue.roll.answer(&me);
     while !storage.stopped.load(Relaxed) {
+        // This comes first, since a backlog would else put it off for as long as it lasts.
+        if let lack @ 1.. = storage.pool.take_lack() {
+            schedule(storage, queue);
+            for _ in 0..lack {
+                storage.pool.restock();
+            }
+            queue = storage.queue.lock();
+            continue;
+        }
         let now = Instant::now();
         if let Some(job) = queue.take_job(now) {
             if !matches!(job, Job::Tidy) {
@@ -102,12 +111,6 @@ fn work(storage: &Arc<Storage>) {
             }
             (last_job, queue) = (Instant::now(), storage.queue.lock());
             volume.inspect(|&volume| queue.seats[volume].jobs -= 1);
-            continue;
-        }
-        if storage.pool.take_lack() {
-            schedule(storage, queue);
-            storage.pool.restock();
-            queue = storage.queue.lock();
             continue;
         }
         let watch = queue.next_due(now).filter(|due| !queue.roll.looks_by(*due));

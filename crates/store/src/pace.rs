@@ -27,6 +27,9 @@ static COPIERS: LazyLock<usize> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     (cores / 2).clamp(LEAST_COPIERS, MOST_COPIERS)
 });
+/// There is a copier for each this much that one moves in a second. So where more of them only share
+/// the same rate, as on a slow disk, they stay few and their loads stay large.
+const RATE_PER_COPIER: f64 = 80e6;
 /// While the least load takes less than this, two late copiers would leave the disk idle.
 const BRIEF_WRITE: Duration = Duration::from_millis(3);
 
@@ -97,7 +100,10 @@ impl Pace {
     pub fn writers(&self) -> usize {
         let is_brief = self.rate * BRIEF_WRITE.as_secs_f64() > LEAST_LOAD_BYTES as f64;
         match (self.copying, self.load_bytes() > LEAST_LOAD_BYTES) {
-            (true, true) => *COPIERS,
+            (true, true) if SYNC_SHARE * self.quick_sync < WRITE_TIME => {
+                ((self.rate / RATE_PER_COPIER) as usize).clamp(LEAST_COPIERS, *COPIERS)
+            }
+            (true, true) => LEAST_COPIERS,
             (true, false) if is_brief => LEAST_COPIERS - 1,
             _ => DEVICE_WRITERS,
         }

@@ -105,8 +105,11 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     }
     seat.retry_at = full.then(|| Instant::now() + FULL_RETRY);
     match outcome {
-        Ok(Some(timing)) => seat.pace.learn(Instant::now(), timing),
-        Ok(None) => {}
+        // A write for which bulk has made way does not show how long bulk's writes take.
+        Ok(Some(timing)) if !seat.standings.iter().any(|it| standing.passes(*it)) => {
+            seat.pace.learn(Instant::now(), timing)
+        }
+        Ok(_) => {}
         Err(error) => give_back(storage, &mut queue, (volume, &load), &error),
     }
     if ended {
