@@ -1,6 +1,6 @@
 //! Measures the store alone, with no network or protocol in front of it.
 //!
-//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY [bulk|turnover|paced|many|latency]`
+//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY [bulk|flood|turnover|paced|many|latency]`
 
 use std::error::Error;
 use std::path::Path;
@@ -164,6 +164,40 @@ fn throughput(directory: &Path, name: &str, flows: u64, length: u64, senders: u6
     );
 }
 
+/// Eight threads fill an empty store as fast as it takes their bytes.
+fn flood(directory: &Path) {
+    let (mut host, length) = (Host::open(directory), 512 << 20);
+    let receive = |flow, store: &Store, bytes: &[u8]| {
+        for offset in (0..length).step_by(PIECE_BYTES as usize) {
+            while !store.has_room() {
+                thread::sleep(Duration::from_micros(200));
+            }
+            let piece = piece(flow, length, offset);
+            store.append(piece, &bytes[..piece.length as usize]);
+        }
+    };
+    let (wall, cpu) = time(|| {
+        let (store, bytes) = (&host.store, &host.bytes);
+        thread::scope(|scope| {
+            for flow in 0..8 {
+                scope.spawn(move || receive(flow, store, bytes));
+            }
+        });
+        host.unsaved = 8 * length;
+        host.wait(|host| host.unsaved == 0);
+    });
+    print_rate("flood", 8 * length, (wall, cpu));
+}
+
+fn print_rate(name: &str, bytes: u64, (wall, cpu): (f64, f64)) {
+    let gb = bytes as f64 * 1e-9;
+    println!(
+        "{name:<14} write {:5.1} Gbps {:.2} s/GB",
+        gb * 8.0 / wall,
+        cpu / gb
+    );
+}
+
 /// Coflows of 512 MiB follow each other, and each is released when the next is saved.
 fn turnover(directory: &Path) {
     let (mut host, length) = (Host::open(directory), 64 << 20);
@@ -175,12 +209,7 @@ fn turnover(directory: &Path) {
         }
     };
     run(1..3);
-    let ((wall, cpu), gb) = (time(|| run(3..11)), 64.0 * length as f64 * 1e-9);
-    println!(
-        "turnover       write {:5.1} Gbps {:.2} s/GB",
-        gb * 8.0 / wall,
-        cpu / gb
-    );
+    print_rate("turnover", 64 * length, time(|| run(3..11)));
 }
 
 /// Three threads take turns at bursts of flows that come at 25 Gbps with pauses, as receivers do.
@@ -300,6 +329,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         throughput(fresh()?.path(), "1 sender", 8, BULK_BYTES / 8, 1);
         throughput(fresh()?.path(), "32 senders", 32, BULK_BYTES / 32, 32);
         throughput(fresh()?.path(), "100,000 flows", 100_000, 16 << 10, 4);
+    }
+    if wants("flood") {
+        flood(fresh()?.path());
     }
     if wants("turnover") {
         turnover(fresh()?.path());
