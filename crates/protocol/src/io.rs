@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
-pub use crate::transport::{Burst, ENVELOPE_BYTES, FlowCopy, Fresh, Piece, SourceRef, StoredFlow};
+pub use crate::transport::{
+    Burst, Cargo, ENVELOPE_BYTES, FlowCopy, Fresh, Piece, SourceRef, StoredFlow,
+};
 use crate::{CoflowId, Digest, FlowKey, HostId, Nanos, Ticket};
 
 /// The first byte of an unsealed datagram without flow bytes.
@@ -131,6 +133,9 @@ pub struct SourceInfo {
     pub digests: Vec<Digest>,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
+    /// The local disk that has all its bytes, if they are in few places. Its flows may then share reads
+    /// with those of other such sources.
+    pub disk: Option<u64>,
 }
 
 /// A file as an opening found it.

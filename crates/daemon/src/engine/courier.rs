@@ -33,7 +33,7 @@ impl Courier {
 
     /// Unless it `tries`, the burst goes straight to the waiters.
     pub fn ship(&mut self, hub: &Hub, now: Nanos, errand: &Errand, tries: bool) {
-        let Some(job) = hub.job_for(now, errand.burst) else {
+        let Some(job) = hub.job_for(now, errand.burst.clone()) else {
             return;
         };
         let shipped = match tries {
@@ -41,7 +41,7 @@ impl Courier {
             false => Shipped::NotReady,
         };
         if !hub.settle(&job, shipped, &self.shipper)
-            && let Some(burst) = errand.progress.take_over(job.burst)
+            && let Some(burst) = errand.progress.take_over(job.burst.clone())
         {
             self.waiters.push(hub, Job { burst, ..job }, !tries);
             let mut state = hub.lock();

@@ -98,7 +98,7 @@ impl Errands {
             self.moved_at = now;
         }
         // A flow's bursts stay in order, or its receiver would take those that were passed for lost.
-        let flow = |it: &Burst| (it.to, it.source.token, it.source.part);
+        let flow = |it: &Burst| (it.to, it.cargo.first());
         let stays_ahead = |(_, it): &(_, Burst)| it.rank <= burst.rank || flow(it) == flow(&burst);
         let place = (self.queue.iter().rposition(stays_ahead)).map_or(0, |at| at + 1);
         self.cost += cost_of(&burst);
@@ -140,7 +140,7 @@ impl Errands {
         let (mut load, mut cost) = (Vec::new(), 0);
         if self.has_abandoned(now) {
             for errand in self.in_hand.remove(0).2.iter() {
-                if let Some(rest) = errand.progress.take_over(errand.burst) {
+                if let Some(rest) = errand.progress.take_over(errand.burst.clone()) {
                     self.bytes_taken_over += u64::from(rest.length);
                     cost += cost_of(&rest);
                     load.push(Errand::new(rest));
@@ -167,7 +167,7 @@ impl Errands {
 
 #[cfg(test)]
 mod tests {
-    use tagflow_protocol::io::SourceRef;
+    use tagflow_protocol::io::{Cargo, SourceRef};
     use tagflow_protocol::transport::{DataHeader, Shape};
 
     use super::*;
@@ -179,7 +179,7 @@ mod tests {
         Burst {
             to: 1,
             header: DataHeader::decode(&[0; 20]).unwrap().0,
-            source: SourceRef { token, part: 0 },
+            cargo: Cargo::Flow(SourceRef { token, part: 0 }),
             offset: 0,
             length,
             shape: Shape {
@@ -202,7 +202,10 @@ mod tests {
 
     fn next(errands: &mut Errands, sender: usize, now: Nanos) -> Vec<(u64, u64)> {
         let load = errands.next_load(sender, now).unwrap_or_default();
-        Vec::from_iter(load.iter().map(|it| (it.burst.source.token, it.burst.rank)))
+        Vec::from_iter(
+            load.iter()
+                .map(|it| (it.burst.cargo.token(), it.burst.rank)),
+        )
     }
 
     #[test]

@@ -302,7 +302,7 @@ impl Hub {
                     bytes,
                 } => {
                     let (ends, bytes) = ((&self.store, &mut state.transport), &batch.plain[bytes]);
-                    fills.extend(intake::take_data(ends, now, from, header, bytes))
+                    intake::take_data(ends, now, (from, header, bytes), &mut fills)
                 }
                 Item::Message { from, bytes } => match &batch.plain[bytes] {
                     bytes @ [kind::CONTROL, ..] => state.post(Post::Datagram(from, bytes.to_vec())),
@@ -346,14 +346,20 @@ impl Hub {
 
     /// With no source or no keys a burst is dropped, like a loss.
     pub fn job_for(&self, now: Nanos, burst: Burst) -> Option<Job> {
-        let source = self.sources.lock().get(&burst.source.token).cloned()?;
+        let mut tokens = Vec::from_iter(burst.parts().map(|(source, _)| source.token));
+        tokens.dedup();
+        let (mut sources, open) = (Vec::with_capacity(tokens.len()), self.sources.lock());
+        for token in tokens {
+            sources.push((token, open.get(&token)?.clone()));
+        }
+        drop(open);
         let route = match burst.to == self.outside.host {
             true => None,
             false => Some(self.route(now, burst.to, burst.stripe)?),
         };
         Some(Job {
             burst,
-            source,
+            sources,
             route,
         })
     }
@@ -367,13 +373,14 @@ impl Hub {
                 let (mut state, now) = (self.lock(), clock::now());
                 let (host, bytes) = (self.outside.host, shipper.last_read());
                 let ends = (&self.store, &mut state.transport);
-                let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
+                let mut fills = Vec::new();
+                intake::take_data(ends, now, (host, job.burst.header, bytes), &mut fills);
                 self.release_aside(now, state);
-                drop(fill);
+                drop(fills);
             }
-            Shipped::Failed(error) => self.outside.mailer.send(Mail::Unreadable {
-                source: Arc::downgrade(&job.source),
-                token: job.burst.source.token,
+            Shipped::Failed((token, error)) => self.outside.mailer.send(Mail::Unreadable {
+                source: Arc::downgrade(job.source(token)),
+                token,
                 error,
             }),
         }

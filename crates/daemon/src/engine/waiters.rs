@@ -17,7 +17,7 @@ use super::{Mail, clock, tuning};
 use crate::latch::Latch;
 use crate::net::{Job, Progress, Shipper, Sockets};
 use crate::priority;
-use crate::source::{Obstacle, Place, Roots, Wait, unanswered};
+use crate::source::{Obstacle, Place, Roots, Stretch, Wait, unanswered};
 
 /// The most threads, those stuck in a read included.
 const MOST_THREADS: usize = 64;
@@ -25,16 +25,21 @@ const MOST_THREADS: usize = 64;
 const LINGER: Duration = Duration::from_secs(2);
 
 impl Job {
+    fn all_stretches(&self) -> Vec<Stretch<'_>> {
+        self.stretches(0..self.burst.length.into())
+    }
+
     fn obstacle(&self) -> Obstacle {
-        let burst = self.burst;
-        (self.source).obstacle(burst.source.part, burst.offset, burst.length)
+        Stretch::obstacle(&self.all_stretches())
     }
 }
 
 impl Burst for Job {
     fn needs(&self, device: u64) -> bool {
-        let burst = self.burst;
-        (self.source).needs(device, burst.source.part, burst.offset, burst.length)
+        (self.all_stretches().iter()).any(|it| {
+            it.source
+                .needs(device, it.part, it.bytes.start, it.length())
+        })
     }
 }
 
@@ -97,14 +102,16 @@ impl Waiters {
 
     /// With `untried`, no worker has found out whether its disk is ready.
     pub fn push(&self, hub: &Hub, job: Job, untried: bool) {
-        let (burst, now) = (job.burst, clock::now());
-        let part = burst.source.part;
+        let (place, now) = ((job.burst.rank, job.burst.cargo.token()), clock::now());
         let obstacle = match job.obstacle() {
-            Obstacle::Other if untried => job.source.disk(part, burst.offset),
+            Obstacle::Other if untried => (job.all_stretches().first())
+                .map_or(Obstacle::Other, |it| {
+                    it.source.disk(it.part, it.bytes.start)
+                }),
             obstacle => obstacle,
         };
         let mut desk = self.shared.desk.lock();
-        (desk.lines).push(now, obstacle, (burst.rank, burst.source.token), job);
+        (desk.lines).push(now, obstacle, place, job);
         self.shared.publish(hub, &mut desk);
         let idle = (desk.lines.openings(now) > 0).then(|| desk.idle.pop());
         drop(desk);

@@ -2,18 +2,19 @@
 
 use std::io::IoSliceMut;
 use std::mem::take;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
-use tagflow_protocol::io::Burst;
+use tagflow_protocol::io::{Burst, SourceRef};
 use tagflow_protocol::request::Error;
 
 use super::count::Count;
 use super::socket::{LINE_BYTES, SEND_BYTES, Unsent};
 use super::{Route, Sockets};
 use crate::seal::DATA_OVERHEAD;
-use crate::source::{Cursor, Opened, Roots, Wait};
+use crate::source::{Cursor, Opened, Roots, Stretch, Wait};
 use crate::tuning;
 
 /// Sends that follow each other closely wake their receiver once (`journal/workers.md`).
@@ -21,9 +22,29 @@ const SENDS_PER_LOAD: usize = 2;
 
 pub struct Job {
     pub burst: Burst,
-    pub source: Arc<Opened>,
+    /// By token, each source that it has bytes of.
+    pub sources: Vec<(u64, Arc<Opened>)>,
     /// `None` for a flow within this host.
     pub route: Option<Route>,
+}
+
+impl Job {
+    pub fn source(&self, token: u64) -> &Arc<Opened> {
+        let found = self.sources.iter().find(|it| it.0 == token);
+        &found.expect("a job has its burst's sources").1
+    }
+
+    /// Where these of the burst's bytes are.
+    pub fn stretches(&self, Range { start, end }: Range<u64>) -> Vec<Stretch<'_>> {
+        let Burst { offset, cargo, .. } = &self.burst;
+        let stretch = |(SourceRef { token, part }, bytes)| Stretch {
+            token,
+            source: self.source(token),
+            part,
+            bytes,
+        };
+        Vec::from_iter(cargo.parts(offset + start..offset + end).map(stretch))
+    }
 }
 
 /// The bytes of a burst that have left, and whether another thread sends the rest.
@@ -55,8 +76,8 @@ pub enum Shipped {
     Read,
     /// The disk or the socket was not ready for the rest.
     NotReady,
-    /// A fault of the source.
-    Failed(Error),
+    /// A fault of the source with this token.
+    Failed((u64, Error)),
 }
 
 pub struct Shipper {
@@ -165,7 +186,7 @@ fn read(
     skipped: usize,
     buffers: &mut [IoSliceMut],
 ) -> Result<(), Shipped> {
-    let Burst { source, offset, .. } = job.burst;
-    let read = cursor.read(&job.source, source.part, offset + skipped as u64, buffers);
+    let end = skipped + buffers.iter().map(|it| it.len()).sum::<usize>();
+    let read = cursor.read(&job.stretches(skipped as u64..end as u64), buffers);
     (read.map_err(Shipped::Failed)?.then_some(())).ok_or(Shipped::NotReady)
 }

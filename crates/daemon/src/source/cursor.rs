@@ -2,18 +2,27 @@
 
 use std::fs::File;
 use std::io::IoSliceMut;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tagflow_protocol::request::Error;
 
 use super::pinned::{Pinned, length_of};
-use super::{Fault, Obstacle, Opened, Place, Roots, Wait};
+use super::{Fault, Obstacle, Opened, Place, Roots, Stretch, Wait};
+
+#[derive(Clone, Copy)]
+struct Reads {
+    end: u64,
+    guarded: bool,
+}
 
 pub struct Cursor {
     roots: Arc<Roots>,
     wait: Wait,
     /// The file read last, which is likely to be read next.
     open: Option<(Arc<Pinned>, File)>,
+    /// What has been read of that file since it was last checked.
+    unvouched: Option<Reads>,
     pub place: Arc<Place>,
 }
 
@@ -23,6 +32,7 @@ impl Cursor {
             roots,
             wait,
             open: None,
+            unvouched: None,
             place: Arc::default(),
         }
     }
@@ -35,83 +45,148 @@ impl Cursor {
         self.open = None;
     }
 
-    /// Fills `buffers` from one receiver's part, or returns false if the bytes cannot be read just
-    /// now, or lie outside the part. `SourceChanged` means that the source must be opened again.
+    /// Fills `buffers` with the stretches, or returns false if the bytes cannot be read just now, or
+    /// lie outside their parts. An error comes with its source's token. `SourceChanged` means that the
+    /// source must be opened again.
     pub fn read(
         &mut self,
-        source: &Opened,
-        part: u32,
-        offset: u64,
+        stretches: &[Stretch],
         buffers: &mut [IoSliceMut],
-    ) -> Result<bool, Error> {
-        let (whole, length) = (source.part(part), length_of(buffers));
-        if offset.saturating_add(length) > whole.end - whole.start {
-            return Ok(false);
-        }
-        let at = whole.start + offset;
-        let mut read = || {
-            source.roots.check_in_force(source.name())?;
-            let bytes = at..at + length;
-            let (cut, ends_slices) = (
-                source.cut_ended_by(part, &bytes),
-                source.ends_slices(&bytes),
-            );
-            if cut.is_some() || ends_slices {
-                // A descriptor outlasts its file's name.
-                self.close();
-            }
-            if ends_slices {
-                if self.wait == Wait::Never && source.obstacle_in(0..bytes.end) != Obstacle::Other {
-                    return Err(Fault::Busy);
-                }
-                source.check_slices(at, &self.roots, self.wait, &self.place)?;
-            }
-            self.read_runs(source, at, buffers, source.digests.is_empty())?;
-            cut.map_or(Ok(()), |cut| cut.check(&self.roots, self.wait, &self.place))
-        };
-        let outcome = read();
+    ) -> Result<bool, (u64, Error)> {
+        let outcome = self.read_stretches(stretches, buffers);
+        self.unvouched = None;
         self.place.leave();
         match outcome {
             Ok(()) => Ok(true),
-            Err(Fault::Busy) => Ok(false),
-            Err(Fault::Absent(error) | Fault::Passing(error) | Fault::Unusable(error)) => {
-                Err(error)
+            Err((_, Fault::Busy)) => Ok(false),
+            Err((token, Fault::Absent(error) | Fault::Passing(error) | Fault::Unusable(error))) => {
+                Err((token, error))
             }
         }
+    }
+
+    fn read_stretches(
+        &mut self,
+        stretches: &[Stretch],
+        mut buffers: &mut [IoSliceMut],
+    ) -> Result<(), (u64, Fault)> {
+        let mut token = stretches.first().map_or(0, |first| first.token);
+        if self.wait == Wait::Never && Stretch::are_scattered(stretches) {
+            return Err((token, Fault::Busy));
+        }
+        let adjoin = |a: &Stretch, b: &Stretch| {
+            a.token == b.token
+                && a.place()
+                    .zip(b.place())
+                    .is_some_and(|(a, b)| a.end == b.start)
+        };
+        for adjoining in stretches.chunk_by(adjoin) {
+            let (first, source) = (&adjoining[0], adjoining[0].source);
+            // One check covers the reads of all sources that have pinned a file together.
+            let next = first.place().map(|it| &source.runs_from(it.start)[0].file);
+            if !next.is_some_and(|file| self.goes_on_with(file, source.digests.is_empty())) {
+                self.vouch().map_err(|fault| (token, fault))?;
+            }
+            token = first.token;
+            (self.read_adjoining(adjoining, &mut buffers)).map_err(|fault| (token, fault))?;
+        }
+        self.vouch().map_err(|fault| (token, fault))
+    }
+
+    /// Reads stretches that lie end to end in one source.
+    fn read_adjoining(
+        &mut self,
+        stretches: &[Stretch],
+        buffers: &mut &mut [IoSliceMut],
+    ) -> Result<(), Fault> {
+        let (source, ends) = (stretches[0].source, [0, stretches.len() - 1]);
+        let [Some(first), Some(last)] = ends.map(|at| stretches[at].place()) else {
+            return Err(Fault::Busy);
+        };
+        let bytes = first.start..last.end;
+        source.roots.check_in_force(source.name())?;
+        let cuts = (stretches.iter()).filter_map(|it| source.cut_ended_by(it.part, &it.place()?));
+        let (mut cuts, ends_slices) = (cuts.peekable(), source.ends_slices(&bytes));
+        if cuts.peek().is_none() && !ends_slices {
+            return self.fetch_runs(source, bytes, buffers, source.digests.is_empty());
+        }
+        // A descriptor outlasts its file's name.
+        self.vouch()?;
+        self.close();
+        if ends_slices {
+            if self.wait == Wait::Never && source.obstacle_in(0..bytes.end) != Obstacle::Other {
+                return Err(Fault::Busy);
+            }
+            source.check_slices(bytes.start, &self.roots, self.wait, &self.place)?;
+        }
+        self.fetch_runs(source, bytes, buffers, source.digests.is_empty())?;
+        self.vouch()?;
+        cuts.try_for_each(|cut| cut.check(&self.roots, self.wait, &self.place))
     }
 
     /// With `guarded`, gives only the bytes that the source had when it was opened.
     pub(super) fn read_runs(
         &mut self,
         source: &Opened,
-        mut at: u64,
+        at: u64,
         mut buffers: &mut [IoSliceMut],
         guarded: bool,
     ) -> Result<(), Fault> {
-        let mut runs = source.runs_from(at).iter();
-        let bytes = at..at + length_of(buffers);
+        self.fetch_runs(source, at..at + length_of(buffers), &mut buffers, guarded)?;
+        self.vouch()
+    }
+
+    /// Advances the buffers past what it reads. [`Self::vouch`] must follow.
+    fn fetch_runs(
+        &mut self,
+        source: &Opened,
+        bytes: Range<u64>,
+        buffers: &mut &mut [IoSliceMut],
+        guarded: bool,
+    ) -> Result<(), Fault> {
+        let (mut at, mut runs) = (bytes.start, source.runs_from(bytes.start).iter());
         if self.wait == Wait::Never && source.obstacle_in(bytes.clone()) != Obstacle::Other {
             return Err(Fault::Busy);
         }
         while at < bytes.end {
             let run = runs.next().expect("the bytes are the source's");
+            if !self.goes_on_with(&run.file, guarded) {
+                self.vouch()?;
+            }
             self.place.enter(&run.file);
             let left = run.end - at;
-            let count = left.min(bytes.end - at);
-            let open = match self
-                .open
-                .take()
-                .filter(|(pinned, _)| pinned.is_same_file(&run.file))
-            {
-                Some(open) => open,
-                None => (run.file.clone(), run.file.reopen(&self.roots, self.wait)?),
+            let (start, count) = (run.range.end - left, left.min(bytes.end - at));
+            let file = match self.open.take().filter(|it| it.0.is_same_file(&run.file)) {
+                Some((_, file)) => file,
+                None => run.file.reopen(&self.roots, self.wait)?,
             };
             let now = &mut start_of(buffers, count as usize);
-            (run.file).read(&open.1, run.range.end - left, now, self.wait, guarded)?;
-            self.open = Some(open);
+            (run.file).fetch(&file, start, now, self.wait, guarded)?;
+            self.open = Some((run.file.clone(), file));
+            let end = self.unvouched.map_or(0, |it| it.end).max(start + count);
+            self.unvouched = Some(Reads { end, guarded });
             at += count;
-            IoSliceMut::advance_slices(&mut buffers, count as usize);
+            IoSliceMut::advance_slices(buffers, count as usize);
         }
+        Ok(())
+    }
+
+    /// Whether such a read can share its check with the last.
+    fn goes_on_with(&self, file: &Arc<Pinned>, guarded: bool) -> bool {
+        let last = self.open.as_ref().zip(self.unvouched);
+        last.is_some_and(|((pinned, _), reads)| {
+            Arc::ptr_eq(pinned, file) && reads.guarded == guarded
+        })
+    }
+
+    /// Succeeds if all that has been read may be used.
+    fn vouch(&mut self) -> Result<(), Fault> {
+        let Some(Reads { end, guarded }) = self.unvouched.take() else {
+            return Ok(());
+        };
+        let (pinned, file) = self.open.take().expect("it has just been read");
+        pinned.vouch(&file, end, self.wait, guarded)?;
+        self.open = Some((pinned, file));
         Ok(())
     }
 }

@@ -19,6 +19,7 @@ mod private;
 mod quiet;
 mod rights;
 mod roots;
+mod stretch;
 mod syncer;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub use opener::Opener;
 pub use place::Place;
 pub use private::Private;
 pub use roots::Roots;
+pub use stretch::Stretch;
 pub use syncer::Syncer;
 
 /// Whether a call may wait for a disk, or for room in a socket.

@@ -62,7 +62,25 @@ pub(super) struct Run {
     pub is_slice: bool,
 }
 
+impl Run {
+    fn work(&self) -> usize {
+        1 + self.file.path.len() / PATH_BYTES_PER_WORK
+    }
+}
+
 impl Opened {
+    /// What it takes to read all of it, counted until that is more than one prompt burst may take.
+    pub(super) fn work(&self) -> usize {
+        self.runs.iter().take(PROMPT_WORK + 1).map(Run::work).sum()
+    }
+
+    /// For [`SourceInfo::disk`]. A source with no bytes needs no device.
+    fn only_disk(&self) -> Option<u64> {
+        let device = self.runs.first().map_or(0, |run| run.file.device());
+        let is_there = |(file, _): (&Arc<Pinned>, _)| file.is_local() && file.device() == device;
+        (self.work() <= PROMPT_WORK && self.ranges().all(is_there)).then_some(device)
+    }
+
     pub(super) fn length(&self) -> u64 {
         self.runs.last().map_or(0, |run| run.end)
     }
@@ -123,7 +141,7 @@ impl Opened {
     pub(super) fn obstacle_in(&self, bytes: Range<u64>) -> Obstacle {
         let (mut work, mut disk) = (0, None);
         for run in self.runs_from(bytes.start) {
-            work += 1 + run.file.path.len() / PATH_BYTES_PER_WORK;
+            work += run.work();
             disk = disk.or((!run.file.seems_cached()).then(|| run.file.device()));
             if run.end >= bytes.end || work > MOST_WORK {
                 break;
@@ -151,6 +169,7 @@ impl Opened {
             opening: crate::random::random() >> 32,
             digests: digests.copied().collect(),
             files: Vec::new(),
+            disk: self.only_disk(),
         }
     }
 }

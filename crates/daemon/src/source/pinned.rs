@@ -287,9 +287,14 @@ impl Pinned {
         self.identity == other.identity && self.path == other.path
     }
 
+    /// Whether it can be read without a server.
+    pub fn is_local(&self) -> bool {
+        self.medium != Medium::Other
+    }
+
     /// Whether a caller that may not wait can try to open and read the file.
     pub fn seems_cached(&self) -> bool {
-        self.medium != Medium::Other && !self.cold.load(Relaxed)
+        self.is_local() && !self.cold.load(Relaxed)
     }
 
     /// Reads from `file`, which was opened at this path. With `guarded`, gives only the bytes that a
@@ -303,15 +308,36 @@ impl Pinned {
         wait: Wait,
         guarded: bool,
     ) -> Result<(), Fault> {
+        let end = at + length_of(buffers);
+        self.fetch(file, at, buffers, wait, guarded)?;
+        self.vouch(file, end, wait, guarded)
+    }
+
+    /// The first half of [`Self::read`]. The bytes may be used only once [`Self::vouch`] has followed.
+    pub fn fetch(
+        &self,
+        file: &File,
+        at: u64,
+        buffers: &mut [IoSliceMut],
+        wait: Wait,
+        guarded: bool,
+    ) -> Result<(), Fault> {
         let length = length_of(buffers);
-        let read = if wait == Wait::AsNeeded || self.medium == Medium::Memory {
-            read_whole(file, at, buffers)
+        if wait == Wait::AsNeeded || self.medium == Medium::Memory {
+            read_whole(file, at, buffers).or_else(|cause| {
+                self.vouch(file, at + length, wait, guarded)?;
+                Err(io_fault(&self.path, cause))
+            })
         } else if read_cached(file, at, buffers).is_ok_and(|read| read as u64 == length) {
             Ok(())
         } else {
             self.cold.store(true, Relaxed);
-            return Err(Fault::Busy);
-        };
+            Err(Fault::Busy)
+        }
+    }
+
+    /// The second half, for any number of reads that went no further than `end`.
+    pub fn vouch(&self, file: &File, end: u64, wait: Wait, guarded: bool) -> Result<(), Fault> {
         if let Some(writeback) = self.writeback.as_ref().filter(|_| guarded) {
             writeback.check().map_err(|cause| self.unwritten(cause))?;
         }
@@ -322,12 +348,12 @@ impl Pinned {
             Err(_) => Ok(false),
         };
         let same = identity(&meta) == self.identity
-            && meta.len() >= at + length
+            && meta.len() >= end
             && (!guarded || (meta.len() == self.length && holds()?));
         if !same {
             return Err(self.changed());
         }
-        read.map_err(fault)
+        Ok(())
     }
 
     pub fn changed(&self) -> Fault {

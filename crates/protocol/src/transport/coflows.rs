@@ -36,6 +36,7 @@ pub(super) type SavedFlows = SmallMap<FlowId, (u64, Option<crate::Digest>)>;
 pub(super) struct Coflow {
     pub progress: Progress,
     pub rank: Rank,
+    /// A flow that is in a bundle has the bundle's handle.
     pub outgoing: SmallMap<FlowId, Handle>,
     pub incoming: SmallMap<FlowId, Handle>,
     pub saved: SavedFlows,
@@ -170,6 +171,7 @@ impl Coflows {
         place.uncounted = (!ends).then(|| uncounted - bytes);
         let step = Step {
             bytes,
+            flows: place.flows.into(),
             pilot: place.pilot,
             begins: (bytes > 0 || ends) && !std::mem::replace(&mut place.begun, true),
             ends,

@@ -30,10 +30,10 @@ impl EarlyOffers {
 
     /// Releases the offers for a coflow that is now open.
     pub fn admit(&mut self, ticket: Ticket) {
-        self.kept.retain(|&(_, from, offer)| {
+        self.kept.retain(|(_, from, offer)| {
             let admitted = offer.key.ticket == ticket;
             if admitted {
-                self.admitted.push((from, offer));
+                self.admitted.push((*from, offer.clone()));
             }
             !admitted
         });

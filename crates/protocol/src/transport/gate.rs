@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 
+use super::bundle::FLOWS_PER_ASK;
 use super::common::Common;
 use super::paths::{Paths, Route};
+use super::queue::Place;
 use super::queue::{MOST_PASSED_IN_COFLOW, Slot, Waiting};
 use super::rack::{Claim, Rate};
 use super::side::Side;
@@ -106,16 +108,17 @@ impl Common {
         &mut self,
         now: Nanos,
         (side, peer): (Side, HostId),
-        slot: Slot,
+        place: &Place,
         offset: u64,
         for_length: bool,
     ) {
         if peer != self.host {
+            let (slot, asks) = (place.slot, 1 + u32::from(place.flows) / FLOWS_PER_ASK);
             let queue = self.coflows.queue_mut(side);
             if offset == 0 {
-                self.budget.pay(now, side, queue.toll(slot));
+                self.budget.pay(now, side, queue.toll(slot), asks);
             }
-            queue.ask(now, slot, for_length);
+            queue.ask(now, slot, asks, for_length);
         }
     }
 

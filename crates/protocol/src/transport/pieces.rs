@@ -1,15 +1,20 @@
 //! Flow bytes, as the transport and its driver name them to each other.
 
-use super::wire::DataHeader;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::bundle::{self, Row};
+use super::types::Outgoing;
+use super::wire::{DataHeader, FIELD_MASK};
 use crate::{Checksums, Digest, FlowKey, FlowMeta, HostId, Stamp};
 
-/// A run of one flow's bytes. The driver reads them and cuts them into datagrams: the first ends
+/// A run of one flow's or bundle's bytes. The driver reads them and cuts them into datagrams: the first ends
 /// with `header`, and each other with what [`DataHeader::after`] makes of the one before.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Burst {
     pub to: HostId,
     pub header: DataHeader,
-    pub source: SourceRef,
+    pub cargo: Cargo,
     pub offset: u64,
     pub length: u32,
     pub shape: Shape,
@@ -17,6 +22,50 @@ pub struct Burst {
     pub stripe: u8,
     /// Its coflow's place in the link's order. The lowest is read from its disk first.
     pub rank: u64,
+}
+
+impl Burst {
+    /// Where its bytes are, in order.
+    pub fn parts(&self) -> impl Iterator<Item = (SourceRef, Range<u64>)> {
+        self.cargo
+            .parts(self.offset..self.offset + u64::from(self.length))
+    }
+}
+
+/// What a burst has some of.
+#[derive(Clone, Debug)]
+pub enum Cargo {
+    Flow(SourceRef),
+    Bundle { token: u64, flows: Arc<[Outgoing]> },
+}
+
+impl Cargo {
+    /// Its first flow, which tells it from all others.
+    pub fn first(&self) -> SourceRef {
+        match self {
+            Self::Flow(source) => *source,
+            Self::Bundle { flows, .. } => flows[0].source,
+        }
+    }
+
+    /// By this the driver can [set it aside](super::Transport::set_stalled). It is its source's token,
+    /// unless it has several.
+    pub fn token(&self) -> u64 {
+        match *self {
+            Self::Flow(SourceRef { token, .. }) | Self::Bundle { token, .. } => token,
+        }
+    }
+
+    /// Where these of its bytes are, in order.
+    pub fn parts(&self, bytes: Range<u64>) -> impl Iterator<Item = (SourceRef, Range<u64>)> {
+        let (lone, flows) = match self {
+            Self::Flow(source) => (Some((*source, bytes.clone())), &[][..]),
+            Self::Bundle { flows, .. } => (None, &flows[..]),
+        };
+        let cuts = bundle::cut(flows.iter().map(|flow| flow.meta.length), bytes);
+        lone.into_iter()
+            .chain(cuts.map(|(number, bytes)| (flows[number].source, bytes)))
+    }
 }
 
 /// How the driver cuts a burst and hands it to the kernel.
@@ -53,12 +102,69 @@ pub struct Piece {
     pub awaited: bool,
 }
 
+impl Piece {
+    /// An empty flow's only piece.
+    pub(super) fn empty(key: FlowKey, meta: FlowMeta, handle: u64) -> Self {
+        Self {
+            key,
+            meta,
+            offset: 0,
+            length: 0,
+            handle,
+            rank: 0,
+            awaited: true,
+        }
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.length)
+    }
+
+    /// A piece of one flow of this bundle. Its handle has the flow's number above the bundle's handle.
+    pub(super) fn of_row(self, number: usize, row: Row, bytes: Range<u64>) -> Self {
+        Self {
+            key: FlowKey {
+                flow: row.flow,
+                ..self.key
+            },
+            meta: row.meta,
+            offset: bytes.start,
+            length: (bytes.end - bytes.start) as u32,
+            handle: self.handle + (number as u64 + 1) * (FIELD_MASK + 1),
+            ..self
+        }
+    }
+
+    /// If it came in a bundle, that one's handle and the number of its flow.
+    pub(super) fn row(&self) -> Option<(u64, usize)> {
+        let number = (self.handle / (FIELD_MASK + 1)).checked_sub(1)?;
+        Some((self.handle & FIELD_MASK, number as usize))
+    }
+}
+
 /// The part of some received bytes that is new.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fresh {
     /// How many of the bytes come before it.
-    pub skip: u32,
-    pub piece: Piece,
+    pub(super) skip: u32,
+    /// Of the flow, or of the bundle as if that were one.
+    pub(super) piece: Piece,
+    pub(super) bundle: Option<Arc<[Row]>>,
+}
+
+impl Fresh {
+    /// What to store, each with how many of the received bytes come before it.
+    pub fn pieces(&self) -> impl Iterator<Item = (u32, Piece)> {
+        let (whole, mut skip) = (self.piece, self.skip);
+        let lone = self.bundle.is_none().then_some((skip, whole));
+        let rows = self.bundle.as_deref().unwrap_or_default();
+        let cuts = bundle::cut(rows.iter().map(|row| row.meta.length), whole.range());
+        lone.into_iter().chain(cuts.map(move |(number, bytes)| {
+            let piece = whole.of_row(number, rows[number], bytes);
+            skip += piece.length;
+            (skip - piece.length, piece)
+        }))
+    }
 }
 
 /// A flow found on disk.
@@ -72,6 +178,15 @@ pub struct StoredFlow {
 }
 
 impl StoredFlow {
+    pub(super) fn none_of(key: FlowKey, meta: FlowMeta) -> Self {
+        Self {
+            key,
+            meta,
+            durable: 0,
+            sums: None,
+        }
+    }
+
     pub fn whole(&self) -> Option<FlowCopy> {
         (self.durable >= self.meta.length).then(|| FlowCopy::new(self.key, self.meta, self.sums))
     }

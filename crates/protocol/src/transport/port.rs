@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 
 use self::gait::Stride;
-use super::Transport;
 use super::coflows::SavedFlows;
 use super::pieces::{FlowCopy, Piece, StoredFlow};
 use super::types::{Counters, Event, Gait, Offered, Outgoing, Profile, Stake};
+use super::{Transport, bundle};
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Room that the queues keep while they are empty.
@@ -29,6 +29,7 @@ enum Command {
     Extend(Ticket, Box<Stake>),
     Restore(StoredFlow),
     Send(Outgoing),
+    SendTogether(Vec<Outgoing>),
     Cancel(FlowKey),
     Bar(FlowKey, Option<HostId>),
     Forget(FlowKey),
@@ -40,6 +41,13 @@ enum Command {
     StrainedTimeout(Nanos),
     Rack(Vec<HostId>),
     TryAgain(HostId),
+}
+
+/// The flows that a small one may share a bundle with, so that it waits for no other disk or server.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Company {
+    Source(u64),
+    Disk(u64),
 }
 
 /// What a command can make old news.
@@ -64,17 +72,25 @@ impl Command {
             | Self::Forget(key)
             | Self::Abandon(key)
             | Self::Keep(key, _) => Some(key.ticket),
+            Self::SendTogether(ref flows) => Some(flows[0].key.ticket),
             Self::StrainedTimeout(_) | Self::Rack(_) | Self::TryAgain(_) => None,
         }
     }
 
-    fn outdates(&self) -> Option<Subject> {
-        match *self {
-            Self::Send(Outgoing { key, .. }) | Self::Cancel(key) => Some(Subject::Outgoing(key)),
-            Self::Forget(key) | Self::Keep(key, _) => Some(Subject::Incoming(key.with_copy(0))),
-            Self::Close(ticket, _) => Some(Subject::Coflow(ticket)),
-            _ => None,
-        }
+    fn outdates(&self) -> impl Iterator<Item = Subject> {
+        let (one, flows) = match *self {
+            Self::Send(Outgoing { key, .. }) | Self::Cancel(key) => {
+                (Some(Subject::Outgoing(key)), &[][..])
+            }
+            Self::SendTogether(ref flows) => (None, &flows[..]),
+            Self::Forget(key) | Self::Keep(key, _) => {
+                (Some(Subject::Incoming(key.with_copy(0))), &[][..])
+            }
+            Self::Close(ticket, _) => (Some(Subject::Coflow(ticket)), &[][..]),
+            _ => (None, &[][..]),
+        };
+        one.into_iter()
+            .chain(flows.iter().map(|flow| Subject::Outgoing(flow.key)))
     }
 }
 
@@ -140,6 +156,8 @@ pub struct Port {
     commands: VecDeque<Command>,
     /// Those about outgoing flows. They go after the others, and hold up no offer.
     sends: VecDeque<Command>,
+    /// Small flows that go after those, gathered until the next exchange or cancellation.
+    gathered: BTreeMap<(Ticket, u32, HostId, Company), Vec<Outgoing>>,
     /// Whether offers are to wait even after the last command, and whether any may be waiting.
     defers_offers: bool,
     has_deferred: bool,
@@ -167,14 +185,21 @@ pub struct Port {
 
 impl Port {
     fn command(&mut self, command: Command) {
-        let subject = command.outdates();
-        if let Some(subject) = subject {
+        for subject in command.outdates() {
             *self.outdated.entry(subject).or_default() += 1;
         }
-        match subject {
-            Some(Subject::Outgoing(_)) => self.sends.push_back(command),
+        match command {
+            Command::Cancel(_) => {
+                self.end_gathering();
+                self.sends.push_back(command);
+            }
             _ => self.commands.push_back(command),
         }
+    }
+
+    fn end_gathering(&mut self) {
+        let gathered = std::mem::take(&mut self.gathered).into_values();
+        self.sends.extend(gathered.map(Command::SendTogether));
     }
 
     pub fn open(&mut self, profile: Profile) {
@@ -203,7 +228,28 @@ impl Port {
     }
 
     pub fn send(&mut self, flow: Outgoing) {
-        self.command(Command::Send(flow));
+        self.send_from(flow, None);
+    }
+
+    /// The same for a flow whose source may be all on one local `disk`. A flow changes its length or
+    /// its receiver only after it has been cancelled.
+    pub fn send_from(&mut self, flow: Outgoing, disk: Option<u64>) {
+        *self
+            .outdated
+            .entry(Subject::Outgoing(flow.key))
+            .or_default() += 1;
+        if flow.meta.length > bundle::MOST_FLOW_BYTES {
+            return self.sends.push_back(Command::Send(flow));
+        }
+        let company = disk.map_or(Company::Source(flow.source.token), Company::Disk);
+        let lot = (flow.key.ticket, flow.key.flow.batch, flow.to, company);
+        let flows = self.gathered.entry(lot).or_default();
+        if flows.len() == bundle::MOST_FLOWS || flows.iter().any(|it| it.key.flow == flow.key.flow)
+        {
+            let full = std::mem::replace(flows, Vec::with_capacity(flows.len()));
+            self.sends.push_back(Command::SendTogether(full));
+        }
+        flows.push(flow);
     }
 
     pub fn cancel(&mut self, key: FlowKey) {
@@ -263,6 +309,7 @@ impl Port {
             },
         };
         (self.saved.extract_if(key(0)..=key(u32::MAX), |_, _| true)).for_each(drop);
+        self.end_gathering();
         self.sends.retain(|send| {
             send.ticket() != Some(ticket) || {
                 uncount(&mut self.outdated, send.outdates());
@@ -368,7 +415,8 @@ impl Port {
     /// Whether commands or questions wait for an exchange.
     #[inline]
     pub fn has_requests(&self) -> bool {
-        let has_commands = !self.commands.is_empty() || !self.sends.is_empty();
+        let has_commands =
+            !self.commands.is_empty() || !self.sends.is_empty() || !self.gathered.is_empty();
         has_commands || !self.questions.is_empty() || self.has_deferred
     }
 
@@ -447,9 +495,15 @@ impl Port {
             return false;
         }
         (self.closes, self.reopens) = (false, false);
-        for _ in 0..steps.min(self.sends.len()) {
-            let send = self.sends.pop_front().expect("they were counted");
+        self.end_gathering();
+        while steps > 0
+            && let Some(send) = self.sends.pop_front()
+        {
+            // A command that breaks up a bundle starts many flows.
+            let (flows, before) = (send.outdates().count(), net.sender.len());
             self.apply(now, net, send);
+            let started = net.sender.len().saturating_sub(before);
+            steps = steps.saturating_sub(started.max(flows.div_ceil(EVENTS_PER_STEP)));
         }
         self.look_at(now, net);
         true
@@ -466,7 +520,8 @@ impl Port {
                 net.take_offered(flow.key.ticket);
             }
             Command::Send(flow) => net.send(now, flow),
-            Command::Cancel(key) => net.cancel(key),
+            Command::SendTogether(flows) => net.send_together(now, &flows),
+            Command::Cancel(key) => net.cancel(now, key),
             Command::Bar(key, sender) => net.bar(now, key, sender),
             Command::Forget(key) => {
                 net.forget(key);
@@ -553,8 +608,8 @@ impl Port {
     }
 }
 
-fn uncount(outdated: &mut FxHashMap<Subject, u32>, subject: Option<Subject>) {
-    if let Some(subject) = subject {
+fn uncount(outdated: &mut FxHashMap<Subject, u32>, subjects: impl Iterator<Item = Subject>) {
+    for subject in subjects {
         let count = outdated.get_mut(&subject).expect("it was counted");
         *count -= 1;
         if *count == 0 {

@@ -108,6 +108,8 @@ impl View {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Step {
     pub bytes: u64,
+    /// A bundle's flows begin and end together.
+    pub flows: u32,
     pub pilot: bool,
     pub begins: bool,
     pub ends: bool,
@@ -374,12 +376,14 @@ impl Progress {
         tally.moved += step.bytes;
         tally.pilots = tally
             .pilots
-            .saturating_add(u32::from(step.pilot && step.begins));
+            .saturating_add(step.flows * u32::from(step.pilot && step.begins));
         tally.landed = tally
             .landed
-            .saturating_add(u32::from(step.pilot && step.ends));
+            .saturating_add(step.flows * u32::from(step.pilot && step.ends));
         tally.sampled += if step.pilot { step.bytes } else { 0 };
-        tally.ended = tally.ended.saturating_add(u32::from(step.ends));
+        tally.ended = tally
+            .ended
+            .saturating_add(step.flows * u32::from(step.ends));
         let cost = (tally.moved).max(u64::from(tally.ended) * u64::from(self.flow_cost));
         let projected = match (self.tiers, self.profile.size, side) {
             (false, _, Side::Sends) => cost * u64::from(self.profile.senders.max(1)),

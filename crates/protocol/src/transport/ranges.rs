@@ -57,6 +57,17 @@ impl Ranges {
         (!gap.is_empty()).then_some(gap)
     }
 
+    /// Those of its offsets that are `within`, counted from the start of that.
+    pub fn slice(&self, within: &Range<u64>) -> Self {
+        let place = |at: u64| at.clamp(within.start, within.end) - within.start;
+        let ranges = self.0.iter().map(|it| place(it.start)..place(it.end));
+        Self(ranges.filter(|it| !it.is_empty()).collect())
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.iter().map(|range| range.end - range.start).sum()
+    }
+
     /// How many offsets from zero are all in the set.
     pub fn prefix(&self) -> u64 {
         self.0

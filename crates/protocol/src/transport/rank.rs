@@ -233,6 +233,7 @@ mod tests {
                 });
             }
             let step = Step {
+                flows: 1,
                 bytes: RATE,
                 pilot: true,
                 begins: true,

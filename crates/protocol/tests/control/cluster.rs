@@ -393,20 +393,22 @@ impl Cluster {
     }
 
     fn receive(&mut self, from: HostId, to: HostId, packet: Packet) {
-        let Burst {
-            header,
-            length,
-            source,
-            ..
-        } = match packet {
+        let burst = match packet {
             Packet::Data(burst) => burst,
             Packet::Datagram(bytes) => {
                 return self.on(to, |host, now| host.handle_datagram(now, from, &bytes));
             }
         };
-        if let Some(Fresh { skip, piece }) =
-            self.on(to, |host, now| host.handle_data(now, from, header, length))
-        {
+        let Burst {
+            header,
+            length,
+            offset,
+            ..
+        } = burst;
+        let fresh = self.on(to, |host, now| host.handle_data(now, from, header, length));
+        for (skip, piece) in fresh.iter().flat_map(Fresh::pieces) {
+            let start = offset + u64::from(skip);
+            let (source, _) = burst.cargo.parts(start..start + 1).next().unwrap();
             // The daemon slices the datagram by these.
             assert!(skip + piece.length <= length);
             // Wherever a host restarts, flows are so small that each is one piece.
@@ -513,8 +515,11 @@ impl Cluster {
                 }
                 Packet::Datagram(_) => {}
                 Packet::Data(burst) => {
-                    assert!(burst.offset + u64::from(burst.length) <= self.flow_bytes);
-                    if !self.read_source(from, burst.source.token) {
+                    assert!(burst.parts().all(|(_, bytes)| bytes.end <= self.flow_bytes));
+                    if !burst
+                        .parts()
+                        .all(|(source, _)| self.read_source(from, source.token))
+                    {
                         continue;
                     }
                 }
@@ -605,6 +610,7 @@ impl Cluster {
                         *last = last.plus(1.into());
                     }
                     SourceInfo {
+                        disk: Some(0),
                         lengths,
                         opening: self.now,
                         files: vec![tagflow_protocol::io::FileState {

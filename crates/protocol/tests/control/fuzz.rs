@@ -37,7 +37,7 @@ fn forge(real: &Packet, tamper: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> Option
                 header,
                 length: payload.len() as u32,
                 to: 0,
-                source: SourceRef { token: 0, part: 0 },
+                cargo: tagflow_protocol::io::Cargo::Flow(SourceRef { token: 0, part: 0 }),
                 shape: tagflow_protocol::transport::Shape {
                     datagram_bytes: 8_972,
                     batched: true,

@@ -26,6 +26,7 @@ pub use network::Wire;
 use network::{Packet, Port};
 pub use node::{Input, Node, Opened};
 pub use origin::Origin;
+use origin::Origins;
 
 pub const NEVER: u64 = u64::MAX;
 /// The true wall clock's reading at time zero.

@@ -11,7 +11,7 @@ use tagflow_protocol::meter::{Meter, Spent};
 use tagflow_protocol::transport::{self, DataHeader, News};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos};
 
-use super::{Action, Bug, Origin, World};
+use super::{Action, Bug, Origins, World};
 
 /// How long a host takes to hand a packet to itself.
 const LOOPBACK: Nanos = MICROSECOND;
@@ -29,7 +29,7 @@ pub enum Body {
     Data {
         header: DataHeader,
         length: u32,
-        origin: Origin,
+        origins: Origins,
     },
 }
 
@@ -194,14 +194,17 @@ impl World {
         (port.uplink).change(rate, if is_gray { u64::MAX / 2 } else { queue });
     }
 
-    pub(super) fn send_burst(&mut self, from: HostId, burst: Burst, mut origin: Origin) {
+    pub(super) fn send_burst(&mut self, from: HostId, burst: Burst, mut origins: Origins) {
         let Burst {
             to,
             mut header,
-            mut offset,
+
             mut length,
             ..
         } = burst;
+        for (origin, _) in &mut origins.0 {
+            origin.offset += u64::from(self.setup.has_bug(Bug::ReadsWrongOffset));
+        }
         // Nothing is gained by cutting what crosses no link.
         while length > 0 {
             let wire = &self.setup.wire;
@@ -211,18 +214,18 @@ impl World {
                 chunk => chunk,
             };
             let cut = length.min(most);
-            origin.offset = offset + u64::from(self.setup.has_bug(Bug::ReadsWrongOffset));
+
             self.send(
                 from,
                 to,
                 Body::Data {
                     header,
                     length: cut,
-                    origin,
+                    origins: origins.slice(burst.length - length, cut),
                 },
             );
             header = header.after(cut as usize);
-            offset += u64::from(cut);
+
             length -= cut;
         }
     }

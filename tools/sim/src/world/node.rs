@@ -6,7 +6,9 @@ use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
 use tagflow_protocol::control::membership::Proposal;
-use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo, SourceNews, Writers};
+use tagflow_protocol::io::{
+    Boot, Burst, Fresh, Output, SourceInfo, SourceNews, SourceRef, Writers,
+};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
@@ -16,7 +18,7 @@ use tagflow_protocol::{
 use super::disk::{Append, Disk, Done, Replica, digest_of};
 use super::network::{Body, Packet, Port};
 use super::origin::Origin;
-use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
+use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Origins, SourceRequest, World};
 
 /// A host with no chain asks so many of the first hosts.
 const MOST_SEEDS: usize = 32;
@@ -314,14 +316,11 @@ impl World {
                 Body::Data {
                     header,
                     length,
-                    mut origin,
+                    origins,
                 } => {
-                    if let Some(Fresh { skip, piece }) = host.handle_data(now, from, header, length)
-                    {
-                        origin.offset = match skip + piece.length <= length {
-                            true => origin.offset + u64::from(skip),
-                            false => u64::MAX,
-                        };
+                    let fresh = host.handle_data(now, from, header, length);
+                    for (skip, piece) in fresh.iter().flat_map(Fresh::pieces) {
+                        let origin = origins.of_piece(skip, piece.length);
                         let append = Append {
                             piece,
                             origin: Some(origin),
@@ -425,8 +424,8 @@ impl World {
             if let Some((to, bytes)) = process.host.poll_datagram(now) {
                 self.send(id, to, Body::Datagram(bytes));
             } else if let Some(burst) = process.host.poll_burst(now) {
-                if let Some(origin) = process.read(now, &burst) {
-                    self.send_burst(id, burst, origin);
+                if let Some(origins) = process.read(now, &burst) {
+                    self.send_burst(id, burst, origins);
                 }
             } else if let Some(output) = process.host.poll_output() {
                 self.carry_out(id, output);
@@ -580,6 +579,7 @@ impl Process {
                 self.sources.insert(token, state(origin));
                 let digests = lengths.iter().filter(|_| check);
                 SourceInfo {
+                    disk: Some(0),
                     digests: digests
                         .map(|&length| digest_of(length, Some(version)))
                         .collect(),
@@ -596,10 +596,21 @@ impl Process {
         self.host.handle_source(now, token, info);
     }
 
-    fn read(&mut self, now: Nanos, burst: &Burst) -> Option<Origin> {
-        match *self.sources.get(&burst.source.token)? {
+    fn read(&mut self, now: Nanos, burst: &Burst) -> Option<Origins> {
+        let runs = burst.parts().map(|(source, bytes)| {
+            let origin = Origin {
+                offset: bytes.start,
+                ..self.read_source(now, source)?
+            };
+            Some((origin, (bytes.end - bytes.start) as u32))
+        });
+        runs.collect::<Option<_>>().map(Origins)
+    }
+
+    fn read_source(&mut self, now: Nanos, source: SourceRef) -> Option<Origin> {
+        match *self.sources.get(&source.token)? {
             SourceState::Open(mut origin) | SourceState::Checked(mut origin) => {
-                origin.flow.index += burst.source.part;
+                origin.flow.index += source.part;
                 Some(origin)
             }
             SourceState::Opening(..) => None,
@@ -610,7 +621,7 @@ impl Process {
                     host: None,
                     retry_after_ms: None,
                 };
-                self.host.handle_source(now, burst.source.token, Err(error));
+                self.host.handle_source(now, source.token, Err(error));
                 None
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! `journal/workers.md` has the measurements behind its numbers.
 
-use tagflow_protocol::io::{Concern, Fresh, Output};
+use tagflow_protocol::io::{Concern, Output};
 use tagflow_protocol::transport::{DataHeader, Port, Transport};
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Fill, Store};
@@ -11,18 +11,20 @@ use tagflow_store::{Fill, Store};
 pub const STEPS_PER_HOLD: usize = 64;
 
 /// Data that the store has no memory for is dropped unseen, and so is granted again. The caller
-/// holds the latch, and drops the result once that is free.
+/// holds the latch, and drops the `fills` once that is free.
 pub fn take_data<'a>(
     (store, transport): (&Store, &mut Transport),
     now: Nanos,
-    from: HostId,
-    header: DataHeader,
-    bytes: &'a [u8],
-) -> Option<Fill<'a>> {
-    store.has_room().then_some(())?;
-    let Fresh { skip, piece } = transport.handle_data(now, from, header, bytes.len() as u32)?;
-    let new = &bytes[skip as usize..];
-    Some(store.append(piece, &new[..piece.length as usize]))
+    (from, header, bytes): (HostId, DataHeader, &'a [u8]),
+    fills: &mut Vec<Fill<'a>>,
+) {
+    if store.has_room()
+        && let Some(fresh) = transport.handle_data(now, from, header, bytes.len() as u32)
+    {
+        for (skip, piece) in fresh.pieces() {
+            fills.push(store.append(piece, &bytes[skip as usize..][..piece.length as usize]));
+        }
+    }
 }
 
 /// Gives the transport control's commands, and then the store the `work` that must follow them. If that
@@ -127,7 +129,7 @@ mod tests {
                 source: SourceRef { token: 0, part: 0 },
                 receiver_load: None,
             };
-            self.transport.cancel(KEY);
+            self.transport.cancel(0, KEY);
             self.transport.send(0, flow);
             while let Some((_, bytes)) = self.transport.poll_datagram(0) {
                 self.transport.handle_datagram(0, 0, &bytes);
@@ -136,7 +138,14 @@ mod tests {
                 return false;
             };
             let bytes = [byte; LENGTH as usize];
-            take_data((&self.store, &mut self.transport), 0, 0, header, &bytes).is_some()
+            let mut fills = Vec::new();
+            take_data(
+                (&self.store, &mut self.transport),
+                0,
+                (0, header, &bytes),
+                &mut fills,
+            );
+            !fills.is_empty()
         }
 
         /// Hands over, while another worker tries to take new bytes after each hold. Returns

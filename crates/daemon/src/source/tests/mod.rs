@@ -140,10 +140,27 @@ impl Disk {
         for (n, chunk) in bytes.chunks_mut(3).enumerate() {
             let (first, rest) = chunk.split_at_mut(1);
             let buffers = &mut [first, rest].map(IoSliceMut::new);
-            assert!(cursor.read(opened, part, 3 * n as u64, buffers)?);
+            assert!(read_part(&mut cursor, opened, part, 3 * n as u64, buffers)?);
         }
         Ok(bytes)
     }
+}
+
+fn read_part(
+    cursor: &mut Cursor,
+    source: &Opened,
+    part: u32,
+    offset: u64,
+    buffers: &mut [IoSliceMut],
+) -> Result<bool, Error> {
+    let (token, bytes) = (0, offset..offset + super::pinned::length_of(buffers));
+    let stretch = super::Stretch {
+        token,
+        source,
+        part,
+        bytes,
+    };
+    cursor.read(&[stretch], buffers).map_err(|it| it.1)
 }
 
 #[test]

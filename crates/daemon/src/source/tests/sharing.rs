@@ -96,7 +96,8 @@ fn a_thread_that_may_not_wait_leaves_a_burst_of_many_extents_to_another() {
         .open(disk.extents(&[("in/a", 0, None); 3_000], None), 1)
         .unwrap();
     let read = |wait, bytes| {
-        Cursor::new(disk.roots.clone(), wait).read(
+        super::read_part(
+            &mut Cursor::new(disk.roots.clone(), wait),
             &opened,
             0,
             0,

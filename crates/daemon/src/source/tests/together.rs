@@ -34,7 +34,13 @@ fn an_index_that_changes_while_its_data_is_sent_is_seen() {
         );
         let mut read = |offset, bytes| {
             let buffer = &mut vec![0; bytes as usize];
-            cursor.read(&opened, 0, offset, &mut [IoSliceMut::new(buffer)])
+            super::read_part(
+                &mut cursor,
+                &opened,
+                0,
+                offset,
+                &mut [IoSliceMut::new(buffer)],
+            )
         };
         assert!(read(0, length - 1).unwrap());
         disk.write_index(["in/index", "in/new"][usize::from(renamed)], &[0, 6, 10]);

@@ -1,6 +1,7 @@
 //! Counts flow bytes as they arrive, and as they are synced.
 
 use super::Receiver;
+use super::bundles::Kind;
 
 use crate::transport::common::Common;
 use crate::transport::config::Policy;
@@ -90,10 +91,12 @@ impl Receiver {
             rank,
             awaited,
         };
+        let bundle = flow.kind.rows().cloned();
         self.settle(now, common, handle);
         (new_bytes > 0).then(|| Fresh {
             skip: (new.start - offset) as u32,
             piece,
+            bundle,
         })
     }
 
@@ -101,7 +104,10 @@ impl Receiver {
         let coflow = common.coflows.get(key.ticket);
         let handle = coflow.and_then(|coflow| coflow.incoming.get(&key.with_copy(0).flow));
         let flow = handle.and_then(|handle| self.flows.get_mut(handle));
-        if let Some(flow) = flow.filter(|flow| flow.stored_as() == key) {
+        let Some(flow) = flow else { return };
+        if let Kind::Bundle(bundle) = &mut flow.kind {
+            bundle.set_sums(key.flow, sums);
+        } else if flow.stored_as() == key {
             flow.sums = Some(sums);
         }
     }
@@ -109,7 +115,12 @@ impl Receiver {
     pub fn handle_saved(&mut self, now: Nanos, common: &mut Common, piece: Piece) {
         self.window.unsynced.synced(now, piece.length.into());
         common.counters.bytes_saved += u64::from(piece.length);
-        let Some(flow) = self.flows.get_mut(&piece.handle) else {
+        let handle = match piece.row() {
+            Some(row) => self.save_bundled(common, piece, row),
+            None => Some(piece.handle),
+        };
+        let Some((handle, flow)) = handle.and_then(|it| Some((it, self.flows.get_mut(&it)?)))
+        else {
             return;
         };
         let before = flow.durable.prefix();
@@ -144,6 +155,6 @@ impl Receiver {
             );
         }
         common.events.push_back(Event::Saved { key, copy });
-        self.remove(common, piece.handle);
+        self.remove(common, handle);
     }
 }

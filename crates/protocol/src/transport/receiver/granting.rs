@@ -151,13 +151,7 @@ impl Receiver {
         let downlink = &mut common.coflows.downlink;
         downlink.charge(&mut flow.place, common.config.cost_of(length));
         let has_more = grant.end() < flow.meta.length;
-        common.ask(
-            now,
-            (Side::Receives, to),
-            flow.place.slot,
-            gap.start,
-            has_more,
-        );
+        common.ask(now, (Side::Receives, to), &flow.place, gap.start, has_more);
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
         let issue = common.paths.issue(now, self.window.granted, length.into());
         let patience = common.paths.patience(to);

@@ -31,10 +31,12 @@ impl Receiver {
             sender,
             demand,
             report,
+            ..
         } = offer;
         if meta.length > FIELD_MASK || key.copy() != 0 {
             return;
         }
+        self.single_out(common, slot, key.flow);
         let coflow = &common.coflows.all[slot];
         if let Some(&(_, digest)) = coflow.saved.get(&key.flow) {
             let report = Some(coflow.progress.report(Side::Receives));
@@ -50,26 +52,11 @@ impl Receiver {
         }
         let handle = coflow.incoming.get(&key.flow).copied().unwrap_or_else(|| {
             let key = key.with_copy(self.copies.get(&key).copied().unwrap_or(0));
-            let handle = self.add(
-                common,
-                slot,
-                StoredFlow {
-                    key,
-                    meta,
-                    durable: 0,
-                    sums: None,
-                },
-            );
+            let handle = self.add(common, slot, StoredFlow::none_of(key, meta));
             if meta.length == 0 {
-                common.events.push_back(Event::AppendEmpty(Piece {
-                    key,
-                    meta,
-                    offset: 0,
-                    length: 0,
-                    handle,
-                    rank: 0,
-                    awaited: true,
-                }));
+                common
+                    .events
+                    .push_back(Event::AppendEmpty(Piece::empty(key, meta, handle)));
             } else {
                 self.ask_room(common, slot, handle);
             }
@@ -163,7 +150,7 @@ impl Receiver {
         self.wake(now, common, handle);
     }
 
-    fn owe_answer(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
+    pub(super) fn owe_answer(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
         let flow = self.flows.get_mut(&handle).expect("the caller found it");
         // Its sender is alive, and may be another host than the one that fell silent.
         flow.asleep = false;

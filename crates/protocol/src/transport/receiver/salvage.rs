@@ -29,13 +29,10 @@ impl Receiver {
                 }
             }
         }
-        flow.bytes_left -= bytes;
+        flow.set_bytes_left(common, flow.bytes_left - bytes);
         let coflows = &mut common.coflows;
         coflows.all[flow.place.slot].saved_bytes += flow.durable.prefix() - before;
-        coflows
-            .downlink
-            .leave(&mut flow.place, flow.bytes_left + bytes);
-        coflows.downlink.join(&flow.place, flow.bytes_left);
+
         if let Some((from, _)) = flow.sender {
             coflows.advance(&mut flow.place, Side::Receives, from, bytes);
         }

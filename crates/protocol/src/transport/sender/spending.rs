@@ -6,8 +6,7 @@ use super::{Flow, Sender};
 use crate::transport::coflows::Way;
 use crate::transport::common::Common;
 use crate::transport::config::{Config, Policy};
-use crate::transport::pieces::Burst;
-use crate::transport::pieces::Shape;
+use crate::transport::pieces::{Burst, Cargo, Shape};
 use crate::transport::queue::{Key, Pending};
 use crate::transport::side::Side;
 use crate::transport::timing::catch_up;
@@ -183,6 +182,13 @@ impl Sender {
         let new_bytes = grant.end().saturating_sub(flow.sent);
         flow.sent += new_bytes;
         let Outgoing { to, source, .. } = flow.spec;
+        let cargo = match flow.bundle.clone() {
+            Some(flows) => Cargo::Bundle {
+                token: source.token,
+                flows,
+            },
+            None => Cargo::Flow(source),
+        };
         (common.coflows).served(now, Side::Sends, flow.place.slot, to, new_bytes);
         common
             .coflows
@@ -195,7 +201,7 @@ impl Sender {
         Burst {
             to,
             header: DataHeader::new(grant.receiver, grant.offset),
-            source,
+            cargo,
             offset: grant.offset,
             length: grant.length,
             shape: Shape::at(&common.config, 0),

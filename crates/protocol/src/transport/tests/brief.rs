@@ -13,9 +13,9 @@ pub fn sent(host: &mut Transport) -> Vec<Frame> {
 pub fn granted() -> (Net, Profile, Grant) {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     let profile = net.start(&[0], &[1], RATE);
-    let offer = sent(&mut net.hosts[0])[0];
+    let offer = sent(&mut net.hosts[0]).remove(0);
     net.hosts[1].handle_frame(0, 0, offer);
-    let Frame::Grant(grant) = sent(&mut net.hosts[1])[0] else {
+    let Frame::Grant(grant) = sent(&mut net.hosts[1])[0].clone() else {
         panic!("not a grant")
     };
     (net, profile, grant)
@@ -70,7 +70,7 @@ fn a_brief_grant_for_another_flow_sends_no_bytes_under_that_flows_name() {
         ..grant
     }));
     let sender = &mut net.hosts[0];
-    sender.handle_frame(0, 1, stray);
+    sender.handle_frame(0, 1, stray.clone());
     assert!(sender.poll_burst(0).is_none());
     sender.handle_frame(0, 1, Frame::Grant(grant));
     sender.handle_frame(0, 1, stray);

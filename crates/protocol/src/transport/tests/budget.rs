@@ -118,7 +118,7 @@ fn only_a_coflow_that_the_budget_holds_back_says_so() {
     // Its flows are ready only every 20 ms, as from a slow source.
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     let slow = net.start(&[0], &[1; 1_000], 200);
-    (net.flows.iter()).for_each(|flow| net.hosts[0].cancel(flow.key));
+    (net.flows.iter()).for_each(|flow| net.hosts[0].cancel(net.now, flow.key));
     for flow in net.flows.clone() {
         net.hosts[0].send(net.now, flow);
         net.run_until(net.now + 20 * MILLISECOND);
@@ -132,7 +132,7 @@ fn a_slow_source_is_not_excused_by_the_waits_of_another_coflow() {
     net.basis.priority = 3;
     let slow = net.start(&[0], &[1; 1_000], 200);
     let flows = net.flows.clone();
-    (flows.iter()).for_each(|flow| net.hosts[0].cancel(flow.key));
+    (flows.iter()).for_each(|flow| net.hosts[0].cancel(net.now, flow.key));
     net.basis.priority = 0;
     let tiny = net.start(&[0], &[2; 20_000], 200);
     net.run_until(2 * SECOND);

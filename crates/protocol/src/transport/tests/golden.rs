@@ -65,6 +65,7 @@ fn frames_keep_their_bytes() {
         index: 0x35,
     };
     let offer = Offer {
+        bundle: None,
         key: FlowKey { ticket, flow },
         meta: FlowMeta {
             length: 300,
@@ -173,10 +174,10 @@ fn frames_keep_their_bytes() {
         ),
     ] {
         let mut outbox = Outbox::new(1_000, false);
-        outbox.push(1, frame);
+        outbox.push(1, frame.clone());
         let (_, datagram) = outbox.pop().unwrap();
         assert_eq!(hex(&datagram), expected);
-        assert!(wire::frames(&datagram).eq([frame]));
+        assert!(wire::frames(&datagram).eq([frame.clone()]));
 
         // With additions, after a frame of a new kind, and before one that cannot be skipped.
         let grown = [&[datagram[0] | 8], &datagram[1..], &[2, 0xad, 0xad]].concat();
@@ -187,7 +188,7 @@ fn frames_keep_their_bytes() {
         ] {
             let bytes = [before, &grown, &grown, after].concat();
             let mut frames = wire::frames(&bytes);
-            assert!(frames.by_ref().eq([frame, frame]));
+            assert!(frames.by_ref().eq([frame.clone(), frame.clone()]));
             assert_eq!(frames.all_known(), before.is_empty() && after.is_empty());
         }
     }

@@ -2,6 +2,7 @@
 
 mod brief;
 mod budget;
+mod bundles;
 mod golden;
 mod many;
 #[allow(dead_code, reason = "the control tests use the rest")]
@@ -36,6 +37,8 @@ struct Net {
     awaited: BTreeSet<(HostId, HostId)>,
     /// Each new flow is a batch of its own.
     batch_per_flow: bool,
+    /// The stores take digests.
+    has_digests: bool,
     /// The source of new flows.
     token: u64,
     /// Of new coflows.
@@ -50,6 +53,12 @@ struct Net {
     saved_at: BTreeMap<FlowKey, Nanos>,
     /// The control bytes that each host has sent, and that it was sent.
     control: BTreeMap<HostId, [usize; 2]>,
+}
+
+fn save(host: &mut Transport, now: Nanos, piece: Piece, has_digest: bool) {
+    let digest = has_digest.then_some(crate::Digest([1; 16]));
+    host.handle_whole(piece.key, Checksums { crc32c: 0, digest });
+    host.handle_saved(now, piece);
 }
 
 impl Net {
@@ -72,6 +81,7 @@ impl Net {
             stopped: BTreeMap::new(),
             awaited: BTreeSet::new(),
             batch_per_flow: false,
+            has_digests: false,
             token: 0,
             basis: Basis::default(),
             tenant: 0,
@@ -202,7 +212,9 @@ impl Net {
         while let Some(event) = self.hosts[host].poll_event() {
             match event {
                 Event::Saved { key, .. } => assert!(self.saved_at.insert(key, self.now).is_none()),
-                Event::AppendEmpty(piece) => self.hosts[host].handle_saved(self.now, piece),
+                Event::AppendEmpty(piece) => {
+                    save(&mut self.hosts[host], self.now, piece, self.has_digests)
+                }
                 Event::Delivered { key, .. } => assert!(self.saved_at.contains_key(&key)),
                 Event::Changed { .. } | Event::Abandoned { .. } | Event::Claimed { .. } => {
                     panic!("no source changed")
@@ -223,22 +235,29 @@ impl Net {
             Packet::Data(Burst {
                 header,
                 length,
-                source,
+                cargo,
+                offset,
                 ..
             }) => {
                 assert_eq!(
                     DataHeader::decode(&header.encode()),
                     Some((header, &[][..]))
                 );
-                if let Some(Fresh { piece, .. }) = host.handle_data(self.now, from, header, length)
-                {
+                let fresh = host.handle_data(self.now, from, header, length);
+                for (skip, piece) in fresh.iter().flat_map(Fresh::pieces) {
+                    let start = offset + u64::from(skip);
+                    let (source, bytes) = cargo
+                        .parts(start..start + u64::from(piece.length))
+                        .next()
+                        .unwrap();
+                    assert_eq!(piece.range(), bytes);
                     assert_eq!(piece.key, self.flows[source.part as usize].key);
                     (self.disk_ranks.entry(piece.key).or_default()).push(piece.rank);
                     self.stored
                         .entry(piece.key)
                         .or_default()
                         .push((piece.offset, piece.length));
-                    host.handle_saved(self.now, piece);
+                    save(host, self.now, piece, self.has_digests);
                     if !self.salvaged.is_empty() {
                         host.handle_salvaged(self.now, piece, &std::mem::take(&mut self.salvaged));
                     }
@@ -488,7 +507,7 @@ fn first_spent(grants: &[(usize, u64, bool)]) -> (u32, u64) {
     let Some(burst) = sender.poll_burst(0) else {
         panic!("no data")
     };
-    (burst.source.part, burst.offset)
+    (burst.parts().next().unwrap().0.part, burst.offset)
 }
 
 #[test]

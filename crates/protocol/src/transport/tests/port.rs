@@ -7,7 +7,7 @@ use crate::transport::{Notice, Outgoing, Port};
 fn saved_and_untold() -> (Net, Piece) {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     net.start(&[0], &[1], 0);
-    let offer = brief::sent(&mut net.hosts[0])[0];
+    let offer = brief::sent(&mut net.hosts[0]).remove(0);
     net.hosts[1].handle_frame(0, 0, offer);
     let Some(Event::AppendEmpty(piece)) = net.hosts[1].poll_event() else {
         panic!("nothing to save")
@@ -75,7 +75,10 @@ fn a_flow_that_is_sent_again_is_not_taken_for_delivered() {
 #[test]
 fn many_flows_are_handed_over_a_few_at_a_time() {
     let ((mut net, piece), mut port) = (saved_and_untold(), Port::default());
-    (1..=100).for_each(|index| port.send(outgoing(piece, index)));
+    for index in 1..=100 {
+        // Flows from different disks are not bundled.
+        port.send_from(outgoing(piece, index), Some(index.into()));
+    }
     for (flows, done) in [(64, false), (100, true)] {
         port.exchange(0, &mut net.hosts[0], 64);
         assert_eq!(port.has_requests(), !done);
@@ -104,7 +107,7 @@ fn a_coflow_takes_no_offer_until_all_of_its_stored_flows_are_restored() {
             sums,
         });
     }
-    let offer = brief::sent(&mut net.hosts[0])[0];
+    let offer = brief::sent(&mut net.hosts[0]).remove(0);
     let host = &mut net.hosts[1];
     assert!(!port.exchange(0, host, 64));
     host.handle_frame(0, 0, offer);

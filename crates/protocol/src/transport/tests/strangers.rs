@@ -16,7 +16,7 @@ fn only_a_flows_sender_can_give_its_bytes() {
 fn only_a_flows_receiver_can_call_it_saved() {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     net.start(&[0], &[1], 0);
-    let offer = sent(&mut net.hosts[0])[0];
+    let offer = sent(&mut net.hosts[0]).remove(0);
     net.hosts[1].handle_frame(0, 0, offer);
     let Some(Event::AppendEmpty(piece)) = net.hosts[1].poll_event() else {
         panic!("nothing to save")
@@ -26,7 +26,7 @@ fn only_a_flows_receiver_can_call_it_saved() {
     let delivered = [2, 1].map(|from| {
         frames
             .iter()
-            .for_each(|&frame| net.hosts[0].handle_frame(0, from, frame));
+            .for_each(|frame| net.hosts[0].handle_frame(0, from, frame.clone()));
         matches!(net.hosts[0].poll_event(), Some(Event::Delivered { .. }))
     });
     assert_eq!(delivered, [false, true]);
@@ -36,11 +36,11 @@ fn only_a_flows_receiver_can_call_it_saved() {
 fn another_version_of_a_source_gets_no_credit_though_it_is_as_long() {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     net.start(&[0], &[1], RATE);
-    let Frame::Offer(offer) = sent(&mut net.hosts[0])[0] else {
+    let Frame::Offer(offer) = sent(&mut net.hosts[0])[0].clone() else {
         panic!("not an offer")
     };
     let receiver = &mut net.hosts[1];
-    receiver.handle_frame(0, 0, Frame::Offer(offer));
+    receiver.handle_frame(0, 0, Frame::Offer(offer.clone()));
     sent(receiver);
     let meta = FlowMeta {
         stamp: crate::Stamp::Quiet(8),
@@ -64,10 +64,10 @@ fn another_version_of_a_source_gets_no_credit_though_it_is_as_long() {
 fn a_copy_whose_sender_is_barred_before_its_sync_is_still_known_as_that_senders() {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     net.start(&[0], &[1], 100);
-    let offer = sent(&mut net.hosts[0])[0];
+    let offer = sent(&mut net.hosts[0]).remove(0);
     let receiver = &mut net.hosts[1];
     receiver.handle_frame(0, 0, offer);
-    let Frame::Grant(grant) = sent(receiver)[0] else {
+    let Frame::Grant(grant) = sent(receiver)[0].clone() else {
         panic!("not a grant")
     };
     let header = DataHeader::new(grant.receiver, 0);
@@ -84,10 +84,10 @@ fn a_copy_whose_sender_is_barred_before_its_sync_is_still_known_as_that_senders(
 fn a_flow_that_another_host_takes_from_a_silent_sender_holds_up_none_of_its_others() {
     let mut net = Net::new(Policy::FifoTiers, 3, 1);
     net.start(&[0], &[1], RATE);
-    let Frame::Offer(first) = sent(&mut net.hosts[0])[0] else {
+    let Frame::Offer(first) = sent(&mut net.hosts[0])[0].clone() else {
         panic!("not an offer")
     };
-    net.hosts[1].handle_frame(0, 0, Frame::Offer(first));
+    net.hosts[1].handle_frame(0, 0, Frame::Offer(first.clone()));
     net.dead.extend([0, 2]);
     net.run_until(crate::SECOND);
     let (now, receiver) = (net.now, &mut net.hosts[1]);
@@ -97,7 +97,7 @@ fn a_flow_that_another_host_takes_from_a_silent_sender_holds_up_none_of_its_othe
         2,
         Frame::Offer(Offer {
             sender: first.sender + 1,
-            ..first
+            ..first.clone()
         }),
     );
     receiver.forget(first.key);
@@ -112,7 +112,7 @@ fn a_flow_that_another_host_takes_from_a_silent_sender_holds_up_none_of_its_othe
     assert!(!grants_after(Frame::Offer(Offer {
         key,
         sender,
-        ..first
+        ..first.clone()
     })));
     assert!(grants_after(Frame::Pong));
 }

@@ -1,14 +1,16 @@
 //! Frames as bytes: a lead byte, the frame's fields in postcard encoding, and then its report.
 //!
 //! The lead byte has the frame's type in its high four bits, then whether additions follow the
-//! report, whether it is a turn, and in the low two bits the words of the report. On a slow link
+//! report, whether it is a turn or a bundle, and in the low two bits the words of the report. On a slow link
 //! every byte here counts against 1%.
 
 use serde::{Deserialize, Serialize};
 
 use super::fields::{Report, Six};
 use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
+use super::rows;
 use super::usage::{Rough, UsageFields};
+use crate::transport::bundle::Row;
 use crate::transport::side::Side;
 use crate::{FlowKey, Ticket};
 
@@ -32,18 +34,25 @@ const NEW_KIND: u8 = 15;
 
 /// What a later version has added follows, as a string of bytes with its length.
 const ADDITIONS: u8 = 0b1000;
-const TURN: u8 = 0b100;
+/// Marks a grant as a turn, and an offer or an acknowledgement as that of a bundle.
+const VARIANT: u8 = 0b100;
 const REPORT_WORDS: u8 = 0b11;
 
 /// No frame encodes to more than this.
-pub const FRAME_BYTES: usize = 128;
+pub const FRAME_BYTES: usize = 1_152;
 
 struct Writer<'a>(&'a mut [u8; FRAME_BYTES]);
 
 impl<'a> Writer<'a> {
-    fn put(self, kind: u8, turn: bool, fields: impl Serialize, report: Option<Report>) -> &'a [u8] {
+    fn put(
+        self,
+        kind: u8,
+        variant: bool,
+        fields: impl Serialize,
+        report: Option<Report>,
+    ) -> &'a [u8] {
         let report = Report::trimmed(&report);
-        let lead = kind << 4 | (u8::from(turn) * TURN) | (report.len() / Report::WORD) as u8;
+        let lead = kind << 4 | (u8::from(variant) * VARIANT) | (report.len() / Report::WORD) as u8;
         let written = postcard::to_slice(&(lead, fields), self.0);
         let end = written.expect("frames have a bounded size").len();
         self.0[end..][..report.len()].copy_from_slice(report);
@@ -59,7 +68,10 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
             // Random numbers are shorter at their full width than as varints.
             let ticket = (ticket.micros, ticket.host, ticket.salt.to_le_bytes());
             let fields = (ticket, flow, meta, six(offer.sender), offer.demand);
-            out.put(OFFER, false, fields, Some(offer.report))
+            match offer.bundle {
+                None => out.put(OFFER, false, fields, Some(offer.report)),
+                Some(rows) => out.put(OFFER, true, (fields, rows::pack(&rows)), Some(offer.report)),
+            }
         }
         Frame::Reoffer(offer) => {
             let fields = (six(offer.sender), six(offer.receiver), offer.demand);
@@ -106,6 +118,11 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
             digest,
             report,
         } => out.put(SAVED, false, (six(sender), digest), report),
+        Frame::BundleEnded {
+            sender,
+            digests,
+            report,
+        } => out.put(SAVED, true, (six(sender), digests), report),
         Frame::MakeWay { priority } => out.put(MAKE_WAY, false, priority, None),
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
@@ -154,23 +171,30 @@ impl<'a> Reader<'a> {
         Some(frame)
     }
 
+    fn offer(&mut self, lead: u8) -> Option<Offer> {
+        let ticket = Ticket {
+            micros: self.take()?,
+            host: self.take()?,
+            salt: u32::from_le_bytes(self.take()?),
+        };
+        let (flow, meta) = self.take()?;
+        Some(Offer {
+            key: FlowKey { ticket, flow },
+            meta,
+            sender: self.handle()?,
+            demand: self.take()?,
+            bundle: match lead & VARIANT {
+                0 => None,
+                _ => Some(rows::unpack(Row { flow, meta }, self.take()?)?),
+            },
+            report: self.report(lead)??,
+        })
+    }
+
     fn frame(&mut self, lead: u8) -> Option<Frame> {
-        let turn = lead & TURN != 0;
+        let turn = lead & VARIANT != 0;
         Some(match lead >> 4 {
-            OFFER => Frame::Offer(Offer {
-                key: FlowKey {
-                    ticket: Ticket {
-                        micros: self.take()?,
-                        host: self.take()?,
-                        salt: u32::from_le_bytes(self.take()?),
-                    },
-                    flow: self.take()?,
-                },
-                meta: self.take()?,
-                sender: self.handle()?,
-                demand: self.take()?,
-                report: self.report(lead)??,
-            }),
+            OFFER => Frame::Offer(self.offer(lead)?),
             REOFFER => Frame::Reoffer(Reoffer {
                 sender: self.handle()?,
                 receiver: self.handle()?,
@@ -210,6 +234,11 @@ impl<'a> Reader<'a> {
                 length: self.take()?,
                 demand: self.take()?,
             }),
+            SAVED if lead & VARIANT != 0 => Frame::BundleEnded {
+                sender: self.handle()?,
+                digests: self.take()?,
+                report: self.report(lead)?,
+            },
             SAVED => Frame::Saved {
                 sender: self.handle()?,
                 digest: self.take()?,

@@ -1,17 +1,21 @@
 //! What senders and receivers tell each other about flows.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::fields::{Demand, Handle, Report, Tail};
 use super::usage::{Rate, UsageFields};
+use crate::transport::bundle::Row;
 use crate::transport::side::Side;
 use crate::{Digest, FlowKey, FlowMeta};
 
 /// Sender to receiver: this flow is ready, and I have room for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
+    /// A bundle has the key and stamp of its first flow, and the length of them all.
     pub key: FlowKey,
     pub meta: FlowMeta,
+    pub bundle: Option<Arc<[Row]>>,
     pub sender: Handle,
     pub demand: Demand,
     pub report: Report,
@@ -126,7 +130,7 @@ pub struct Return {
 }
 
 /// A credit datagram is a run of these.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Frame {
     Offer(Offer),
     Reoffer(Reoffer),
@@ -148,6 +152,13 @@ pub enum Frame {
     Saved {
         sender: Handle,
         digest: Option<Digest>,
+        report: Option<Report>,
+    },
+    /// The receiver has done with a bundle, or will not take it. Each flow that has a digest here is
+    /// durable, and the others are to be offered alone.
+    BundleEnded {
+        sender: Handle,
+        digests: Vec<Option<Digest>>,
         report: Option<Report>,
     },
     Ping,

@@ -5,6 +5,7 @@ mod fields;
 mod frames;
 mod header;
 mod outbox;
+mod rows;
 mod usage;
 
 pub(super) use codec::frames;
@@ -13,4 +14,5 @@ pub(super) use frames::{Frame, Grant, More, Offer, Reoffer, Return};
 pub use header::{DataHeader, News};
 pub use outbox::ENVELOPE_BYTES;
 pub(super) use outbox::Outbox;
+pub(super) use rows::{Difference, MOST_ROW_BYTES};
 pub(super) use usage::{MOST_WANTS, Rate, Rough, UsageFields, WantFields};

@@ -79,7 +79,7 @@ fn granted_after(steps: &[&dyn Fn(Offer, Handle) -> Frame]) -> Vec<Handle> {
     };
     let (receiver, mut handle, mut granted) = (&mut net.hosts[1], 0, Vec::new());
     for (now, step) in (0..).map(|n| n * MILLISECOND).zip(steps) {
-        receiver.handle_frame(now, 0, step(offer, handle));
+        receiver.handle_frame(now, 0, step(offer.clone(), handle));
         granted.clear();
         while let Some((_, bytes)) = receiver.poll_datagram(now) {
             for frame in wire::frames(&bytes) {

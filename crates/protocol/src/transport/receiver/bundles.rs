@@ -1,0 +1,246 @@
+//! Receives [bundles](crate::transport::bundle). Each of their flows is saved as soon as its own bytes are.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Receiver;
+use crate::transport::bars::Bars;
+use crate::transport::bundle::{self, Row};
+use crate::transport::coflows::unlist;
+use crate::transport::common::Common;
+use crate::transport::pieces::{FlowCopy, Piece, StoredFlow};
+use crate::transport::queue::Slot;
+use crate::transport::side::Side;
+use crate::transport::types::Event;
+use crate::transport::wire::{Frame, Handle, Offer};
+use crate::{Checksums, FlowId, FlowKey, HostId, Nanos};
+
+pub(super) enum Kind {
+    Single,
+    Bundle(Box<Bundle>),
+    /// A flow that has left the bundle with this handle. Pieces that came in that may still be on their way to the disk.
+    SingledOut(Handle),
+}
+
+impl Kind {
+    pub fn rows(&self) -> Option<&Arc<[Row]>> {
+        match self {
+            Self::Bundle(bundle) => Some(&bundle.rows),
+            Self::Single | Self::SingledOut(_) => None,
+        }
+    }
+}
+
+/// A flow is in it for as long as its coflow lists the flow under the bundle's handle.
+pub(super) struct Bundle {
+    rows: Arc<[Row]>,
+    seats: Vec<Seat>,
+    /// How many flows are in it.
+    left: usize,
+}
+
+struct Seat {
+    bytes: Range<u64>,
+    sums: Option<Checksums>,
+}
+
+impl Bundle {
+    fn number_of(&self, flow: FlowId) -> Option<usize> {
+        self.rows.iter().position(|row| row.flow == flow)
+    }
+
+    pub fn set_sums(&mut self, flow: FlowId, sums: Checksums) {
+        if let Some(number) = self.number_of(flow) {
+            self.seats[number].sums = Some(sums);
+        }
+    }
+}
+
+impl Receiver {
+    /// Takes a bundle only if this host knows nothing of any of its flows.
+    pub fn handle_bundle(
+        &mut self,
+        now: Nanos,
+        common: &mut Common,
+        (slot, bars): (Slot, &Bars),
+        from: HostId,
+        offer: Offer,
+    ) {
+        let (coflow, sender) = (&common.coflows.all[slot], offer.sender);
+        let rows = offer.bundle.as_ref().expect("the caller saw it");
+        let is_new = |row: &Row| {
+            let key = FlowKey {
+                flow: row.flow,
+                ..offer.key
+            };
+            key.copy() == 0
+                && !coflow.incoming.contains_key(&row.flow)
+                && !coflow.saved.contains_key(&row.flow)
+                && !self.copies.contains_key(&key)
+                && !bars.has(key, from)
+        };
+        let same_offer = |row: &Row| {
+            let handle = *coflow.incoming.get(&row.flow)?;
+            let flow = &self.flows[&handle];
+            (flow.sender == Some((from, sender)) && flow.kind.rows() == Some(rows))
+                .then_some(handle)
+        };
+        let handle = if rows.iter().all(is_new) {
+            self.add_bundle(common, slot, from, &offer, rows)
+        } else if let Some(handle) = rows.iter().find_map(same_offer) {
+            handle
+        } else {
+            let (digests, report) = (Vec::new(), None);
+            return common.outbox.push(
+                from,
+                Frame::BundleEnded {
+                    sender,
+                    digests,
+                    report,
+                },
+            );
+        };
+        let flow = self.flows.get_mut(&handle).expect("a coflow's flows exist");
+        (common.coflows).hear(now, &mut flow.place, from, Side::Sends, Some(offer.report));
+        flow.named = false;
+        flow.demand.renew(offer.demand);
+        self.owe_answer(now, common, handle);
+    }
+
+    fn add_bundle(
+        &mut self,
+        common: &mut Common,
+        slot: Slot,
+        from: HostId,
+        offer: &Offer,
+        rows: &Arc<[Row]>,
+    ) -> Handle {
+        let Offer { key, meta, .. } = *offer;
+        let handle = self.add(common, slot, StoredFlow::none_of(key, meta));
+        for (number, &row) in rows.iter().enumerate() {
+            common.coflows.all[slot].incoming.insert(row.flow, handle);
+            if row.meta.length == 0 {
+                let piece = Piece::empty(key, meta, handle).of_row(number, row, 0..0);
+                common.events.push_back(Event::AppendEmpty(piece));
+            }
+        }
+        let places = bundle::places(rows.iter().map(|row| row.meta.length));
+        let flow = self.flows.get_mut(&handle).expect("it was just added");
+        (flow.sender, flow.demand) = (Some((from, offer.sender)), offer.demand);
+        flow.place.flows = rows.len() as u8;
+        flow.kind = Kind::Bundle(Box::new(Bundle {
+            rows: rows.clone(),
+            seats: places.map(|bytes| Seat { bytes, sums: None }).collect(),
+            left: rows.len(),
+        }));
+        if meta.length > 0 {
+            self.ask_room(common, slot, handle);
+        }
+        handle
+    }
+
+    /// If a flow is in a bundle, makes it a flow of its own with all that has come of it. It gets
+    /// no more credit until it is offered alone, which the end of its bundle brings about.
+    pub fn single_out(&mut self, common: &mut Common, slot: Slot, id: FlowId) {
+        let Some(&handle) = common.coflows.all[slot].incoming.get(&id) else {
+            return;
+        };
+        let whole = self.flows.get_mut(&handle).expect("a coflow's flows exist");
+        let Kind::Bundle(bundle) = &mut whole.kind else {
+            return;
+        };
+        let number = bundle.number_of(id).expect("it is listed under its bundle");
+        let (Seat { bytes, sums }, meta) = (&mut bundle.seats[number], bundle.rows[number].meta);
+        let (received, durable, sums) = (
+            whole.received.slice(bytes),
+            whole.durable.slice(bytes),
+            sums.take(),
+        );
+        let missing = meta.length - received.count();
+        let (key, sender, held) = (
+            FlowKey {
+                flow: id,
+                ..whole.key
+            },
+            whole.sender,
+            whole.held,
+        );
+
+        self.outstanding.void(handle, bytes.clone());
+        whole.claimed.insert(bytes.clone());
+        whole.received.insert(bytes.clone());
+        whole.set_bytes_left(common, whole.bytes_left - missing);
+        whole.place.flows -= 1;
+        whole.place.uncounted = whole.place.uncounted.map(|it| it.saturating_sub(missing));
+        self.unsettled.push(handle);
+        self.count_out(common, handle);
+
+        let single = self.add(common, slot, StoredFlow::none_of(key, meta));
+        let flow = self.flows.get_mut(&single).expect("it was just added");
+        (flow.kind, flow.sender, flow.sums) = (Kind::SingledOut(handle), sender, sums);
+        (flow.claimed, flow.received, flow.durable) = (received.clone(), received, durable);
+        (flow.place.uncounted, flow.held) = (Some(missing), held);
+        flow.set_bytes_left(common, missing);
+        if held {
+            common.coflows.all[slot].held.edit(|all| all.push(single));
+        }
+    }
+
+    /// Counts a synced piece that came in a bundle. If its flow has been singled out since, returns the
+    /// handle to count it for instead.
+    pub(super) fn save_bundled(
+        &mut self,
+        common: &mut Common,
+        piece: Piece,
+        (handle, number): (Handle, usize),
+    ) -> Option<Handle> {
+        let (key, slot) = (piece.key, common.coflows.slot(piece.key.ticket)?);
+        let coflow = &mut common.coflows.all[slot];
+        let listed = *coflow.incoming.get(&key.flow)?;
+        let whole = self.flows.get_mut(&listed).expect("a coflow's flows exist");
+        let Seat { bytes, sums } = match &whole.kind {
+            Kind::Bundle(bundle) if listed == handle => &bundle.seats[number],
+            Kind::SingledOut(former) if *former == handle => return Some(listed),
+            _ => return None,
+        };
+        let before = whole.durable.slice(bytes).prefix();
+        let start = bytes.start + piece.offset;
+        whole.durable.insert(start..start + u64::from(piece.length));
+        let durable = whole.durable.slice(bytes).prefix();
+        coflow.saved_bytes += durable - before;
+        if durable == piece.meta.length {
+            let copy = FlowCopy {
+                sender: whole.sender.map(|sender| sender.0),
+                ..FlowCopy::new(key, piece.meta, *sums)
+            };
+            unlist(&mut coflow.incoming, key.flow);
+            coflow.saved.insert(key.flow, (durable, copy.digest()));
+            common.events.push_back(Event::Saved { key, copy });
+            self.count_out(common, handle);
+        }
+        None
+    }
+
+    /// One of a bundle's flows is saved or singled out. The bundle ends with the last.
+    fn count_out(&mut self, common: &mut Common, handle: Handle) {
+        let whole = self.flows.get_mut(&handle).expect("the caller found it");
+        let Kind::Bundle(bundle) = &mut whole.kind else {
+            unreachable!("the caller found a bundle")
+        };
+        bundle.left -= 1;
+        if bundle.left == 0 {
+            let digests = bundle.seats.iter().map(|seat| seat.sums?.digest).collect();
+            let (to, sender) = whole.sender.expect("a bundle keeps its sender");
+            let report = whole.fresh_report(common);
+            common.outbox.push(
+                to,
+                Frame::BundleEnded {
+                    sender,
+                    digests,
+                    report,
+                },
+            );
+            self.remove(common, handle);
+        }
+    }
+}
