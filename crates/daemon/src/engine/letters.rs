@@ -49,39 +49,37 @@ impl Node {
                     DiskChange::Add => hub.store.add_disk(&directory),
                 });
             }
-            Mail::Source { token, result } => {
-                let settled = self.sources.settle(hub, token, result);
-                self.report_source(now, hub, token, settled);
+            Mail::Sources(reports) => {
+                let settled = self.sources.settle(hub, reports);
+                self.report_sources(now, hub, settled);
             }
             Mail::SourceNews(token, news) => self.plane.handle_source_news(now, token, news),
-            Mail::Footing(token, footing) => self.plane.handle_footing(now, token, footing),
+            Mail::Footings(footings) => self.plane.handle_footings(now, &footings),
             Mail::Unreadable {
                 source,
                 token,
                 error,
             } => {
-                let failed = self.sources.fail(hub, token, &source);
-                self.report_source(now, hub, token, failed.then_some(Err(error)));
+                if self.sources.fail(hub, token, &source) {
+                    self.report_sources(now, hub, vec![(token, Err(error))]);
+                }
             }
             Mail::Reread { key, sums } => self.plane.handle_reread(now, key, sums),
             Mail::Stop => {}
         }
     }
 
-    fn report_source(
+    fn report_sources(
         &mut self,
         now: Nanos,
         hub: &Hub,
-        token: u64,
-        result: Option<Result<SourceInfo, Error>>,
+        mut results: Vec<(u64, Result<SourceInfo, Error>)>,
     ) {
-        if let Some(mut result) = result {
-            if let Err(error) = &mut result {
-                error.host = Some(hub.outside.host);
-                tracing::info!(%error, "cannot use a source as it is");
-            }
-            self.plane.handle_source(now, token, result);
+        for error in results.iter_mut().filter_map(|it| it.1.as_mut().err()) {
+            error.host = Some(hub.outside.host);
+            tracing::info!(%error, "cannot use a source as it is");
         }
+        self.plane.handle_sources(now, results.into_iter());
     }
 
     fn reload(&mut self, now: Nanos, files: Reload) {

@@ -8,7 +8,7 @@ use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 
 use super::hub::Hub;
-use crate::source::{Opened, Opener, Ready, Syncer, Wanted};
+use crate::source::{Opened, Opener, Ready, Reports, Syncer, Wanted};
 
 const KEPT: usize = 64;
 
@@ -63,15 +63,26 @@ impl Sources {
         Some(ticket)
     }
 
-    /// Takes the opener's report. Returns what to tell the protocol, if it still has the token.
-    pub fn settle(
-        &mut self,
-        hub: &Hub,
-        token: u64,
-        result: Result<Opened, Error>,
-    ) -> Option<Result<SourceInfo, Error>> {
-        self.end_opening(token)?;
-        Some(result.map(|opened| publish(hub, &self.syncer, token, opened)))
+    /// Takes the opener's reports. Returns what to tell the protocol, of the tokens that it still has.
+    pub fn settle(&mut self, hub: &Hub, reports: Reports) -> Vec<(u64, Result<SourceInfo, Error>)> {
+        let (mut results, mut open) = (Vec::with_capacity(reports.len()), Vec::new());
+        for (token, result) in reports {
+            if self.end_opening(token).is_some() {
+                let publish = |mut opened: Opened| {
+                    let files = std::mem::take(&mut opened.files);
+                    let info = SourceInfo {
+                        files,
+                        ..opened.info()
+                    };
+                    open.push((token, Arc::new(opened)));
+                    info
+                };
+                results.push((token, result.map(publish)));
+            }
+        }
+        self.syncer.follow(&open);
+        hub.sources.lock().extend(open);
+        results
     }
 
     /// Closes a source that could not be read. Returns whether the token still stood for it.
@@ -97,15 +108,4 @@ impl Sources {
     pub fn flush(&mut self) {
         self.opener.flush();
     }
-}
-
-fn publish(hub: &Hub, syncer: &Syncer, token: u64, mut opened: Opened) -> SourceInfo {
-    let info = SourceInfo {
-        files: std::mem::take(&mut opened.files),
-        ..opened.info()
-    };
-    let opened = Arc::new(opened);
-    syncer.follow(token, &opened);
-    hub.sources.lock().insert(token, opened);
-    info
 }

@@ -5,7 +5,7 @@
 //! call, or that it was synced before they went. `journal/unsynced-sources.md` has the reasons.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -33,8 +33,8 @@ impl Mounts {
         !self.0.contains_key(&pinned.device())
     }
 
-    pub fn add(&mut self, pinned: &Pinned, file: &File) {
-        self.0.insert(pinned.device(), Mount::of(file));
+    pub fn add(&mut self, pinned: &Pinned, mount: Option<Mount>) {
+        self.0.insert(pinned.device(), mount);
     }
 
     /// For [`Footing::mounts`].

@@ -7,15 +7,18 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
-use rustix::fs::{SeekFrom, seek, syncfs};
+use rustix::fs::{SeekFrom, major, seek, syncfs};
 use rustix::io::{Errno, retry_on_intr};
 
 use super::mounts::{self, Mount};
 use super::writeback::has_unwritten;
+
+const EXT4_COUNTERS: [&str; 2] = ["warning_count", "errors_count"];
 
 /// A sign that a file may have lost bytes.
 #[derive(Clone, Copy, Debug)]
@@ -30,13 +33,11 @@ pub(super) enum Sign {
 
 impl Sign {
     /// For a file on ext4 or Btrfs.
-    pub fn counted(file: &File, born: Option<SystemTime>) -> Option<Self> {
+    pub fn counted(file: &File, device: u64, born: Option<SystemTime>) -> Option<Self> {
         /// Each mount's count of failures, and when that was first seen.
         static COUNTS: Mutex<BTreeMap<Mount, (u64, SystemTime)>> = Mutex::new(BTreeMap::new());
-        let (mount, directory) = mounts::directory_of(file)?;
-        let read = |path| fs::read_to_string(path).ok();
-        let texts = counters(&directory).filter_map(read);
-        let found = (texts.map(|text| failures(&text)).sum(), SystemTime::now());
+        let (mount, count) = Counters::read_for(file, device)?;
+        let found = (count, SystemTime::now());
         if found.0 == 0 {
             return None;
         }
@@ -74,6 +75,46 @@ impl Sign {
     }
 }
 
+/// The open files in which one mount counts its failures. Finding them takes ten times as long as reading them.
+struct Counters {
+    mount: Mount,
+    files: Vec<File>,
+}
+
+impl Counters {
+    /// The mount that has this file, and its count as of now.
+    fn read_for(file: &File, device: u64) -> Option<(Mount, u64)> {
+        /// By device. The kernel fails their reads once the mount has ended.
+        static KEPT: Mutex<BTreeMap<u64, Arc<Counters>>> = Mutex::new(BTreeMap::new());
+        let kept = KEPT.lock().unwrap().get(&device).cloned();
+        if let Some(kept) = kept
+            && let Some(count) = kept.counts().sum()
+        {
+            return Some((kept.mount, count));
+        }
+        let (mount, directory) = mounts::directory_of(file)?;
+        let files = counters(&directory)
+            .filter_map(|path| File::open(path).ok())
+            .collect();
+        let found = Arc::new(Self { mount, files });
+        // Btrfs has no device number of its own, and may gain devices with further counters.
+        let is_fixed = major(device) != 0 && found.files.len() == EXT4_COUNTERS.len();
+        match is_fixed {
+            true => KEPT.lock().unwrap().insert(device, found.clone()),
+            false => KEPT.lock().unwrap().remove(&device),
+        };
+        Some((mount, found.counts().flatten().sum()))
+    }
+
+    fn counts(&self) -> impl Iterator<Item = Option<u64>> {
+        self.files.iter().map(|file| {
+            let mut text = [0; 256];
+            let length = file.read_at(&mut text, 0).ok()?;
+            Some(failures(str::from_utf8(&text[..length]).ok()?))
+        })
+    }
+}
+
 fn has_hole(file: &File, bytes: Range<u64>) -> bool {
     seek(file, SeekFrom::Hole(bytes.start)).is_ok_and(|hole| hole < bytes.end)
 }
@@ -82,7 +123,7 @@ fn has_hole(file: &File, bytes: Range<u64>) -> bool {
 fn counters(directory: &Path) -> impl Iterator<Item = PathBuf> {
     let devices = fs::read_dir(directory.join("devinfo")).into_iter();
     let btrfs = (devices.flatten().flatten()).map(|device| device.path().join("error_stats"));
-    btrfs.chain(["warning_count", "errors_count"].map(|name| directory.join(name)))
+    btrfs.chain(EXT4_COUNTERS.map(|name| directory.join(name)))
 }
 
 /// A file of ext4 has one number, and one of Btrfs has a name before each of several.

@@ -29,7 +29,7 @@ mod writeback;
 
 use tagflow_protocol::request::{Code, Error};
 
-pub use backlog::{Ready, Wanted, unanswered};
+pub use backlog::{Ready, Reports, Wanted, unanswered};
 pub use confined::Confined;
 pub use cursor::Cursor;
 pub use links::resolve;
@@ -40,7 +40,7 @@ pub use place::Place;
 pub use private::Private;
 pub use roots::Roots;
 pub use stretch::Stretch;
-pub use syncer::Syncer;
+pub use syncer::{Footings, Syncer};
 
 /// Whether a call may wait for a disk, or for room in a socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

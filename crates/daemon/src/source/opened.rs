@@ -42,6 +42,8 @@ pub struct Opened {
     /// What its caller was allowed when it was opened.
     pub(super) roots: Arc<Roots>,
     pub(super) parts: u32,
+    /// Differs at each opening of the source. Sources that were asked for together share it.
+    pub(super) number: u64,
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
@@ -165,8 +167,7 @@ impl Opened {
         let digests = self.digests.iter().cycle().take(self.parts as usize);
         SourceInfo {
             lengths: parts.map(|range| range.end - range.start).collect(),
-            // Short ones save bytes in every offer.
-            opening: crate::random::random() >> 32,
+            opening: self.number,
             digests: digests.copied().collect(),
             files: Vec::new(),
             disk: self.only_disk(),

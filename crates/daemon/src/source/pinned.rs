@@ -6,9 +6,9 @@ use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use rustix::fs::makedev;
@@ -18,6 +18,7 @@ use tagflow_protocol::io::{Assurance, FileState};
 use tagflow_protocol::request::{Code, Error};
 
 use super::lost_writes::{Sign, check_before_start};
+use super::mounts::Mount;
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
@@ -78,6 +79,8 @@ pub(super) struct Pinned {
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
+    /// Its file system's, once the syncer has looked.
+    pub mount: OnceLock<Option<Mount>>,
 }
 
 impl Pinned {
@@ -113,7 +116,7 @@ impl Pinned {
             true => guard.and(Err(Unrest::Unknown)),
             false => guard,
         };
-        let counted = || Sign::counted(&file, meta.created().ok());
+        let counted = || Sign::counted(&file, meta.dev(), meta.created().ok());
         let sign = match kind {
             EXT4 => counted(),
             XFS => Sign::unwritten(&file, meta.len()),
@@ -138,6 +141,7 @@ impl Pinned {
             writeback,
             shows_writers,
             cold: AtomicBool::new(false),
+            mount: OnceLock::new(),
         };
         Ok((file, Arc::new(pinned)))
     }

@@ -4,6 +4,7 @@
 //! nothing to do but flush. A file that is sent and deleted within half a minute never reaches it.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use tagflow_protocol::io::Footing;
 
 use super::footing::{Mounts, hash_versions};
+use super::mounts::Mount;
 use super::pinned::Pinned;
 use super::writeback::has_pending;
 use super::{Opened, Wait};
@@ -20,12 +22,20 @@ use super::{Opened, Wait};
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const PAUSE: Duration = Duration::from_secs(1);
 
-struct Job {
+/// Footings, by their sources' tokens.
+pub type Footings = Vec<(u64, Footing)>;
+
+struct Followed {
     token: u64,
     source: Weak<Opened>,
-    due: Instant,
     /// From the first look on.
     mounts: Option<u64>,
+}
+
+/// Sources that were opened together.
+struct Job {
+    sources: Vec<Followed>,
+    due: Instant,
 }
 
 /// The thread ends when this is dropped.
@@ -33,27 +43,30 @@ pub struct Syncer(mpsc::Sender<Job>);
 
 impl Syncer {
     /// `report` gets each source's footing, and gets it again once the source is synced.
-    pub fn start(report: impl Fn(u64, Footing) + Send + 'static) -> io::Result<Self> {
+    pub fn start(report: impl Fn(Footings) + Send + 'static) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
         let builder = std::thread::Builder::new().name("source-syncs".into());
         builder.spawn(move || serve(&queue, report))?;
         Ok(Self(jobs))
     }
 
-    pub fn follow(&self, token: u64, source: &Arc<Opened>) {
-        if !source.at_risk.is_empty() {
-            let _ = self.0.send(Job {
-                token,
-                source: Arc::downgrade(source),
-                due: Instant::now() + FIRST_PAUSE,
-                mounts: None,
-            });
+    /// Their footings are reported together, so they must be of one file if they are several.
+    pub fn follow(&self, sources: &[(u64, Arc<Opened>)]) {
+        let at_risk = sources.iter().filter(|it| !it.1.at_risk.is_empty());
+        let sources = Vec::from_iter(at_risk.map(|(token, source)| Followed {
+            token: *token,
+            source: Arc::downgrade(source),
+            mounts: None,
+        }));
+        if !sources.is_empty() {
+            let due = Instant::now() + FIRST_PAUSE;
+            let _ = self.0.send(Job { sources, due });
         }
     }
 }
 
 /// New sources and those that are due for another look take turns.
-fn serve(queue: &Receiver<Job>, report: impl Fn(u64, Footing)) {
+fn serve(queue: &Receiver<Job>, report: impl Fn(Footings)) {
     let mut unsynced = VecDeque::<Job>::new();
     loop {
         let new = match queue.recv_timeout(unsynced.front().map_or(Duration::MAX, Job::wait)) {
@@ -61,7 +74,7 @@ fn serve(queue: &Receiver<Job>, report: impl Fn(u64, Footing)) {
             new => new.ok(),
         };
         let old = unsynced.pop_front_if(|job| job.wait().is_zero());
-        let is_open = |job: &Job| job.source.strong_count() > 0;
+        let is_open = |job: &Job| job.sources.iter().any(|it| it.source.strong_count() > 0);
         for job in old.into_iter().chain(new).filter(is_open) {
             std::thread::sleep(job.wait());
             unsynced.extend(job.look(&report));
@@ -74,33 +87,58 @@ impl Job {
         self.due.saturating_duration_since(Instant::now())
     }
 
-    /// Gives the job back if its source is still open, and not yet synced.
-    fn look(mut self, report: impl Fn(u64, Footing)) -> Option<Self> {
-        let (source, is_first) = (self.source.upgrade()?, self.mounts.is_none());
-        self.mounts = self.mounts.or_else(|| hash_mounts(&source));
-        let synced = self.mounts.and_then(|_| sync_if_written(&source));
-        if let Some(mounts) = self.mounts.filter(|_| is_first || synced.is_some()) {
-            report(self.token, Footing { mounts, synced });
+    /// Gives the job back if some of its sources are still open, and not yet synced.
+    fn look(mut self, report: impl Fn(Footings)) -> Option<Self> {
+        let (mut footings, mut last) = (Footings::new(), LastFile(None));
+        self.sources.retain_mut(|it| {
+            let Some(source) = it.source.upgrade() else {
+                return false;
+            };
+            let is_first = it.mounts.is_none();
+            it.mounts = it.mounts.or_else(|| hash_mounts(&source, &mut last));
+            let synced = it.mounts.and_then(|_| sync_if_written(&source, &mut last));
+            if let Some(mounts) = it.mounts.filter(|_| is_first || synced.is_some()) {
+                footings.push((it.token, Footing { mounts, synced }));
+            }
+            synced.is_none()
+        });
+        if !footings.is_empty() {
+            report(footings);
         }
         self.due = Instant::now() + PAUSE;
-        synced.is_none().then_some(self)
+        (!self.sources.is_empty()).then_some(self)
     }
 }
 
-fn hash_mounts(source: &Opened) -> Option<u64> {
+/// Spares a job's sources an opening of their file each.
+struct LastFile(Option<(Arc<Pinned>, File)>);
+
+impl LastFile {
+    fn open(&mut self, source: &Opened, pinned: &Arc<Pinned>) -> Option<&File> {
+        if !self.0.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, pinned)) {
+            self.0 = Some((pinned.clone(), reopen(source, pinned)?));
+        }
+        self.0.as_ref().map(|it| &it.1)
+    }
+}
+
+fn hash_mounts(source: &Opened, last: &mut LastFile) -> Option<u64> {
     let mut mounts = Mounts::default();
     for pinned in &source.at_risk {
         if mounts.lacks(pinned) {
-            mounts.add(pinned, &reopen(source, pinned)?);
+            if pinned.mount.get().is_none() {
+                let _ = pinned.mount.set(Mount::of(last.open(source, pinned)?));
+            }
+            mounts.add(pinned, *pinned.mount.get()?);
         }
     }
     Some(mounts.hash())
 }
 
 /// Gives [`Footing::synced`], if all the source's files are synced now.
-fn sync_if_written(source: &Opened) -> Option<u64> {
+fn sync_if_written(source: &Opened, last: &mut LastFile) -> Option<u64> {
     for (pinned, bytes) in source.ranges().filter(|it| it.0.awaits_sync()) {
-        (!has_pending(&reopen(source, pinned)?, bytes)).then_some(())?;
+        (!has_pending(last.open(source, pinned)?, bytes)).then_some(())?;
     }
     for pinned in source.at_risk.iter().filter(|it| it.awaits_sync()) {
         pinned.sync(&reopen(source, pinned)?).ok()?;
@@ -108,7 +146,7 @@ fn sync_if_written(source: &Opened) -> Option<u64> {
     Some(hash_versions(&source.at_risk))
 }
 
-fn reopen(source: &Opened, pinned: &Pinned) -> Option<std::fs::File> {
+fn reopen(source: &Opened, pinned: &Pinned) -> Option<File> {
     let file = pinned.reopen(&source.roots, Wait::AsNeeded).ok()?;
     pinned.has_its_length(&file).ok().and(Some(file))
 }

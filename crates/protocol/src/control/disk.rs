@@ -34,7 +34,7 @@ pub enum Key {
     Final(CoflowId),
     /// The ID of a coflow that this host takes part in.
     Member(Ticket),
-    /// The fingerprint of a source, under its first flow.
+    /// The fingerprint of a source, under its first flow, from a disk of formats 1 to 3.
     Stamp(Ticket, FlowId),
     /// The tenant of a coflow that this host takes part in, and the room promised to it.
     Charge(Ticket),
@@ -48,8 +48,8 @@ pub enum Key {
     Gap,
     /// A numbered page of a receiver's proofs.
     Proofs(Ticket, u32),
-    /// What the bytes of a source rest on, under its first flow.
-    Footing(Ticket, FlowId),
+    /// A numbered page of a sender's notes about its sources.
+    Notes(Ticket, u32),
     /// A snapshot of the chain.
     Chain,
     /// The entry that made an epoch after that snapshot.

@@ -101,9 +101,16 @@ impl Plane {
     /// Answers `OpenSource`. Also reports a source that later fails to read, or with
     /// `SourceChanged` one that may have changed, which is then opened again.
     pub fn handle_source(&mut self, now: Nanos, token: u64, result: Result<SourceInfo, Error>) {
-        self.control(now, |control, net| {
-            control.handle_source(net, token, result)
-        });
+        self.handle_sources(now, [(token, result)].into_iter());
+    }
+
+    /// The same for many at once.
+    pub fn handle_sources(
+        &mut self,
+        now: Nanos,
+        results: impl Iterator<Item = (u64, Result<SourceInfo, Error>)>,
+    ) {
+        self.control(now, |control, net| control.handle_sources(net, results));
     }
 
     pub fn handle_source_news(&mut self, now: Nanos, token: u64, news: SourceNews) {
@@ -112,9 +119,9 @@ impl Plane {
         });
     }
 
-    /// Says what an open source's bytes rest on, if it was asked for with a history.
-    pub fn handle_footing(&mut self, now: Nanos, token: u64, footing: Footing) {
-        self.control(now, |control, _| control.handle_footing(token, footing));
+    /// Says by token what the bytes of open sources rest on, if they were asked for with a history.
+    pub fn handle_footings(&mut self, now: Nanos, footings: &[(u64, Footing)]) {
+        self.control(now, |control, _| control.handle_footings(footings));
     }
 
     /// A reader could not read this copy. It is kept until another is saved.

@@ -14,6 +14,7 @@ use super::coflows::SavedFlows;
 use super::pieces::{FlowCopy, Piece, StoredFlow};
 use super::types::{Counters, Event, Gait, Offered, Outgoing, Profile, Stake};
 use super::{Transport, bundle};
+use crate::small_map::SmallMap;
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Room that the queues keep while they are empty.
@@ -174,7 +175,7 @@ pub struct Port {
     /// The changes that led to those, until their member takes them.
     offered: FxHashMap<Ticket, Vec<Offered>>,
     /// Flows that are wholly saved, until their member takes them.
-    saved: BTreeMap<FlowKey, FlowCopy>,
+    saved: BTreeMap<Ticket, SmallMap<FlowId, FlowCopy>>,
     disk_bound: bool,
     strides: [Stride; 2],
     gaits: [Gait; 2],
@@ -222,7 +223,7 @@ impl Port {
             bytes: flow.meta.length.cast_signed(),
         });
         if let Some(copy) = flow.whole() {
-            self.saved.insert(flow.key.with_copy(0), copy);
+            self.note_saved(flow.key.with_copy(0), copy);
         }
         self.command(Command::Restore(flow));
     }
@@ -263,7 +264,7 @@ impl Port {
     /// The coflow's totals fall at the next exchange, which raises [`Event::WantsRoom`].
     /// The flow's next bytes go to the copy that `key` names.
     pub fn forget(&mut self, key: FlowKey) {
-        self.saved.remove(&key.with_copy(0));
+        self.take_saved(key.with_copy(0));
         self.reopens = true;
         self.command(Command::Forget(key));
     }
@@ -274,7 +275,7 @@ impl Port {
     }
 
     pub fn keep(&mut self, key: FlowKey, copy: FlowCopy) {
-        self.saved.remove(&key);
+        self.take_saved(key);
         self.reopens = true;
         self.command(Command::Keep(key, Box::new(copy)));
     }
@@ -301,14 +302,7 @@ impl Port {
             self.offered.shrink_to(KEPT);
             self.totals.shrink_to(KEPT);
         }
-        let key = |end| FlowKey {
-            ticket,
-            flow: FlowId {
-                batch: end,
-                index: end,
-            },
-        };
-        (self.saved.extract_if(key(0)..=key(u32::MAX), |_, _| true)).for_each(drop);
+        self.saved.remove(&ticket);
         self.end_gathering();
         self.sends.retain(|send| {
             send.ticket() != Some(ticket) || {
@@ -360,11 +354,23 @@ impl Port {
 
     /// What a flow holds, if it is wholly saved here. The port then forgets it.
     pub fn take_saved(&mut self, key: FlowKey) -> Option<FlowCopy> {
-        self.saved.remove(&key)
+        let flows = self.saved.get_mut(&key.ticket)?;
+        let copy = flows.remove(&key.flow);
+        if flows.is_empty() {
+            self.saved.remove(&key.ticket);
+        }
+        copy
+    }
+
+    fn note_saved(&mut self, key: FlowKey, copy: FlowCopy) {
+        self.saved
+            .entry(key.ticket)
+            .or_default()
+            .insert(key.flow, copy);
     }
 
     pub fn has_saved(&self, key: FlowKey) -> bool {
-        self.saved.contains_key(&key)
+        (self.saved.get(&key.ticket)).is_some_and(|flows| flows.contains_key(&key.flow))
     }
 
     pub fn disk_bound(&self) -> bool {
@@ -437,6 +443,16 @@ impl Port {
         self.defers_offers = on;
     }
 
+    /// Takes the next notice if it is a current event that `pick` makes something of.
+    pub fn poll_if<T>(&mut self, pick: impl FnOnce(&Event) -> Option<T>) -> Option<T> {
+        let notice @ Notice::Event(event) = self.notices.front()? else {
+            return None;
+        };
+        let picked = pick(event).filter(|_| is_current(notice, &self.outdated))?;
+        self.notices.pop_front();
+        Some(picked)
+    }
+
     pub fn poll(&mut self) -> Option<Notice> {
         while let Some(notice) = self.notices.pop_front() {
             if is_current(&notice, &self.outdated) {
@@ -465,7 +481,7 @@ impl Port {
         for event in events.take(steps.saturating_mul(EVENTS_PER_STEP)) {
             if is_current(&Notice::Event(event), &self.outdated) {
                 if let Event::Saved { key, copy } = event {
-                    self.saved.insert(key, copy);
+                    self.note_saved(key, copy);
                 }
                 self.notices.push_back(Notice::Event(event));
             }

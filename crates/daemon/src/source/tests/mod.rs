@@ -54,8 +54,12 @@ impl Disk {
         fs::create_dir(&root).unwrap();
         fs::write(&key, "private").unwrap();
         let roots = Arc::new(Roots::new(&[root], Private::new(&[&key], &[])).unwrap());
-        let (report, reports) = mpsc::channel();
-        let report = move |token, result| drop(report.send((token, result)));
+        let (sender, reports) = mpsc::channel();
+        let report = move |reports: super::Reports| {
+            for report in reports {
+                let _ = sender.send(report);
+            }
+        };
         let opener = Opener::start(false, report).unwrap();
         Self {
             dir,

@@ -11,6 +11,8 @@ use crate::sparse::Sparse;
 use crate::{FlowId, MILLISECOND, Nanos};
 
 const SLICE: Nanos = MILLISECOND;
+/// Small sources wait so long for others that are being opened, so that their flows can share bundles.
+const LINGER: Nanos = MILLISECOND / 2;
 /// Queueing these takes about a third of a slice, and no link sends them as fast.
 const FLOWS_PER_SLICE: usize = 512;
 
@@ -20,15 +22,29 @@ pub struct Intake {
     waiting: Sparse<VecDeque<(FlowId, usize)>>,
     slice_ends: Nanos,
     taken: usize,
+    /// Set while all that wait are small.
+    lingers_until: Option<Nanos>,
 }
 
 impl Intake {
     pub fn push(&mut self, first: FlowId, flows: usize) {
         self.waiting.edit(|all| all.push_back((first, flows)));
+        self.lingers_until = None;
+    }
+
+    /// For a small source, if others are likely to follow.
+    pub fn push_lingering(&mut self, now: Nanos, first: FlowId, flows: usize) {
+        if self.waiting.is_empty() {
+            self.lingers_until = Some(now + LINGER);
+        }
+        self.waiting.edit(|all| all.push_back((first, flows)));
     }
 
     /// The next source, if this slice has room for it.
     pub fn pop(&mut self, now: Nanos) -> Option<FlowId> {
+        if self.lingers_until.is_some_and(|until| now < until) {
+            return None;
+        }
         if now >= self.slice_ends {
             (self.slice_ends, self.taken) = (now + SLICE, 0);
         }
@@ -39,7 +55,14 @@ impl Intake {
     }
 
     pub fn deadline(&self) -> Option<Nanos> {
-        self.waiting.front().map(|_| self.slice_ends)
+        let room_at = if self.taken < FLOWS_PER_SLICE {
+            0
+        } else {
+            self.slice_ends
+        };
+        self.waiting
+            .front()
+            .map(|_| room_at.max(self.lingers_until.unwrap_or(0)))
     }
 }
 

@@ -14,6 +14,7 @@ mod content;
 mod intake;
 mod lease;
 mod ledger;
+mod notes;
 mod readers;
 mod reserves;
 mod resources;
@@ -36,6 +37,9 @@ use smallvec::SmallVec;
 
 use self::coflow::Member;
 pub use self::coflow::ProofPage;
+#[cfg(test)]
+pub use self::notes::Note;
+pub use self::notes::NotePage;
 use self::resources::Resources;
 pub use self::room::Reservation;
 use self::room::Room;
@@ -86,7 +90,9 @@ impl Members {
         for (key, bytes) in records {
             if let Key::Stamp(ticket, first) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
-                    Some((member, fingerprint)) => member.sources.restore(first, fingerprint),
+                    Some((member, fingerprint)) => {
+                        member.sources.notes().restore_lone(first, fingerprint)
+                    }
                     None => cx.erase(*key),
                 }
             } else if let Key::Proofs(ticket, number) = *key {
@@ -94,9 +100,9 @@ impl Members {
                     Some((member, page)) => member.restore_proofs(number, page),
                     None => cx.erase(*key),
                 }
-            } else if let Key::Footing(ticket, first) = *key {
+            } else if let Key::Notes(ticket, number) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
-                    Some((member, footing)) => member.sources.restore_footing(first, footing),
+                    Some((member, page)) => member.sources.notes().restore_page(number, page),
                     None => cx.erase(*key),
                 }
             } else if let Key::Charge(ticket) = *key {
@@ -233,6 +239,7 @@ impl Members {
         let member = self.members.get_mut(&ticket)?;
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
+        member.sources.store_notes(cx);
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);
         member.tell_digesting(cx);
@@ -388,13 +395,29 @@ impl Members {
             Event::AppendEmpty(piece) => cx.output(Output::AppendEmpty(piece)),
             Event::WantsRoom(ticket) => _ = self.with(cx, net, ticket, Member::recharge),
             Event::Saved { key, .. } => {
+                let next = || {
+                    net.poll_if(|event| match *event {
+                        Event::Saved { key: it, .. } if it.ticket == key.ticket => Some(it.flow),
+                        _ => None,
+                    })
+                };
+                let flows = Vec::from_iter([key.flow].into_iter().chain(std::iter::from_fn(next)));
                 self.with(cx, net, key.ticket, |member, cx, all, net| {
-                    member.on_saved(cx, all, net, key.flow)
+                    member.on_saved(cx, all, net, flows)
                 });
             }
             Event::Delivered { key, digest } => {
                 self.with(cx, net, key.ticket, |member, cx, all, net| {
-                    member.on_delivered(cx, all, net, key.flow, digest)
+                    let mut next = Some((key.flow, digest));
+                    while let Some((flow, digest)) = next {
+                        member.on_delivered(cx, all, net, flow, digest);
+                        next = net.poll_if(|event| match *event {
+                            Event::Delivered { key: it, digest } if it.ticket == key.ticket => {
+                                Some((it.flow, digest))
+                            }
+                            _ => None,
+                        });
+                    }
                 });
             }
             Event::Changed {
@@ -419,16 +442,25 @@ impl Members {
         }
     }
 
-    pub fn on_source(
+    /// Those of one coflow that follow each other are one event.
+    pub fn on_sources(
         &mut self,
         cx: &mut Context,
         net: &mut Port,
-        token: u64,
-        result: Result<SourceInfo, Error>,
+        results: impl Iterator<Item = (u64, Result<SourceInfo, Error>)>,
     ) {
-        if let Some(first) = self.all.tokens.get(token) {
-            self.with(cx, net, first.ticket, |member, cx, all, net| {
-                member.on_opened(cx, all, net, first.flow, result);
+        let mut results = results.peekable();
+        while let Some((token, result)) = results.next() {
+            let Some(FlowKey { ticket, flow }) = self.all.tokens.get(token) else {
+                continue;
+            };
+            self.with(cx, net, ticket, |member, cx, all, net| {
+                member.on_opened(cx, all, net, flow, result);
+                while let Some(first) = results.peek().and_then(|it| all.tokens.get(it.0))
+                    && let Some((_, result)) = results.next_if(|_| first.ticket == ticket)
+                {
+                    member.on_opened(cx, all, net, first.flow, result);
+                }
             });
         }
     }
@@ -447,11 +479,16 @@ impl Members {
         }
     }
 
-    pub fn on_footing(&mut self, cx: &mut Context, token: u64, footing: Footing) {
-        if let Some(first) = self.all.tokens.get(token)
-            && let Some(member) = self.members.get_mut(&first.ticket)
-        {
-            member.sources.on_footing(cx, first.flow, footing);
+    pub fn on_footings(&mut self, cx: &mut Context, footings: &[(u64, Footing)]) {
+        let open = |&(token, footing)| Some((self.all.tokens.get(token)?, footing));
+        let footings = Vec::from_iter(footings.iter().filter_map(open));
+        for footings in footings.chunk_by(|a, b| a.0.ticket == b.0.ticket) {
+            if let Some(member) = self.members.get_mut(&footings[0].0.ticket) {
+                for &(first, footing) in footings {
+                    member.sources.on_footing(first.flow, footing);
+                }
+                member.sources.store_notes(cx);
+            }
         }
     }
 

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use super::intake::Intake;
+use super::notes::{Note, Notes};
 use super::shared_files::SharedFiles;
-use super::source::{Fingerprint, Phase, Source, Tokens};
+use super::source::{Phase, Source, Tokens};
 use super::summands::Untold;
 use super::witness::{Found, Witness};
-use crate::control::context::{Context, Records};
-use crate::control::disk::Key;
+use crate::control::context::Context;
 use crate::control::message::{Debt, DigestStage};
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
@@ -39,9 +39,7 @@ pub struct Sources {
 struct Own {
     /// By first flow.
     sources: BTreeMap<FlowId, Box<Source>>,
-    /// Fingerprints and footings found on disk, of sources that the steward has yet to name.
-    stored: Sparse<BTreeMap<FlowId, Fingerprint>>,
-    footings: Sparse<BTreeMap<FlowId, Footing>>,
+    notes: Notes,
     /// The sums in the share that is being taken on.
     expected: Sparse<BTreeMap<FlowId, Digest>>,
     /// Sources being checked, each after the length of log that came before it.
@@ -79,18 +77,19 @@ impl Sources {
         }
     }
 
-    pub fn restore(&mut self, first: FlowId, fingerprint: Fingerprint) {
-        self.own.stored.edit(|all| all.insert(first, fingerprint));
+    pub fn notes(&mut self) -> &mut Notes {
+        &mut self.own.notes
     }
 
-    pub fn restore_footing(&mut self, first: FlowId, footing: Footing) {
-        self.own.footings.edit(|all| all.insert(first, footing));
+    pub fn store_notes(&mut self, cx: &mut Context) {
+        if let Some(own) = self.own.made() {
+            own.notes.store(cx, self.ticket);
+        }
     }
 
-    pub fn on_footing(&mut self, cx: &mut Context, first: FlowId, footing: Footing) {
-        let key = Key::Footing(self.ticket, first);
+    pub fn on_footing(&mut self, first: FlowId, footing: Footing) {
         self.with(first, |source| source.history.footing = Some(footing));
-        cx.store(key, &footing);
+        self.own.notes.add(first, Note::Footing(footing));
     }
 
     pub fn complete(&mut self, cx: &mut Context, (net, tokens): Links) {
@@ -168,6 +167,11 @@ impl Sources {
         let (before, old_sum) = (shares(source), source.wide_sum());
         let result = event(source);
         let (after, new_sum) = (shares(source), source.wide_sum());
+        if std::mem::take(&mut source.is_unstored)
+            && let Some(fingerprint) = source.fingerprint
+        {
+            self.own.notes.add(first, Note::Stamp(fingerprint));
+        }
         if let Some(sum) = new_sum.filter(|_| new_sum != old_sum && self.phase == Phase::Undecided)
         {
             self.untold.firsts.edit(|all| all.push((first, sum)));
@@ -302,7 +306,8 @@ impl Sources {
                 let mut source =
                     Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.own.flows += source.parts() as u32;
-                let stored = self.own.stored.edit(|all| all.remove(&flow));
+                let found = self.own.notes.take_found(flow);
+                let stored = found.fingerprint;
                 let expected = self.own.expected.get(&flow).copied();
                 let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
                 let call = part.call.filter(|_| !is_known);
@@ -320,10 +325,10 @@ impl Sources {
                     }
                 }
                 self.own.sources.insert(flow, Box::new(source));
-                let footing = self.own.footings.edit(|all| all.remove(&flow));
+
                 self.with(flow, |source| {
                     source.expected = expected;
-                    source.history.footing = footing;
+                    source.history.footing = found.footing;
                     source.history.heard_at = is_current.then_some(cx.now());
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
                     if start.is_some() {
@@ -431,7 +436,12 @@ impl Sources {
         let source = &self.own.sources[&first];
         match source.unnoted_sum() {
             Some(sum) => self.untold.reopened.edit(|all| all.push((first, sum))),
-            None if source.is_wanted() => self.own.intake.push(first, parts),
+            None if source.is_wanted() => {
+                match source.is_small() && !self.own.checking.is_empty() {
+                    true => self.own.intake.push_lingering(cx.now(), first, parts),
+                    false => self.own.intake.push(first, parts),
+                }
+            }
             None => {
                 self.with(first, |source| source.close(cx, tokens, net));
                 self.close_if_delivered(cx, (net, tokens), first);
@@ -703,10 +713,7 @@ impl Sources {
                 .edit(|all| all.remove(&(source.before, first)));
             self.own.absent.edit(|all| all.remove(&first));
             self.own.shared.take_due(first);
-            cx.erase(Key::Stamp(self.ticket, first));
-            if source.history.footing.is_some() {
-                cx.erase(Key::Footing(self.ticket, first));
-            }
+            self.own.notes.add(first, Note::Gone);
         }
     }
 
@@ -766,7 +773,7 @@ impl Sources {
         digest: Option<Digest>,
     ) {
         if let Some((first, part)) = self.find(flow) {
-            self.with(first, |source| source.on_delivered(cx, part, digest));
+            self.with(first, |source| source.on_delivered(part, digest));
             self.close_if_delivered(cx, (net, tokens), first);
         }
     }
@@ -810,18 +817,7 @@ impl Sources {
     }
 
     pub fn erase(&self, cx: &mut Context) {
-        let opened = self
-            .own
-            .sources
-            .iter()
-            .filter(|(_, source)| source.fingerprint.is_some());
-        for first in opened.map(|(first, _)| first).chain(self.own.stored.keys()) {
-            cx.erase(Key::Stamp(self.ticket, *first));
-        }
-        let footed = (self.own.sources.iter()).filter(|it| it.1.history.footing.is_some());
-        for first in footed.map(|it| it.0).chain(self.own.footings.keys()) {
-            cx.erase(Key::Footing(self.ticket, *first));
-        }
+        self.own.notes.erase(cx, self.ticket);
     }
 }
 

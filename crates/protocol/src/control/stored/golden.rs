@@ -7,7 +7,7 @@ use super::*;
 use crate::codec::LaterFields;
 use crate::control::group_message::Successor;
 use crate::control::keeper::{Last, LastPage, StoredTenure};
-use crate::control::member::Reservation;
+use crate::control::member::{Note, Reservation};
 use crate::control::membership::{GroupId, HostList, Voters};
 use crate::control::positional;
 use crate::control::receipt::{Finish, Receipt, Reopening};
@@ -322,12 +322,20 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         ),
         ("member", Key::Member(TICKET), encode_since(&ID, 114)),
         (
-            "footing",
-            Key::Footing(TICKET, FLOW),
-            encode(&crate::io::Footing {
-                mounts: 1 << 40,
-                synced: Some(2 << 40),
-            }),
+            "notes",
+            Key::Notes(TICKET, 116),
+            encode(
+                &[
+                    Note::Stamp(FINGERPRINT),
+                    Note::Footing(crate::io::Footing {
+                        mounts: 1 << 40,
+                        synced: Some(2 << 40),
+                    }),
+                    Note::Gone,
+                ]
+                .map(|note| (FLOW, note))
+                .to_vec(),
+            ),
         ),
         ("stamp", Key::Stamp(TICKET, FLOW), encode(&FINGERPRINT)),
         ("proofs", Key::Proofs(TICKET, 115), encode(&proofs)),

@@ -18,13 +18,13 @@ pub use self::returned::missed_records;
 use super::context::Records;
 use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
 use super::keeper::{LastPage, StoredTenure, TombstonePage};
-use super::member::{Fingerprint, ProofPage};
+use super::member::{Fingerprint, NotePage, ProofPage};
 use super::membership;
 use super::message::{Final, Mark};
 use super::record::Entry;
 use crate::CoflowId;
 use crate::codec::{self, Owned, Skipped};
-use crate::io::Footing;
+
 use crate::request::{Code, Error};
 
 /// A disk's records, all in the present format.
@@ -145,7 +145,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
         Key::Tombstones(_) => is::<TombstonePage>(value),
         Key::Charge(_) => is::<StoredCharge>(value),
-        Key::Footing(..) => is::<Footing>(value),
+        Key::Notes(..) => is::<NotePage>(value),
         Key::Stamp(..) => is::<Fingerprint>(value),
         Key::Proofs(..) => is::<ProofPage>(value),
     }

@@ -505,18 +505,27 @@ impl Member {
         cx: &mut Context,
         all: &mut Resources,
         net: &mut Port,
-        flow: FlowId,
+        mut flows: Vec<FlowId>,
     ) {
-        // A flow can arrive before the order that names it. It is counted when that comes.
-        if self.incoming.get(&flow) != Some(&None) {
+        flows.retain(|&flow| {
+            // A flow can arrive before the order that names it. It is counted when that comes.
+            let is_awaited = matches!(self.incoming.get(&flow), Some(None));
+            let Some(copy) = is_awaited
+                .then(|| net.take_saved(self.key_of(flow)))
+                .flatten()
+            else {
+                return false;
+            };
+            self.receive(flow, copy);
+            true
+        });
+        if flows.is_empty() {
             return;
         }
-        let Some(copy) = net.take_saved(self.key_of(flow)) else {
-            return;
-        };
-        self.receive(flow, copy);
         self.recharge(cx, all, net);
-        self.serve(cx, all, flow);
+        for flow in flows {
+            self.serve(cx, all, flow);
+        }
         self.settle(cx, all, net);
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now()), false);
