@@ -11,6 +11,9 @@ pub use crate::transport::{
 };
 use crate::{CoflowId, Digest, FlowKey, HostId, Nanos, Ticket};
 
+/// The small flows of so many sources may be sent in turns, so that each reader's lie together.
+pub const MOST_WOVEN_SOURCES: usize = 16;
+
 /// The first byte of an unsealed datagram without flow bytes.
 pub mod kind {
     /// Admission, verdicts and liveness. Any other datagram has the transport's frames.

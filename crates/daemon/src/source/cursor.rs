@@ -1,12 +1,12 @@
-//! Reads opened sources, with one descriptor.
+//! Reads opened sources, with few descriptors.
 
-use std::fs::File;
 use std::io::IoSliceMut;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tagflow_protocol::request::Error;
 
+use super::descriptors::Descriptors;
 use super::pinned::{Pinned, length_of};
 use super::{Fault, Obstacle, Opened, Place, Roots, Stretch, Wait};
 
@@ -19,9 +19,8 @@ struct Reads {
 pub struct Cursor {
     roots: Arc<Roots>,
     wait: Wait,
-    /// The file read last, which is likely to be read next.
-    open: Option<(Arc<Pinned>, File)>,
-    /// What has been read of that file since it was last checked.
+    open: Descriptors,
+    /// What has been read of the last of those since it was last checked.
     unvouched: Option<Reads>,
     pub place: Arc<Place>,
 }
@@ -31,18 +30,18 @@ impl Cursor {
         Self {
             roots,
             wait,
-            open: None,
+            open: Descriptors::default(),
             unvouched: None,
             place: Arc::default(),
         }
     }
 
     pub fn is_open(&self) -> bool {
-        self.open.is_some()
+        !self.open.is_empty()
     }
 
     pub fn close(&mut self) {
-        self.open = None;
+        self.open.close_if(|_| true);
     }
 
     /// Fills `buffers` with the stretches, or returns false if the bytes cannot be read just now, or
@@ -53,7 +52,12 @@ impl Cursor {
         stretches: &[Stretch],
         buffers: &mut [IoSliceMut],
     ) -> Result<bool, (u64, Error)> {
-        let outcome = self.read_stretches(stretches, buffers);
+        let outcome = if stretches.is_sorted_by_key(|it| it.token) {
+            self.read_stretches(stretches, buffers)
+        } else {
+            let (stretches, mut buffers) = by_source(stretches, buffers);
+            self.read_stretches(&stretches, &mut buffers)
+        };
         self.unvouched = None;
         self.place.leave();
         match outcome {
@@ -112,7 +116,7 @@ impl Cursor {
         }
         // A descriptor outlasts its file's name.
         self.vouch()?;
-        self.close();
+        (self.open).close_if(|file| source.runs.iter().any(|run| run.file.is_same_file(file)));
         if ends_slices {
             if self.wait == Wait::Never && source.obstacle_in(0..bytes.end) != Obstacle::Other {
                 return Err(Fault::Busy);
@@ -156,13 +160,13 @@ impl Cursor {
             self.place.enter(&run.file);
             let left = run.end - at;
             let (start, count) = (run.range.end - left, left.min(bytes.end - at));
-            let file = match self.open.take().filter(|it| it.0.is_same_file(&run.file)) {
-                Some((_, file)) => file,
+            let file = match self.open.take(&run.file) {
+                Some(file) => file,
                 None => run.file.reopen(&self.roots, self.wait)?,
             };
             let now = &mut start_of(buffers, count as usize);
             (run.file).fetch(&file, start, now, self.wait, guarded)?;
-            self.open = Some((run.file.clone(), file));
+            self.open.push(run.file.clone(), file);
             let end = self.unvouched.map_or(0, |it| it.end).max(start + count);
             self.unvouched = Some(Reads { end, guarded });
             at += count;
@@ -173,10 +177,8 @@ impl Cursor {
 
     /// Whether such a read can share its check with the last.
     fn goes_on_with(&self, file: &Arc<Pinned>, guarded: bool) -> bool {
-        let last = self.open.as_ref().zip(self.unvouched);
-        last.is_some_and(|((pinned, _), reads)| {
-            Arc::ptr_eq(pinned, file) && reads.guarded == guarded
-        })
+        let last = self.open.last().zip(self.unvouched);
+        last.is_some_and(|(pinned, reads)| Arc::ptr_eq(pinned, file) && reads.guarded == guarded)
     }
 
     /// Succeeds if all that has been read may be used.
@@ -184,11 +186,36 @@ impl Cursor {
         let Some(Reads { end, guarded }) = self.unvouched.take() else {
             return Ok(());
         };
-        let (pinned, file) = self.open.take().expect("it has just been read");
+        let (pinned, file) = self.open.pop().expect("it has just been read");
         pinned.vouch(&file, end, self.wait, guarded)?;
-        self.open = Some((pinned, file));
+        self.open.push(pinned, file);
         Ok(())
     }
+}
+
+/// The same stretches with those of each source together, and their parts of the buffers in that order.
+fn by_source<'a, 'b>(
+    stretches: &[Stretch<'a>],
+    buffers: &'b mut [IoSliceMut],
+) -> (Vec<Stretch<'a>>, Vec<IoSliceMut<'b>>) {
+    let mut parts = Vec::with_capacity(stretches.len() + buffers.len());
+    let (mut buffers, mut rest) = (buffers.iter_mut(), &mut [][..]);
+    for stretch in stretches {
+        let mut left = stretch.length() as usize;
+        while left > 0 {
+            if rest.is_empty() {
+                rest = buffers.next().expect("the buffers are as long");
+            }
+            let part;
+            (part, rest) = rest.split_at_mut(left.min(rest.len()));
+            left -= part.len();
+            parts.push((stretch.token, IoSliceMut::new(part)));
+        }
+    }
+    let mut stretches = stretches.to_vec();
+    stretches.sort_by_key(|it| it.token);
+    parts.sort_by_key(|it| it.0);
+    (stretches, parts.into_iter().map(|it| it.1).collect())
 }
 
 /// The first `bytes` of the buffers.

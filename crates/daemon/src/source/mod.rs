@@ -4,6 +4,7 @@ mod backlog;
 mod confined;
 mod cursor;
 mod cuts;
+mod descriptors;
 mod filler;
 mod footing;
 mod late;

@@ -54,6 +54,15 @@ impl Intake {
         Some(first)
     }
 
+    /// The next source, if it `joins` the one that has just been taken.
+    pub fn pop_if(&mut self, joins: impl FnOnce(FlowId) -> bool) -> Option<FlowId> {
+        let (first, flows) = self
+            .waiting
+            .edit(|all| all.pop_front_if(|it| joins(it.0)))?;
+        self.taken += flows;
+        Some(first)
+    }
+
     pub fn deadline(&self) -> Option<Nanos> {
         let room_at = if self.taken < FLOWS_PER_SLICE {
             0

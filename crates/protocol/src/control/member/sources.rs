@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
+use smallvec::SmallVec;
+
 use super::intake::Intake;
 use super::notes::{Note, Notes};
 use super::shared_files::SharedFiles;
@@ -13,7 +15,7 @@ use crate::control::context::Context;
 use crate::control::message::{Debt, DigestStage};
 use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
-use crate::io::{FileState, Footing, SourceInfo, SourceNews};
+use crate::io::{FileState, Footing, MOST_WOVEN_SOURCES, SourceInfo, SourceNews};
 use crate::on_demand::{Blank, OnDemand};
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -22,6 +24,9 @@ use crate::{Digest, FlowId, FlowKey, HostId, MILLISECOND, Nanos, Ticket};
 
 /// Sources that are doubted within this time are opened again together, and so find their files in one state.
 const DOUBT_PAUSE: Nanos = 5 * MILLISECOND;
+
+/// Offering so many flows holds up control for a few milliseconds.
+const MOST_WOVEN_FLOWS: usize = 8_192;
 
 type Links<'a> = (&'a mut Port, &'a mut Tokens);
 
@@ -643,8 +648,30 @@ impl Sources {
         while !self.own.shared.bars_offers()
             && let Some(first) = self.own.intake.pop(cx.now())
         {
-            if let Some(source) = self.own.sources.get(&first) {
-                (source.wanted_parts()).for_each(|part| source.offer(net, part));
+            let Own {
+                sources, intake, ..
+            } = &mut *self.own;
+            let Some(source) = sources.get(&first) else {
+                continue;
+            };
+            // A reducer reads one flow of each mapper, and flows are stored as they come.
+            let mut woven = SmallVec::<[_; 1]>::from_buf([source]);
+            let most = MOST_WOVEN_SOURCES.min(MOST_WOVEN_FLOWS / source.parts());
+            let joins = |next| {
+                sources
+                    .get(&next)
+                    .is_some_and(|it| Arc::ptr_eq(&it.targets, &source.targets) && it.is_small())
+            };
+            while source.parts() > 1
+                && woven.len() < most
+                && let Some(next) = intake.pop_if(joins)
+            {
+                woven.push(&sources[&next]);
+            }
+            for part in 0..source.parts() {
+                for source in &woven {
+                    source.offer(net, part);
+                }
             }
         }
     }
