@@ -1,0 +1,32 @@
+# Reading small flows
+
+**Kept: locate a window of flows with one call, copy short runs once into pooled memory, and serve a small load that is in memory on the API's thread.**
+
+## The problem
+
+Reducers took longer to read small flows than the daemons took to move them. Each flow was a call to the control plane, with its own channel and task.
+A profile of 16 kB flows also showed an eighth of the time in copies, and as much again in page faults: short runs were joined in a buffer that grew by doubling, and was freed after each load.
+
+## What each step gave
+
+Six daemons and the client shared three Xeon cores of a busy machine, in builds without link-time optimisation. Each cell has three readings of one stage, in ms, and the first is cold.
+The steps were timed in pairs, so the second row appears twice.
+
+| | 40,000 of 16 kB, a call for each of 200 reducers | 250,000 of 1 kB, in one call | `read --into`, 1,000 flows |
+|---|---|---|---|
+| Before | 2,130, 1,839, 1,837 | 1,868, 1,880, 1,728 | 645 |
+| One look for a window, pooled joining, and 64 syncs at once | 1,534, 1,068, 999 | 701, 517, 482 | 302 |
+| The same again | 1,619, 1,113, 1,073 | 785, 565, 596 | |
+| Eight loads for a short read, one lookup for a flow, and no advice for a cached neighbourhood | 1,631, 910, 915 | 741, 469, 479 | |
+
+The changes within a row were not timed apart. Earlier probes gave the look alone a half at 1 kB, and joining alone a seventh at 16 kB.
+
+A look answers only what a locate would answer at once, so it needs no rules of its own. A flow that is unsaved, or whose reading has yet to be recorded, is then located as before.
+
+## What did not help, and what was not built
+
+- **A tiny stage gained nothing** from being served on the API's thread: 3.70 ms against 3.69 until read. Its receiver had not heard the verdict, so the look found nothing readable and only added a round trip.
+- **The cold reading of 16 kB flows hardly moved.** They lay in the mappers' order, so the time went on filling the page cache. Only their order on the disk can mend that.
+- **`vmsplice` is unsafe.** The socket keeps the pages, and a client that splices them onwards keeps them after the socket is empty. Nothing tells the daemon when a buffer may be used again.
+  `sendfile` from a segment has the same fault, now that segments are reused.
+- **Large flows still cost 0.8 CPU-s/GB in the daemon** on this machine. The copy into the socket and its pages take a third of that, and the checksum of cold memory a sixth. Less needs memory that is shared with the client.
