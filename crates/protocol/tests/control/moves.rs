@@ -1,6 +1,7 @@
 //! Groups that move while their voters die, forget or are cut off.
 
 use tagflow_protocol::control::membership::{Change, GroupId};
+use tagflow_protocol::control::missed_records;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
@@ -395,6 +396,89 @@ fn neither_a_restart_nor_a_move_sends_a_voter_what_it_has() {
     let growth = bytes_of(|cluster| change_list(cluster, 0..7));
     println!("{restart}, {growth} and {five_copies} bytes");
     assert!(restart < five_copies / 10 && growth < five_copies / 2);
+}
+
+#[test]
+fn a_voter_may_be_put_on_a_copy_of_its_directories_during_a_move() {
+    for step in 0..24 {
+        let mut cluster = Cluster::new(3);
+        let (ids, mut copy) = (admit(&mut cluster, 0), cluster.disks[&1].clone());
+        let cancelled = ask(&mut cluster, 0, &ids, Call::Cancel);
+        change_list(&mut cluster, 0..8);
+        cluster.sleep(step * MILLISECOND);
+        if step % 2 == 0 {
+            copy = cluster.disks[&1].clone();
+        }
+        cluster.disks.insert(1, copy);
+        cluster.copies.push(1);
+        cluster.boot(1);
+        assert_eq!(ask(&mut cluster, 1, &ids, Call::Status), cancelled);
+        await_handovers(&mut cluster);
+        assert_eq!(ask(&mut cluster, 7, &ids, Call::Status), cancelled);
+        assert!(!cluster.hosts[&1].is_copy());
+    }
+}
+
+/// One of host 0's disks comes back while it runs, with these records.
+fn return_disk(cluster: &mut Cluster, disk: &Disk) {
+    fn pairs(disk: &Disk) -> impl Iterator<Item = (&[u8], &[u8])> {
+        disk.records.iter().map(|(key, it)| (&key[..], &it[..]))
+    }
+    let own = cluster.disks.get_mut(&0).unwrap();
+    let missed = missed_records(pairs(own), pairs(disk));
+    own.records.extend(missed.clone());
+    cluster.missing_disk = None;
+    cluster.on(0, |host, now| {
+        host.handle_returned(now, missed);
+        host.handle_all_disks_read();
+    });
+}
+
+#[test]
+fn a_disk_that_returns_from_either_side_of_a_move_brings_back_no_generation() {
+    for (is_later, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut cluster = Cluster::with_all_groups(1);
+        let (ids, mut away) = (admit(&mut cluster, 0), cluster.disks[&0].clone());
+        change_list(&mut cluster, 0..3);
+        await_handovers(&mut cluster);
+        isolate(&mut cluster, &[0]);
+        let cancelled = ask(&mut cluster, 1, &ids, Call::Cancel);
+        assert!(cancelled.iter().all(|it| matches!(it, Ok(Some(_)))));
+        if is_later {
+            away = cluster.disks.insert(0, away).unwrap();
+        }
+        cluster.missing_disk = Some("/b".into());
+        cluster.boot(0);
+        return_disk(&mut cluster, &away);
+        if restarts {
+            cluster.boot(0);
+        }
+        assert_eq!(
+            ask(&mut cluster, 0, &ids, Call::Seal),
+            vec![Err(Code::Unavailable); 8]
+        );
+        cluster.network.cuts.clear();
+        cluster.sleep(40 * SECOND);
+        await_handovers(&mut cluster);
+        assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), cancelled);
+    }
+}
+
+#[test]
+fn a_voter_may_be_destroyed_at_any_point_of_a_move() {
+    for (host, delay_ms) in (0..24).map(|it| ([2, 3][it % 2], it as u64)) {
+        let mut cluster = Cluster::new(3);
+        let ids = admit(&mut cluster, 0);
+        change_list(&mut cluster, 0..4);
+        cluster.sleep(delay_ms * MILLISECOND);
+        cluster.kill(host);
+        Vec::from_iter(cluster.hosts.keys().copied())
+            .into_iter()
+            .for_each(|it| cluster.boot(it));
+        destroy(&mut cluster, host);
+        await_handovers(&mut cluster);
+        assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), vec![Ok(None); 8]);
+    }
 }
 
 #[test]

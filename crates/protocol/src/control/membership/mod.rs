@@ -38,7 +38,7 @@ pub use self::group::{GroupId, Groups, Voters};
 pub use self::list::HostList;
 pub(super) use self::message::Message;
 pub(super) use self::proposals::no_chain;
-pub(super) use self::replica::{Replica, unpack};
+pub(super) use self::replica::{Replica, later_chain, unpack};
 pub(super) use self::role::Membership;
 pub(super) use self::root::{RootCopy, RootVoter};
 pub(super) use self::rules::lent_anew;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::message::Message;
-use super::{Chain, Entry, Epoch, SharedChains, Snapshot, Tip};
+use super::{Chain, Entry, Epoch, GroupId, SharedChains, Snapshot, Tip};
 use crate::codec;
 use crate::control::context::{Context, Epochs, Records};
 use crate::control::disk::{self, Key};
@@ -93,6 +93,16 @@ impl Replica {
         }
         Message::Snapshot(self.chains.pack(chain))
     }
+}
+
+/// The chain of a disk that has been away, if that has seen the root move and ours has not. Without it the
+/// host might know none of its groups' new voters, and so hear from none.
+pub fn later_chain(ours: &Found, theirs: &Found) -> Option<Packed> {
+    let chains = SharedChains::default();
+    let [ours, theirs] = [ours, theirs].map(|it| Replica::load(it, chains.clone()).1);
+    let generation = |chain: &Chain| chain.voters(GroupId::ROOT).map(|it| it.generation);
+    let is_later = theirs.epoch() > ours.epoch() && generation(&theirs) > generation(&ours);
+    (is_later && theirs.cluster() == ours.cluster()).then(|| chains.pack(&theirs))
 }
 
 /// The value of [`Key::Chain`].

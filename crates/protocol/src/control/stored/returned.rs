@@ -4,20 +4,20 @@
 //! having a register or a release, and a cluster of one host has no peer to learn it from. What is
 //! added is only ever what this keeper did once store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::Found;
 use crate::codec::Owned;
 use crate::control::disk::{self, Key, StoredLists, StoredSlot};
 use crate::control::keeper::{LastPage, StoredTenure, TombstonePage};
-use crate::control::membership::{GroupId, Groups, HostList};
+use crate::control::membership::{GroupId, Groups, HostList, later_chain};
 use crate::control::message::{Final, Mark};
 use crate::control::record::{Entry, Record, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
 use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, Ticket};
 
-struct Records(BTreeMap<Key, Vec<u8>>);
+struct Records(Found);
 
 fn encode_slot(slot: Slot<Value>) -> Vec<u8> {
     disk::encode(&StoredSlot { slot })
@@ -27,11 +27,11 @@ impl Records {
     /// A disk that was away during an upgrade still has the earlier format.
     fn new<'a>(records: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
         let owned = records.map(|(key, value)| (key.to_vec(), value.to_vec()));
-        Self(Found::new(owned).named)
+        Self(Found::new(owned))
     }
 
     fn get<T: Owned>(&self, key: Key) -> Option<T> {
-        disk::decode(self.0.get(&key)?)
+        disk::decode(self.0.named.get(&key)?)
     }
 
     fn slot(&self, id: CoflowId) -> Option<Slot<Value>> {
@@ -55,7 +55,10 @@ impl Records {
     }
 
     fn pages(&self) -> impl Iterator<Item = (u32, TombstonePage)> {
-        let pages = self.0.range(Key::Tombstones(0)..=Key::Tombstones(u32::MAX));
+        let pages = self
+            .0
+            .named
+            .range(Key::Tombstones(0)..=Key::Tombstones(u32::MAX));
         pages.filter_map(|(&key, _)| match key {
             Key::Tombstones(number) => Some((number, self.get(key)?)),
             _ => None,
@@ -64,7 +67,7 @@ impl Records {
 
     /// Its last records, loose or in pages.
     fn finals(&self) -> impl Iterator<Item = (CoflowId, Final)> {
-        self.0.keys().flat_map(|&key| match key {
+        self.0.named.keys().flat_map(|&key| match key {
             Key::Final(id) => Vec::from_iter(self.get(key).map(|last| (id, last))),
             Key::Finals(_) => {
                 let all = self.get(key).and_then(|page: LastPage| page.unpack());
@@ -133,6 +136,7 @@ pub fn missed_records<'a>(
     theirs: impl Iterator<Item = (&'a [u8], &'a [u8])>,
 ) -> Vec<(Vec<u8>, Vec<u8>)> {
     let (ours, theirs, mut missed) = (Records::new(ours), Records::new(theirs), Vec::new());
+    missed.extend(later_chain(&ours.0, &theirs.0).map(|it| (Key::Chain, disk::encode(&it))));
     let mut buried = BTreeSet::from_iter(ours.pages().flat_map(|it| it.1).map(|(id, _)| id));
     // Once tombstones have been dropped, an ID before all that are left may have had one.
     let has_dropped = ours.pages().next().is_some_and(|(number, _)| number > 0);
@@ -157,7 +161,7 @@ pub fn missed_records<'a>(
             missed.push((Key::Final(id), disk::encode(&last)));
         }
     }
-    for &key in theirs.0.keys() {
+    for &key in theirs.0.named.keys() {
         match key {
             // It follows the group's slots, which it may say are a whole copy.
             Key::Group(group) if theirs.progress(group) > ours.progress(group) => {
@@ -185,7 +189,10 @@ pub fn missed_records<'a>(
                 let Some((from, slot)) = failed.map(|slot| (&ours, slot)).or_else(later) else {
                     continue;
                 };
-                let batches = from.0.range(Key::Batch(id, 0)..=Key::Batch(id, u64::MAX));
+                let batches = from
+                    .0
+                    .named
+                    .range(Key::Batch(id, 0)..=Key::Batch(id, u64::MAX));
                 missed.extend(batches.map(|(&key, bytes)| (key, bytes.to_vec())));
                 missed.push((key, slot));
             }
