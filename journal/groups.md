@@ -90,11 +90,42 @@ unconfirmed copies, or on a lone host without one of its disks.
 
 A seventh host joins six, with hops of 0.1 ms and syncs of 1 ms, and eight coflows are asked about all the while. All groups have moved after 78 ms, and the longest call takes 6.4 ms.
 
+## A host that leaves just as it is given votes
+
+A group chooses its successor, and the chain hears of it later. In between, a new voter's `Leave` could be recorded with no votes. Its key was then refused, and `leave --wait` said that it was free.
+
+| Option | Why not |
+|---|---|
+| Movers and the host refuse once they know of the leave | That was the first version. It narrows the window, and does not close it |
+| The leaver says when it has no copy pending | A dead host never says so |
+| A mover records its intent before it installs | Every move would need the root, and twice the entries |
+| Every host works out whom each group has wanted | That is 1,024 rankings for each entry on every host, and again at each start |
+| **The root's steward adds the nominees to the entry that makes them wanted** | Chosen. It adds no round trip |
+
+Only a recorded move clears a group's nominees. So a group whose nominee leaves moves to the voters that it has, which settles any move in flight.
+
+## Sending only what differs
+
+Each answer to a recall or a seal brought the whole group. At 400,000 stages an hour, one of 200 stable hosts keeps 12,000 last records, and a restart fetched each three to five times.
+
+A hash of each register would cost a six-host cluster 16 MB a restart. Equal spans fail because every group's oldest span differs while records expire. So spans hold one register at each end, and double
+towards the middle. A recall ignores the number of a term's last write, as a repeated value is not stored. Tombstones are still sent whole: at most 4,096 for a recall, but all of a group's for a move.
+
+## Lapses in a large cluster
+
+A roll call asked every host, at four datagrams each. The plan was to delete it, and have every lease run on for a host timeout. That is 60 s, and 0.4.0's manual lets a lease of 2 s lapse in little over 2 s.
+Receivers also serve reads without the steward, so they must be asked or told either way. So the question stays for the coflow's own hosts, and each other host is either asked or waited for. Up to 24 hosts,
+asking all costs under 100 datagrams.
+
+## Few groups in tests
+
+Recalling and moving 1,025 groups took most of the tests' time, and the profile was flat. A soak seed's 20 coflows also never shared a group. So the number is now a value, which only tests change.
+
 ## What the soak found
 
 | Seed | Fault | Mend |
 |---|---|---|
-| 249 | The root moved onto two hosts. Before it had recorded that, it let them leave. No recorded group named them, so their keys went, and the root had no quorum for good | The root's first entry records its own move. A mover passes over a host that has left, or that leaves in the root's last entry |
+| 249 | The root moved onto two hosts. Before it had recorded that, it let them leave. No recorded group named them, so their keys went, and the root had no quorum for good | The root's first entry records its own move. A mover passes over a host that has left. Nominees have since closed the rest |
 | 290 | While all clocks were fast, a move raised the blank mark over tombstones that recalls had held back. With the clocks put right, new IDs got `expired` | That part of the mark is kept apart, and counts only for IDs that are old by the present clock |
 
 ## Wrong guesses

@@ -17,8 +17,8 @@ host has restarted, so none is sure that it remembers its votes.
 2. A host is bound to that epoch once most of its hosts have the same, or the root confirms it.
 3. In each boot, a voter of a group at generation 1 *claims* the group's records from every forebear, and merges them as it would a mate's.
 4. It promises on an ID only once that ID's old keepers have all answered. If their disks do not show that the list had settled, it waits for every forebear.
-5. It seals only once every forebear has answered. The group then moves to generation 2, normally with the same voters.
-6. A forebear drops a group's registers when it hears of generation 2. The chain forgets the forebears when all groups have moved.
+5. It seals once every forebear has answered, or [is dead](#moving-beside-a-dead-forebear). The group then moves to generation 2, normally with the same voters.
+6. A forebear drops a group's registers when it hears of a generation that no longer inherits. The chain forgets the forebears when all groups have moved.
 
 **No chosen value is lost.** A value that was chosen under the lists is on a quorum of its keepers, of which fewer than a quorum have lost their state. So
 a voter that has heard all of them has it, or a later one. Every promise and every seal of generation 1 comes from such a voter, or is on an ID that
@@ -37,9 +37,18 @@ A quorum of four may be the dead keeper and three that have come back with older
 answers of "nothing here" then look the same as an unused ID. 0.4.0 waited after a power cut for the same reason. The groups that have the dead host as a voter wait too,
 so of N hosts' coflows about 12/N wait, where 6/N did.
 
-A move waits for every forebear, since any of them may be the one that remembers an ID which no other has heard of. So one dead host holds up
-all moves until it runs or is declared destroyed. To let a group move sooner, its successor would have to go on inheriting, and each
-later generation would have to know which forebears were heard. That is a permanent rule for a single upgrade, and I did not build it.
+## Moving beside a dead forebear
+
+At first every move waited for every forebear, since any of them may be the one that remembers an ID which no other has heard of. `tagflow hosts destroyed` excuses three at most, so with 2% of 800 hosts dead
+no voter could ever join or leave.
+
+Now each generation says whether it *inherits*. A voter also seals when only silent hosts that were evicted or removed have yet to answer. Its answer is then *partial*, and so is any copy made from it. If any answer or
+holder's copy is partial, the successor inherits: its voters claim everything again, by steps 3 and 4, and forebears drop nothing. So no generation needs to know which forebears an earlier one heard, and
+suspicion decides only when a group moves. When the last forebear answers, each group moves once more.
+
+A group that has the dead host as a voter still waits for it, as after any power cut. With 2% dead that is one group in nine.
+
+An upgrade may now last for weeks. A forebear that never heard of a later release would then offer the coflow again after its tombstones are gone. So voters pass each such release on to the old keepers.
 
 ## What the review of the first version found
 

@@ -30,3 +30,19 @@ The other constants of `stray.rs` were not varied.
 ## What is left
 
 At 25 Gbps a queue of 256 KiB holds one burst, and the mean is 1.6 to 1.8 times that with usual queues, in racks or not. Shorter bursts would cost CPU on every network.
+
+## One long stage, and a test that passed by luck
+
+A test asked that one stage of 2 s keep such a link 87% busy, on one seed. When the membership changed the random stream, it failed. Over 24 seeds the stage takes 2,539 ms in 0.4.0, 2,545 just before the
+membership and 2,479 with it, and only two to four seeds meet the limit. Without the allowance it takes as long. So the allowance helps a mix of stages, and has never helped this case.
+
+A slow run holds the link at 72% and loses 1.7%, which is under `USUAL`. Each loss starts the calm again, so the limit probably never rises past what it first found.
+
+| Tried, on six to ten seeds | Mean in ms | Sent again |
+|---|---|---|
+| As it is | 2,498 | 2% |
+| `USUAL` 0.005, and twice the `GAIN` | 2,337 | 4% |
+| A cut starts the calm again only once the limit is 1.1 times the proven rate | 2,269 | 2% |
+| The same at 1.25 times | 2,150 | 10% |
+
+Only the last meets the limit on every seed. With usual queues it slows a light stage beside a heavy one from under 520 ms to 727, so none was kept. The test now takes five seeds, and is expected to fail.
