@@ -414,8 +414,15 @@ fn groups_move_beside_a_dead_forebear_and_still_take_what_only_it_has() {
         old.cluster.limits.evict_after = 30 * SECOND;
         old.start(&[dead]);
         let waiting = old.probe(0).len();
+        old.cluster.sleep(seed % 2 * 60 * SECOND);
         (14..20).for_each(|host| old.cluster.join(host, true));
         (14..20).for_each(|host| old.cluster.boot(host));
+        old.cluster.sleep(old.rng.u64(..60 * MILLISECOND));
+        match old.rng.u16(2..20) {
+            host if host == dead => {}
+            host if old.rng.bool() => old.cluster.replace(host),
+            host => old.cluster.boot(host),
+        }
         old.cluster.sleep(100 * SECOND);
         let chain = old.cluster.hosts[&0].chain().clone();
         for group in chain.groups().all() {

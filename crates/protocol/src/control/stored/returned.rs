@@ -333,7 +333,8 @@ mod tests {
         let merge = |ours: &[&Entry], theirs: &[&Entry]| {
             let mut records = disk_with_log(ours);
             records.extend(missed_with_values(&records, &disk_with_log(theirs)));
-            let records = Records(records.into_iter().collect());
+            let records = records.into_iter().map(|(key, it)| (key.to_bytes(), it));
+            let records = Records(Found::new(records));
             let record = records.slot(ID).unwrap().accepted.unwrap().1.unwrap();
             (record.verdict.is_none()).then(|| records.told(ID, record.tip).len())
         };
