@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 
 use crate::CoflowId;
-use crate::control::membership::{GroupId, Groups};
+use crate::control::chain::{GroupId, Groups};
 
 pub struct ByGroup<V> {
     groups: Groups,

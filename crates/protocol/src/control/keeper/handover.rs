@@ -15,11 +15,12 @@ use super::tenure::{Fetch, Tenure};
 use super::tombstones::first_id_of;
 use super::{Estate, Keeper};
 use crate::HostId;
+use crate::control::chain::{Epoch, GroupId, Voters};
 use crate::control::context::Context;
 use crate::control::group_message::{
     Carried, Inventory, Register, Sealed, Successor, Summary, ToMover, ToVoter,
 };
-use crate::control::membership::{Epoch, GroupId, RootCopy, Voters};
+use crate::control::membership::RootCopy;
 use crate::control::message::{Mark, Message};
 use crate::control::register::{Ballot, Holding, Holdings, Version};
 

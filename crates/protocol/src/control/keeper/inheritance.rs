@@ -14,11 +14,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Keeper;
 use super::fence::Fence;
 use super::supply::{Closing, Part, Transfer};
+use crate::control::chain::{GroupId, HostList};
 use crate::control::context::{Context, Timer};
 use crate::control::disk::StoredLists;
 use crate::control::group_message::{Bequest, Lineage};
 use crate::control::link::Watch;
-use crate::control::membership::{GroupId, HostList};
 use crate::control::message::{Final, Message};
 use crate::{CoflowId, HostId};
 

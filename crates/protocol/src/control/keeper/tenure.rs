@@ -6,10 +6,10 @@ use minicbor::{Decode, Encode};
 
 use super::copy::Past;
 use super::{Keeper, list_to_inherit};
+use crate::control::chain::{GroupId, Voters};
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
 use crate::control::group_message::Successor;
-use crate::control::membership::{GroupId, Voters};
 use crate::control::message::Message;
 use crate::control::register::{Ballot, Recall, Slot};
 use crate::{HostId, Nanos};

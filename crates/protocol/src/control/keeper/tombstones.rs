@@ -8,9 +8,9 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use super::archive::old_until_ms;
 use super::by_group::ByGroup;
+use crate::control::chain::{GroupId, Groups};
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
-use crate::control::membership::{GroupId, Groups};
 use crate::{CoflowId, Ticket};
 
 /// They are stored in about so many records.

@@ -14,16 +14,6 @@ use crate::{HostId, Nanos};
 
 const MOST_NAMED: usize = 16;
 
-impl Tip {
-    /// That of an upgraded cluster's first epoch, from that of a new cluster of the same hosts.
-    pub(super) fn upgraded(self) -> Self {
-        Self {
-            id: !self.id,
-            ..self
-        }
-    }
-}
-
 /// Says why a disk that last ran with these hosts begins no first epoch without them.
 pub fn lacks_hosts(unlisted: &[HostId]) -> String {
     format!(

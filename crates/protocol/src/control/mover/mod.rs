@@ -19,11 +19,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::plan::Plan;
 use self::term::{End, Move};
+use super::chain::{Change, GroupId};
 use super::context::{Context, Timer};
 use super::group_message::ToMover;
 use super::keeper::Keeper;
 use super::link::Watch;
-use super::membership::{Change, GroupId};
 use super::message::Message;
 use super::register::Ballot;
 use super::timers::Timers;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use crate::control::chain::{Epoch, GroupId, HostList, Voters};
 use crate::control::context::Context;
 use crate::control::keeper::{Estate, Keeper};
-use crate::control::membership::{Epoch, GroupId, HostList, Voters};
 use crate::control::register::Keepers;
 use crate::{HostId, Nanos};
 

@@ -187,6 +187,16 @@ pub struct Tip {
     pub id: u64,
 }
 
+impl Tip {
+    /// That of an upgraded cluster's first epoch, from that of a new cluster of the same hosts.
+    pub(in crate::control) fn upgraded(self) -> Self {
+        Self {
+            id: !self.id,
+            ..self
+        }
+    }
+}
+
 /// The changes that make one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Entry {

@@ -283,12 +283,12 @@ impl Chain {
     }
 
     /// Begins the next epoch, with no changes yet.
-    pub(super) fn begin(&mut self, id: u64) {
+    pub(in crate::control) fn begin(&mut self, id: u64) {
         let epoch = self.tip.epoch + 1;
         self.tip = Tip { epoch, id };
     }
 
-    pub(super) fn change(&mut self, change: &Change) {
+    pub(in crate::control) fn change(&mut self, change: &Change) {
         match change.clone() {
             Change::Join {
                 host,

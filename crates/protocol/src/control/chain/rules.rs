@@ -5,7 +5,7 @@
 
 use minicbor::{Decode, Encode};
 
-use super::chain::MAX_TOKENS;
+use super::state::MAX_TOKENS;
 use super::{Chain, Change, Epoch, GroupId, Machine, Seat, Standing, Token, TokenId, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;

@@ -28,7 +28,7 @@ impl SharedChains {
 
     /// The same chain, as another host holds it if any does. A first epoch's tip leaves out the
     /// addresses, so that is never exchanged.
-    pub(super) fn share(&self, chain: Arc<Chain>) -> Arc<Chain> {
+    pub(in crate::control) fn share(&self, chain: Arc<Chain>) -> Arc<Chain> {
         let chains = &mut self.lock().chains;
         if let Some(held) = chains.get(&chain.tip()).and_then(Weak::upgrade) {
             return held;
@@ -39,7 +39,7 @@ impl SharedChains {
         chain
     }
 
-    pub(super) fn apply(&self, chain: &mut Arc<Chain>, entry: &Entry) {
+    pub(in crate::control) fn apply(&self, chain: &mut Arc<Chain>, entry: &Entry) {
         let held = self.lock().chains.get(&entry.tip()).and_then(Weak::upgrade);
         *chain = held.unwrap_or_else(|| {
             Arc::make_mut(chain).apply(entry);
@@ -47,7 +47,7 @@ impl SharedChains {
         });
     }
 
-    pub(super) fn pack(&self, chain: &Arc<Chain>) -> Packed {
+    pub(in crate::control) fn pack(&self, chain: &Arc<Chain>) -> Packed {
         let last = &mut self.lock().packed;
         last.take_if(|(of, _)| of.as_ptr() != Arc::as_ptr(chain));
         let pack = || Packed::new(&codec::encode(&chain.snapshot()));

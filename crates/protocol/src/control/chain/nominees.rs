@@ -45,7 +45,7 @@ impl Chain {
     }
 
     /// What must follow these changes, which the chain has had, for every wanted voter to be a nominee.
-    pub(super) fn nominations(&self, changes: &[Change]) -> Vec<Change> {
+    pub(in crate::control) fn nominations(&self, changes: &[Change]) -> Vec<Change> {
         let moved = changes.iter().filter_map(|change| match change {
             Change::Moved { group, .. } => Some(*group),
             _ => None,
