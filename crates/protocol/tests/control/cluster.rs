@@ -134,8 +134,12 @@ impl Cluster {
 
     /// With as many groups as daemons have.
     pub fn with_all_groups(hosts: HostId) -> Self {
+        Self::with_groups(hosts, Groups::STANDARD)
+    }
+
+    pub fn with_groups(hosts: HostId, groups: Groups) -> Self {
         let mut cluster = Self::new(0);
-        cluster.groups = Groups::STANDARD;
+        cluster.groups = groups;
         cluster.found(hosts);
         cluster.sleep(SECOND);
         cluster

@@ -1,6 +1,6 @@
 //! Groups that move while their voters die, forget or are cut off.
 
-use tagflow_protocol::control::membership::{Change, GroupId};
+use tagflow_protocol::control::membership::{Change, GroupId, Groups};
 use tagflow_protocol::control::missed_records;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
@@ -352,11 +352,20 @@ fn hosts_that_leave_just_as_they_are_given_votes_take_no_group_with_them() {
 
 #[test]
 fn a_host_may_be_stopped_as_soon_as_the_chain_says_that_it_is_free() {
-    for delay_ms in 0..30 {
-        let mut cluster = Cluster::new(2);
+    let growing = || {
+        // With so many, some groups move while the root can still record the leave.
+        let mut cluster = Cluster::with_groups(2, Groups::few(96));
         let ids = admit(&mut cluster, 0);
         change_list(&mut cluster, 0..4);
-        cluster.sleep(delay_ms * MILLISECOND);
+        (cluster, ids)
+    };
+    let (mut first, _) = growing();
+    while first.hosts[&0].chain().votes_of(3) == 0 {
+        assert!(first.step(100 * SECOND));
+    }
+    for hops in (0..80).step_by(2) {
+        let (mut cluster, ids) = growing();
+        cluster.sleep(first.now - cluster.now - hops * HOP);
         cluster.list = (0..2).collect();
         cluster.propose_all([2, 3].map(Change::Leave));
         let limit = cluster.now + 100 * SECOND;
@@ -365,7 +374,7 @@ fn a_host_may_be_stopped_as_soon_as_the_chain_says_that_it_is_free() {
             for host in [2, 3].into_iter().filter(|&it| chain.ties_of(it) == 0) {
                 cluster.kill(host);
             }
-            assert!(cluster.step(limit), "{delay_ms} ms");
+            assert!(cluster.step(limit), "{hops} hops before its first vote");
         }
         await_handovers(&mut cluster);
         assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), vec![Ok(None); 8]);
