@@ -36,6 +36,7 @@ pub(super) enum Purpose {
 pub struct Cut {
     pub flows: u64,
     pub bytes: Option<u64>,
+    pub has_late: bool,
     pub survey: Survey,
     pub fans: Vec<Fan>,
     pub parts: BTreeMap<HostId, Part>,
@@ -43,10 +44,12 @@ pub struct Cut {
 
 impl Cut {
     pub fn of(batch: Batch, estimate: Option<Estimate>) -> Self {
+        let has_late = batch.senders().any(|sender| sender.late);
         let mut survey = Survey::new(Some(&batch), estimate);
         Self {
             flows: shares::flows(&batch),
             bytes: sizes::bytes(&batch),
+            has_late,
             fans: sizes::fans(0, &batch),
             parts: shares::split(&mut survey, 0, batch, |_| true),
             survey,

@@ -204,3 +204,12 @@ fn coflows_that_would_only_queue_are_refused_at_once_and_the_rest_keep_the_clust
     // A delay that is no queue is no overload.
     assert_eq!(offer(&mut cluster, 2 * SECOND / 5, false).0, 1_000);
 }
+
+#[test]
+fn so_are_short_coflows_that_are_admitted_faster_than_they_move() {
+    let mut cluster = Cluster::new(3);
+    cluster.flow_bytes = 10_000;
+    cluster.paces.insert(2, (25 * cluster.flow_bytes, 0));
+    let (admitted, _) = offer(&mut cluster, 0, false);
+    assert!((240..400).contains(&admitted), "{admitted}");
+}
