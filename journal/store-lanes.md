@@ -42,3 +42,26 @@ Four hosts at 25 Gbps then shared that disk under a mixed load of 6 Gbps, with n
 
 I had guessed that a shallower queue would help the daemons that share a disk, since one cannot make way for another. It did not: each request costs this device about 0.1 ms, and the lost rate outweighs the shorter waits.
 I/O priorities were not tried. The real-time class needs a privilege, and in the idle class any other program could starve bulk.
+
+## A second set
+
+Three things had changed together, so none has a figure of its own. The engine no longer ticked. The pool kept its huge pages through bursts, where a fifth of the bytes had gone from small ones. And writes that passed bulk no longer
+set the size of its loads. The machine was a Zen 3, and each figure is one run.
+
+| Design | Verdict | Read | Giant, Gbps | Mixed load: mean, and smallest quarter |
+|---|---|---|---|---|
+| No lanes | 11.5, 11.7 | 21.6, 21.9 | 20.5, 21.4 | 21.4, 9.9 |
+| **Chosen** | 6.6, 6.4 | **8.1, 7.9** | 20.2, 22.7 | 21.9, 9.0 |
+| Bulk waits an eighth of the time | 7.0, 6.8 | 8.4, 8.3 | 21.6, 21.4 | |
+| TCP, pooled | | | | 33.8, 12.7 |
+
+So the lanes' gain in the mixed load's mean did not repeat, and TCP's own mean moved by a third between the two machines. The gain over it was 1.18 and then 1.54, on the same seed.
+Every small stage's bytes were checked. All of the giants' were only in the first run of the first two rows, and elsewhere an eighth.
+
+## Records, and slow disks
+
+A sync on disk costs a store's thread four sleeps, which fits one hand-off and the device's three turns. The journal was already overwritten in place, and records already share syncs. In the bare program a short write with its sync took
+0.18 ms over old blocks, and 0.27 where it extended a file. To write zeros ahead for the short lane would double its writes for that tenth of a millisecond, and was not built.
+
+Behind a disk throttled to 0.45 GB/s, loads of 4 ms in place of 1 took 4.1 and 4.4 CPU-s/GB at both ends, against 4.8 and 5.0. That was on three busy cores, which hid any change in the stages' times.
+It was left out: a real disk's loads already last twelve syncs, and a short write would wait four times as long behind one.

@@ -19,6 +19,18 @@ A bare program gives the roofline, on 32 virtual cores of an AMD EPYC. Each is o
 So a store that has released nothing needs only more threads. It now has up to half of the cores, from 5 to 16, and starts one only when a batch is due and none is free.
 I had expected huge pages to make that cheap. But each collapse drains every core's page lists under one lock, and took up to 70 ms. `fallocate` on tmpfs only moved the cost.
 
+## What each change gains alone
+
+These are from `flood` and `turnover` in `crates/store/examples/measure.rs`, on 32 virtual Zen 3 cores, three times in turn. `turnover` has one filling thread, which probably limits it on tmpfs. Neither reads the bytes back.
+
+| Change | Before, Gbps | After | Before, CPU-s/GB | After |
+|---|---|---|---|---|
+| Up to 16 copiers, in an empty store on tmpfs | 60, 63, 62 | **107, 107, 104** | 1.01 to 1.05 | 1.19 to 1.22 |
+| Reuse on tmpfs | 41, 48, 45 | 45, 49, 46 | 0.90 to 1.01 | **0.50 to 0.51** |
+| Reuse with direct I/O | 23, 20, 23 | **30, 27, 28** | 0.21 to 0.24 | 0.22 to 0.25 |
+
+The two floods before those, which warmed the machine's memory, took 16 and 96 Gbps.
+
 ## What makes reuse safe
 
 | Danger | Answer |
