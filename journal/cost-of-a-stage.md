@@ -55,7 +55,7 @@ Promises, the verdict and the release each took a sync at six keepers, of which 
 | Send that request with the first write, and the last record in place of the release | Kept |
 | The same for the verdict | Not built. It is on the client's path, where the quickest four of six are worth their cost |
 
-Only a client that waits for the verdict has its promises asked for so, since the bytes move meanwhile. A keeper that has just died costs each step 4 ms, until its link shows a stall.
+Only a client that waits for the verdict has its promises asked for so, since the bytes move meanwhile. A keeper that has just died costs the verdict a round trip and a sync, and the release 4 ms, until its link shows a stall. The figures above are from before the verdict's wait was cut from 4 ms to that.
 
 ## Manifests
 

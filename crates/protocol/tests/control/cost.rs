@@ -107,10 +107,10 @@ fn a_keeper_that_has_just_died_costs_a_short_stage_a_few_milliseconds_and_later_
         let mut cluster = Cluster::new(6);
         let healthy = short_stage(&mut cluster);
         dead.into_iter().for_each(|host| cluster.kill(host));
-        for slack in [5 * MILLISECOND, 0] {
+        for slack in [[2 * HOP + SYNC, 5 * MILLISECOND], [0, 0]] {
             let times = short_stage(&mut cluster);
             assert!(
-                (0..2).all(|at| times[at] <= healthy[at] + slack),
+                (0..2).all(|at| times[at] <= healthy[at] + slack[at]),
                 "{times:?}"
             );
             cluster.sleep(SECOND / 10);

@@ -169,7 +169,8 @@ impl Term {
         self.spared.take().into_iter().flat_map(|it| it.keepers)
     }
 
-    fn ask_spared_if_needed(&mut self, cx: &mut Context) {
+    /// Does nothing unless the term is waiting for votes.
+    pub fn ask_spared_if_needed(&mut self, cx: &mut Context) {
         if self.waiting.is_some() {
             for keeper in self.take_spared() {
                 self.repeat_to(cx, keeper);
