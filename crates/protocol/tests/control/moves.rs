@@ -8,6 +8,7 @@ use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 use crate::cluster::*;
 use crate::membership::{assert_all_complete, await_handovers, change_list, destroy, load};
 use crate::proof::{assert_readable, brisk, complete, drop_tombstones, forgetful};
+use crate::reroutes::reroute;
 use crate::restored::{issue, power_cut};
 
 /// Open coflows, half of them under issued IDs.
@@ -196,6 +197,58 @@ fn transient_hosts_come_and_go_with_no_move() {
             .all(|it| chain.voters(it).unwrap().generation == 0)
     );
     assert_eq!(cluster.total(|stats| stats.coflows_kept), 3);
+}
+
+#[test]
+fn a_call_that_took_effect_may_be_repeated_after_a_host_that_it_names_has_left() {
+    let mut cluster = Cluster::new(3);
+    cluster.join(3, false);
+    cluster.boot(3);
+    let batch = || shuffle(&[3], &[1]);
+    let add = |number| Call::Add {
+        number,
+        batch: batch(),
+    };
+    let (submitted, opened, unused) = (cluster.id(), cluster.id(), cluster.id());
+    let calls = [
+        (submitted, whole(batch())),
+        (opened, open()),
+        (opened, add(0)),
+        (
+            opened,
+            Call::Add {
+                number: 1,
+                batch: shuffle(&[0], &[2]),
+            },
+        ),
+        (opened, reroute(0, &[], &[(2, 3)])),
+    ];
+    let tickets = calls
+        .clone()
+        .map(|(id, call)| cluster.ok(0, id, call).ticket);
+    cluster.sleep(SECOND);
+    cluster.list = (0..3).collect();
+    cluster.propose(Change::Leave(3));
+    cluster.sleep(SECOND);
+    for at in [0, 1] {
+        assert_eq!(
+            calls
+                .clone()
+                .map(|(id, call)| cluster.ok(at, id, call).ticket),
+            tickets
+        );
+        for (id, call) in [
+            (unused, whole(batch())),
+            (opened, add(2)),
+            (opened, reroute(1, &[], &[(1, 3)])),
+        ] {
+            assert_eq!(
+                cluster.refusal(at, id, call).message,
+                "host 3 has left the cluster"
+            );
+        }
+    }
+    cluster.ok(0, unused, open());
 }
 
 #[test]

@@ -216,14 +216,25 @@ pub fn check_paths<'a>(sources: impl Iterator<Item = &'a Source>) -> Result<(), 
     Ok(())
 }
 
+/// The front's check. It passes a host that has left, since the call may repeat one that took effect.
 pub fn check_hosts(mut hosts: impl Iterator<Item = HostId>, chain: &Chain) -> Result<(), Error> {
-    match hosts.find(|&host| !chain.is_member(host)) {
-        Some(host) => {
-            let message = format!("host {host} is not in the cluster's host list");
-            Err(Error::new(Code::BadManifest, message))
-        }
-        None => Ok(()),
-    }
+    let unknown = |host| format!("host {host} is not in the cluster's host list");
+    let found = hosts.find(|&host| !chain.has_lent(host));
+    found.map_or(Ok(()), |host| {
+        Err(Error::new(Code::BadManifest, unknown(host)))
+    })
+}
+
+/// The steward's check, of work that is new.
+pub fn check_none_left(
+    mut hosts: impl Iterator<Item = HostId>,
+    chain: &Chain,
+) -> Result<(), Error> {
+    let left = |host| format!("host {host} has left the cluster");
+    let found = hosts.find(|&host| !chain.is_member(host) && chain.has_lent(host));
+    found.map_or(Ok(()), |host| {
+        Err(Error::new(Code::BadManifest, left(host)))
+    })
 }
 
 pub fn flows(batch: &Batch) -> u64 {

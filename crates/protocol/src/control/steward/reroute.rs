@@ -7,7 +7,7 @@ use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTE
 use crate::control::context::Context;
 use crate::control::footprint::SMALL_LOG_BYTES;
 use crate::control::record::{Entry, Record};
-use crate::control::shares::routes;
+use crate::control::shares::{check_none_left, routes};
 use crate::request::{Caller, Code, Error};
 
 impl Steward {
@@ -34,6 +34,7 @@ impl Steward {
         }
         let unreadable = || Error::new(Code::BadManifest, "the reroute cannot be decoded");
         let reroute = entry.unpack_reroute().ok_or_else(unreadable)?;
+        check_none_left(reroute.moves().map(|one| one.to), cx.chain())?;
         let manifest_bytes = log.bytes_with(&entry);
         if log.reroutes().len() >= MAX_REROUTES
             || manifest_bytes > MAX_MANIFEST_BYTES as u64
