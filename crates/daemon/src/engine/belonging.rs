@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tagflow_protocol::control::membership::{Chain, Change, Proposal, has_left};
+use tagflow_protocol::control::membership::{Chain, Change, Proposal, TokenId, has_left};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::Mail;
@@ -30,13 +30,15 @@ pub struct View {
     pub chain: Arc<Chain>,
     /// Why the host takes no more part in it.
     pub dismissal: Option<String>,
+    /// That is because the cluster no longer has it, and so needs nothing on its disks.
+    pub has_left: bool,
     /// Why its founder's file could not be emptied.
     pub may_found_again: Option<String>,
 }
 
 pub struct Belonging {
     is_founder: bool,
-    visits: Vec<Visit>,
+    visits: Vec<(TokenId, Visit)>,
     search_at: Nanos,
     pause: Nanos,
 }
@@ -74,7 +76,7 @@ impl Node {
             self.stop_founding();
         }
         if chain.seat(host).is_some() && !chain.is_peer(host) {
-            self.dismiss(has_left(host).message);
+            self.depart(has_left(host).message);
         } else if let Some(address) = self.plane.displaced_by() {
             self.dismiss(format!(
                 "another machine, at {address}, has started as host {host}. Stop one of the two, and \
@@ -100,6 +102,11 @@ impl Node {
         spawn(revoke);
     }
 
+    fn depart(&mut self, why: String) {
+        self.dismiss(why);
+        self.environment.view.write().unwrap().has_left = true;
+    }
+
     fn dismiss(&mut self, why: String) {
         if !self.peers.directory().is_closed {
             tracing::warn!("{why}");
@@ -121,7 +128,7 @@ impl Node {
                     };
                     self.plane.propose(now, Proposal::Change(join));
                 }
-                Event::Dismissed => self.dismiss(has_left(self.environment.host).message),
+                Event::Dismissed => self.depart(has_left(self.environment.host).message),
                 Event::Knock(datagram) => self.answer_knock(now, &datagram),
                 Event::Answer(datagram) => self.take_answer(now, &datagram),
             }
@@ -166,30 +173,43 @@ impl Node {
     }
 
     pub fn knock_at(&mut self, token: &JoinToken, mut seeds: Vec<SocketAddr>) {
-        let Identity { host, machine, .. } = &self.environment.identity.read().unwrap().clone();
-        let joined = self.plane.chain().joined(*host);
-        let knock = Knock::new(machine, Purpose::Find { joined });
+        let Identity {
+            host, mut machine, ..
+        } = self.environment.identity.read().unwrap().clone();
+        let seat = self.plane.chain().seat(host);
+        // Seeds know a newer key only once the root has recorded it.
+        machine.key = seat.map_or(machine.key, |it| it.machine.key);
+        let joined = seat.map(|it| it.joined);
+        let knock = Knock::new(&machine, Purpose::Find { host, joined });
         seeds.retain(|&seed| seed != machine.address);
         seeds.sort_by_cached_key(|_| crate::random::random());
         self.belonging.visits.clear();
         for seed in seeds.into_iter().take(SEEDS_AT_ONCE) {
             if let Some(visit) = Visit::new(token, &knock) {
                 self.peers.send_raw(seed, visit.datagram.clone());
-                self.belonging.visits.push(visit);
+                self.belonging.visits.push((token.id(), visit));
             }
         }
     }
 
     fn take_answer(&mut self, now: Nanos, datagram: &[u8]) {
         let mut visits = self.belonging.visits.iter_mut();
-        match visits.find_map(|visit| visit.take(datagram)) {
-            Some(Answer::Member(list)) => {
+        match visits.find_map(|(token, visit)| Some((*token, visit.take(datagram)?))) {
+            Some((token, Answer::Member(list))) => {
                 let list = list.parse::<HostList>().unwrap_or_default();
-                self.peers.edit(|directory| directory.meet(list.entries()));
-                self.plane.add_contacts(now, &list.ids());
+                self.peers.edit(|it| it.meet(token, list.entries()));
+                let mut hosts = list.ids().to_vec();
+                hosts.retain(|&host| self.peers.directory().get(host).is_some());
+                self.plane.add_contacts(now, &hosts);
             }
-            Some(Answer::Refused(why)) => self.dismiss(why),
-            Some(Answer::Wait) => {}
+            Some((token, Answer::Refused(why))) if self.plane.chain().may_have_revoked(token) => {
+                tracing::warn!(
+                    ?why,
+                    "a seed has refused this host, but under a revoked token"
+                );
+            }
+            Some((_, Answer::Refused(why))) => self.depart(why),
+            Some((_, Answer::Wait)) => {}
             None => self.peers.count_rejected(),
         }
     }

@@ -53,7 +53,7 @@ pub async fn host(
         host: app.engine.host(),
         epoch: app.engine.chain().epoch(),
         groups: app.engine.chain().ties_of(app.engine.host()) as u32,
-        has_left: app.engine.dismissal().is_some(),
+        has_left: app.engine.has_left(),
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),
         uptime_ms: snapshot.uptime.as_millis() as u64,

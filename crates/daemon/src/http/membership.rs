@@ -107,7 +107,7 @@ pub async fn remove(
     }
     // Its peers stop answering a host as soon as it has left.
     let dismissed = async {
-        while app.engine.dismissal().is_none() {
+        while !app.engine.has_left() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };

@@ -1,12 +1,12 @@
-//! Whose keys this host accepts, and where those hosts are. The chain is the only authority once
-//! the host has one.
+//! Whose keys this host accepts, and where those hosts are. Once the host has a chain, the only
+//! other word that it takes on a key is that of a seed, under a token that the chain has not revoked.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tagflow_protocol::HostId;
-use tagflow_protocol::control::membership::Chain;
+use tagflow_protocol::control::membership::{Chain, TokenId};
 
 use crate::config::{HostEntry, HostList};
 
@@ -66,13 +66,15 @@ impl Directory {
     }
 
     /// Takes in hosts that a seed has named. A host that this chain knows to have left stays out.
-    pub fn meet(&mut self, named: &[HostEntry]) {
+    pub fn meet(&mut self, token: TokenId, named: &[HostEntry]) {
         for &entry in named {
+            let has_left = (self.chain.seat(entry.host)).is_some_and(|it| it.has_left());
             match self.seated(entry.host) {
                 Some(known) if known.key == entry.key && known.address == entry.address => {}
                 Some(known) if known.key == entry.key => {
                     self.hints.insert(entry.host, entry.address);
                 }
+                _ if has_left || self.chain.may_have_revoked(token) => {}
                 _ => _ = self.contacts.insert(entry.host, entry),
             }
         }

@@ -34,8 +34,9 @@ pub enum Purpose {
     Join {
         stable: bool,
     },
-    /// It has a number, and has lost touch. It joined in this epoch, if it knows.
+    /// It has this number, and has lost touch. It joined in this epoch, if it knows.
     Find {
+        host: HostId,
         joined: Option<Epoch>,
     },
 }
@@ -124,7 +125,14 @@ pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> 
                 Err(refusal) => Answer::Refused(refusal.message),
             }
         }
-        (None, Purpose::Find { joined }) if joined.is_some_and(|at| at <= chain.epoch()) => {
+        // While its seat is there, one of the two has only missed a change of its key.
+        (
+            None,
+            Purpose::Find {
+                host,
+                joined: Some(at),
+            },
+        ) if at <= chain.epoch() && chain.joined(host) != Some(at) => {
             Answer::Refused(FORGOTTEN.into())
         }
         (None, Purpose::Find { .. }) => Answer::Wait,

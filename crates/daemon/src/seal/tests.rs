@@ -291,11 +291,41 @@ fn the_gate_answers_only_a_token_of_the_chain_and_only_its_holder_can_read_that(
         list.parse::<HostList>().unwrap().get(2).unwrap().key,
         key(5).public()
     );
+    let found_by = |key: u8, host| {
+        let (machine, joined) = (hosts([0, key]).machine(1).unwrap(), chain.joined(2));
+        let knock = gate::Knock::new(&machine, gate::Purpose::Find { host, joined });
+        let mut visit = gate::Visit::new(&token, &knock).unwrap();
+        visit.take(&gate::receive(&chain, own, 0, &visit.datagram)?.datagram)
+    };
+    assert_eq!(found_by(6, 2), Some(gate::Answer::Wait), "a new key");
+    assert!(matches!(found_by(6, 3), Some(gate::Answer::Refused(_))));
     let chain = changed(chain, Change::Leave(2));
     assert!(matches!(
         ask(&chain, &token, 0),
         Some((gate::Answer::Refused(_), None))
     ));
+}
+
+#[test]
+fn a_seed_brings_back_no_removed_host_and_under_a_revoked_token_it_names_no_key() {
+    for revoked in [false, true] {
+        let token = Token {
+            id: 7,
+            secret: [1; 32],
+            expires_ms: None,
+            admits_voters: false,
+            revoked,
+        };
+        let chain = changed(chain([0, 1]), Change::AddToken(token));
+        let mut directory = Directory::new(hosts([0, 1]));
+        directory.follow(changed(chain, Change::Destroyed(1)).into(), 1);
+        let mut named = hosts([5, 6]).entries().to_vec();
+        named.push(named[0]);
+        named[2].host = 9;
+        directory.meet(7, &named);
+        let is_taken = |at: usize| directory.get(named[at].host) == Some(named[at]);
+        assert_eq!([0, 1, 2].map(is_taken), [!revoked, false, !revoked]);
+    }
 }
 
 #[test]

@@ -269,6 +269,11 @@ impl Chain {
         self.tokens.iter().find(|token| token.id == id)
     }
 
+    /// Whether a removed host may know this token. A full list may have dropped it once it was revoked.
+    pub fn may_have_revoked(&self, id: TokenId) -> bool {
+        (self.token(id)).map_or(self.tokens.len() >= MAX_TOKENS, |token| token.revoked)
+    }
+
     fn standing(&self, host: HostId) -> Option<Standing> {
         Some(self.seat(host)?.standing)
     }
