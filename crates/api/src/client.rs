@@ -349,6 +349,13 @@ impl Client {
         self.send(Method::DELETE, &path, None).await.map(drop)
     }
 
+    /// Declares a host destroyed, unless it cannot be together `with` all of these. For operators.
+    pub async fn declare_destroyed(&self, host: HostId, with: &[HostId]) -> Result<(), Error> {
+        let with = Vec::from_iter(with.iter().map(HostId::to_string)).join(",");
+        let path = format!("/v1/hosts/{host}?destroyed=true&with={with}");
+        self.send(Method::DELETE, &path, None).await.map(drop)
+    }
+
     /// Has groups give a host votes, or take them away. For operators.
     pub async fn set_stable(&self, host: HostId, stable: bool) -> Result<(), Error> {
         let method = if stable { Method::PUT } else { Method::DELETE };

@@ -158,10 +158,13 @@ impl Node {
         let (this, join) = (&mut self.belonging, self.environment.config().join.clone());
         let is_lost = !self.plane.is_in_touch() && !self.peers.directory().is_closed;
         this.pause = (2 * this.pause).min(LONGEST_PAUSE);
-        this.search_at = join.as_ref().map_or(Nanos::MAX, |_| now + this.pause);
+        this.search_at = now + this.pause;
         this.visits.clear();
-        let Some(join) = join.filter(|_| is_lost) else {
+        if !is_lost {
             return;
+        }
+        let Some(join) = join else {
+            return self.try_host_list(now);
         };
         let mailer = self.environment.mailer.clone();
         spawn(
@@ -170,6 +173,21 @@ impl Node {
                 Err(error) => tracing::warn!("{error:#}"),
             },
         );
+    }
+
+    /// The operator may have replaced keys or addresses while this host was down.
+    fn try_host_list(&mut self, now: Nanos) {
+        let mut lines = self.peers.directory().differing_lines();
+        lines.retain(|it| it.host != self.environment.host && !self.peers.has_session(it.host));
+        if lines.is_empty() {
+            return;
+        }
+        self.peers
+            .edit(|it| lines.iter().for_each(|&line| it.alternate(line)));
+        let mut hosts = Vec::from_iter(lines.iter().map(|line| line.host));
+        hosts.sort_by_cached_key(|_| crate::random::random());
+        hosts.truncate(SEEDS_AT_ONCE);
+        self.plane.add_contacts(now, &hosts);
     }
 
     pub fn knock_at(&mut self, token: &JoinToken, mut seeds: Vec<SocketAddr>) {
@@ -220,7 +238,8 @@ impl Node {
         let no_answer = || {
             "this host's disk is empty, and no host of its cluster has answered. Start them, and \
              if this host was added to the host list, roll that out, and see in `tagflow hosts` \
-             that no other machine has had its number"
+             that no other machine has had its number. If its list names no host that runs, add the first \
+             line of such a host's `host.contacts`, and restart"
                 .into()
         };
         let waiting =

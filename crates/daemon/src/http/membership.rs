@@ -89,6 +89,10 @@ pub struct Removal {
     #[serde(default)]
     #[param(required = false)]
     destroyed: bool,
+    /// Other hosts that are being declared destroyed, with commas between. This one is refused unless all can be.
+    #[serde(default)]
+    #[param(required = false)]
+    with: String,
 }
 
 /// Remove a host from the cluster for good (operators only)
@@ -98,12 +102,19 @@ pub async fn remove(
     State(app): State<App>,
     _: Operator,
     Path(host): Path<HostId>,
-    Query(Removal { destroyed }): Query<Removal>,
+    Query(Removal { destroyed, with }): Query<Removal>,
 ) -> Result<StatusCode, Refusal> {
     let is_own = host == app.engine.host();
     if destroyed && is_own {
         let message = format!("host {host} is the one that answers, so it is not destroyed");
         return Err(Refusal::new(Code::Conflict, message));
+    }
+    if destroyed {
+        let others = with.split_terminator(',').map(str::parse);
+        let all: Result<Vec<HostId>, _> = others.chain([Ok(host)]).collect();
+        let all = all.map_err(|_| Refusal::new(Code::BadRequest, "`with` takes host numbers"))?;
+        let chain = app.engine.chain();
+        chain.check_destroyed(&all, chain.epoch())?;
     }
     // Its peers stop answering a host as soon as it has left.
     let dismissed = async {
@@ -133,7 +144,12 @@ pub async fn remove_unlisted(app: &App, hosts: &[HostId]) -> anyhow::Result<()> 
          `tagflow hosts remove` here",
         host_ranges(&running)
     );
-    try_join_all(hosts.iter().map(|&host| change(app, Change::Leave(host)))).await?;
+    try_join_all(
+        hosts
+            .iter()
+            .map(|&host| propose(app, Proposal::Unlist(host))),
+    )
+    .await?;
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! Whose keys this host accepts, and where those hosts are. Once the host has a chain, the only
-//! other word that it takes on a key is that of a seed, under a token that the chain has not revoked.
+//! other word that it takes on a key is that of its host list, or of a seed under a token that the chain has
+//! not revoked. It asks for either only when it has lost touch.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -67,6 +68,33 @@ impl Directory {
 
     /// Takes in hosts that a seed has named. A host that this chain knows to have left stays out.
     pub fn meet(&mut self, token: TokenId, named: &[HostEntry]) {
+        self.take_in(named, !self.chain.may_have_revoked(token));
+    }
+
+    /// The lines of the host list that have other keys or addresses than the chain does.
+    pub fn differing_lines(&self) -> Vec<HostEntry> {
+        let differs = |line: &HostEntry| {
+            self.chain.is_member(line.host)
+                && self
+                    .seated(line.host)
+                    .is_some_and(|it| (it.key, it.address) != (line.key, line.address))
+        };
+        self.list
+            .entries()
+            .iter()
+            .copied()
+            .filter(differs)
+            .collect()
+    }
+
+    /// Goes by this line, or by the chain again if it went by the line. Either may be the stale one.
+    pub fn alternate(&mut self, line: HostEntry) {
+        if self.contacts.remove(&line.host).is_none() {
+            self.take_in(&[line], true);
+        }
+    }
+
+    fn take_in(&mut self, named: &[HostEntry], takes_keys: bool) {
         for &entry in named {
             let has_left = (self.chain.seat(entry.host)).is_some_and(|it| it.has_left());
             match self.seated(entry.host) {
@@ -74,7 +102,7 @@ impl Directory {
                 Some(known) if known.key == entry.key => {
                     self.hints.insert(entry.host, entry.address);
                 }
-                _ if has_left || self.chain.may_have_revoked(token) => {}
+                _ if has_left || !takes_keys => {}
                 _ => _ = self.contacts.insert(entry.host, entry),
             }
         }

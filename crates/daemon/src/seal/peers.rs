@@ -319,6 +319,10 @@ impl Peers {
         }
     }
 
+    pub fn has_session(&self, host: HostId) -> bool {
+        (self.peers.get(&host)).is_some_and(|peer| !peer.sessions.is_empty())
+    }
+
     fn spend_budget(&mut self, now: Nanos) -> bool {
         if self.budget.0 != now / SECOND {
             self.budget = (now / SECOND, 0);

@@ -291,7 +291,7 @@ fn the_gate_answers_only_a_token_of_the_chain_and_only_its_holder_can_read_that(
         list.parse::<HostList>().unwrap().get(2).unwrap().key,
         key(5).public()
     );
-    let found_by = |key: u8, host| {
+    let found_by = |key, host| {
         let (machine, joined) = (hosts([0, key]).machine(1).unwrap(), chain.joined(2));
         let knock = gate::Knock::new(&machine, gate::Purpose::Find { host, joined });
         let mut visit = gate::Visit::new(&token, &knock).unwrap();
@@ -317,7 +317,7 @@ fn a_seed_brings_back_no_removed_host_and_under_a_revoked_token_it_names_no_key(
             revoked,
         };
         let chain = changed(chain([0, 1]), Change::AddToken(token));
-        let mut directory = Directory::new(hosts([0, 1]));
+        let mut directory = super::directory::Directory::new(hosts([0, 1]));
         directory.follow(changed(chain, Change::Destroyed(1)).into(), 1);
         let mut named = hosts([5, 6]).entries().to_vec();
         named.push(named[0]);

@@ -88,7 +88,7 @@ async fn await_moves(client: &Client) -> Result<()> {
         if left == 0 {
             break;
         } else if let Some(wait) = upgrade_wait(&membership) {
-            anyhow::bail!("no group can move yet: the upgrade {wait}");
+            anyhow::bail!("the groups cannot all move yet: the upgrade {wait}");
         } else if polls == QUIET_POLLS {
             println!("{left} groups have yet to move.");
             name_hosts_down(client).await?;
@@ -101,8 +101,8 @@ async fn await_moves(client: &Client) -> Result<()> {
 async fn change(client: &Client, command: &Command, host: HostId) -> Result<String> {
     let (changed, outcome) = match command {
         Command::Remove(_) => (client.remove_host(host, false).await, "has left"),
-        Command::Destroyed(_) => (
-            client.remove_host(host, true).await,
+        Command::Destroyed(all) => (
+            client.declare_destroyed(host, &all.hosts).await,
             "is declared destroyed",
         ),
         Command::Stable(_) => (client.set_stable(host, true).await, "is stable"),

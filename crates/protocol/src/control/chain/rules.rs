@@ -32,6 +32,19 @@ pub enum Proposal {
     /// An operator's or a host's own word.
     #[n(2)]
     Change(#[n(0)] Change),
+    /// Has the host leave, if the root's steward finds it silent. A host list that lacks it may be cut short.
+    #[n(3)]
+    Unlist(#[n(0)] HostId),
+}
+
+impl Proposal {
+    /// The host whose silence it rests on. A proposer that is cut off finds every host silent.
+    pub(in crate::control) fn suspect(&self) -> Option<HostId> {
+        match *self {
+            Self::Change(Change::Evict(host)) | Self::Unlist(host) => Some(host),
+            _ => None,
+        }
+    }
 }
 
 impl Token {
@@ -63,6 +76,7 @@ impl Chain {
         let change = match proposal.clone() {
             Proposal::Confirm => return Ok(None),
             Proposal::Change(change) => change,
+            Proposal::Unlist(host) => Change::Leave(host),
             Proposal::Admit {
                 machine,
                 stable,

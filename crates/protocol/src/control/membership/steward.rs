@@ -62,7 +62,7 @@ impl RootSteward {
         }
         for numbered in proposals {
             let mut ready_at = cx.now();
-            if let Proposal::Change(Change::Evict(host)) = numbered.proposal {
+            if let Some(host) = numbered.proposal.suspect() {
                 cx.probe(host);
                 ready_at += 2 * cx.link().suspect_after();
             }
@@ -259,8 +259,8 @@ fn draft(
         if !is_rested || cx.now() < *ready_at || changes.len() == MAX_CHANGES {
             continue;
         }
-        let outcome = match numbered.proposal {
-            Proposal::Change(Change::Evict(host)) if !cx.link().is_suspect(host) => {
+        let outcome = match numbered.proposal.suspect() {
+            Some(host) if !cx.link().is_suspect(host) => {
                 Err(Error::new(Code::Conflict, format!("host {host} answers")))
             }
             _ => next.judge(&numbered.proposal, numbered.seen, cx.wall_ms()),
