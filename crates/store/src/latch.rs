@@ -2,7 +2,8 @@
 //!
 //! An ordinary mutex puts its waiters to sleep and wakes them one by one. Each wake-up costs more
 //! than the work under the lock, and a woken waiter that has lost its core leaves the others asleep.
-//! Here no thread depends on another but the holder. See `journal/workers.md`.
+//! Here waiters spin first, and the holder wakes all that then sleep, so no thread depends on another
+//! but the holder. See `journal/workers.md` and `journal/ordinary-priority.md`.
 //!
 //! A holder of ordinary priority may get no core for seconds, least of all beside real-time waiters.
 //! So one of those lends it its priority, through the kernel's futex for that (`journal/many-flows.md`).
@@ -10,18 +11,21 @@
 use std::cell::{Cell, UnsafeCell};
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, fence};
 use std::time::{Duration, Instant};
 
-use rustix::thread::futex::{self, Flags};
+use rustix::thread::futex::{self, Flags, Timespec};
 
 use crate::heap;
 
 /// A holder that takes longer than this has lost its core, perhaps to the waiter.
 const SPIN: Duration = Duration::from_micros(50);
-/// Naps double up to this. On busy cores each wake-up preempts a thread, perhaps the holder.
-const LONGEST_NAP: Duration = Duration::from_micros(400);
+/// A holder may lose its core between letting go and waking the sleepers, so they look after this long.
+const LONGEST_SLEEP: Timespec = Timespec {
+    tv_sec: 0,
+    tv_nsec: 2_000_000,
+};
 /// Threads of one real-time priority preempt none, and a long nap loses the latch to each newcomer
 /// (`journal/many-flows.md`).
 const REALTIME_NAP: Duration = Duration::from_micros(60);
@@ -34,6 +38,8 @@ pub struct Latch<T> {
     /// Its thread's ID, or 0. The kernel adds [`futex::WAITERS`] once a waiter lends.
     holder: AtomicU32,
     waiters: AtomicU32,
+    /// 1 if an ordinary waiter may sleep on this word.
+    has_sleepers: AtomicU32,
     value: UnsafeCell<T>,
 }
 
@@ -50,6 +56,7 @@ impl<T> Latch<T> {
         Self {
             holder: 0.into(),
             waiters: 0.into(),
+            has_sleepers: 0.into(),
             value: value.into(),
         }
     }
@@ -82,12 +89,16 @@ impl<T> Latch<T> {
 
     #[cold]
     fn wait(&self) -> Held<'_, T> {
-        let began = Instant::now();
+        let mut began = Instant::now();
         self.waiters.fetch_add(1, Relaxed);
         let held = loop {
             match began.elapsed() {
                 waited if waited < SPIN => (0..PAUSES_PER_TRY).for_each(|_| std::hint::spin_loop()),
-                waited if !is_realtime(thread_id()) => std::thread::sleep(waited.min(LONGEST_NAP)),
+                _ if !is_realtime(thread_id()) => {
+                    self.sleep();
+                    // Those that were woken together take it one after another.
+                    began = Instant::now();
+                }
                 _ if self.take_by_lending() => break self.held(),
                 _ => std::thread::sleep(REALTIME_NAP),
             }
@@ -97,6 +108,14 @@ impl<T> Latch<T> {
         };
         self.waiters.fetch_sub(1, Relaxed);
         held
+    }
+
+    /// Sleeps until the holder lets go. Naps would each preempt some thread, and end late.
+    fn sleep(&self) {
+        self.has_sleepers.store(1, SeqCst);
+        if self.holder.load(SeqCst) != 0 {
+            let _ = futex::wait(&self.has_sleepers, Flags::PRIVATE, 1, Some(&LONGEST_SLEEP));
+        }
     }
 
     /// If the holder is an ordinary thread with no lender, raises it until it hands the latch over.
@@ -128,9 +147,13 @@ impl<T> DerefMut for Held<'_, T> {
 impl<T> Drop for Held<'_, T> {
     fn drop(&mut self) {
         let holder = &self.latch.holder;
-        if (holder.compare_exchange(thread_id(), 0, Release, Relaxed)).is_err() {
+        if (holder.compare_exchange(thread_id(), 0, SeqCst, Relaxed)).is_err() {
             fence(Release);
             futex::unlock_pi(holder, Flags::PRIVATE).expect("this thread holds it");
+        }
+        let has_sleepers = &self.latch.has_sleepers;
+        if has_sleepers.load(SeqCst) == 1 && has_sleepers.swap(0, SeqCst) == 1 {
+            let _ = futex::wake(has_sleepers, Flags::PRIVATE, i32::MAX as u32);
         }
         heap::latch_left();
     }
