@@ -1,8 +1,8 @@
-//! AEGIS-128X2 (RFC 10032), with tags of 128 bits.
+//! AEGIS-128X4 (RFC 10032), with tags of 128 bits.
 //!
-//! It takes a third of AES-GCM's time, or less: `journal/sealing.md`.
+//! On large datagrams it takes under half of AES-GCM's time: `journal/sealing.md`.
 
-use aegis::aegis128x2::Aegis128X2;
+use aegis::aegis128x4::Aegis128X4;
 
 use super::envelope::TAG_BYTES;
 
@@ -15,8 +15,8 @@ impl Cipher {
         Self { key: *key }
     }
 
-    fn for_datagram(&self, counter: u64) -> Aegis128X2<TAG_BYTES> {
-        Aegis128X2::new(&self.key, &u128::from(counter).to_le_bytes())
+    fn for_datagram(&self, counter: u64) -> Aegis128X4<TAG_BYTES> {
+        Aegis128X4::new(&self.key, &u128::from(counter).to_le_bytes())
     }
 
     /// Encrypts `bytes`, up to the room for the tag at their end.
@@ -63,13 +63,26 @@ mod tests {
         }
     }
 
+    /// The library has other code for long texts, which refuses an output that overlaps its input.
+    #[test]
+    fn long_texts_open_however_little_they_move() {
+        let cipher = Cipher::new(&[7; 16]);
+        for (length, from) in [(1_440, 16), (8_928, 16), (8_928, 9_000), (65_000, 1)] {
+            let body = Vec::from_iter((0..length).map(|at| (at % 251) as u8));
+            let mut bytes = [&vec![0; from], &body[..], &[0; TAG_BYTES]].concat();
+            cipher.seal(9, b"head", &mut bytes[from..]);
+            assert!(cipher.open(9, b"head", &mut bytes, from));
+            assert!(bytes[..length] == body);
+        }
+    }
+
     #[test]
     fn sealed_bytes_stay_the_same() {
         let mut sealed = [&b"body"[..], &[0; TAG_BYTES]].concat();
         Cipher::new(&[7; 16]).seal(0x0102, b"head", &mut sealed);
         assert_eq!(
             hex::encode(sealed),
-            "2c6396ac3f58f4f5a1d17fcdd6e531f8dcae5e1c"
+            "60e9d8b3d8b8312a25a433f6447b377cff885ea4"
         );
     }
 }
