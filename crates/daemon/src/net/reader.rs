@@ -16,8 +16,9 @@ use crate::tuning;
 
 /// Room for the datagrams that the kernel joins into one.
 const BUFFER_BYTES: usize = 1 << 16;
-/// Buffers filled by one system call.
+/// Buffers filled by one system call, if the kernel joins datagrams and if it does not.
 const BUFFERS: usize = 4;
+const MOST_BUFFERS: usize = quinn_udp::BATCH_SIZE;
 /// A batch with this much takes no more, so that it stays in the core's cache.
 const BATCH_BYTES: usize = 3 * BUFFER_BYTES;
 /// The most calls on one socket for a batch.
@@ -30,6 +31,9 @@ pub struct Reader {
     keyring: Keyring,
     /// What was received last.
     pub batch: Inbound,
+    /// How many buffers make a batch, at the size of the largest in the last call for data. It at
+    /// most doubles, so that a flow's short last datagram does not bring a batch too large for the cache.
+    data_buffers: usize,
 }
 
 impl Reader {
@@ -37,7 +41,8 @@ impl Reader {
         Self {
             sockets: sockets.clone(),
             keyring: keyring.clone(),
-            batch: Inbound::new(BATCH_BYTES + LINE_BYTES + BUFFERS * BUFFER_BYTES),
+            batch: Inbound::new(BATCH_BYTES + LINE_BYTES + MOST_BUFFERS * BUFFER_BYTES),
+            data_buffers: BUFFERS,
         }
     }
 
@@ -53,23 +58,36 @@ impl Reader {
             true => MOST_MESSAGE_CALLS,
             false => MOST_CALLS,
         };
-        (0..calls).all(|_| self.is_full() || self.receive(socket) == BUFFERS)
+        (0..calls).all(|_| self.is_full() || self.receive(socket))
     }
 
     pub fn is_full(&self) -> bool {
         self.batch.bytes() >= BATCH_BYTES
     }
 
-    fn receive(&mut self, socket: usize) -> usize {
+    /// Makes one call, and returns whether it filled all of its buffers.
+    fn receive(&mut self, socket: usize) -> bool {
+        // Socket 0 has the messages, which cost more than their size shows.
+        let wanted = if socket == 0 {
+            BUFFERS
+        } else {
+            self.data_buffers
+        };
         let used = self.batch.bytes();
         let start = used + self.batch.plain[used..].as_ptr().align_offset(LINE_BYTES);
-        let mut meta = [RecvMeta::default(); BUFFERS];
+        let mut meta = [RecvMeta::default(); MOST_BUFFERS];
         let mut chunks = self.batch.plain[start..].chunks_mut(BUFFER_BYTES);
-        let mut buffers: [_; BUFFERS] =
+        let mut buffers: [_; MOST_BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let filled = self.sockets.receive(socket, &mut buffers, &mut meta);
-        if filled == 0 {
-            return 0;
+        let filled = self
+            .sockets
+            .receive(socket, &mut buffers[..wanted], &mut meta);
+        let Some(largest) = meta[..filled].iter().map(|meta| meta.len).max() else {
+            return false;
+        };
+        if socket > 0 {
+            self.data_buffers =
+                (BATCH_BYTES / largest.max(1)).clamp(BUFFERS, MOST_BUFFERS.min(2 * wanted));
         }
         let arrivals = (start..).step_by(BUFFER_BYTES).zip(&meta[..filled]);
         let marked = (arrivals.clone())
@@ -91,7 +109,7 @@ impl Reader {
         self.keyring.open(datagrams, &mut self.batch, count);
         (marked.into_iter()).for_each(|(from, bytes)| self.batch.mark(from, bytes));
         self.sockets.count_received(counted);
-        filled
+        filled == wanted
     }
 
     /// Gives up its buffers' memory until more arrives.
