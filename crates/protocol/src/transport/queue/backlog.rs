@@ -36,6 +36,7 @@ pub(super) struct Unfinished {
     pub flows: u32,
     /// Wide, because a million sparse files can each claim 2^48 bytes.
     pub bytes_left: u128,
+    /// The best waiting flow with each peer.
     pub waiting: BTreeSet<Waiting>,
     /// The coflow's key while it has flows waiting.
     pub listed: Option<u64>,
@@ -80,7 +81,7 @@ impl Unserved {
         self.unfinished.as_ref()?.listed
     }
 
-    /// Its flows that wait, best first.
+    /// Its best waiting flow with each peer, best first.
     pub fn waiting(&self) -> impl Iterator<Item = Waiting> {
         let waiting = self.unfinished.iter().flat_map(|all| &all.waiting);
         waiting.copied()

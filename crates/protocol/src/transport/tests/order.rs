@@ -246,3 +246,21 @@ fn a_long_line_to_a_busy_receiver_is_not_all_offered_before_other_work() {
     // At the pace of the budget for control bytes.
     assert!(net.finish_ms(many) < net.finish_ms(urgent) + 3_200);
 }
+
+#[test]
+fn a_pairs_flows_finish_one_after_another_and_the_pairs_together() {
+    let mut net = Net::new(Policy::FifoTiers, 3, 1);
+    let senders = [[0; 30].as_slice(), &[1; 10]].concat();
+    let gather = net.start(&senders, &[2], RATE / 20);
+    net.run_until(3 * SECOND);
+    let end = net.finish_ms(gather);
+    let saved = Vec::from_iter(net.saved_at.values().map(|at| at / MILLISECOND));
+    // Each flow takes 50 ms alone, and the first sender has the link until it has only ten left.
+    for (nth, &ms) in (1..).zip(&saved[..15]) {
+        assert!(ms < 50 * (nth + 4), "{saved:?}");
+    }
+    assert!(
+        end < 2_100 && saved[29].min(saved[39]) > end - 50,
+        "{saved:?}"
+    );
+}
