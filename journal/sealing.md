@@ -62,12 +62,27 @@ AES rounds alone. These are CPU-seconds to seal a GB on one core, from a warm ca
 | AES-128-GCM, ring | 0.138 | 0.21 | 1.05 | 0.160 | 0.24 | 0.95 |
 | AES-128-GCM, AWS-LC | 0.247 | 0.33 | 1.45 | 0.094 | 0.20 | 1.21 |
 | AEGIS-128L | 0.072 | 0.09 | 0.37 | 0.071 | 0.10 | 0.36 |
-| **AEGIS-128X2** | 0.056 | 0.10 | 0.64 | 0.045 | 0.10 | 0.64 |
+| AEGIS-128X2 | 0.056 | 0.10 | 0.64 | 0.045 | 0.10 | 0.64 |
 | AEGIS-128X4 | 0.055 | 0.14 | 1.10 | 0.022 | 0.05 | 0.45 |
 
 A cluster has one cipher, so we took the one that is never far from the best on bulk data. Sealing fell to 5.3% of the daemon, and 0.8% more goes to moving each plaintext down, which ring did as it
 decrypted. We expected 8% less CPU on `fast`, and five pairs of runs gave 2 to 6%. It also ends the choice between two libraries. The price is a young standard, with no FIPS validation.
 No processor without VAES was measured.
+
+**AEGIS-128X4 for 128X2**, with wire version 4. Most servers now have VAES with AVX-512. These are CPU-seconds to seal and open a GB on one Xeon core (Emerald Rapids), with
+features hidden from the library to reach its other code. Each cell is 128X2, then 128X4. 128X2 runs the same code in the first two rows, which have the better of its two readings.
+
+| The library's code | 8,960 bytes | 1,472 | 128 |
+|---|---|---|---|
+| AVX-512 | 0.142, **0.095** | 0.27, **0.18** | 1.7, 1.5 |
+| VAES with AVX2, as on Zen 3 | 0.142, 0.144 | 0.27, 0.38 | 1.7, 3.1 |
+| AES-NI alone | 0.220, 0.252 | 0.34, 0.56 | 1.6, 4.6 |
+
+So it saves about 0.05 of the 1.0 CPU-s/GB that a large flow costs, and older processors pay 0.1 to 0.2 at an MTU of 1500, where the whole is 1.2 to 7. No Arm processor was measured.
+Those three and the portable code gave the same bytes and tags for 9,700 lengths up to 65,500, and opened them all in place.
+
+Decrypting straight to the plaintext's place was not kept. It saves 0.007, and both middle rows refused 8,658 of those lengths when the output overlapped the input.
+The library's safe call, which rules an overlap out, cost 0.014 and 0.04 more there.
 
 **Gaps, not bits.** The replay window was a ring of at most 8,128 bits, which is 3.9 ms at 25 Gbps and MTU 1500. A ring for 20 ms
 would take 5 kB for each of 4,000 peers. A list of the missing ranges covers 100 ms, and is empty on a path that loses nothing. One
