@@ -6,7 +6,7 @@
 //! All the senders' first offers together must fit the receiver's budget, so a line of a wide coflow on a
 //! slow link begins with fewer flows forward, and has one more for each that goes.
 //!
-//! Flows that have as many whole quanta go in the order that they came. Both ends then walk through
+//! Flows of equal precedence go in the order that they came. Both ends then walk through
 //! their tables and files, where any other order would jump about. See `journal/many-flows.md`.
 
 use std::collections::BTreeMap;
