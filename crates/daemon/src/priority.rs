@@ -175,7 +175,7 @@ pub fn is_under_small_quota() -> bool {
 /// slice. With `alone`, the threads that it starts do not inherit that. Only a privileged thread
 /// may take `alone` back.
 pub fn schedule(priority: Option<u32>, alone: bool) -> io::Result<()> {
-    schedule_with(priority, alone, tagflow_protocol::knob!("P_ASLICE", SLICE / 1000) * 1000)
+    schedule_with(priority, alone, SLICE)
 }
 
 /// The same, with this `slice` for an ordinary thread.
@@ -185,7 +185,7 @@ pub fn schedule_with(priority: Option<u32>, alone: bool, slice: Nanos) -> io::Re
     }
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: priority.map_or(if slice % 2 == 1 { libc::SCHED_BATCH } else { libc::SCHED_OTHER }, |_| libc::SCHED_RR) as u32,
+        sched_policy: priority.map_or(libc::SCHED_OTHER, |_| libc::SCHED_RR) as u32,
         sched_flags: if alone {
             libc::SCHED_FLAG_RESET_ON_FORK as u64
         } else {

@@ -44,7 +44,6 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
     }));
     tuning::be_prompt(false);
     tuning::free_in_small_steps();
-    crate::latch::dump();
     // One thread serves the API's long calls: a thousand daemons may share a machine. Those of the
     // pool wait for the disk.
     let runtime = tokio::runtime::Builder::new_current_thread()

@@ -21,16 +21,7 @@ pub fn be_prompt(realtime: bool) -> bool {
     let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
     let granted = realtime && schedule(Some(priority::DATA), false).is_ok();
     if !granted {
-        let (slice, heavy) = (tagflow_protocol::knob!("P_SLICE", SLICE / 1000), tagflow_protocol::knob!("P_HSLICE", SLICE / 1000));
-        let (slice, bit) = match std::thread::current().name() {
-            Some("send") => (heavy, 8),
-            Some("store") => (tagflow_protocol::knob!("P_SSLICE", heavy), 4),
-            Some("receive") => (tagflow_protocol::knob!("P_RSLICE", heavy), 2),
-            Some("worker") => (slice, 1),
-            _ => (slice, 0),
-        };
-        let _ = priority::schedule_with(None, false, slice * 1000 + u64::from(tagflow_protocol::knob!("P_BATCH", 0) & bit > 0));
-        crate::latch::partition(bit <= 1, bit > 0);
+        let _ = priority::schedule_with(None, false, SLICE);
     }
     granted
 }

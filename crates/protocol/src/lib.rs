@@ -31,15 +31,3 @@ pub use host::Host;
 pub use ids::*;
 pub use runs::Run;
 pub use stamp::{Checksums, Digest, Stamp};
-
-/// PROBE: a number from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<Option<u64>> = std::sync::OnceLock::new();
-        VALUE
-            .get_or_init(|| std::env::var($name).ok()?.parse().ok())
-            .unwrap_or($default as u64)
-    }};
-}
-pub static HELD: [std::sync::atomic::AtomicU64; 8] = [const { std::sync::atomic::AtomicU64::new(0) }; 8];

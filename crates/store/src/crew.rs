@@ -109,7 +109,6 @@ fn work(storage: &Arc<Storage>) {
                 Some(volume) => (storage.volumes[volume].watch).work(|| jobs::run(storage, job)),
                 None => jobs::run(storage, job),
             }
-            crate::latch::hop(4);
             (last_job, queue) = (Instant::now(), storage.queue.lock());
             volume.inspect(|&volume| queue.seats[volume].jobs -= 1);
             continue;

@@ -38,7 +38,6 @@ pub struct Latch<T> {
     /// Its thread's ID, or 0. The kernel adds [`futex::WAITERS`] once a waiter lends.
     holder: AtomicU32,
     waiters: AtomicU32,
-    kicked_at: AtomicU64,
     /// 1 if an ordinary waiter may sleep on this word.
     has_sleepers: AtomicU32,
     value: UnsafeCell<T>,
@@ -57,7 +56,6 @@ impl<T> Latch<T> {
         Self {
             holder: 0.into(),
             waiters: 0.into(),
- kicked_at: 0.into(),
             has_sleepers: 0.into(),
             value: value.into(),
         }
@@ -93,7 +91,6 @@ impl<T> Latch<T> {
     fn wait(&self) -> Held<'_, T> {
         let mut began = Instant::now();
         self.waiters.fetch_add(1, Relaxed);
-        let first = began;
         let held = loop {
             match began.elapsed() {
                 waited if waited < SPIN => (0..PAUSES_PER_TRY).for_each(|_| std::hint::spin_loop()),
@@ -110,23 +107,14 @@ impl<T> Latch<T> {
             }
         };
         self.waiters.fetch_sub(1, Relaxed);
-        note(std::any::type_name::<T>(), first.elapsed().as_nanos() as u64, 0);
         held
     }
 
     /// Sleeps until the holder lets go. Naps would each preempt some thread, and end late.
     fn sleep(&self) {
-        let holder = self.holder.load(Relaxed) & !futex::WAITERS;
-        let (kick, now) = (knob!("P_KICK", 0) * 1000, nanos(libc::CLOCK_MONOTONIC));
-        let last = self.kicked_at.load(Relaxed);
-        let mut longest = LONGEST_SLEEP;
-        if holder != 0 && kick > 0 && now > last + kick && self.kicked_at.compare_exchange(last, now, Relaxed, Relaxed).is_ok() {
-            pull(holder);
-            longest.tv_nsec = kick as i64;
-        }
         self.has_sleepers.store(1, SeqCst);
         if self.holder.load(SeqCst) != 0 {
-            let _ = futex::wait(&self.has_sleepers, Flags::PRIVATE, 1, Some(&longest));
+            let _ = futex::wait(&self.has_sleepers, Flags::PRIVATE, 1, Some(&LONGEST_SLEEP));
         }
     }
 
@@ -171,91 +159,7 @@ impl<T> Drop for Held<'_, T> {
     }
 }
 
-use std::sync::atomic::AtomicU64;
-use std::sync::OnceLock;
-use tagflow_protocol::knob;
-
-static STATS: [(OnceLock<&str>, [AtomicU64; 5]); 40] = [const { (OnceLock::new(), [const { AtomicU64::new(0) }; 5]) }; 40];
-
-pub fn note(name: &'static str, took: u64, kicks: u64) {
-    let slot = STATS.iter().find(|it| *it.0.get_or_init(|| name) == name).unwrap();
-    let long = u64::from(took > 500_000);
-    for (sum, more) in slot.1.iter().zip([1, took, long, long * took, kicks]) {
-        sum.fetch_add(more, Relaxed);
-    }
-}
-
-pub fn dump() {
-    let Ok(dir) = std::env::var("P_STATS") else { return };
-    std::thread::spawn(move || loop {
-        std::thread::sleep(Duration::from_millis(100));
-        let text: String = STATS.iter().filter_map(|it| Some(format!("{}\t{:?}\n", it.0.get()?, it.1))).collect();
-        let text = format!("{text}WHY\t{:?}\n", &tagflow_protocol::HELD[..5]);
-        let path = format!("{dir}/{}", std::process::id());
-        let _ = std::fs::write(format!("{path}.new"), text);
-        let _ = std::fs::rename(format!("{path}.new"), path);
-    });
-}
-
-fn nanos(clock: libc::clockid_t) -> u64 {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    unsafe { libc::clock_gettime(clock, &mut time) };
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
-}
-
-pub fn partition(light: bool, applies: bool) {
-    use rustix::thread::*;
-    let part = knob!("P_PART", 0) as usize;
-    if part == 0 || !applies { return; }
-    let mut all = sched_getaffinity(Pid::from_raw(std::process::id() as i32)).unwrap();
-    (0..256).filter(|it| (it % part == 0) != light).for_each(|it| all.unset(it));
-    let _ = sched_setaffinity(None, &all);
-}
-
-pub fn is_running(thread: u32) -> bool {
-    let clock = (!(thread as i32) << 3) | 6;
-    nanos(clock) != nanos(clock)
-}
-
-/// Moves a thread that is not running to the caller's core.
-pub fn pull(thread: u32) -> bool {
-    use rustix::thread::*;
-    if is_running(thread) { return false; }
-    let all = sched_getaffinity(Pid::from_raw(std::process::id() as i32)).unwrap();
-    let (mut here, thread) = (CpuSet::new(), Pid::from_raw(thread as i32));
-    here.set(sched_getcpu());
-    let _ = sched_setaffinity(thread, &here);
-    let _ = sched_setaffinity(thread, &all);
-    true
-}
-
-
-/// Moves the calling thread to another core if it has lately waited long for its own.
-pub fn hop(role: u64) {
-    use rustix::thread::*;
-    use std::os::unix::fs::FileExt;
-    if knob!("P_HOP", 0) & role == 0 { return; }
-    thread_local!(static S: (std::fs::File, Cell<(u64, u64)>) = (std::fs::File::open("/proc/thread-self/schedstat").unwrap(), Cell::new((0, 0))));
-    S.with(|(file, last)| {
-        let (now, (at, before)) = (nanos(libc::CLOCK_MONOTONIC), last.get());
-        if now < at + 1_000_000 { return; }
-        let mut text = [0; 64];
-        let n = file.read_at(&mut text, 0).unwrap();
-        let waited: u64 = std::str::from_utf8(&text[..n]).unwrap().split(' ').nth(1).unwrap().parse().unwrap();
-        last.set((now, waited));
-        if waited > before + knob!("P_HOPAT", 300) * 1000 {
-            let all = sched_getaffinity(Pid::from_raw(std::process::id() as i32)).unwrap();
-            let mut others = all;
-            others.unset(sched_getcpu());
-            let _ = sched_setaffinity(None, &others);
-            let _ = sched_setaffinity(None, &all);
-            let after = nanos(libc::CLOCK_MONOTONIC);
-            last.set((after, waited + after - now));
-        }
-    })
-}
-
-pub fn thread_id() -> u32 {
+fn thread_id() -> u32 {
     thread_local!(static ID: Cell<u32> = const { Cell::new(0) });
     if ID.get() == 0 {
         ID.set(rustix::thread::gettid().as_raw_pid() as u32);

@@ -98,7 +98,6 @@ impl Pace {
     }
 
     pub fn writers(&self) -> usize {
-        if self.copying && tagflow_protocol::knob!("P_COPIERS", 0) > 0 { return tagflow_protocol::knob!("P_COPIERS", 0) as usize; }
         let is_brief = self.rate * BRIEF_WRITE.as_secs_f64() > LEAST_LOAD_BYTES as f64;
         match (self.copying, self.load_bytes() > LEAST_LOAD_BYTES) {
             (true, true) if SYNC_SHARE * self.quick_sync < WRITE_TIME => {

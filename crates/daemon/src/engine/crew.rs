@@ -57,7 +57,7 @@ impl Threads {
     ) -> io::Result<()> {
         let mut threads = Vec::new();
         for run in members {
-            let started = thread::Builder::new().name(name.into()).spawn(move || { if unsafe { libc::sched_getscheduler(0) } == 0 { crate::tuning::be_prompt(false); } run() })?;
+            let started = thread::Builder::new().name(name.into()).spawn(run)?;
             threads.push(started.thread().clone());
         }
         let _ = self.0.set(threads);

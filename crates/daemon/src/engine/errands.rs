@@ -128,7 +128,7 @@ impl Errands {
 
     /// The senders that the caller must wake.
     pub fn call(&mut self, now: Nanos) -> Vec<usize> {
-        let wanted = self.cost.div_ceil(self.load * tagflow_protocol::knob!("P_LOADS", LOADS_PER_SENDER)) as usize;
+        let wanted = self.cost.div_ceil(self.load * LOADS_PER_SENDER) as usize;
         let wanted = wanted.max(self.has_abandoned(now).into());
         Vec::from_iter((self.crew.at_work(now)..wanted).map_while(|_| self.crew.call(now)))
     }

@@ -59,7 +59,6 @@ impl Receiver {
     pub fn run(mut self) {
         let (hub, mut shrink_at) = (self.hub.clone(), None);
         while !hub.is_stopped() {
-            crate::latch::hop(2);
             let is_behind = self.fill_batch();
             let found_data = !self.reader.batch.items.is_empty();
             let timer = match found_data || hub.inflow.streams() || hub.inflow.bell.is_rung() {
@@ -79,7 +78,7 @@ impl Receiver {
             let called = hub.shifts.lock().is_behind(self.number, now);
             hub.receivers.wake(called);
             // A real-time thread would otherwise keep its core from others of its priority.
-            if self.realtime || tagflow_protocol::knob!("P_YIELD", 0) > 0 {
+            if self.realtime {
                 std::thread::yield_now();
             }
         }

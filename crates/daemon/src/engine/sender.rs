@@ -18,7 +18,6 @@ impl Sender {
     pub fn run(mut self) {
         let hub = &*self.hub;
         while !hub.is_stopped() {
-            crate::latch::hop(8);
             let (mut errands, now) = (hub.errands.lock(), clock::now());
             let was_full = errands.is_full();
             let load = errands.next_load(self.number, now);
@@ -37,7 +36,7 @@ impl Sender {
                 self.courier.ship(hub, now, errand, true);
             }
             // A real-time thread would otherwise keep its core from others of its priority.
-            if self.realtime || tagflow_protocol::knob!("P_YIELD", 0) > 0 {
+            if self.realtime {
                 std::thread::yield_now();
             }
         }

@@ -66,7 +66,7 @@ impl Sizing {
         let needed = (link.gbps / GBPS_PER_LANE).ceil() as usize;
         let wanted = match realtime {
             true => needed,
-            false => needed.max(((2.0 * link.gbps).ceil() as usize).min(tagflow_protocol::knob!("P_LANES", ORDINARY_LANES) as usize)),
+            false => needed.max(((2.0 * link.gbps).ceil() as usize).min(ORDINARY_LANES)),
         };
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let lanes = match link.lanes {
@@ -86,7 +86,7 @@ impl Sizing {
             // Those beyond the lanes stand in for any that lose their cores.
             senders: if apart { lanes + 2 } else { 0 },
             receivers: if apart { lanes + 1 } else { 0 },
-            data_sockets: if apart { tagflow_protocol::knob!("P_SOCKETS", receivers) as usize } else { 0 },
+            data_sockets: if apart { receivers } else { 0 },
             realtime,
         }
     }
@@ -95,7 +95,7 @@ impl Sizing {
         let burst = config.time_of(config.burst_bytes.into());
         let patience = match self.realtime {
             true => LEAST_PATIENCE,
-            false => tagflow_protocol::knob!("P_PATIENCE", 1000) * 1000,
+            false => ORDINARY_PATIENCE,
         };
         let one_thread = self.data_sockets == 0;
         let bursts = if one_thread { LONE_PATIENCE_BURSTS } else { 1 };

@@ -71,7 +71,6 @@ impl Stalls {
     /// stalls that it ends.
     pub fn note(&mut self, hold: Range<Nanos>, links: [(u64, u64); 2]) -> Vec<Stall> {
         let mut long = Vec::from_iter(Stall::of("latch", hold.clone()));
-        crate::latch::note("HOLD", hold.end.saturating_sub(hold.start), 0);
         self.holds.add(hold.end.saturating_sub(hold.start));
         for (link, (bytes, left)) in links.into_iter().enumerate() {
             let (before, since) = &mut self.moved[link];

@@ -40,7 +40,6 @@ impl Worker {
     pub fn run(mut self) {
         let mut worked = false;
         while !self.hub.is_stopped() {
-            crate::latch::hop(1);
             let began = clock::now();
             let more = self.read(began);
             worked |= self.take_turn();

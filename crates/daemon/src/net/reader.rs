@@ -87,7 +87,7 @@ impl Reader {
         };
         if socket > 0 {
             self.data_buffers =
-                (BATCH_BYTES / largest.max(1)).clamp(BUFFERS, (tagflow_protocol::knob!("P_BUFFERS", MOST_BUFFERS) as usize).min(2 * wanted));
+                (BATCH_BYTES / largest.max(1)).clamp(BUFFERS, MOST_BUFFERS.min(2 * wanted));
         }
         let arrivals = (start..).step_by(BUFFER_BYTES).zip(&meta[..filled]);
         let marked = (arrivals.clone())

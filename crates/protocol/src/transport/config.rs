@@ -112,12 +112,12 @@ impl Config {
             as_next_version: false,
         };
         let wanted = QUANTA.map(|(time, most)| config.bytes_in(time).min(most));
-        let bytes = wanted.into_iter().fold(config.bytes_in(crate::knob!("P_QUANTUM", 0) * 1000), u64::max);
+        let bytes = wanted.into_iter().fold(0, u64::max);
         let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {
             0 => datagrams.max(1),
-            offloads => offloads.min(crate::knob!("P_BURST", BURST_OFFLOADS) as u32) * offload,
+            offloads => offloads.min(BURST_OFFLOADS) * offload,
         };
         config.burst_bytes = config.bytes_of(burst);
         config.quantum_bytes = (datagrams / burst).max(1) * config.burst_bytes;
@@ -158,7 +158,7 @@ impl Config {
 
     /// How far either end may run ahead of its link, to cover a late timer.
     pub(super) fn lead(&self) -> Nanos {
-        self.time_of(self.quantum()).clamp(QUANTA[0].0, LATE).max(crate::knob!("P_LEAD", 0) * 1000)
+        self.time_of(self.quantum()).clamp(QUANTA[0].0, LATE)
     }
 
     /// The bytes of so many quanta.

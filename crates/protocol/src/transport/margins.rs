@@ -34,12 +34,12 @@ impl Margins {
         // These stand in a queue, so they widen far less.
         let wider = thrift.sqrt().sqrt();
         Self {
-            window: (crate::knob!("P_WINDOW", WINDOW) as f64 * wider).round() as u64 * quantum,
-            offer_below: (crate::knob!("P_OFFER", OFFER_BELOW) as f64 * wider * quantum as f64) as u64,
-            hold: (crate::knob!("P_HOLD", HOLD) as f64 * thrift).round() as u64 * quantum,
+            window: (WINDOW * wider).round() as u64 * quantum,
+            offer_below: (OFFER_BELOW * wider * quantum as f64) as u64,
+            hold: (HOLD * thrift).round() as u64 * quantum,
             // Each return costs a grant and an offer too: `journal/control-bytes.md`.
             owing: OWING * thrift * thrift,
-            pace_slack: crate::knob!("P_SLACK", PACE_SLACK * 1000.0) as f64 / 1000.0 * thrift,
+            pace_slack: PACE_SLACK * thrift,
         }
     }
 }

@@ -5,7 +5,7 @@ use crate::Nanos;
 
 /// When to count work as begun that was ready at `ready`, and is done `now`.
 pub(super) fn catch_up(ready: Nanos, now: Nanos) -> Nanos {
-    ready.clamp(now.saturating_sub(crate::knob!("P_LATE", LATE / 1000) * 1000), now)
+    ready.clamp(now.saturating_sub(LATE), now)
 }
 
 /// Keeps the queue before the uplink short, so that a change of order takes effect at once.
@@ -17,7 +17,7 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
-        let lead = config.lead().max(crate::knob!("P_SLEAD", 0) * 1000);
+        let lead = config.lead();
         Self { idle_at: 0, lead }
     }
 

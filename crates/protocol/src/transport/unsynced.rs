@@ -64,7 +64,7 @@ impl Unsynced {
             span: Span::default(),
             limit: 0,
             link_bytes_per_nano: config.link_bytes_per_s as f64 / SECOND as f64,
-            least: crate::knob!("P_UNSYNCED", LEAST_QUANTA) * config.quantum(),
+            least: LEAST_QUANTA * config.quantum(),
             most_buffer: config.bytes_in(MOST_BUFFER).min(MOST_BUFFER_BYTES),
         }
     }

@@ -42,7 +42,7 @@ impl Window {
         let surplus = paths
             .sizes
             .time_of(own.saturating_sub(self.granted + self.apart - own));
-        let paced = (self.idle_at).saturating_sub(paths.sizes.grant_lead + surplus.min(crate::knob!("P_SURPLUS", LATE / 1000) * 1000));
+        let paced = (self.idle_at).saturating_sub(paths.sizes.grant_lead + surplus.min(LATE));
         Some(paths.opens_at(self.granted, need)?.max(paced))
     }
 

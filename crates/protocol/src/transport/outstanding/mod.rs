@@ -161,7 +161,7 @@ impl Outstanding {
     }
 
     fn reordering(&self) -> Nanos {
-        (LEAST_REORDERING + self.extra_reordering).max(crate::knob!("P_REORDER", 0) * MILLISECOND)
+        LEAST_REORDERING + self.extra_reordering
     }
 
     pub fn allow_more_reordering(&mut self) {

@@ -147,7 +147,6 @@ impl Paths {
         granted: u64,
     ) {
         self.sweep(now);
-        if crate::knob!("P_NOCUT", 0) > 0 { return; }
         let full = self.sizes.bytes_in(now.saturating_sub(issue.at)).max(1);
         let loss = Loss {
             bytes,

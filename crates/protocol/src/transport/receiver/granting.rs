@@ -41,17 +41,6 @@ impl Receiver {
             }
             self.grant(now, since, common, handle, Some(most));
         }
-        {
-            use std::sync::atomic::Ordering::Relaxed;
-            let why = if common.coflows.downlink.all_bytes_left() == 0 { 5 }
-                else if common.coflows.downlink.peers().next().is_none() { 0 }
-                else if self.next_grant.is_some() { 1 }
-                else if self.window.is_disk_bound(&common.paths) { 2 }
-                else if self.window.granted + common.config.quantum() > common.paths.window() { 3 } else { 4 };
-            let since = crate::HELD[6].swap(now, Relaxed);
-            let before = crate::HELD[7].swap(why, Relaxed);
-            if since > 0 { crate::HELD[before as usize].fetch_add(now.saturating_sub(since), Relaxed); }
-        }
         while self.window.has_room_for_turn(&common.paths)
             && let Some(slot) = (common.coflows.downlink).poll_turn(now, common.paths.timeout())
             && let Some(handle) = (common.coflows.downlink)

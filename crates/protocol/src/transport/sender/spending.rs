@@ -242,10 +242,10 @@ impl Sender {
         flow.demand.quanta = match before {
             quanta if quanta == 0 || !settles => quanta,
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if owes || ahead >= crate::knob!("P_SHRINK", SHRINK_FROM) * config.quantum() => {
+            quanta if owes || ahead >= SHRINK_FROM * config.quantum() => {
                 (quanta - 1).max((flow.sent == length).into())
             }
-            quanta if soon < crate::knob!("P_GROW", GROW_BELOW) * config.quantum() => quanta.saturating_add(1),
+            quanta if soon < GROW_BELOW * config.quantum() => quanta.saturating_add(1),
             quanta => quanta,
         };
         let demand = flow.demand;
