@@ -24,6 +24,11 @@ A busy sender whose flows are all on offer falls back on each flow's own bytes, 
 
 Coflows with no declared sizes, and batches after the first that go to one host, keep their rules.
 
+## What it gains
+
+A reader that waited for those 500 flows, at 10 Gbps to a virtual disk on Zen 3, had them after 965 to 1,049 ms in four runs. That is 7 to 15 ms after the verdict.
+The build also had quicker reads and the new threads, and the old order was not run beside it. The link alone needs 800 ms, so reading may delay the verdict.
+
 ## What it costs
 
 These are simulated means in ms, on seeds 1 and 2, with this change alone.
