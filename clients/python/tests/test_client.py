@@ -52,6 +52,21 @@ def test_open_add_seal_read_and_release(cluster: Cluster) -> None:
     assert sender.release(coflow).released
 
 
+def test_two_copies_are_listed_and_read_on_any_host(cluster: Cluster) -> None:
+    (path, data), coflow = source(cluster, 100_000), new_id()
+    client = cluster.client(0)
+    status = client.submit(coflow, [Flow(0, 1, path)], copies=2, wait=30)
+    assert (status.state, status.copies, status.at_risk) == ("complete", 2, [])
+    [stock] = client.inventory(coflow)
+    assert [holder.state for holder in stock.holders] == ["whole", "whole"]
+    assert cluster.client(stock.holders[1].host).read(coflow, 0) == data
+    outsider = cluster.client(min({0, 2} - {stock.holders[1].host}))
+    with pytest.raises(RefusedError, match="wrong_host"):
+        outsider.read(coflow, 0)
+    assert outsider.read(coflow, 0, anywhere=True) == data
+    assert list(outsider.read_many(coflow, FlowRange(0), anywhere=True)) == [data]
+
+
 def test_a_submission_or_a_seal_can_wait_for_its_verdict(cluster: Cluster) -> None:
     client, coflow = cluster.client(0), new_id()
     flows = [Flow(0, 1, source(cluster, 300_000)[0])]

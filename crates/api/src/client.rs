@@ -31,6 +31,7 @@ pub struct Client {
     token: Option<String>,
     patience: Duration,
     checksums: bool,
+    anywhere: bool,
 }
 
 impl Client {
@@ -54,6 +55,7 @@ impl Client {
             token: None,
             patience: Duration::ZERO,
             checksums: true,
+            anywhere: false,
         }
     }
 
@@ -64,6 +66,12 @@ impl Client {
     /// Sets the application's secret. Only the key that made a coflow may use it.
     pub fn with_key(mut self, key: impl Into<String>) -> Self {
         self.key = Some(key.into());
+        self
+    }
+
+    /// Has reads fetch the flows that this host does not hold from others, once the coflow is complete.
+    pub fn reading_anywhere(mut self, anywhere: bool) -> Self {
+        self.anywhere = anywhere;
         self
     }
 
@@ -248,7 +256,9 @@ impl Client {
         resumed: Option<Position>,
     ) -> Result<FlowReader, Error> {
         let condition = resumed.map_or_else(String::new, |it| format!("&digest={}", it.digest));
-        let path = format!("/v1/coflows/{id}/flows/{batch}/{index}?offset={offset}{condition}");
+        let reach = if self.anywhere { "&anywhere=true" } else { "" };
+        let path =
+            format!("/v1/coflows/{id}/flows/{batch}/{index}?offset={offset}{condition}{reach}");
         let response = self.send(Method::GET, &path, None).await?;
         let body = Body::new(response, self.endpoint.clone());
         FlowReader::new(body, offset, resumed.map(|it| it.crc32c_so_far))
@@ -272,6 +282,7 @@ impl Client {
         let request = &ReadRequest {
             checksums: self.checksums,
             digests: self.checksums,
+            anywhere: self.anywhere || request.anywhere,
             ..request.clone()
         };
         let response = self
@@ -330,6 +341,12 @@ impl Client {
     /// The cluster's host list.
     pub async fn hosts(&self) -> Result<Vec<Peer>, Error> {
         self.call(Method::GET, "/v1/hosts", None).await
+    }
+
+    /// Drains this host, and has its saved flows moved to other hosts. For operators.
+    pub async fn move_flows(&self) -> Result<(), Error> {
+        let path = "/v1/host/drain?move=true";
+        self.send(Method::PUT, path, None).await.map(drop)
     }
 
     /// Drains this host, and has groups take their votes from it. For operators.

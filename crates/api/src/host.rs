@@ -33,6 +33,9 @@ pub struct HostInfo {
     pub disk_bound: bool,
     /// Unreleased coflows that this host sends or receives for.
     pub live_coflows: u64,
+    /// While the host moves its flows to others, those of them that are undecided or still have flows here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmoved_coflows: Option<u64>,
     /// Coflows whose admission and verdict this host keeps, released ones included.
     pub kept_coflows: u64,
     /// Records and peers that it has yet to catch up on, or to pass on, and work left from an upgrade.

@@ -38,6 +38,11 @@ pub struct Submission {
     /// host timeout. It is for sources that have a writer, or could hide one.
     #[serde(skip_serializing_if = "is_default")]
     pub await_senders: bool,
+    /// With 2, the coflow is complete only once two hosts have synced every flow, in two racks where there
+    /// are any. The default is 1.
+    #[serde(skip_serializing_if = "is_default")]
+    #[schema(minimum = 1, maximum = 2)]
+    pub copies: Option<u8>,
 }
 
 impl Submission {
@@ -208,6 +213,9 @@ pub struct ReadRequest {
     /// Then give its digest, which a read that resumes must name.
     #[serde(default, skip_serializing_if = "is_default")]
     pub digests: bool,
+    /// Fetch the flows that this host does not hold from others. That waits for the verdict.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub anywhere: bool,
 }
 
 /// `count` flows of one batch, from `index` in steps of `stride`.

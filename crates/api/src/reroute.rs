@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Extent, FlowRange, HostId, Slices};
+use crate::{Extent, FlowRange, Holder, HostId, Slices};
 
 /// A coflow's flows, by the host that now receives them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -20,9 +20,12 @@ pub struct Stock {
     pub answered: bool,
     pub saved: Vec<FlowRange>,
     pub missing: Vec<FlowRange>,
+    /// All the hosts that hold these flows, starting with `host`.
+    #[serde(default)]
+    pub holders: Vec<Holder>,
 }
 
-/// Gives flows of an undecided coflow to other hosts. They keep their numbers.
+/// Gives flows to other hosts. They keep their numbers. Of a complete coflow, only whole receivers can move.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Reroute {

@@ -37,6 +37,58 @@ pub struct Status {
     /// The hosts that an undecided coflow needs, and would do better without.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub troubles: Vec<Trouble>,
+    /// How many hosts should hold each flow, if that is more than one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<u8>,
+    /// Up to 64 of a complete coflow's receivers whose flows are on fewer hosts or racks than they should be.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub at_risk: Vec<Risk>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Risk {
+    /// The host that received the flows.
+    #[schema(value_type = u16)]
+    pub receiver: HostId,
+    pub flows: u32,
+    pub holders: Vec<Holder>,
+    /// Why the last host that was to get them could not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<Problem>,
+}
+
+/// A host that has all the flows of one receiver, or is to get them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Holder {
+    #[schema(value_type = u16)]
+    pub host: HostId,
+    pub state: HolderState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HolderState {
+    Whole,
+    /// It has the flows, and gives them up once another host has them.
+    Leaving,
+    /// It has yet to get some of them.
+    Copying,
+    /// It lacks flows that it has no room for, or that cannot reach it.
+    Blocked,
+    /// It does not answer, or has left the cluster.
+    Silent,
+    /// One that a later version of the daemon names.
+    #[serde(other)]
+    Other,
+}
+
+/// Such as `3 (silent)`.
+impl std::fmt::Display for Holder {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{} (", self.host)?;
+        self.state.serialize(&mut *f)?;
+        write!(f, ")")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

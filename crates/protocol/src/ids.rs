@@ -44,6 +44,37 @@ pub struct Ticket {
     pub salt: u32,
 }
 
+impl Ticket {
+    /// Whether this names a copy of some of that coflow's flows. Both must be tickets of one ID.
+    pub fn is_copy_of(self, coflow: Self) -> bool {
+        (self.host, self.salt) == (coflow.host, coflow.salt) && self.micros > coflow.micros
+    }
+
+    /// The ticket under which a host borrows some of this coflow's flows, at a time that it gives no other loan.
+    pub fn of_loan(self, borrower: HostId, micros: u64) -> Self {
+        // No host has the last number, so no loan has a copy's ticket.
+        let host = if borrower == self.host {
+            HostId::MAX
+        } else {
+            borrower
+        };
+        Self {
+            micros,
+            host,
+            ..self
+        }
+    }
+
+    /// As [`Self::is_copy_of`].
+    pub fn is_loan_of(self, coflow: Self) -> bool {
+        self.salt == coflow.salt && self.host != coflow.host
+    }
+
+    pub fn derives_from(self, coflow: Self) -> bool {
+        self.is_copy_of(coflow) || self.is_loan_of(coflow)
+    }
+}
+
 /// A flow within its coflow: the batch that added it, and its position in that batch.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,

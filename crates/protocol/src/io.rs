@@ -64,6 +64,12 @@ pub enum Output {
         /// Unless a sum or a declared CRC will show whether it has the bytes that were submitted.
         history: Option<History>,
     },
+    /// Make a source of these saved copies, which have these lengths. Each is one part. It is open at
+    /// once, so call `handle_source` only if a read of it fails.
+    OpenSaved {
+        token: u64,
+        flows: Vec<(FlowKey, u64)>,
+    },
     CloseSource {
         token: u64,
     },

@@ -104,6 +104,7 @@ class Client:
         lease_ms: int | None = None,
         priority: int | None = None,
         await_senders: bool = False,
+        copies: int | None = None,
         wait: float = 0.0,
     ) -> Status:
         """Admits a whole coflow, as batch 0. `wait` is as for `status`."""
@@ -113,6 +114,7 @@ class Client:
             "lease_ms": lease_ms,
             "priority": priority,
             "await_senders": await_senders,
+            "copies": copies,
         }
         return self._status("PUT", coflow, _query(wait), body | _batch(flows, shuffles))
 
@@ -125,6 +127,7 @@ class Client:
         lease_ms: int | None = None,
         priority: int | None = None,
         await_senders: bool = False,
+        copies: int | None = None,
     ) -> Status:
         """Admits a coflow whose flows come later, through `add` and then `seal`."""
         body = {
@@ -134,6 +137,7 @@ class Client:
             "lease_ms": lease_ms,
             "priority": priority,
             "await_senders": await_senders,
+            "copies": copies,
         }
         return self._status("PUT", coflow, "", body)
 
@@ -237,19 +241,30 @@ class Client:
             yield from (from_json(Held, fields) for fields in page)
             path = f"/v1/coflows?after={page[-1]['id']}"
 
-    def read(self, coflow: str, index: int, *, batch: int = 0) -> bytes:
-        """A flow that this host receives, once it is saved."""
-        return b"".join(piece.data for piece in self._chunks(coflow, index, batch))
+    def read(
+        self, coflow: str, index: int, *, batch: int = 0, anywhere: bool = False
+    ) -> bytes:
+        """A flow that this host holds, once it is saved.
 
-    def stream(self, coflow: str, index: int, *, batch: int = 0) -> Iterator[bytes]:
+        With `anywhere`, any other is fetched from a holder once the coflow is complete.
+        """
+        return b"".join(
+            piece.data for piece in self._chunks(coflow, index, batch, anywhere)
+        )
+
+    def stream(
+        self, coflow: str, index: int, *, batch: int = 0, anywhere: bool = False
+    ) -> Iterator[bytes]:
         """The same in chunks. If the connection breaks, it resumes where it was.
 
         Should the flow have other bytes by then, it is refused with `source_changed`.
         """
-        pieces = self._chunks(coflow, index, batch)
+        pieces = self._chunks(coflow, index, batch, anywhere)
         yield from self._leased(coflow, pieces, is_saved=lambda: True)
 
-    def read_many(self, coflow: str, *ranges: FlowRange) -> Iterator[bytes]:
+    def read_many(
+        self, coflow: str, *ranges: FlowRange, anywhere: bool = False
+    ) -> Iterator[bytes]:
         """Many flows that this host receives, each whole, in order and in one call."""
         ask_at = 0.0
 
@@ -262,7 +277,7 @@ class Client:
                 return self.status(coflow).state in ("complete", "failed")
             return False
 
-        yield from self._leased(coflow, self._flows(coflow, ranges), is_saved)
+        yield from self._leased(coflow, self._flows(coflow, ranges, anywhere), is_saved)
 
     def _leased(
         self, coflow: str, pieces: _Pieces, is_saved: Callable[[], bool]
@@ -302,11 +317,14 @@ class Client:
         with suppress(TagflowError):
             self._call("DELETE", path)
 
-    def _chunks(self, coflow: str, index: int, batch: int) -> _Pieces:
+    def _chunks(self, coflow: str, index: int, batch: int, anywhere: bool) -> _Pieces:
         offset, so_far, version = 0, 0, ""
+        reach = "&anywhere=true" if anywhere else ""
         retry = _Retry(self._daemon)
         while True:
-            path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}{version}")
+            path = _path(
+                coflow, f"/flows/{batch}/{index}?offset={offset}{version}{reach}"
+            )
             try:
                 with self._daemon.exchange("GET", path) as response:
                     end = offset + int(response.headers["Content-Length"])
@@ -328,15 +346,16 @@ class Client:
             except TagflowError as error:
                 retry.pause_or_raise(error)
 
-    def _flows(self, coflow: str, ranges: Sequence[FlowRange]) -> _Pieces:
+    def _flows(
+        self, coflow: str, ranges: Sequence[FlowRange], anywhere: bool
+    ) -> _Pieces:
         done, retry = 0, _Retry(self._daemon)
         total = sum(flows.count for flows in ranges)
+        path = _path(coflow, "/read?anywhere=true" if anywhere else "/read")
         while done < total:
             body = _encode({"flows": list(_after(ranges, done)), "checksums": True})
             try:
-                with self._daemon.exchange(
-                    "POST", _path(coflow, "/read"), body
-                ) as response:
+                with self._daemon.exchange("POST", path, body) as response:
                     for name in _names(list(_after(ranges, done))):
                         data, expected = _frame(response, name)
                         self._sum(data, 0, str(expected))
@@ -348,7 +367,7 @@ class Client:
                 if isinstance(error, UnreachableError) and done < total:
                     # Only a read of one flow resumes inside it, and each try may break.
                     flow = next(_after(ranges, done))
-                    parts = list(self._chunks(coflow, flow.index, flow.batch))
+                    parts = list(self._chunks(coflow, flow.index, flow.batch, anywhere))
                     data = b"".join(part.data for part in parts)
                     lease = parts[-1].lease if parts else "deletes"
                     yield Piece(data, done + 1 == total, lease)

@@ -143,6 +143,24 @@ class Trouble:
 
 
 @dataclass(frozen=True)
+class Holder:
+    """A host that has all the flows of one receiver, or is to get them."""
+
+    host: int
+    state: Literal["whole", "leaving", "copying", "blocked", "silent"]
+
+
+@dataclass(frozen=True)
+class Risk:
+    """A receiver's flows that are on fewer hosts or racks than they should be."""
+
+    receiver: int
+    flows: int
+    holders: Sequence[Holder]
+    obstacle: Problem | None = None
+
+
+@dataclass(frozen=True)
 class Stock:
     """One receiver's flows. Both lists are empty if it has not `answered`."""
 
@@ -151,6 +169,7 @@ class Stock:
     answered: bool
     saved: Sequence[FlowRange]
     missing: Sequence[FlowRange]
+    holders: Sequence[Holder] = ()
 
 
 @dataclass(frozen=True)
@@ -167,6 +186,8 @@ class Status:
     label: str | None = None
     troubles: Sequence[Trouble] = ()
     duration_micros: int | None = None
+    copies: int = 1
+    at_risk: Sequence[Risk] = ()
 
 
 @dataclass(frozen=True)
@@ -202,12 +223,23 @@ def from_json(kind: type[T], fields: dict[str, Any]) -> T:
     return kind(**{k: v for k, v in fields.items() if k in kind.__annotations__})
 
 
+def _holders(fields: dict[str, Any]) -> dict[str, list[Holder]]:
+    return {"holders": [from_json(Holder, it) for it in fields.get("holders", ())]}
+
+
+def _risk_from_json(fields: dict[str, Any]) -> Risk:
+    obstacle = fields.get("obstacle")
+    nested = {"obstacle": obstacle and from_json(Problem, obstacle)}
+    return from_json(Risk, fields | nested | _holders(fields))
+
+
 def status_from_json(fields: dict[str, Any]) -> Status:
     failure = fields.get("failure")
     nested = {
         "holdups": [from_json(Holdup, holdup) for holdup in fields["holdups"]],
         "troubles": [from_json(Trouble, it) for it in fields.get("troubles", ())],
         "failure": failure and from_json(Problem, failure),
+        "at_risk": [_risk_from_json(it) for it in fields.get("at_risk", ())],
     }
     return from_json(Status, fields | nested)
 
@@ -217,4 +249,4 @@ def stock_from_json(fields: dict[str, Any]) -> Stock:
         name: [from_json(FlowRange, flows) for flows in fields[name]]
         for name in ("saved", "missing")
     }
-    return from_json(Stock, fields | nested)
+    return from_json(Stock, fields | nested | _holders(fields))

@@ -40,6 +40,7 @@ impl Node {
             }
             Mail::Seeds(token, seeds) => self.knock_at(&token, seeds),
             Mail::Drain(draining) => self.plane.set_draining(draining),
+            Mail::Move(is_moving) => self.plane.set_moving(now, is_moving),
             Mail::Disk(directory, change, caller) => {
                 let promised = self.plane.stats().bytes_reserved;
                 let _ = caller.send(match change {

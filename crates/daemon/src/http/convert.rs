@@ -24,6 +24,7 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
         label,
         priority: _,
         await_senders: _,
+        copies: _,
     } = submission;
     let (label, most) = (label.unwrap_or_default(), api::limits::LABEL_BYTES);
     if label.len() > most || label.contains(char::is_control) {
@@ -286,7 +287,36 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         duration_micros: status.duration_micros.map(u64::from),
         holdups: status.holdups.into_iter().map(holdup).collect(),
         troubles: status.troubles.into_iter().map(trouble).collect(),
+        copies: Some(status.copies).filter(|&copies| copies > 1),
+        at_risk: status.risks.into_iter().map(risk).collect(),
     }
+}
+
+pub fn spare_copies(copies: Option<u8>) -> Result<u8, Refusal> {
+    match copies.unwrap_or(1) {
+        copies @ 1..=2 => Ok(copies - 1),
+        _ => Err(bad("copies must be 1 or 2")),
+    }
+}
+
+fn risk(risk: request::Risk) -> api::Risk {
+    api::Risk {
+        receiver: risk.receiver,
+        flows: risk.flows,
+        holders: risk.holders.into_iter().map(holder).collect(),
+        obstacle: risk.obstacle.map(problem),
+    }
+}
+
+fn holder(request::Holding { host, state }: request::Holding) -> api::Holder {
+    let state = match state {
+        request::HolderState::Whole => api::HolderState::Whole,
+        request::HolderState::Leaving => api::HolderState::Leaving,
+        request::HolderState::Copying => api::HolderState::Copying,
+        request::HolderState::Blocked => api::HolderState::Blocked,
+        request::HolderState::Silent => api::HolderState::Silent,
+    };
+    api::Holder { host, state }
 }
 
 pub fn inventory(receivers: Vec<request::Inventory>) -> api::Inventory {
@@ -296,7 +326,13 @@ pub fn inventory(receivers: Vec<request::Inventory>) -> api::Inventory {
         count: run.count,
         stride: run.stride,
     };
-    let stock = |request::Inventory { host, flows, stock }| api::Stock {
+    let stock = |request::Inventory {
+                     host,
+                     flows,
+                     stock,
+                     holders,
+                 }| api::Stock {
+        holders: holders.into_iter().map(holder).collect(),
         host,
         flows: flows.into(),
         answered: stock.is_some(),

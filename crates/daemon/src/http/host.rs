@@ -69,6 +69,7 @@ pub async fn host(
         draining: snapshot.control.draining,
         disk_bound: snapshot.disk_bound,
         live_coflows: snapshot.control.coflows_joined,
+        unmoved_coflows: snapshot.control.coflows_unmoved,
         kept_coflows: snapshot.control.coflows_kept,
         handovers_left: snapshot.control.handovers_left,
         calls_in_progress: snapshot.control.calls_in_progress,
@@ -197,6 +198,10 @@ pub struct Drain {
     #[serde(default)]
     #[param(required = false)]
     retire: bool,
+    /// Also has its saved flows copied to other hosts, and then deleted here.
+    #[serde(default, rename = "move")]
+    #[param(required = false)]
+    moves: bool,
 }
 
 /// Have this host take part in no new coflow (operators only)
@@ -204,8 +209,12 @@ pub struct Drain {
 pub async fn drain(
     State(app): State<App>,
     _: Operator,
-    Query(Drain { retire }): Query<Drain>,
+    Query(Drain { retire, moves }): Query<Drain>,
 ) -> Result<StatusCode, Refusal> {
+    if moves {
+        app.engine.set_draining(true);
+        app.engine.set_moving(true);
+    }
     let status = set_draining(&app, true).await?;
     if retire {
         membership::set_retiring(&app, true).await?;
@@ -216,6 +225,7 @@ pub async fn drain(
 /// Have this host take part in new coflows again (operators only)
 #[utoipa::path(delete, path = "/v1/host/drain", responses((status = 204, description = "Serving")))]
 pub async fn undrain(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
+    app.engine.set_moving(false);
     let status = set_draining(&app, false).await?;
     membership::set_retiring(&app, false).await?;
     Ok(status)

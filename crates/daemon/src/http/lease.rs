@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// So is one that lasts, to learn whether the coflow has since completed and needs it no more.
 const REVIEW: Duration = Duration::from_secs(5);
 
-fn request(id: CoflowId, caller: &Caller, call: Call) -> Request {
+pub fn request(id: CoflowId, caller: &Caller, call: Call) -> Request {
     Request {
         coflow: tagflow_protocol::CoflowId(id.into_bytes()),
         caller: caller.clone(),

@@ -52,6 +52,14 @@ impl Cursor {
         stretches: &[Stretch],
         buffers: &mut [IoSliceMut],
     ) -> Result<bool, (u64, Error)> {
+        // A source that is on no disk shares its bundles with no other.
+        if let Some(first) = stretches.first()
+            && let Some(saved) = &first.source.saved
+        {
+            debug_assert!(stretches.iter().all(|it| it.token == first.token));
+            return (saved.read(stretches, buffers, self.wait))
+                .map_err(|error| (first.token, error));
+        }
         let outcome = if stretches.is_sorted_by_key(|it| it.token) {
             self.read_stretches(stretches, buffers)
         } else {

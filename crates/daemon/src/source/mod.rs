@@ -20,6 +20,7 @@ mod private;
 mod quiet;
 mod rights;
 mod roots;
+mod saved;
 mod stretch;
 mod syncer;
 #[cfg(test)]

@@ -11,6 +11,7 @@ use tagflow_protocol::io::{FileState, SourceInfo};
 use super::Roots;
 use super::cuts::Index;
 use super::pinned::Pinned;
+use super::saved::Saved;
 
 /// The work that a thread which may not wait does for one burst, and the most that is not
 /// [`Obstacle::Shreds`]. A run counts for 1, or about 5 us, and for more if its path is long.
@@ -23,6 +24,8 @@ const PATH_BYTES_PER_WORK: usize = 128;
 pub enum Obstacle {
     /// The device with this number.
     Disk(u64),
+    /// The store, which has its bytes.
+    Store,
     /// It has many runs, each of which may have a file to open.
     Fragments,
     /// It has so many that they take a long time.
@@ -51,6 +54,8 @@ pub struct Opened {
     pub(super) at_risk: Vec<Arc<Pinned>>,
     /// [`SourceInfo::files`], until they are taken.
     pub files: Vec<FileState>,
+    /// Set if its bytes are in the store. It then has no files.
+    pub(super) saved: Option<Box<Saved>>,
 }
 
 /// A range of one file, which is not empty.
@@ -108,6 +113,9 @@ impl Opened {
     }
 
     pub fn obstacle(&self, part: u32, offset: u64, length: u32) -> Obstacle {
+        if self.saved.is_some() {
+            return Obstacle::Store;
+        }
         let at = self.part(part).start.saturating_add(offset);
         let bytes = at..at.saturating_add(length.into());
         if at > 0 && self.ends_slices(&bytes) {

@@ -112,6 +112,8 @@ pub struct Quota {
 pub struct Stats {
     /// Unreleased coflows that this host sends or receives for.
     pub coflows_joined: u64,
+    /// While the host moves its flows to others, those of them that still need it.
+    pub coflows_unmoved: Option<u64>,
     /// Registers that this host keeps, released ones included.
     pub coflows_kept: u64,
     /// Unreleased coflows that this host is steward of.

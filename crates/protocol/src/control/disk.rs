@@ -60,6 +60,8 @@ pub enum Key {
     Root,
     /// A numbered page of last records.
     Finals(PageNumber),
+    /// The host has asked for its saved flows to be moved to others.
+    Moving,
 }
 
 impl Key {

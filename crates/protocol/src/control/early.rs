@@ -22,6 +22,7 @@ fn needs_chain(call: &Call) -> bool {
     !matches!(
         call,
         Call::Hold
+            | Call::Borrow(_)
             | Call::Announce
             | Call::Look(_)
             | Call::List(_)

@@ -188,7 +188,7 @@ impl Plane {
 
     /// The client has gone, so the request needs no reply.
     pub fn abandon_request(&mut self, id: RequestId) {
-        self.control.abandon_request(id);
+        self.control.abandon_request(&mut self.port, id);
     }
 
     /// Takes up new limits, deadlines and quotas.
@@ -200,6 +200,12 @@ impl Plane {
     /// once `settings_synced` is true. The host can leave once `coflows_joined` is 0.
     pub fn set_draining(&mut self, draining: bool) {
         self.control.set_draining(draining);
+    }
+
+    /// Has the stewards of complete coflows move this host's saved flows to others. The host must be draining.
+    /// This too survives a restart. The host can leave once `coflows_unmoved` is 0.
+    pub fn set_moving(&mut self, now: Nanos, is_moving: bool) {
+        self.control(now, |control, net| control.set_moving(net, is_moving));
     }
 
     pub fn stats(&self) -> control::Stats {

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::config::MAX_BATCH_BYTES;
+use super::holdings::Holdings;
 use super::membership::Epoch;
 use super::packed::Packed;
 use super::positional;
@@ -28,7 +29,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 27;
+const RECORD_FIELDS: usize = 28;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -149,6 +150,9 @@ pub struct Record {
     /// The chain's epoch at its admission. A host number in it means whoever had that number next.
     #[n(26)]
     pub epoch: Epoch,
+    /// `None` while each flow is only on its receiver, and is meant to be.
+    #[n(27)]
+    pub holdings: Option<Box<Holdings>>,
     #[cbor(skip)]
     pub later: LaterFields,
 }
@@ -252,6 +256,8 @@ impl Record {
             duration_micros: self.duration_micros,
             holdups: Vec::new(),
             troubles: Vec::new(),
+            copies: self.wanted_copies() as u8,
+            risks: Vec::new(),
         }
     }
 }
@@ -417,6 +423,10 @@ impl Entry {
 
     pub fn is_reroute(&self) -> bool {
         (REROUTE..SUMS).contains(&self.key)
+    }
+
+    pub fn is_reopenings(&self) -> bool {
+        (REOPENINGS..RECEIPTS).contains(&self.key)
     }
 
     pub fn is_readings(&self) -> bool {

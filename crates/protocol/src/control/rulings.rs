@@ -8,7 +8,7 @@ use crate::request::{Caller, Code, Error};
 impl Record {
     /// Refuses a call that can never succeed on this coflow.
     pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
-        if matches!(op, Op::Rejoin(ticket) if *ticket != self.ticket)
+        if matches!(op, Op::Rejoin(ticket) if *ticket != self.ticket && !ticket.derives_from(self.ticket))
             && (self.is_void() || !self.released)
         {
             let message = "this ID has been admitted under another ticket, or released";
@@ -27,7 +27,16 @@ impl Record {
             Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
                 Error::new(Code::Conflict, "this ID is in use with another manifest"),
             ),
-            Op::Add(_) | Op::Reroute(_) | Op::Locate(..) | Op::Rejoin(_) | Op::Inventory
+            Op::Submit { .. } if usize::from(caller.spare_copies) + 1 != self.wanted_copies() => {
+                let message = "this ID is in use with another number of copies";
+                Err(Error::new(Code::Conflict, message))
+            }
+            Op::Add(_)
+            | Op::Reroute(_)
+            | Op::Locate(..)
+            | Op::Rejoin(_)
+            | Op::Borrow(_)
+            | Op::Inventory
                 if self.released =>
             {
                 Err(released())

@@ -119,6 +119,8 @@ pub enum Question {
     Report,
     /// To tell whether it has stalled.
     Check,
+    /// The same, for saved flows that go to another holder.
+    Supply,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -22,6 +22,8 @@ const EPOCH: Nanos = 1_800_000_000 * SECOND;
 
 pub type Forger = Box<dyn FnMut(&Packet) -> Option<Packet>>;
 
+type SavedCopy = (FlowKey, Option<Checksums>);
+
 pub enum Input {
     Packet(HostId, Packet),
     Saved(Piece),
@@ -83,6 +85,8 @@ pub struct Cluster {
     pub last_changed: BTreeSet<String>,
     /// By host and token, each opening's path, and the version that it gives unless it was checked.
     openings: BTreeMap<(HostId, u64), (String, u64, bool)>,
+    /// By host and token, the saved copies that are open as sources.
+    supplies: BTreeMap<(HostId, u64), Vec<SavedCopy>>,
     /// How often sources were read for their digests.
     pub checks: u32,
     /// The check of a source with so many parts never ends.
@@ -172,6 +176,7 @@ impl Cluster {
             record_times: BTreeMap::new(),
             last_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
+            supplies: BTreeMap::new(),
             checks: 0,
             hung_check: None,
             reread_time: SYNC,
@@ -421,7 +426,9 @@ impl Cluster {
                 .openings
                 .get(&(from, source.token))
                 .map_or(0, |opening| opening.1);
-            let (disk, sums) = (self.disks.entry(to).or_default(), Some(sums_of(version)));
+            let supply = self.supplies.get(&(from, source.token));
+            let sums = supply.map_or(Some(sums_of(version)), |it| it[source.part as usize].1);
+            let disk = self.disks.entry(to).or_default();
             disk.flows.insert(
                 key,
                 StoredFlow {
@@ -520,10 +527,9 @@ impl Cluster {
                 Packet::Datagram(_) => {}
                 Packet::Data(burst) => {
                     assert!(burst.parts().all(|(_, bytes)| bytes.end <= self.flow_bytes));
-                    if !burst
-                        .parts()
-                        .all(|(source, _)| self.read_source(from, source.token))
-                    {
+                    if !burst.parts().all(|(source, _)| {
+                        self.read_source(from, source.token) && self.read_saved(from, source)
+                    }) {
                         continue;
                     }
                 }
@@ -531,6 +537,25 @@ impl Cluster {
             self.network.send(self.now, from, to, packet);
         }
         panic!("host {from} never runs out of work");
+    }
+
+    /// Returns false if the part is a saved copy that cannot be read.
+    fn read_saved(&mut self, host: HostId, io::SourceRef { token, part }: io::SourceRef) -> bool {
+        let key = self
+            .supplies
+            .get(&(host, token))
+            .map(|it| it[part as usize].0);
+        let is_sound = key.is_none_or(|key| {
+            self.disks[&host].flows.contains_key(&key) && !self.unreadable.contains(&key)
+        });
+        if !is_sound {
+            let error = Error::new(Code::DataLost, "?");
+            self.hosts
+                .get_mut(&host)
+                .unwrap()
+                .handle_source(self.now, token, Err(error));
+        }
+        is_sound
     }
 
     /// Returns false if the source's guard fails.
@@ -567,6 +592,11 @@ impl Cluster {
                     .for_each(|token| self.after_sync(host, Input::Persisted(token)));
             }
             Output::Unknown { peer, sent } => _ = self.unknown.insert((host, peer, sent)),
+            Output::OpenSaved { token, flows } => {
+                let sums = |(key, _)| (key, disk.flows.get(&key).and_then(|it| it.sums));
+                self.supplies
+                    .insert((host, token), flows.into_iter().map(sums).collect());
+            }
             Output::Disputed(id) => _ = self.disputed.insert(id),
             Output::Name(ticket, id) => _ = disk.names.insert(ticket, id),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),

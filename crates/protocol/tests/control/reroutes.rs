@@ -282,7 +282,9 @@ fn a_reroute_is_safe_to_repeat_and_outlives_its_steward_and_every_restart() {
     );
     cluster.ok(5, id, calls[0].clone());
     assert_eq!(
-        cluster.refusal(5, id, reroute(8, &[], &[(4, 6)])).code,
+        cluster
+            .refusal(5, id, reroute(8, &[(7, 6)], &[(4, 6)]))
+            .code,
         Code::Decided
     );
 

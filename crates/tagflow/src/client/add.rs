@@ -22,13 +22,14 @@ pub fn run(args: Args) -> Result<()> {
     let mut manifest = args.manifest.load()?;
     ensure!(
         !manifest.open
+            && manifest.copies.is_none()
             && !manifest.await_senders
             && manifest.estimate.is_none()
             && manifest.lease_ms.is_none()
             && manifest.priority.is_none()
             && manifest.label.is_none(),
-        "a batch has only flows and shuffles: open, estimate, label, priority, lease_ms and \
-         await_senders belong to `submit`"
+        "a batch has only flows and shuffles: open, estimate, label, priority, lease_ms, \
+         copies and await_senders belong to `submit`"
     );
     args.connect.run(async |session| {
         sizes::declare(&session.client, &mut manifest).await?;

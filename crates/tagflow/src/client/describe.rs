@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagflow_api::{Cause, Holdup, Obstacle, State, Status, Trouble, TroubleKind};
+use tagflow_api::{Cause, Holder, Holdup, Obstacle, Risk, State, Status, Trouble, TroubleKind};
 use tagflow_measure::report::bytes;
 
 use crate::output::plain;
@@ -22,7 +22,33 @@ pub fn status(status: &Status) -> String {
     let time = time
         .map(|time| format!(", after {time:.1?}"))
         .unwrap_or_default();
-    format!("{state}{time}{released}{label}")
+    let copies = status.copies.map(|count| format!(", in {count} copies"));
+    let copies = copies
+        .filter(|_| status.failure.is_none())
+        .unwrap_or_default();
+    let risks = String::from_iter(
+        status
+            .at_risk
+            .iter()
+            .map(|it| format!("\n  at risk: {}", risk(it))),
+    );
+    format!("{state}{copies}{time}{released}{label}{risks}")
+}
+
+pub fn risk(risk: &Risk) -> String {
+    let Risk {
+        receiver, flows, ..
+    } = risk;
+    let obstacle = risk
+        .obstacle
+        .as_ref()
+        .map(|it| format!("; {}", plain(&it.message)));
+    let (holders, obstacle) = (holders(&risk.holders), obstacle.unwrap_or_default());
+    format!("the {flows} flows of receiver {receiver} are on {holders}{obstacle}")
+}
+
+pub fn holders(holders: &[Holder]) -> String {
+    Vec::from_iter(holders.iter().map(|holder| format!("host {holder}"))).join(" and ")
 }
 
 pub fn progress(status: &Status) -> String {

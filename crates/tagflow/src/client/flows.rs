@@ -27,6 +27,10 @@ pub fn run(args: Args) -> Result<()> {
             if !stock.answered {
                 println!("host {host} did not answer for its {flows} flows");
             }
+            if stock.holders.len() > 1 {
+                let others = super::describe::holders(&stock.holders[1..]);
+                println!("the flows of host {host} are also on {others}");
+            }
             for (verb, ranges) in [("has", stock.saved), ("lacks", stock.missing)] {
                 if !ranges.is_empty() {
                     let names = Vec::from_iter(ranges.into_iter().flat_map(names));

@@ -2,7 +2,7 @@
 
 pub mod add;
 pub mod connect;
-mod describe;
+pub mod describe;
 mod destination;
 pub mod flows;
 mod holder;

@@ -28,6 +28,9 @@ pub struct Args {
     /// Write each to its own file, named BATCH-INDEX, in this directory
     #[arg(long, value_name = "DIR", conflicts_with = "output")]
     into: Option<PathBuf>,
+    /// Fetch the flows that this host does not hold from others, once the coflow is complete
+    #[arg(long)]
+    anywhere: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -68,7 +71,8 @@ pub fn run(args: Args) -> Result<()> {
         .flows
         .iter()
         .flat_map(|&span| (span.first..=span.last).map(move |first| Span { first, ..span }));
-    args.connect.run(async |session| {
+    args.connect.run(async |mut session| {
+        session.client = session.client.reading_anywhere(args.anywhere);
         let mut source = Source::new(session, args.id)?;
         match (&args.into, &args.output) {
             (Some(dir), _) => save_each(&mut source, wanted, dir).await,

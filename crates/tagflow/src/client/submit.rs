@@ -28,6 +28,9 @@ pub struct Args {
     /// From -3 to 3. A higher one goes first. Above 0, the operator must have allowed it
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     priority: Option<i32>,
+    /// With 2, it is complete only once two hosts have every flow, in two racks where there are any
+    #[arg(long, value_name = "N")]
+    copies: Option<u8>,
     /// Wait for the verdict
     #[arg(long, conflicts_with = "open")]
     wait: bool,
@@ -39,6 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut manifest = args.manifest.load()?;
     manifest.open |= args.open;
     manifest.label = args.label.or(manifest.label);
+    manifest.copies = args.copies.or(manifest.copies);
     manifest.priority = args.priority.or(manifest.priority);
     manifest.lease_ms = args
         .lease

@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tagflow_api::{Client, Condition, HostInfo};
+use tagflow_api::{Client, Condition, HostId, HostInfo, Risk, State};
 use tagflow_daemon::ops::host_ranges;
 
 use crate::client::connect::Connect;
+use crate::client::describe;
+use crate::output::plain;
 
 /// How many of the coflows that hold up a drain are named, oldest first.
 const SHOWN: usize = 5;
+/// How many are looked at for those, when a move makes no progress.
+const EXAMINED: usize = 200;
+const POLLS_PER_LINE: u32 = 5;
 pub const POLL: Duration = Duration::from_millis(100);
 /// So many polls pass before it says whom the groups may be waiting for.
 pub const QUIET_POLLS: u32 = 50;
@@ -19,8 +24,11 @@ pub struct Args {
     /// Also give its votes to other hosts, and wait until it can be removed
     #[arg(long)]
     wait: bool,
-    /// Take new coflows and votes again
-    #[arg(long, conflicts_with = "wait")]
+    /// Copy its saved flows to other hosts and then delete them, instead of waiting for their release
+    #[arg(long = "move")]
+    moves: bool,
+    /// Take new coflows and votes again, and move no more flows
+    #[arg(long, conflicts_with_all = ["wait", "moves"])]
     cancel: bool,
     #[command(flatten)]
     connect: Connect,
@@ -30,6 +38,9 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |session| {
         let client = &session.client;
         client.set_draining(!args.cancel).await?;
+        if args.moves {
+            client.move_flows().await?;
+        }
         let HostInfo {
             host, live_coflows, ..
         } = watch(client, args.wait).await?;
@@ -87,18 +98,54 @@ pub async fn name_hosts_down(client: &Client) -> Result<()> {
 
 /// Says which coflows hold up a drain, and may `wait` until there are none.
 pub async fn watch(client: &Client, wait: bool) -> Result<HostInfo> {
-    let mut last = 0;
+    let (mut told, mut polls) = (0, 0);
     loop {
         let info = client.host().await?;
-        let (host, left) = (info.host, info.live_coflows);
-        if info.draining && left > 0 && std::mem::replace(&mut last, left) != left {
-            println!("Host {host} is draining: {left} coflows are not released.");
-            print!("{}", super::list::table(&client.list(None, SHOWN).await?));
-        }
+        let (host, left) = (info.host, info.unmoved_coflows.unwrap_or(info.live_coflows));
         ensure!(info.draining || !wait, "the drain was cancelled");
+        if info.draining && left > 0 && told != left && polls % POLLS_PER_LINE == 0 {
+            (told, polls) = (left, 0);
+            if info.unmoved_coflows.is_some() {
+                println!("Host {host} is moving its flows: {left} coflows still need it.");
+            } else {
+                println!("Host {host} is draining: {left} coflows are not released.");
+                print!("{}", super::list::table(&client.list(None, SHOWN).await?));
+            }
+        } else if info.unmoved_coflows > Some(0) && polls == QUIET_POLLS {
+            explain_unmoved(client, host).await?;
+        }
         if left == 0 || !wait {
             return Ok(info);
         }
-        tokio::time::sleep(Duration::from_millis(500)).await;
+        tokio::time::sleep(POLL).await;
+        polls += 1;
     }
+}
+
+/// Says why some coflows have yet to be moved off the host.
+async fn explain_unmoved(client: &Client, host: HostId) -> Result<()> {
+    let mut shown = 0;
+    for held in client.list(None, EXAMINED).await? {
+        let reason = match client.status(held.id).await {
+            Ok(status) if status.state == State::Complete => {
+                let is_here = |risk: &&Risk| risk.holders.iter().any(|it| it.host == host);
+                match status.at_risk.iter().find(is_here) {
+                    Some(risk) => describe::risk(risk),
+                    None => continue,
+                }
+            }
+            Ok(status) if status.state == State::Failed && held.bytes == 0 => continue,
+            Ok(status) if status.state == State::Failed => {
+                "it has failed, so its flows stay until it is released".into()
+            }
+            Ok(_) => "it has no verdict yet".into(),
+            Err(error) => plain(&error.to_string()).to_string(),
+        };
+        println!("  {}: {reason}", held.id);
+        shown += 1;
+        if shown == SHOWN {
+            break;
+        }
+    }
+    Ok(())
 }

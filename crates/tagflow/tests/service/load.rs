@@ -38,6 +38,8 @@ struct Book {
     done: Vec<Arc<Stage>>,
     kept: Vec<Arc<Stage>>,
     refused_as_draining: usize,
+    /// The flows of this host are read on host 0, wherever they are held.
+    leaver: Option<HostId>,
 }
 
 struct Stage {
@@ -92,13 +94,20 @@ impl Load {
     /// Returns once no call can have the token before this one.
     pub fn use_token(&self, token: &str) {
         *self.job.token.lock().unwrap() = Some(token.into());
+        self.await_earlier_stages();
+    }
+
+    /// Returns once no stage calls `host`, which new stages must already avoid.
+    pub fn stop_calling(&self, host: HostId) {
+        self.job.book().leaver = Some(host);
+        self.await_earlier_stages();
+    }
+
+    fn await_earlier_stages(&self) {
         let earlier = self.job.book().started;
         self.until("the earlier stages end", |book| {
-            book.done
-                .iter()
-                .filter(|stage| stage.number <= earlier)
-                .count()
-                == earlier
+            let done = book.done.iter().filter(|stage| stage.number <= earlier);
+            done.count() + book.refused_as_draining >= earlier
         });
     }
 
@@ -152,7 +161,8 @@ impl Load {
         self.workers
             .drain(..)
             .for_each(|worker| worker.join().unwrap());
-        let Book { done, kept, .. } = std::mem::take(&mut *self.job.book());
+        let done = std::mem::take(&mut self.job.book().done);
+        let kept = std::mem::take(&mut self.job.book().kept);
         assert!(!kept.is_empty());
         block_on(async {
             for (stage, host) in done.iter().zip(site.live().into_iter().cycle()) {
@@ -247,7 +257,11 @@ impl Job {
         for (index, flow) in (0..).zip(&stage.flows) {
             let Extent { offset, length, .. } = flow.extents.as_ref().unwrap()[0];
             let expected = &self.pool.1[offset as usize..][..length.unwrap() as usize];
-            let client = self.client(flow.to);
+            let leaver = self.book().leaver;
+            let client = match leaver == Some(flow.to) {
+                true => self.client(0).reading_anywhere(true),
+                false => self.client(flow.to),
+            };
             let read = loop {
                 let reader = client
                     .read(stage.id, FlowId { batch: 0, index })

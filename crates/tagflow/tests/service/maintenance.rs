@@ -32,15 +32,13 @@ fn a_host_drains_and_leaves() {
     site.run(6, "drain").unwrap();
     load.await_draining_refusal();
     load.use_hosts((0..6).collect());
+    load.stop_calling(6);
     let mut drain = site
         .command(6, "leave")
         .stdout(Stdio::null())
         .spawn()
         .unwrap();
-    until("the host has left", || {
-        load.release_kept_on(6);
-        drain.try_wait().unwrap().is_some()
-    });
+    until("the host has left", || drain.try_wait().unwrap().is_some());
     assert!(drain.wait().unwrap().success());
 
     site.stop(6, Signal::TERM);

@@ -139,8 +139,9 @@ impl Chaos<'_> {
         if self.jobs[number].phase >= Phase::Away || self.jobs[number].phase == Phase::Rerouting {
             return;
         }
-        for (id, call) in self.calls.extract_if(.., |_, call| call.job == number) {
+        for (id, call) in Vec::from_iter(self.calls.extract_if(.., |_, call| call.job == number)) {
             world.input(call.host, Input::Abandon(id));
+            self.end_loan(world, call.host, id);
         }
         let phase = match self.jobs[number].admitted {
             true if self.rng.bool() => Phase::Releasing,
@@ -172,7 +173,7 @@ impl Chaos<'_> {
             return self.advance(world, number);
         }
         let host = match ask {
-            Ask::Read(flow) => self.jobs[number].receiver_of(flow),
+            Ask::Read(flow) => self.reading_host(world.now, number, flow),
             _ => self.any_host(world.now),
         };
         if ask == Ask::Issue {
@@ -190,7 +191,9 @@ impl Chaos<'_> {
         if world.node(host).process.is_none() {
             return self.retry(world, &call);
         }
-        if ask == Ask::Cancel {
+        if let (Ask::Rehome(..), Some(holders)) = (ask, &mut self.holders) {
+            holders.rehomed_at.insert(number, made);
+        } else if ask == Ask::Cancel {
             self.recorder.record(
                 made,
                 Event::Cancelling {
@@ -200,9 +203,12 @@ impl Chaos<'_> {
         }
         self.calls_made += 1;
         let id = self.calls_made;
-        let request = Request {
+        let mut request = Request {
             coflow: job.id,
-            caller: Caller::default(),
+            caller: Caller {
+                spare_copies: job.spare_copies,
+                ..Caller::default()
+            },
             call: job.call(number, ask),
         };
         self.trace(
@@ -211,6 +217,7 @@ impl Chaos<'_> {
             format_args!("call {id} of job {number}: {ask:?}"),
         );
         self.calls.insert(id, call);
+        self.perhaps_borrow(world, (host, id), &mut request);
         world.input(host, Input::Request(id, Box::new(request)));
         // Once all is healed a host must answer, so that a lost call cannot hide behind a retry.
         if !self.operator.is_member(host) {
@@ -231,6 +238,7 @@ impl Chaos<'_> {
     pub(super) fn give_up(&mut self, world: &mut World, id: RequestId) {
         if let Some(call) = self.calls.remove(&id) {
             world.input(call.host, Input::Abandon(id));
+            self.end_loan(world, call.host, id);
             self.retry(world, &call);
         }
     }
@@ -254,7 +262,25 @@ impl Chaos<'_> {
         {
             self.wrong(world.now, &call, answer);
         }
+
+        if let Response::Status(status) = &response
+            && let Err(answer) = self.check_holders(world, call.job, status)
+        {
+            self.wrong(world.now, &call, answer);
+        }
         let answered = match (response, call.ask) {
+            (Response::Error(error), Ask::Read(_))
+                if error.code == Code::WrongHost
+                    && self.has_loan(id)
+                    && !self.jobs[call.job].formers.contains(&call.host) =>
+            {
+                self.wrong(world.now, &call, error.message)
+            }
+            (Response::Error(error), Ask::Read(id))
+                if let Some(ruling) = self.judge_holders_error(call.job, id, &error) =>
+            {
+                ruling.unwrap_or_else(|answer| self.wrong(world.now, &call, answer))
+            }
             (Response::Issued(id), _) => {
                 self.jobs[call.job].id = id;
                 return self.begin_job(world, call.job);
@@ -267,6 +293,7 @@ impl Chaos<'_> {
             (Response::Error(error), _) => self.error(world.now, &call, error),
             (other, _) => self.wrong(world.now, &call, format!("{other:?}")),
         };
+        self.end_loan(world, call.host, id);
         if !answered {
             self.retry(world, &call);
         } else if call.ask != Ask::Renew {
@@ -392,7 +419,8 @@ impl Chaos<'_> {
             return false;
         }
         let job = &self.jobs[call.job];
-        if replica.is_none() && (job.may_be_rerouted() || call.host != job.receiver_of(id)) {
+        let may_have_moved = self.holders.is_some() || job.may_be_rerouted();
+        if replica.is_none() && (may_have_moved || call.host != job.receiver_of(id)) {
             // A former receiver has just deleted it.
             return false;
         }
@@ -509,6 +537,12 @@ impl Chaos<'_> {
         let calm = self.healed.max(self.operator.calm_since());
         let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
         let limit = |call: &Pending| match self.jobs[call.job].lacks_room {
+            // Hosts may refuse a second copy for the host timeout.
+            _ if self.operator.rationed && self.jobs[call.job].spare_copies > 0 => {
+                LONGEST_WAIT_FOR_ROOM + self.limits.host_timeout
+            }
+            // No status shows that a loan lacks room.
+            _ if self.operator.rationed && self.holders.is_some() => LONGEST_WAIT_FOR_ROOM,
             true => LONGEST_WAIT_FOR_ROOM,
             false => LONGEST_WAIT,
         };

@@ -2,7 +2,7 @@
 //! unless a client comes back for them, and a client may have vanished, or come while a host was away.
 
 use tagflow_protocol::request::{Call, Caller, Request};
-use tagflow_protocol::{CoflowId, HostId};
+use tagflow_protocol::{CoflowId, HostId, Ticket};
 
 use super::{Alarm, Chaos};
 use crate::world::{Input, World};
@@ -14,7 +14,9 @@ impl Chaos<'_> {
         for node in &world.nodes[..self.operator.list.len()] {
             let image = &node.disk.image;
             for (ticket, &id) in &image.names {
-                if image.flows.contains_key(ticket) && !self.admitted.contains(ticket) {
+                let is_its =
+                    |admitted: &Ticket| ticket == admitted || ticket.derives_from(*admitted);
+                if image.flows.contains_key(ticket) && !self.admitted.iter().any(is_its) {
                     drafts.push((node.id, id));
                 }
             }

@@ -17,6 +17,9 @@ impl Chaos<'_> {
             Fault::Crash(host) => world.crash(host),
             Fault::Restart(host, disk) => {
                 self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
+                if let Some(holders) = self.holders.as_mut().filter(|_| disk != Disk::Intact) {
+                    holders.forgetful.insert(host);
+                }
                 world.node_mut(host).is_founder &= disk != Disk::Empty;
                 let is_copied = host > 0 && self.operator.copies && self.rng.bool();
                 let node = world.node_mut(host);

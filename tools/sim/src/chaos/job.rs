@@ -26,6 +26,8 @@ pub enum Ask {
     /// By position in [`Job::batches`].
     Add(usize),
     Reroute,
+    /// Reroutes a receiver after the verdict.
+    Rehome(HostId, HostId),
     Seal,
     Status,
     /// A status call that renews the lease, and is not repeated.
@@ -93,6 +95,9 @@ pub struct Job<'a> {
     /// Its latest status said that a receiver waits for room.
     pub lacks_room: bool,
     pub reroutes: bool,
+    pub spare_copies: u8,
+    /// After the verdict it may reroute receivers to the hosts below this number.
+    pub rehomes_among: HostId,
     pub attempt: Option<Attempt>,
     pub phase: Phase,
     /// Tells the calls of this phase from those of earlier ones.
@@ -166,6 +171,8 @@ impl<'a> Job<'a> {
             oldest_versions: vec![0; entries],
             lacks_room: false,
             reroutes: false,
+            spare_copies: 0,
+            rehomes_among: 0,
             attempt: None,
             phase: Phase::Unborn,
             phases_entered: 0,
@@ -261,6 +268,7 @@ impl<'a> Job<'a> {
                 batch: batch(part),
             },
             Ask::Reroute => self.attempt.as_ref().expect("it was drawn").call.clone(),
+            Ask::Rehome(from, to) => self.rehome(from, to),
             Ask::Seal => Call::Seal,
             Ask::Status | Ask::Renew => Call::Status,
             Ask::Wait => Call::Wait,
@@ -333,6 +341,14 @@ impl<'a> Job<'a> {
                 asks.push((0, Ask::Wait));
             }
             Phase::Reading => {
+                if self.rehomes_among > 0 {
+                    for _ in 0..3 {
+                        let hosts = self.rehomes_among;
+                        let from = rng.u16(..hosts);
+                        let rehome = Ask::Rehome(from, (from + rng.u16(1..hosts)) % hosts);
+                        maybe(rng, 1, pauses.short, rehome);
+                    }
+                }
                 maybe(rng, 4, pauses.short, Ask::Cancel);
                 asks.extend(self.reads(rng, MOST_READS).map(|read| (0, read)));
             }
@@ -355,17 +371,19 @@ impl<'a> Job<'a> {
         asks
     }
 
-    fn reads(&self, rng: &mut Rng, most: usize) -> impl Iterator<Item = Ask> + use<> {
+    pub fn added_flows(&self) -> impl Iterator<Item = FlowId> {
         let width = self.stage.receivers.len();
-        let flows = self
-            .batches
-            .iter()
-            .filter(|part| part.added)
-            .flat_map(|part| {
-                let batch = part.number;
-                (0..(part.entries.len() * width) as u32).map(move |index| FlowId { batch, index })
-            });
-        rng.choose_multiple(flows, most).into_iter().map(Ask::Read)
+        let added = self.batches.iter().filter(|part| part.added);
+        added.flat_map(move |part| {
+            let batch = part.number;
+            (0..(part.entries.len() * width) as u32).map(move |index| FlowId { batch, index })
+        })
+    }
+
+    fn reads(&self, rng: &mut Rng, most: usize) -> impl Iterator<Item = Ask> + use<> {
+        rng.choose_multiple(self.added_flows(), most)
+            .into_iter()
+            .map(Ask::Read)
     }
 }
 

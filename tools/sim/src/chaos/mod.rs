@@ -8,6 +8,7 @@ mod blackout;
 mod calls;
 mod drafts;
 mod faults;
+mod holders;
 mod job;
 mod operator;
 mod recorder;
@@ -34,6 +35,8 @@ use crate::world::{
 use crate::{Options, shuffle};
 use blackout::Ids;
 use calls::Pending;
+pub use holders::FIRST_SEED_WITH_HOLDERS;
+use holders::Holders;
 use job::{Ask, Job, Phase};
 use operator::{Operator, Task};
 use recorder::Recorder;
@@ -103,6 +106,7 @@ struct Chaos<'a> {
     has_freed_drafts: bool,
     /// Some clock has been wrong by a day or more.
     wild_clocks: bool,
+    holders: Option<Holders>,
     ids: Ids,
     ended: bool,
 }
@@ -160,6 +164,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         admitted: BTreeSet::new(),
         has_freed_drafts: false,
         wild_clocks: false,
+        holders: None,
         ids,
         ended: false,
     };
@@ -167,7 +172,14 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     chaos.plan_lags(&mut world, &mut habits);
     chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
     chaos.plan_read_errors(&mut world, &mut habits);
+    let has_holders = options.seed >= FIRST_SEED_WITH_HOLDERS && workload.hosts > 1;
+    if has_holders {
+        chaos.plan_moves(&mut world);
+    }
     chaos.hire(&mut world, workload, second_act);
+    if has_holders {
+        chaos.plan_holders(&world);
+    }
     // Reroutes fail or finish many coflows that would otherwise wait for a fault to end.
     let reroutes = Rng::with_seed(options.seed.rotate_left(24)).bool();
     (chaos.jobs.iter_mut()).for_each(|job| job.reroutes = reroutes);
@@ -476,6 +488,7 @@ impl Scenario for Chaos<'_> {
                     let ended = written.whole.then_some(origin.flow);
                     (job.waits).advance(world.now, ended, job.stage, &self.recorder.outages);
                 }
+                self.note_holder(world.now, host, written);
                 self.recorder.written(world.now, host, written);
             }
             Notice::Discarded(ticket, only) => {
@@ -532,6 +545,18 @@ mod tests {
         });
         assert!(
             tally.complete > tally.failed && tally.failed > 0 && tally.reads > 0,
+            "{tally:?}"
+        );
+    }
+
+    #[test]
+    fn faults_break_no_promise_of_copies_and_moves() {
+        let first = FIRST_SEED_WITH_HOLDERS;
+        let tally = soak(first..first + 100, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(
+            tally.complete > tally.failed && tally.reads > 0,
             "{tally:?}"
         );
     }

@@ -30,6 +30,8 @@ pub enum Task {
     Replace,
     Start(HostId),
     Drain(HostId, bool),
+    /// Drains a host and moves its flows, or ends both.
+    Move(HostId, bool),
 }
 
 pub struct Operator {
@@ -206,6 +208,10 @@ impl Chaos<'_> {
     pub(super) fn operate(&mut self, world: &mut World, task: Task) {
         match task {
             Task::Drain(host, draining) => world.input(host, Input::Drain(draining)),
+            Task::Move(host, is_moving) => {
+                world.input(host, Input::Drain(is_moving));
+                world.input(host, Input::Move(is_moving));
+            }
             Task::Change if self.operator.changes_left == 0 => {}
             Task::Change => {
                 self.operator.changes_left -= 1;

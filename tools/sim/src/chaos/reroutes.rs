@@ -68,8 +68,11 @@ impl Chaos<'_> {
             source: None,
             late: false,
         };
+        // The checkers must know which came first, so it always names a sender, which a verdict refuses.
+        let mut idle = sender.clone();
+        (idle.hosts.from, idle.hosts.flow) = (HostId::MAX, None);
         let reroute = Reroute {
-            senders: Vec::from_iter((sides & 1 > 0).then_some(sender)),
+            senders: vec![if sides & 1 > 0 { sender } else { idle }],
             receivers: Vec::from_iter((sides & 2 > 0).then_some(hosts)),
             user: None,
         };

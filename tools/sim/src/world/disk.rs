@@ -46,6 +46,8 @@ pub struct Replica {
     pub held: Ranges,
     /// The version of the source that every byte came from, or `None` for a mixture.
     pub version: Option<u32>,
+    /// Where its first piece was read.
+    origin: Option<Origin>,
     /// A bit has flipped, which the next read will notice.
     pub damaged: bool,
     /// The store has its digest, or will once it is whole.
@@ -65,6 +67,17 @@ impl Replica {
             .digested
             .then(|| digest_of(self.meta.length, self.version));
         (self.held.prefix() == self.meta.length).then_some(Checksums { crc32c: 0, digest })
+    }
+
+    /// What its bytes before `end` stand for, if they can be read.
+    pub fn read(&self, end: u64) -> Option<Origin> {
+        let origin = self
+            .origin
+            .filter(|_| !self.damaged && end <= self.held.prefix())?;
+        Some(Origin {
+            version: self.version.unwrap_or(u32::MAX),
+            ..origin
+        })
     }
 
     /// Forgets everything from the first gap on, and from `end` on.
@@ -353,6 +366,28 @@ impl Image {
         self.flows.get(&key.ticket)?.get(&key.flow)
     }
 
+    /// Whether it has all of a flow, under this coflow's ticket or that of a copy.
+    pub fn has_whole(&self, coflow: Ticket, flow: FlowId) -> bool {
+        let mut coflows = self
+            .flows
+            .iter()
+            .filter(|it| *it.0 == coflow || it.0.is_copy_of(coflow));
+        coflows.any(|(&ticket, flows)| {
+            let is_it = |stored| {
+                FlowKey {
+                    ticket,
+                    flow: stored,
+                }
+                .with_copy(0)
+                .flow
+                    == flow
+            };
+            flows
+                .iter()
+                .any(|(&stored, it)| is_it(stored) && it.sums().is_some())
+        })
+    }
+
     pub fn reread(&mut self, key: FlowKey) -> Option<Checksums> {
         let replica = self.flows.get_mut(&key.ticket)?.get_mut(&key.flow);
         let replica = replica.filter(|replica| !replica.damaged)?;
@@ -396,6 +431,7 @@ impl Image {
                 meta,
                 held: Ranges::default(),
                 version,
+                origin: append.origin,
                 damaged: false,
                 digested: true,
             }

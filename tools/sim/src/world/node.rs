@@ -15,7 +15,7 @@ use tagflow_protocol::{
     Checksums, CoflowId, FlowId, FlowKey, Host, HostConfig, HostId, MILLISECOND, Nanos, Ticket,
 };
 
-use super::disk::{Append, Disk, Done, Replica, digest_of};
+use super::disk::{Append, Disk, Done, Image, Replica, digest_of};
 use super::network::{Body, Packet, Port};
 use super::origin::Origin;
 use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Origins, SourceRequest, World};
@@ -57,6 +57,7 @@ pub enum Input {
     Space,
     Drain(bool),
     AcceptRestore,
+    Move(bool),
 }
 
 enum SourceState {
@@ -65,6 +66,8 @@ enum SourceState {
     Open(Origin),
     /// It was read for its digests, so later reads give whatever it has by then.
     Checked(Origin),
+    /// Its parts are these copies on the disk.
+    Saved(Vec<(FlowKey, u64)>),
     /// Touched or rewritten since it was opened, which the next read will notice.
     Changed,
 }
@@ -342,6 +345,7 @@ impl World {
             Input::Source(token, result) => process.source_opened(now, token, *result),
             Input::Drain(draining) => host.set_draining(draining),
             Input::AcceptRestore => host.handle_restore_accepted(now),
+            Input::Move(is_moving) => host.set_moving(now, is_moving),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Reread(boot, key) if boot == node.boots => {
                 let sums = node.disk.image.reread(key).filter(|_| !node.reads_fail);
@@ -410,6 +414,8 @@ impl World {
         while let Node {
             process: Some(process),
             port,
+            disk,
+            reads_fail,
             ..
         } = &mut self.nodes[index]
         {
@@ -424,7 +430,9 @@ impl World {
             if let Some((to, bytes)) = process.host.poll_datagram(now) {
                 self.send(id, to, Body::Datagram(bytes));
             } else if let Some(burst) = process.host.poll_burst(now) {
-                if let Some(origins) = process.read(now, &burst) {
+                if let Some(origins) =
+                    process.read(now, &burst, (!*reads_fail).then_some(&disk.image))
+                {
                     self.send_burst(id, burst, origins);
                 }
             } else if let Some(output) = process.host.poll_output() {
@@ -459,6 +467,10 @@ impl World {
                         origin: None,
                     },
                 );
+            }
+            Output::OpenSaved { token, flows } => {
+                process.sources.insert(token, SourceState::Saved(flows));
+                return;
             }
             Output::CloseSource { token } => {
                 process.sources.remove(&token);
@@ -596,22 +608,38 @@ impl Process {
         self.host.handle_source(now, token, info);
     }
 
-    fn read(&mut self, now: Nanos, burst: &Burst) -> Option<Origins> {
+    /// There is no `disk` while its reads fail.
+    fn read(&mut self, now: Nanos, burst: &Burst, disk: Option<&Image>) -> Option<Origins> {
         let runs = burst.parts().map(|(source, bytes)| {
             let origin = Origin {
                 offset: bytes.start,
-                ..self.read_source(now, source)?
+                ..self.read_source(now, source, bytes.end, disk)?
             };
             Some((origin, (bytes.end - bytes.start) as u32))
         });
         runs.collect::<Option<_>>().map(Origins)
     }
 
-    fn read_source(&mut self, now: Nanos, source: SourceRef) -> Option<Origin> {
+    fn read_source(
+        &mut self,
+        now: Nanos,
+        source: SourceRef,
+        end: u64,
+        disk: Option<&Image>,
+    ) -> Option<Origin> {
         match *self.sources.get(&source.token)? {
             SourceState::Open(mut origin) | SourceState::Checked(mut origin) => {
                 origin.flow.index += source.part;
                 Some(origin)
+            }
+            SourceState::Saved(ref flows) => {
+                let (key, _) = flows[source.part as usize];
+                let origin = disk.and_then(|it| it.replica(key)?.read(end));
+                if origin.is_none() {
+                    let error = Error::new(Code::DataLost, "the copy cannot be read");
+                    self.host.handle_source(now, source.token, Err(error));
+                }
+                origin
             }
             SourceState::Opening(..) => None,
             SourceState::Changed => {

@@ -194,12 +194,23 @@ impl Keeper {
         cx.persist(Key::Draining, value, Some(self.settings_token));
     }
 
+    pub fn set_moving(&mut self, cx: &mut Context, is_moving: bool) {
+        (cx.is_moving, self.settings_token) = (is_moving, self.next_token());
+        let value = is_moving.then(|| disk::encode(&()));
+        cx.persist(Key::Moving, value, Some(self.settings_token));
+    }
+
     pub fn settings_synced(&self) -> bool {
         self.synced_token >= self.settings_token
     }
 
     pub fn last(&self, id: CoflowId) -> Option<Final> {
         self.archive.get(id)
+    }
+
+    pub fn released_ticket(&self, id: CoflowId) -> Option<Ticket> {
+        let kept = self.last(id).map(|last| last.record.ticket);
+        kept.or(self.archive.tombstones.get(id))
     }
 
     pub fn has_tombstone(&self, id: CoflowId) -> bool {

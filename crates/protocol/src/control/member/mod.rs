@@ -14,6 +14,7 @@ mod content;
 mod intake;
 mod lease;
 mod ledger;
+mod loans;
 mod notes;
 mod readers;
 mod reserves;
@@ -26,6 +27,7 @@ mod source;
 mod sources;
 mod state;
 mod summands;
+mod supplies;
 mod turnover;
 mod unclaimed;
 mod witness;
@@ -50,13 +52,13 @@ use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key, StoredCharge};
 use super::footprint::Weights;
 use super::membership::lent_anew;
-use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToSteward};
+use super::message::{Brief, Readings, Report, Role, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
 use super::shares;
 use crate::io::{Footing, Output, SourceInfo, SourceNews, StoredFlow};
-use crate::request::{Caller, Error, Listed, RequestId, Response};
-use crate::transport::{Event, Notice, Port};
+use crate::request::{Caller, Code, Error, Listed, RequestId, Response};
+use crate::transport::{Event, Notice, Port, Question};
 use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
 
 #[derive(Default)]
@@ -180,6 +182,15 @@ impl Members {
             .count()
     }
 
+    /// The coflows that are undecided, or that have saved flows here.
+    pub fn unmoved(&self) -> usize {
+        self.members.values().filter(|it| it.needs_host()).count()
+    }
+
+    pub fn report_all(&mut self, cx: &mut Context, net: &mut Port) {
+        self.each(cx, net, |_, member| member.needs_host(), Member::report_now);
+    }
+
     pub fn account(&self, accounts: &mut crate::request::Accounts) {
         self.all.ledger.account(accounts);
     }
@@ -203,18 +214,22 @@ impl Members {
     pub fn describe(&self, cx: &Context, id: CoflowId) -> Option<Listed> {
         let member = self
             .of(id)
-            .max_by_key(|member| member.admission.key().is_some())?;
+            .max_by_key(|member| (member.admission.key().is_some(), member.copy_of.is_none()))?;
+        let copies = self
+            .of(id)
+            .filter(|it| it.copy_of.is_some() && it.ticket != member.ticket);
+        let charges = copies.chain([member]).map(|it| it.room.charge.bytes());
         let unclaimed = self.all.stored.get(&member.ticket).into_iter().flatten();
         let unclaimed = unclaimed.filter(restart::takes_room);
         Some(Listed {
             id,
-            ticket: member.ticket,
+            ticket: member.coflow_ticket(),
             age_ms: cx.running_ms() - member.since_ms,
             tenant: member.term().map(|_| member.tenant.to_string()),
             label: member.label.to_string(),
             all_bytes: None,
             stray: self.steward_of(id).is_none(),
-            bytes: member.room.charge.bytes() + unclaimed.map(|flow| flow.durable).sum::<u64>(),
+            bytes: charges.chain(unclaimed.map(|flow| flow.durable)).sum(),
         })
     }
 
@@ -269,6 +284,14 @@ impl Members {
         match message {
             ToMember::Join(brief, share) => self.join(cx, net, ticket, *brief, share),
             ToMember::Leave => self.leave(cx, net, ticket),
+            ToMember::Dropped => self.leave_for(cx, net, ticket, &moved_away(cx)),
+            ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
+            ToMember::Unsupply(to) => self.all.supplies.stop(cx, net, (to, ticket)),
+            ToMember::AskAgain(silent) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.ask_again(cx, silent)
+                });
+            }
             ToMember::Order(serial, order) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     if member.term().is_some_and(|term| term.host == from) {
@@ -297,6 +320,12 @@ impl Members {
                 });
             }
             ToMember::Lost(flows, cause) => {
+                for &flow in &flows {
+                    let key = FlowKey { ticket, flow };
+                    if self.all.supplies.on_unwanted(cx, key) {
+                        net.cancel(key);
+                    }
+                }
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.on_lost(cx, all, net, flows, &cause)
                 });
@@ -313,6 +342,13 @@ impl Members {
         share: Share,
     ) {
         self.name(cx, ticket, brief.id);
+        let holds_flows = self
+            .members
+            .get(&ticket)
+            .is_some_and(|it| it.holds_flows() || self.all.stored.contains_key(&ticket));
+        if brief.role == Some(Role::Relieved) && holds_flows {
+            self.leave_for(cx, net, ticket, &moved_away(cx));
+        }
         match self.members.get(&ticket) {
             Some(member) if member.tie.leader() > Some(brief.ballot) => {
                 return;
@@ -350,15 +386,33 @@ impl Members {
                 self.enrol(cx, brief.id, ticket).since_ms = since_ms;
             }
         }
+        self.all.supplies.stop_from(cx, net, ticket);
         self.with(cx, net, ticket, |member, cx, all, net| {
             if member.term().is_none() {
                 cx.output(Output::Name(ticket, brief.id));
             }
+
             member.join(cx, all, net, brief, share)
         });
     }
 
+    /// Leaves a released coflow, and all its copies.
+    pub fn release(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, ticket: Ticket) {
+        let copies = self
+            .of(id)
+            .map(|it| it.ticket)
+            .filter(|it| it.derives_from(ticket));
+        for ticket in Vec::from_iter(copies).into_iter().chain([ticket]) {
+            self.leave(cx, net, ticket);
+        }
+    }
+
     pub fn leave(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        self.leave_for(cx, net, ticket, &record::released());
+    }
+
+    /// Frees all that the ticket has here, and tells its readers why.
+    fn leave_for(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket, reason: &Error) {
         let Some(member) = self.members.remove(&ticket) else {
             return;
         };
@@ -368,7 +422,9 @@ impl Members {
                 self.tickets.remove(&member.id);
             }
         }
-        self.all.readers.refuse_all(cx, ticket, &record::released());
+        self.all.readers.refuse_all(cx, ticket, reason);
+        self.all.supplies.stop_from(cx, net, ticket);
+        self.all.supplies.stop_to(cx, net, ticket);
         member.leave(cx, &mut self.all, net);
     }
 
@@ -380,6 +436,7 @@ impl Members {
                     member.on_closed(cx, all, bytes)
                 });
             }
+            Notice::Answer(ticket, Question::Supply) => self.check_supplies(cx, net, ticket),
             Notice::Answer(ticket, question) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.on_answer(cx, all, net, question)
@@ -391,7 +448,8 @@ impl Members {
     fn on_event(&mut self, cx: &mut Context, net: &mut Port, event: Event) {
         match event {
             // The coflow may have been discarded since, and nothing would delete this piece.
-            Event::AppendEmpty(piece) if !self.members.contains_key(&piece.key.ticket) => {}
+            Event::AppendEmpty(piece)
+                if (self.members.get(&piece.key.ticket)).is_none_or(|it| it.is_relieved) => {}
             Event::AppendEmpty(piece) => cx.output(Output::AppendEmpty(piece)),
             Event::WantsRoom(ticket) => _ = self.with(cx, net, ticket, Member::recharge),
             Event::Saved { key, .. } => {
@@ -407,9 +465,11 @@ impl Members {
                 });
             }
             Event::Delivered { key, digest } => {
+                self.all.supplies.on_unwanted(cx, key);
                 self.with(cx, net, key.ticket, |member, cx, all, net| {
                     let mut next = Some((key.flow, digest));
                     while let Some((flow, digest)) = next {
+                        all.supplies.on_unwanted(cx, FlowKey { flow, ..key });
                         member.on_delivered(cx, all, net, flow, digest);
                         next = net.poll_if(|event| match *event {
                             Event::Delivered { key: it, digest } if it.ticket == key.ticket => {
@@ -452,6 +512,9 @@ impl Members {
         let mut results = results.peekable();
         while let Some((token, result)) = results.next() {
             let Some(FlowKey { ticket, flow }) = self.all.tokens.get(token) else {
+                if result.is_err() {
+                    self.on_unreadable_supply(cx, net, token);
+                }
                 continue;
             };
             self.with(cx, net, ticket, |member, cx, all, net| {
@@ -588,7 +651,8 @@ impl Members {
         id: CoflowId,
         flow: FlowId,
     ) -> Option<Standing> {
-        let receives = |member: &&Member| member.incoming.contains_key(&flow);
+        let receives =
+            |member: &&Member| member.incoming.contains_key(&flow) && member.is_seen_by(caller);
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())
@@ -638,4 +702,10 @@ impl Members {
     pub fn abandon(&mut self, request: RequestId) {
         self.all.readers.abandon(request);
     }
+}
+
+/// For the readers of flows that other hosts have taken over. Their next try is told which.
+fn moved_away(cx: &Context) -> Error {
+    let message = format!("the flow has just been moved off host {}", cx.host());
+    Error::new(Code::Unavailable, message).retry_after(0)
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::ledger::Ledger;
 use super::readers::Readers;
 use super::source::Tokens;
+use super::supplies::Supplies;
 use crate::io::StoredFlow;
 use crate::{FlowKey, Nanos, Ticket};
 
@@ -13,6 +14,7 @@ pub struct Resources {
     pub ledger: Ledger,
     pub tokens: Tokens,
     pub readers: Readers,
+    pub supplies: Supplies,
     /// Flows found on disk, until their coflow's share comes.
     pub stored: BTreeMap<Ticket, Vec<StoredFlow>>,
     /// Those of them that were said to be unreadable meanwhile.

@@ -15,11 +15,11 @@ use super::membership::Chain;
 use super::positional;
 use super::sizes::{declared, groups, total, width};
 use super::survey::Survey;
-use crate::HostId;
 use crate::codec;
 use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error};
 use crate::transport::{Level, Stake};
+use crate::{FlowId, HostId, Run};
 
 /// What one host does in one batch.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -172,6 +172,32 @@ impl Part {
 
     pub fn incoming(&self) -> impl Iterator<Item = u32> + '_ {
         Receives::woven(&self.receives).map(|(_, index)| index)
+    }
+
+    /// The flows that it receives.
+    pub fn runs(&self) -> impl Iterator<Item = Run> {
+        let batch = self.batch;
+        self.receives.iter().map(move |run| Run {
+            first: FlowId {
+                batch,
+                index: run.first,
+            },
+            count: run.count,
+            stride: run.stride,
+        })
+    }
+
+    /// Leaves only what its host sends.
+    pub fn drop_receives(&mut self) {
+        (self.receives, self.reserve) = Default::default();
+        if let Some(change) = &mut self.change {
+            (
+                change.leaving,
+                change.unreserve,
+                change.barred,
+                change.resized,
+            ) = Default::default();
+        }
     }
 
     pub fn source_bytes(&self) -> u64 {

@@ -30,6 +30,7 @@ impl Steward {
         let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
         let Some(crew) = &mut self.crew else { return };
         crew.spare_finished_receivers(cx);
+        crew.stir_lots_of_suspects(cx);
         if !undecided {
             return;
         } else if crew.silent_for(cx, nearly_lost(cx)).is_some() {

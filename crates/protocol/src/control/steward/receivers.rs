@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use crate::control::config::MAX_FLOWS;
 use crate::control::record::Log;
 use crate::control::shares::routes::{Plans, Routed};
 use crate::control::sizes;
-use crate::{FlowId, HostId};
+use crate::{FlowId, HostId, Run};
 
 #[derive(Default)]
 pub struct Receivers {
@@ -43,6 +44,24 @@ impl Table {
 }
 
 impl Receivers {
+    /// Those of the flows that exist, in order under their receivers.
+    pub fn sort(&mut self, log: &Log, len: u32, runs: &[Run]) -> BTreeMap<HostId, Vec<FlowId>> {
+        let mut flows = Vec::from_iter(
+            runs.iter()
+                .flat_map(|run| run.flows())
+                .take(MAX_FLOWS as usize),
+        );
+        flows.sort_unstable();
+        flows.dedup();
+        let mut sorted = BTreeMap::<HostId, Vec<FlowId>>::new();
+        for flow in flows {
+            if let Some(host) = self.find(log, len, flow) {
+                sorted.entry(host).or_default().push(flow);
+            }
+        }
+        sorted
+    }
+
     /// As the first `len` entries of the log have it. That length never falls.
     pub fn find(&mut self, log: &Log, len: u32, flow: FlowId) -> Option<HostId> {
         let reroutes = log.reroutes().partition_point(|&at| at < len);

@@ -21,16 +21,10 @@ impl Steward {
     ) -> Result<u32, Error> {
         let log = &mut self.term.log;
         if let Some(position) = log.position_like(&entry) {
-            let message = "a reroute with this number has other moves";
             let same = log.get(position).digest == entry.digest;
-            return same
-                .then_some(position)
-                .ok_or(Error::new(Code::Conflict, message));
+            return same.then_some(position).ok_or_else(conflict);
         } else if let Some(error) = record.failure() {
             return Err(error.clone());
-        } else if record.verdict.is_some() {
-            let message = "the coflow is complete, so its flows stay where they are";
-            return Err(Error::new(Code::Decided, message));
         }
         let unreadable = || Error::new(Code::BadManifest, "the reroute cannot be decoded");
         let reroute = entry.unpack_reroute().ok_or_else(unreadable)?;
@@ -59,4 +53,8 @@ impl Steward {
         self.change(|record| record.tip = tip);
         Ok(tip.len - 1)
     }
+}
+
+pub(super) fn conflict() -> Error {
+    Error::new(Code::Conflict, "a reroute with this number has other moves")
 }

@@ -79,7 +79,7 @@ impl RollCall {
     pub fn repeat(&mut self, cx: &mut Context, term: &mut Term, crew: &mut Crew, took: Nanos) {
         let members = crew.hosts_to_ask();
         if self.begin_round(cx, term, crew, &members) {
-            self.give_up(cx, |host| !crew.has(host));
+            self.give_up(cx, |host| members.binary_search(&host).is_err());
             self.excused = Some(self.excused.map_or(0, |before| before.max(2 * took)));
         }
     }

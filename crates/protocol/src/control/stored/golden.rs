@@ -6,6 +6,7 @@ use minicbor::Encode;
 use super::*;
 use crate::codec::LaterFields;
 use crate::control::group_message::Successor;
+use crate::control::holdings::{Holdings, LotCopy};
 use crate::control::keeper::{Last, LastPage, StoredTenure};
 use crate::control::member::{Note, Reservation};
 use crate::control::membership::{GroupId, HostList, Voters};
@@ -71,6 +72,7 @@ pub fn record() -> SharedRecord {
     SharedRecord::from(Record {
         debtors: Vec::new(),
         awaits_senders: false,
+        holdings: None,
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],
@@ -291,12 +293,30 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
     let mut in_debt = last();
     in_debt.record.debtors = vec![9];
     in_debt.record.awaits_senders = true;
+    let mut copied = last();
+    copied.record.holdings = Some(Box::new(Holdings {
+        spares: 1,
+        copies: vec![LotCopy {
+            lot: 120,
+            host: 121,
+            micros: 122,
+            epoch: 123,
+            moved: 124,
+            is_whole: true,
+            is_home: false,
+        }],
+        issued: 125,
+        relieved: vec![126],
+        reroutes: vec![(127, 128)],
+    }));
     let proofs: ProofPage = vec![(FLOW, 102.into())];
     vec![
         ("hosts", Key::Hosts, encode(&hosts)),
         ("draining", Key::Draining, encode(&())),
         ("group", Key::Group(GROUP), encode(&tenure())),
         ("gap", Key::Gap, encode(&())),
+        ("moving", Key::Moving, encode(&())),
+        ("holdings", Key::Final(ID), encode_since(&copied, 113)),
         ("mark", Key::Mark, encode_since(&MARK, 103)),
         (
             "slot",

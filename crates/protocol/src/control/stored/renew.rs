@@ -178,6 +178,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         sealed: old.sealed,
         debtors: Vec::new(),
         awaits_senders: false,
+        holdings: None,
         verdict: match old.verdict {
             None => None,
             Some(old) => Some(verdict(old)?),

@@ -2,6 +2,7 @@
 
 mod former;
 mod given_up;
+mod holding;
 mod judge;
 mod lease;
 mod proofs;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::given_up::GivenUp;
+pub use self::holding::Availability;
 use self::lease::Lease;
 pub use self::proofs::ProofPage;
 use self::proofs::Proofs;
@@ -37,7 +39,7 @@ use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
-use crate::control::message::{Brief, Decision, Order, Share};
+use crate::control::message::{Brief, Decision, Order, Role, Share};
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Receives};
 use crate::control::sums::ContentSum;
@@ -51,6 +53,14 @@ use crate::{CoflowId, Digest, FlowId, FlowKey, HostId, Nanos, Ticket};
 pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
+    /// The coflow's own ticket, if this one names a [copy](crate::control::holdings) or a loan.
+    pub copy_of: Option<Box<Ticket>>,
+    /// See [`ToMember::AskAgain`](crate::control::message::ToMember::AskAgain).
+    silent_holder: Option<HostId>,
+    /// If it is a loan, the [read](crate::request::Caller::loan) that it is for.
+    pub loan: Option<u64>,
+    /// See [`Role::Relieved`].
+    pub is_relieved: bool,
     /// The host's running time when it joined.
     pub since_ms: u64,
     pub tie: Tie,
@@ -107,6 +117,10 @@ impl Member {
         Self {
             id,
             ticket,
+            copy_of: None,
+            loan: None,
+            is_relieved: false,
+            silent_holder: None,
             since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },
             admission: Admission::Unheard,
@@ -204,6 +218,11 @@ impl Member {
         brief: Brief,
         share: Share,
     ) {
+        match brief.role {
+            Some(Role::Copy(coflow) | Role::Loan(coflow)) => self.copy_of = Some(Box::new(coflow)),
+            Some(Role::Relieved) => self.is_relieved = true,
+            None => {}
+        }
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
             self.tenant = all.ledger.name(&brief.tenant);
@@ -598,6 +617,7 @@ impl Member {
         match question {
             Question::Report => (self.polled, self.report_at) = (true, Some(cx.now())),
             Question::Check => self.check(cx, all, net),
+            Question::Supply => {}
         }
     }
 
@@ -638,7 +658,7 @@ impl Member {
             self.tie
                 .postpone(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
-        rejoin
+        rejoin && !self.is_loan()
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
@@ -678,6 +698,7 @@ impl Member {
             cx.erase(Key::Admitted(self.ticket));
         }
         cx.erase(Key::Charge(self.ticket));
+
         all.unowned.remove(&self.ticket);
         if let charge @ Some(_) = self.charge() {
             all.ledger.update(self.ticket, &self.tenant, charge, None);

@@ -7,7 +7,7 @@ use crate::control::context::{Context, Flows};
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::control::member::state::Past;
-use crate::control::message::{Message, Share, ToMember, ToSteward};
+use crate::control::message::{Message, Share, ToMember, ToSteward, Wanted};
 use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::transport::Port;
@@ -67,7 +67,9 @@ impl Member {
             Code::DataLost
         };
         for flow in flows {
-            if self.awaits_stand_in(flow) && is_silent {
+            if self.is_loan() {
+                all.readers.refuse(cx, self.key_of(flow), cause);
+            } else if self.awaits_stand_in(flow) && is_silent {
                 let message = format!(
                     "host {host} serves the flow before the verdict only once its stand-in has confirmed it, and {cause}"
                 );
@@ -97,7 +99,9 @@ impl Member {
     }
 
     pub(super) fn fetch_missing(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
-        if net.reopens() {
+        if self.is_loan() {
+            // Its host asks, for as long as the read lasts.
+        } else if net.reopens() {
             // Until the transport has dropped a flow, it would tell the sender that it is saved.
             self.fetch_at = Some(cx.now() + MILLISECOND);
         } else if self.lacks_flows() || self.wanted_claims().next().is_some() {
@@ -135,7 +139,15 @@ impl Member {
             .filter(|_| self.failure().is_none() && !flows.is_empty())
         {
             let terms = self.ask_by_terms(&flows);
-            let fetch = ToSteward::Fetch(self.ticket, flows, terms);
+            let silent_holder = self.silent_holder;
+            let fetch = ToSteward::Fetch(
+                self.ticket,
+                Wanted {
+                    flows,
+                    terms,
+                    silent_holder,
+                },
+            );
             cx.tell_steward(term.host, self.id, fetch);
             self.fetching = true;
             // Asking is also how a member that has all its flows hears of a verdict.
@@ -147,6 +159,14 @@ impl Member {
 
     /// A reader wants a flow that was lost after the verdict, so ask for it soon.
     pub fn hurry(&mut self, cx: &Context) {
+        // A copy that is being fed is told when to ask again, and each request lists all that it lacks.
+        if self.copy_of.is_some()
+            && self.fetching
+            && self.given_up.is_none()
+            && !self.needs_own_sum()
+        {
+            return;
+        }
         self.fetch_at = self
             .fetch_at
             .map(|at| at.min(cx.now() + cx.link().patience() / 10));

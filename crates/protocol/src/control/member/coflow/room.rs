@@ -108,6 +108,10 @@ impl Member {
             self.room.retry_at = None;
             return;
         }
+        if self.is_relieved {
+            // A sender may still have an offer out.
+            return net.allow(self.ticket, 0);
+        }
         self.note_offers(net);
         let (flows, offered) = net.offered(self.ticket);
         let doomed = self.is_doomed();
@@ -184,12 +188,21 @@ impl Member {
         let mut order =
             Vec::from_iter(waiting.map(|(&flow, &length)| (!is_wanted(flow), length, flow)));
         order.sort_unstable();
-        let (mut room, mut fitting) = (all.ledger.unpromised(), 0);
+        let (room, tenant) = (all.ledger.unpromised(), self.limiting_tenant());
+        let is_allowed = |bytes| {
+            tenant.is_none()
+                || (all
+                    .ledger
+                    .check_room(cx, tenant, (bytes, 0), Some(self.ticket)))
+                .is_ok()
+        };
+        let (mut taken, mut fitting) = (0, 0);
         for &(is_unwanted, length, _) in &order {
-            if is_unwanted != order[0].0 || length > room || room == 0 {
+            let fits = taken < room && length <= room - taken && is_allowed(taken + length);
+            if is_unwanted != order[0].0 || !fits {
                 break;
             }
-            (room, fitting) = (room - length, fitting + 1);
+            (taken, fitting) = (taken + length, fitting + 1);
         }
         if fitting == 0 {
             return false;
@@ -202,6 +215,11 @@ impl Member {
         true
     }
 
+    /// The tenant, if its limits apply. A receiver that fetches a complete coflow again has been within them already.
+    fn limiting_tenant(&self) -> Option<&str> {
+        Some(&*self.tenant).filter(|_| !self.is_complete() || self.copy_of.is_some())
+    }
+
     fn find_room(
         &mut self,
         cx: &Context,
@@ -211,8 +229,7 @@ impl Member {
         let more = uncovered.saturating_sub(self.room.charge.allowed);
         let mut charge = self.room.charge;
         charge.allowed += more;
-        // A complete coflow that is fetched again has been within its quota already.
-        let tenant = Some(&*self.tenant).filter(|_| !self.is_complete());
+        let tenant = self.limiting_tenant();
         // Its flows are also of use one at a time.
         let least = self.room.waiting.values().copied().min();
         all.ledger
@@ -241,7 +258,12 @@ impl Member {
         if self.room.retry_at.is_none() {
             self.room.waiting_since = cx.now();
         }
-        let in_time = cx.now() < self.room.waiting_since + LONGEST_WAIT;
+        // Another host may have room for a copy that a verdict waits for.
+        let longest = match self.copy_of.is_some() && !self.is_decided() {
+            true => 2 * cx.link().patience(),
+            false => LONGEST_WAIT,
+        };
+        let in_time = cx.now() < self.room.waiting_since + longest;
         if in_time && may_pass {
             self.room.retry_at = self.room.retry_at.filter(|&at| at > cx.now());
             self.room.retry_at.get_or_insert(cx.now() + RETRY);

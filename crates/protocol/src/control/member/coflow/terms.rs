@@ -35,6 +35,8 @@ pub struct Terms {
     /// No review starts before then, and whether one is owed.
     review_at: Nanos,
     is_review_due: bool,
+    /// Why this host's sum showed nothing at the last review.
+    failure: Option<Error>,
 }
 
 /// What this host's own sum says of the flows whose terms are unknown.
@@ -186,6 +188,7 @@ impl Member {
         let due = Vec::from_iter(unproven.copied().filter(can_be_judged));
         let terms = self.terms.get_or_insert_default();
         terms.is_review_due = !due.is_empty();
+        terms.failure.clone_from(&failure);
         self.content.doubts().due.extend(due);
         let mut answers = self.terms.iter().flat_map(|it| &it.answers);
         if answers.any(|(&flow, it)| self.copy_of(flow).is_none() && self.is_right(flow, &it.0)) {
@@ -292,6 +295,7 @@ impl Member {
             (_, Some(error)) => error.clone(),
             (_, None) => return,
         };
+        let error = self.unless_held_elsewhere(error);
         match self.content.aside(flow).filter(|_| !is_saved) {
             Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
             None => all.readers.refuse(cx, key, &error),
@@ -305,6 +309,22 @@ impl Member {
         };
         let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
         Error::new(Code::DataLost, message).at(cx.host())
+    }
+
+    /// Why a flow that is lost or unproven cannot be had, if its sender has answered.
+    pub(super) fn why_hopeless(&self, cx: &Context, flow: FlowId) -> Option<Error> {
+        match self.answer(flow)? {
+            Err(error) => Some(error.clone()),
+            told if self.is_right(flow, told) => None,
+            _ if self.right_term(flow).is_some() => Some(self.disproved(cx)),
+            _ => self.terms.as_ref()?.failure.clone(),
+        }
+    }
+
+    pub(super) fn forget_answers(&mut self) {
+        if let Some(terms) = &mut self.terms {
+            terms.answers.clear();
+        }
     }
 
     /// The flow has a copy that is served, so its sender's answer is of no more use.

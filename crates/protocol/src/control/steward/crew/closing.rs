@@ -1,6 +1,8 @@
 //! Receivers serve reads without the steward, and may be cut off before they can tell it of one. So
 //! while a lease may lapse on their answers to a roll call, their readers must go through the steward.
 
+use std::collections::BTreeSet;
+
 use super::{Crew, MemberView};
 use crate::HostId;
 use crate::control::context::Context;
@@ -17,8 +19,10 @@ impl MemberView {
 }
 
 impl Crew {
+    /// In order, the members and the other holders.
     pub fn hosts_to_ask(&self) -> Vec<HostId> {
-        self.members.iter().map(|member| member.host).collect()
+        let members = self.members.iter().map(|member| member.host);
+        Vec::from_iter(BTreeSet::from_iter(members.chain(self.hosts_with_copies())))
     }
 
     pub fn is_closing(&self) -> bool {
@@ -31,6 +35,7 @@ impl Crew {
             for member in &mut self.members {
                 member.set_closing(cx, record, closing);
             }
+            self.confirm_copies(cx, record, |_| true);
         }
     }
 }

@@ -57,6 +57,11 @@ impl Crew {
         let mut holdups: Vec<_> = busy
             .map(|member| (member.host, member.holdup(cx)))
             .collect();
+        for (host, holdup) in self.holdups_of_copies(cx) {
+            if holdup != Holdup::Transferring || self.member(host).is_none_or(MemberView::is_done) {
+                holdups.push((host, holdup));
+            }
+        }
         // To its peers, a dead host looks like a link that loses everything.
         if holdups.iter().any(|(_, holdup)| *holdup == Holdup::Silent) {
             for (_, holdup) in holdups.iter_mut().filter(|(_, h)| *h == Holdup::LossyLink) {

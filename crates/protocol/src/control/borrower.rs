@@ -1,0 +1,181 @@
+//! Reads of flows that this host does not hold.
+//!
+//! Such a read takes a *loan*: a member under a ticket of its own, which only that read sees and which ends
+//! with it. No register lists a loan, and no steward remembers one. So this host keeps asking for what is
+//! missing, by ordinary calls, and those outlast the death of a holder or of the steward.
+
+use std::collections::BTreeMap;
+
+use super::Control;
+use super::context::{Clients, Stewardship, Timer};
+use super::message::{Borrowing, Brief, Share};
+use crate::request::{Caller, Code, Error, RequestId, Response};
+use crate::transport::{Port, Profile};
+use crate::{CoflowId, FlowId, HostId, Nanos, Run};
+
+/// A loan asks for the flows that its read waits for so many times in the link's patience.
+const ASKS_PER_PATIENCE: u64 = 4;
+/// It asks for all that it lacks once in so many patiences, which keeps them on offer.
+pub const PATIENCES_PER_RENEWAL: u64 = 4;
+
+/// By [`Caller::loan`].
+#[derive(Default)]
+pub struct Loans {
+    all: BTreeMap<u64, Loan>,
+    by_request: BTreeMap<RequestId, u64>,
+}
+
+impl Loans {
+    pub fn has(&self, number: u64) -> bool {
+        self.all.contains_key(&number)
+    }
+}
+
+struct Loan {
+    id: CoflowId,
+    caller: Caller,
+    /// All that its read wants. It begins only once one of those proves to be elsewhere.
+    flows: Vec<Run>,
+    profile: Option<Profile>,
+    /// Readers that wait for a steward to say which of the flows it must have.
+    parked: Vec<(RequestId, FlowId)>,
+    is_calling: bool,
+    renew_at: Nanos,
+    /// The holders that did not answer the steward, as of its last answer.
+    silent: Vec<HostId>,
+}
+
+impl Control {
+    pub(super) fn allow_loan(
+        &mut self,
+        request: RequestId,
+        id: CoflowId,
+        caller: Caller,
+        flows: Vec<Run>,
+    ) {
+        let Some(number) = caller.loan else { return };
+        let loan = Loan {
+            id,
+            caller,
+            flows,
+            profile: None,
+            parked: Vec::new(),
+            is_calling: false,
+            renew_at: 0,
+            silent: Vec::new(),
+        };
+        self.loans.all.insert(number, loan);
+        self.loans.by_request.insert(request, number);
+    }
+
+    /// Deletes the loan of a read that has ended.
+    pub(super) fn end_loan(&mut self, net: &mut Port, request: RequestId) {
+        if let Some(number) = self.loans.by_request.remove(&request) {
+            self.cx.set_timer(Timer::Loan(number), None);
+            if let Some(profile) = self.loans.all.remove(&number).and_then(|it| it.profile) {
+                self.members.leave(&mut self.cx, net, profile.ticket);
+            }
+        }
+    }
+
+    /// Whether some reader of the caller's already waits for its loan to begin.
+    pub(super) fn awaits_loan(&self, caller: &Caller) -> bool {
+        let loan = caller.loan.and_then(|number| self.loans.all.get(&number));
+        loan.is_some_and(|loan| !loan.parked.is_empty())
+    }
+
+    /// Has a reader's flow fetched from another host. Returns false if its read does not allow that.
+    pub(super) fn borrow_for(&mut self, request: RequestId, caller: &Caller, flow: FlowId) -> bool {
+        let found = (caller.loan).and_then(|it| Some((it, self.loans.all.get_mut(&it)?)));
+        let Some((number, loan)) = found else {
+            return false;
+        };
+        loan.parked.push((request, flow));
+        self.ask_for_loan(number);
+        true
+    }
+
+    pub(super) fn ask_for_loan(&mut self, number: u64) {
+        let Some(loan) = self.loans.all.get_mut(&number).filter(|it| !it.is_calling) else {
+            return;
+        };
+        let (now, patience) = (self.cx.now(), self.cx.link().patience());
+        let needs_share = !loan.parked.is_empty();
+        let asks_for_all = needs_share || loan.renew_at <= now;
+        let flows = match loan.profile.filter(|_| !needs_share) {
+            Some(profile) => self.members.lacking(profile.ticket, asks_for_all),
+            None => needs_share.then(|| loan.flows.clone()),
+        };
+        self.cx
+            .set_timer(Timer::Loan(number), now + patience / ASKS_PER_PATIENCE);
+        let Some(flows) = flows.filter(|flows| !flows.is_empty()) else {
+            return;
+        };
+        if asks_for_all {
+            loan.renew_at = now + PATIENCES_PER_RENEWAL * patience;
+        }
+        let borrowing = Borrowing {
+            micros: self.cx.issue_ticket().micros,
+            profile: loan.profile,
+            needs_share,
+            flows,
+        };
+        loan.is_calling = true;
+        let (id, caller) = (loan.id, loan.caller.clone());
+        self.start_borrowing(number, id, caller, borrowing);
+    }
+
+    pub(super) fn on_lent(
+        &mut self,
+        net: &mut Port,
+        number: u64,
+        share: Option<(Box<Brief>, Share)>,
+        silent: Vec<HostId>,
+    ) {
+        let Some(loan) = self.loans.all.get_mut(&number) else {
+            return;
+        };
+        loan.is_calling = false;
+        let mut next_at = self.cx.now() + self.cx.link().patience() / ASKS_PER_PATIENCE;
+        if loan.silent != silent || (share.is_none() && !loan.parked.is_empty()) {
+            // Some flows may have been ordered from a holder that has since died.
+            (loan.silent, loan.renew_at, next_at) = (silent, 0, self.cx.now());
+        }
+        self.cx.set_timer(Timer::Loan(number), next_at);
+        let Some((brief, share)) = share else { return };
+        loan.profile = Some(brief.profile);
+        if let Err(error) = self
+            .members
+            .borrow(&mut self.cx, net, number, *brief, share)
+        {
+            return self.on_loan_refused(net, number, &error);
+        }
+        let (id, caller) = (loan.id, loan.caller.clone());
+        for (request, flow) in std::mem::take(&mut loan.parked) {
+            self.read(net, request, id, caller.clone(), flow);
+        }
+    }
+
+    pub(super) fn on_loan_refused(&mut self, net: &mut Port, number: u64, error: &Error) {
+        let Some(loan) = self.loans.all.get_mut(&number) else {
+            return;
+        };
+        loan.is_calling = false;
+        for (request, _) in std::mem::take(&mut loan.parked) {
+            self.cx.reply(request, Response::Error(error.clone()));
+        }
+        match loan.profile {
+            Some(profile) if error.code == Code::Released => {
+                self.members.leave(&mut self.cx, net, profile.ticket)
+            }
+            Some(profile) => self
+                .members
+                .refuse_readers(&mut self.cx, profile.ticket, error),
+            None => {}
+        }
+        (self.cx).set_timer(
+            Timer::Loan(number),
+            self.cx.now() + self.cx.link().patience(),
+        );
+    }
+}

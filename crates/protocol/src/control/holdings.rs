@@ -1,0 +1,162 @@
+//! Who holds a coflow's saved flows, as its register records that.
+//!
+//! The flows of one receiver are its *lot*, which is named by that host. A further *copy* of a lot is
+//! kept by a member on another host, under a ticket of its own. `docs/copies.md` has the invariants.
+
+use minicbor::{Decode, Encode};
+
+use super::context::Context;
+use super::membership::Epoch;
+use super::record::Record;
+use crate::request::{Code, Error};
+use crate::{HostId, Ticket};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Holdings {
+    /// See [`Caller::spare_copies`](crate::request::Caller::spare_copies).
+    #[n(0)]
+    pub spares: u8,
+    /// In order of lot, and then of age.
+    #[n(1)]
+    pub copies: Vec<LotCopy>,
+    /// The time in the last ticket that a copy was given. No ticket is given twice.
+    #[n(2)]
+    pub issued: u64,
+    /// In order, the receivers that have given up their lots. None ever takes its lot back as a receiver.
+    #[n(3)]
+    pub relieved: Vec<HostId>,
+    /// The number and digest of each reroute that came after the verdict.
+    #[n(4)]
+    pub reroutes: Vec<(u32, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct LotCopy {
+    #[n(0)]
+    pub lot: HostId,
+    #[n(1)]
+    pub host: HostId,
+    /// The time in its ticket, which is otherwise the coflow's.
+    #[n(2)]
+    pub micros: u64,
+    /// The chain's epoch when it was placed. `host` means whoever had that number next.
+    #[n(3)]
+    pub epoch: Epoch,
+    /// Which flows the lot had then: see [`Finish::moved`](super::receipt::Finish::moved).
+    #[n(4)]
+    pub moved: u32,
+    /// Its holder has had all the lot's flows synced, with the verdict's sum.
+    #[n(5)]
+    pub is_whole: bool,
+    /// Readers are sent here first. If no copy of a lot is its *home*, the receiver is.
+    #[n(6)]
+    pub is_home: bool,
+}
+
+impl LotCopy {
+    /// A copy that the verdict waits for has the coflow's place in the order. A later one has a newcomer's.
+    pub fn new(cx: &Context, record: &Record, lot: HostId, host: HostId) -> Self {
+        let now = record.verdict.as_ref().map_or(0, |_| cx.wall_ms() * 1_000);
+        Self {
+            lot,
+            host,
+            micros: now.max(record.ticket.micros + 1),
+            epoch: cx.chain().epoch(),
+            moved: 0,
+            is_whole: false,
+            is_home: false,
+        }
+    }
+
+    pub fn ticket(&self, coflow: Ticket) -> Ticket {
+        let micros = self.micros;
+        Ticket { micros, ..coflow }
+    }
+}
+
+impl Holdings {
+    /// Those of a coflow that has no flows yet, or none any more.
+    pub fn with_spares(spares: u8) -> Option<Box<Self>> {
+        (spares > 0).then(|| {
+            Box::new(Self {
+                spares,
+                ..Self::default()
+            })
+        })
+    }
+
+    pub fn of(&self, lot: HostId) -> &[LotCopy] {
+        &self.copies[self.places_of(lot)]
+    }
+
+    pub fn of_mut(&mut self, lot: HostId) -> &mut [LotCopy] {
+        let places = self.places_of(lot);
+        &mut self.copies[places]
+    }
+
+    fn places_of(&self, lot: HostId) -> std::ops::Range<usize> {
+        let start = self.copies.partition_point(|it| it.lot < lot);
+        start..self.copies.partition_point(|it| it.lot <= lot)
+    }
+
+    /// Lists a copy, under a new ticket that is no earlier than the one that it asks for.
+    pub fn add(&mut self, mut copy: LotCopy) {
+        self.issued = copy.micros.max(self.issued + 1);
+        copy.micros = self.issued;
+        self.copies.insert(self.places_of(copy.lot).end, copy);
+    }
+
+    /// Takes a lot from a host, which holds it as a copy or else as its receiver.
+    pub fn take_from(&mut self, lot: HostId, host: HostId) {
+        let mut places = self.places_of(lot);
+        if let Some(at) = places.find(|&at| self.copies[at].host == host) {
+            self.copies.remove(at);
+        } else if let (true, Err(at)) = (host == lot, self.relieved.binary_search(&lot)) {
+            self.relieved.insert(at, lot);
+        }
+    }
+
+    /// The host must hold the lot.
+    pub fn set_home(&mut self, lot: HostId, host: HostId) {
+        for copy in self.of_mut(lot) {
+            copy.is_home = copy.host == host;
+        }
+    }
+
+    pub fn home_of(&self, lot: HostId) -> HostId {
+        let home = self.of(lot).iter().find(|it| it.is_home);
+        home.map_or(lot, |it| it.host)
+    }
+
+    pub fn is_relieved(&self, receiver: HostId) -> bool {
+        self.relieved.binary_search(&receiver).is_ok()
+    }
+
+    pub fn is_held_by(&self, lot: HostId, host: HostId) -> bool {
+        (host == lot && !self.is_relieved(lot)) || self.of(lot).iter().any(|it| it.host == host)
+    }
+}
+
+impl Record {
+    /// How many hosts should hold each lot.
+    pub fn wanted_copies(&self) -> usize {
+        1 + self.holdings.as_ref().map_or(0, |it| it.spares as usize)
+    }
+
+    pub fn is_relieved(&self, receiver: HostId) -> bool {
+        (self.holdings.as_ref()).is_some_and(|it| it.is_relieved(receiver))
+    }
+
+    /// Whether the ticket is that of a copy which the host has no part in. A copy is chosen before any
+    /// member hears of it, so one that is not listed has been dropped.
+    pub fn has_dropped(&self, host: HostId, ticket: Ticket) -> bool {
+        let mut copies = self.holdings.iter().flat_map(|it| &it.copies);
+        ticket.derives_from(self.ticket)
+            && !copies.any(|it| (it.host, it.ticket(self.ticket)) == (host, ticket))
+    }
+}
+
+pub fn cut_off(holder: HostId, to: HostId) -> Error {
+    let message = format!("host {holder} cannot send its copy of the flows to host {to}");
+    Error::new(Code::HostLost, message)
+}

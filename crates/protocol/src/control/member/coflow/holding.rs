@@ -1,0 +1,112 @@
+//! What a member does as one of several holders of its flows.
+
+use super::Member;
+use crate::control::context::Context;
+use crate::control::message::Shortage;
+use crate::request::{Caller, Code, Error};
+use crate::{FlowId, FlowKey, FlowMeta, HostId, Stamp, Ticket};
+
+/// When a flow could be sent to another holder.
+pub enum Availability {
+    /// From this copy, as this says.
+    Now(FlowKey, FlowMeta),
+    /// It has yet to be saved, or is being read again. [`Member::serve`] follows if it turns out sound.
+    Later,
+    /// The coflow is complete, and this host has lost the flow or cannot prove it.
+    Lacking(Shortage),
+}
+
+impl Member {
+    pub fn coflow_ticket(&self) -> Ticket {
+        self.copy_of.as_deref().copied().unwrap_or(self.ticket)
+    }
+
+    /// Whether it has flows that a reader may come for, or is to get some.
+    pub fn holds_flows(&self) -> bool {
+        match self.failure() {
+            Some(_) => self.saved > 0 || self.content.doubts.is_some(),
+            None => !self.incoming.is_empty(),
+        }
+    }
+
+    pub fn needs_host(&self) -> bool {
+        !self.is_decided() || self.holds_flows()
+    }
+
+    pub fn is_loan(&self) -> bool {
+        self.ticket.is_loan_of(self.coflow_ticket())
+    }
+
+    pub fn is_seen_by(&self, caller: &Caller) -> bool {
+        self.loan.is_none() || self.loan == caller.loan
+    }
+
+    pub fn report_now(&mut self, cx: &Context) {
+        self.report_at = Some(cx.now());
+    }
+
+    pub fn availability(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
+        let Some(copy) = self.copy_of(flow) else {
+            // An error that has passed must not cost another holder the flow.
+            if self.is_complete() && self.incoming.contains_key(&flow) {
+                self.call_up(cx, flow);
+                self.retry_aside(cx, flow);
+            }
+            return match self.is_complete() {
+                true => Availability::Lacking(self.shortage(cx, flow)),
+                false => Availability::Later,
+            };
+        };
+        let Some(digest) = copy.digest() else {
+            self.reread(cx, flow, copy);
+            return Availability::Later;
+        };
+        let is_in_review = self.is_being_read(flow, copy) || self.review_deadline().is_some();
+        let stamp = match self.is_complete() {
+            true if self.content.is_unproven(flow) && !is_in_review => {
+                return Availability::Lacking(self.shortage(cx, flow));
+            }
+            _ if self.content.withholds(flow) => return Availability::Later,
+            true => Stamp::Proven(digest),
+            false => Stamp::First(digest),
+        };
+        let (key, length) = (self.key_of(flow).with_copy(copy.number), copy.meta.length);
+        Availability::Now(key, FlowMeta { length, stamp })
+    }
+
+    fn shortage(&mut self, cx: &Context, flow: FlowId) -> Shortage {
+        if let Some(error) = self.why_hopeless(cx, flow) {
+            return Shortage::Lasting(self.unless_held_elsewhere(error));
+        }
+        // A sender is asked to prove a copy only for the sake of readers.
+        self.content.has_readers = true;
+        self.fetch_at.get_or_insert(cx.now());
+        Shortage::Passing
+    }
+
+    /// The copy may only have been replaced since it was offered.
+    pub fn on_unreadable_supply(&mut self, cx: &mut Context, key: FlowKey) {
+        let counted = self.copy_of(key.with_copy(0).flow);
+        if counted.is_some_and(|it| it.number == key.copy()) {
+            self.on_damage(cx, key);
+        }
+    }
+
+    /// The other holders have changed, so what could not be had before is worth asking for at once.
+    pub fn ask_again(&mut self, cx: &Context, silent_holder: Option<HostId>) {
+        (self.silent_holder, self.given_up) = (silent_holder, None);
+        self.forget_answers();
+        self.fetch_at = Some(cx.now());
+    }
+
+    /// No flow is lost while a holder that does not answer may have it.
+    pub(super) fn unless_held_elsewhere(&self, error: Error) -> Error {
+        match self.silent_holder.filter(|_| error.code == Code::DataLost) {
+            Some(host) => {
+                let message = format!("{error}; host {host} has a copy, and is out of reach");
+                Error::new(Code::HostLost, message).at(host)
+            }
+            None => error,
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! Sends this host's saved flows to their other holders.
+//!
+//! A flow goes under its new holder's ticket, with the digest that it has here. It is stamped as proven
+//! only if this host knows the verdict and would serve the flow to a reader. Nothing here is stored, and
+//! a new share ends a member's supplies, since the steward then has the holders ask again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Members;
+use super::coflow::Availability;
+use crate::control::borrower::PATIENCES_PER_RENEWAL;
+use crate::control::context::{Context, Flows, Timer};
+use crate::control::holdings::cut_off;
+use crate::control::message::{Shortage, Supply, ToSteward};
+use crate::io::{Output, SourceRef};
+use crate::request::Code;
+use crate::transport::{Outgoing, Port, Question};
+use crate::{CoflowId, FlowId, FlowKey, HostId, Nanos, Run, Ticket};
+
+/// The most flows that one supply has on offer. The rest wait here, where they cost less.
+const MOST_OFFERED: usize = 2_048;
+/// The most flows that share a token. If one cannot be read, all of them are read again.
+const MOST_PARTS: usize = 64;
+/// Those of sources count up from 1.
+const FIRST_TOKEN: u64 = 1 << 61;
+
+/// The ticket that flows are sent under, and the one that they are saved under here.
+type Route = (Ticket, Ticket);
+
+#[derive(Default)]
+pub struct Supplies {
+    all: BTreeMap<Route, Feeding>,
+    /// The same routes, the other way round.
+    by_holding: BTreeSet<(Ticket, Ticket)>,
+    /// Those that may have more to offer, or be over.
+    due: BTreeSet<Route>,
+    /// By token, its route and how many of its flows are on offer.
+    tokens: BTreeMap<u64, (Route, usize)>,
+    issued: u64,
+}
+
+struct Feeding {
+    /// The latest order, without its flows, and the host that gave it.
+    order: Supply,
+    steward: HostId,
+    /// Flows to look at, and those that wait until they are saved or judged here.
+    unseen: BTreeSet<FlowId>,
+    waiting: BTreeSet<FlowId>,
+    /// Each with the copy that it is read from.
+    offered: BTreeMap<FlowId, (Outgoing, FlowKey)>,
+    /// When its first order came, and its latest.
+    since: Nanos,
+    ordered_at: Nanos,
+}
+
+impl Feeding {
+    /// Gives these flows of the order back to the steward, for the next holder.
+    fn give_back(&self, cx: &mut Context, id: CoflowId, flows: Vec<FlowId>, shortage: Shortage) {
+        let mut rest = self.order.clone();
+        (rest.terms).retain(|it| flows.binary_search(&it.0).is_ok());
+        rest.flows = Run::cover(flows);
+        // The flows are lost only if every holder says so.
+        let hope = |shortage: &Shortage| match shortage {
+            Shortage::Lasting(error) => u8::from(error.code != Code::DataLost),
+            Shortage::Passing => 2,
+        };
+        rest.shortage = rest.shortage.into_iter().chain([shortage]).max_by_key(hope);
+        cx.tell_steward(self.steward, id, ToSteward::Lacks(rest.into()));
+    }
+}
+
+fn starting_with(first: Ticket) -> std::ops::RangeInclusive<(Ticket, Ticket)> {
+    let end = |n: u64| Ticket {
+        micros: n,
+        host: n as HostId,
+        salt: n as u32,
+    };
+    (first, end(0))..=(first, end(u64::MAX))
+}
+
+/// The silence after which a holder counts as out of this host's reach.
+fn longest_cut(cx: &Context) -> Nanos {
+    (cx.config().host_timeout / 8).max(2 * cx.link().patience())
+}
+
+impl Supplies {
+    /// A flow has been saved here, or judged.
+    pub fn on_settled(&mut self, key: FlowKey) {
+        if self.all.is_empty() {
+            return;
+        }
+        for &(from, to) in self.by_holding.range(starting_with(key.ticket)) {
+            if let Some(feeding) = self.all.get_mut(&(to, from))
+                && feeding.waiting.remove(&key.flow)
+            {
+                feeding.unseen.insert(key.flow);
+                self.due.insert((to, from));
+            }
+        }
+    }
+
+    fn routes_to(&self, ticket: Ticket) -> Vec<Route> {
+        Vec::from_iter(self.all.range(starting_with(ticket)).map(|it| *it.0))
+    }
+
+    /// The holder has saved the flow, or no longer wants it. Returns whether it was on offer.
+    pub fn on_unwanted(&mut self, cx: &mut Context, key: FlowKey) -> bool {
+        let has_it = |it: &(_, &Feeding)| it.1.offered.contains_key(&key.flow);
+        let found = self.all.range(starting_with(key.ticket)).find(has_it);
+        let route = found.map(|it| *it.0);
+        route.is_some_and(|route| self.take_off_offer(cx, route, key.flow).is_some())
+    }
+
+    /// Returns the copy that it was read from.
+    fn take_off_offer(&mut self, cx: &mut Context, route: Route, flow: FlowId) -> Option<FlowKey> {
+        let (outgoing, copy) = self.all.get_mut(&route)?.offered.remove(&flow)?;
+        let token = outgoing.source.token;
+        let (_, left) = self.tokens.get_mut(&token)?;
+        *left -= 1;
+        if *left == 0 {
+            self.tokens.remove(&token);
+            cx.output(Output::CloseSource { token });
+        }
+        self.due.insert(route);
+        Some(copy)
+    }
+
+    pub fn stop(&mut self, cx: &mut Context, net: &mut Port, route: Route) {
+        let Some(feeding) = self.all.get_mut(&route) else {
+            return;
+        };
+        (feeding.unseen, feeding.waiting) = Default::default();
+        for flow in Vec::from_iter(feeding.offered.keys().copied()) {
+            let ticket = route.0;
+            net.cancel(FlowKey { ticket, flow });
+            self.take_off_offer(cx, route, flow);
+        }
+        self.due.insert(route);
+    }
+
+    /// Stops those that read the flows of this ticket.
+    pub fn stop_from(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        for (from, to) in Vec::from_iter(self.by_holding.range(starting_with(ticket)).copied()) {
+            self.stop(cx, net, (to, from));
+        }
+    }
+
+    /// Stops those that send under this ticket.
+    pub fn stop_to(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        for route in self.routes_to(ticket) {
+            self.stop(cx, net, route);
+        }
+    }
+}
+
+impl Members {
+    pub(super) fn supply(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        (steward, from): (HostId, Ticket),
+        mut order: Supply,
+    ) {
+        let holder = self.members.get(&from).filter(|it| it.term().is_some());
+        if holder.is_none_or(|it| order.is_complete && !it.is_complete()) {
+            return;
+        }
+        let (supplies, route) = (&mut self.all.supplies, (order.profile.ticket, from));
+        net.open(order.profile);
+        if let Some(stake) = order.stake.take() {
+            net.extend(route.0, &stake);
+        }
+        let flows = std::mem::take(&mut order.flows);
+        let feeding = supplies.all.entry(route).or_insert_with(|| Feeding {
+            order: order.clone(),
+            steward,
+            unseen: BTreeSet::new(),
+            waiting: BTreeSet::new(),
+            offered: BTreeMap::new(),
+            since: cx.now(),
+            ordered_at: cx.now(),
+        });
+        // A new offer gives up the flow's credit, so it is only for a holder that may have restarted.
+        let has_forgotten = feeding.order.brief != order.brief;
+        (feeding.order, feeding.steward, feeding.ordered_at) = (order, steward, cx.now());
+        for flow in flows.into_iter().flat_map(Run::flows) {
+            match feeding.offered.get(&flow) {
+                Some(&(outgoing, _)) if has_forgotten => net.send(outgoing),
+                Some(_) => {}
+                None => {
+                    feeding.waiting.remove(&flow);
+                    feeding.unseen.insert(flow);
+                }
+            }
+        }
+        supplies.by_holding.insert((from, route.0));
+        supplies.due.insert(route);
+        cx.hasten_timer(Timer::Supplies, cx.now() + longest_cut(cx) / 2);
+    }
+
+    /// Offers what has become due, and ends the supplies that have nothing left.
+    pub fn tend_supplies(&mut self, cx: &mut Context, net: &mut Port) {
+        while let Some(route @ (to, from)) = self.all.supplies.due.pop_first() {
+            self.offer_saved(cx, net, route);
+            let supplies = &mut self.all.supplies;
+            let is_over = |it: &Feeding| {
+                it.unseen.is_empty() && it.waiting.is_empty() && it.offered.is_empty()
+            };
+            if supplies.all.get(&route).is_some_and(is_over) {
+                supplies.all.remove(&route);
+                supplies.by_holding.remove(&(from, to));
+                let is_members = self.members.get(&to).is_some_and(|it| it.term().is_some());
+                if !is_members && supplies.routes_to(to).is_empty() {
+                    net.close(to);
+                }
+            }
+        }
+    }
+
+    fn offer_saved(&mut self, cx: &mut Context, net: &mut Port, route: Route) {
+        let supplies = &mut self.all.supplies;
+        let found = (self.members.get_mut(&route.1)).zip(supplies.all.get_mut(&route));
+        let Some((member, feeding)) = found else {
+            return;
+        };
+        let mut lacking = Vec::new();
+        while feeding.offered.len() + MOST_PARTS <= MOST_OFFERED && !feeding.unseen.is_empty() {
+            let (token, mut flows) = (FIRST_TOKEN + supplies.issued, Vec::new());
+            while flows.len() < MOST_PARTS
+                && let Some(flow) = feeding.unseen.pop_first()
+            {
+                match member.availability(cx, flow) {
+                    Availability::Now(copy, meta) => {
+                        let (ticket, part) = (route.0, flows.len() as u32);
+                        let outgoing = Outgoing {
+                            key: FlowKey { ticket, flow },
+                            to: feeding.order.to,
+                            meta,
+                            source: SourceRef { token, part },
+                            receiver_load: None,
+                        };
+                        net.send(outgoing);
+                        feeding.offered.insert(flow, (outgoing, copy));
+                        flows.push((copy, meta.length));
+                    }
+                    Availability::Later => _ = feeding.waiting.insert(flow),
+                    Availability::Lacking(shortage) => lacking.push((flow, shortage)),
+                }
+            }
+            if !flows.is_empty() {
+                supplies.issued += 1;
+                supplies.tokens.insert(token, (route, flows.len()));
+                cx.output(Output::OpenSaved { token, flows });
+            }
+        }
+        for alike in lacking.chunk_by(|a, b| a.1 == b.1) {
+            let flows = alike.iter().map(|it| it.0).collect();
+            feeding.give_back(cx, member.id, flows, alike[0].1.clone());
+        }
+    }
+
+    /// The driver could not read some flow of this token. Each is read again before it is offered.
+    pub(super) fn on_unreadable_supply(&mut self, cx: &mut Context, net: &mut Port, token: u64) {
+        let supplies = &mut self.all.supplies;
+        let Some(&(route, _)) = supplies.tokens.get(&token) else {
+            return;
+        };
+        let offered = supplies.all[&route].offered.values();
+        let keys = offered.filter(|it| it.0.source.token == token);
+        for (key, copy) in Vec::from_iter(keys.map(|it| (it.0.key, it.1))) {
+            net.cancel(key);
+            self.all.supplies.take_off_offer(cx, route, key.flow);
+            if let Some(feeding) = self.all.supplies.all.get_mut(&route) {
+                feeding.unseen.insert(key.flow);
+            }
+            self.with(cx, net, route.1, |member, cx, _, _| {
+                member.on_unreadable_supply(cx, copy)
+            });
+        }
+    }
+
+    pub fn ask_after_supplies(&mut self, cx: &mut Context, net: &mut Port) {
+        for route in self.all.supplies.all.keys() {
+            cx.hasten_timer(Timer::Supplies, cx.now() + longest_cut(cx) / 2);
+            net.ask(route.0, Question::Supply);
+        }
+    }
+
+    /// Gives up on a holder that this host cannot reach, though the steward may hear them both.
+    pub(super) fn check_supplies(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        for route in self.all.supplies.routes_to(ticket) {
+            let feeding = &self.all.supplies.all[&route];
+            let (to, Some(member)) = (feeding.order.to, self.members.get(&route.1)) else {
+                continue;
+            };
+            let silence = cx.link().direct_silence(to).max(net.unheard(to));
+            let is_loan = ticket.is_loan_of(member.coflow_ticket());
+            // Nobody says when a loan has ended.
+            let ends_at = feeding.ordered_at + 3 * PATIENCES_PER_RENEWAL * cx.link().patience();
+            if is_loan && ends_at <= cx.now() {
+                self.all.supplies.stop(cx, net, route);
+            } else if feeding.offered.is_empty() {
+                continue;
+            } else if silence.min(cx.now() - feeding.since) >= longest_cut(cx) {
+                if is_loan {
+                    let flows =
+                        BTreeSet::from_iter(feeding.offered.keys().chain(&feeding.unseen).copied());
+                    let shortage = Shortage::Lasting(cut_off(cx.host(), to).at(cx.host()));
+                    feeding.give_back(cx, member.id, Vec::from_iter(flows), shortage);
+                } else {
+                    cx.tell_steward(feeding.steward, member.id, ToSteward::CutOff(ticket, to));
+                }
+                self.all.supplies.stop(cx, net, route);
+            } else if net.suspects(to) {
+                cx.probe(to);
+            }
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Finds each holder the flows that it lacks.
+//!
+//! Before the verdict a copy is fed by its lot's receiver alone, flow by flow as those are saved. After it,
+//! a request goes to each other holder in turn, which sends what it has and returns the rest, and last to
+//! the sources. Whenever a lot's holders change, those that lack flows are told to ask again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::super::Crew;
+use super::load_of;
+use super::plan::{Condition, Holder, Stock};
+use crate::control::context::Context;
+use crate::control::holdings::cut_off;
+use crate::control::message::{Order, Share, Supply, ToMember, Wanted};
+use crate::control::record::{Log, Record};
+use crate::control::shares::routes::{Plans, Routed};
+use crate::control::shares::{self, Part, Targets};
+use crate::control::survey::Survey;
+use crate::request::Verdict;
+use crate::transport::Stake;
+use crate::{FlowId, HostId, Run, Ticket};
+
+impl Crew {
+    /// The lot that a host holds under this ticket, and the serial of its last share.
+    fn holding(&self, host: HostId, ticket: Ticket) -> Option<(HostId, Option<u32>)> {
+        if ticket == self.ticket() {
+            let member = self.member(host).filter(|it| it.receives > 0)?;
+            return Some((host, member.brief_serial));
+        }
+        let name = self.holders.as_ref()?.lot_of.get(&ticket.micros)?;
+        let mut views = self.lot(*name)?.copies.iter();
+        let view =
+            views.find(|it| (it.copy.host, it.copy.ticket(self.ticket())) == (host, ticket))?;
+        Some((*name, view.brief_serial))
+    }
+
+    /// An order, with no flows yet, to feed this holder.
+    fn supply_to(&self, record: &Record, host: HostId, ticket: Ticket) -> Option<Supply> {
+        let (name, brief) = self.holding(host, ticket)?;
+        let mut views = self.lot(name)?.copies.iter();
+        let view = views.find(|it| it.copy.micros == ticket.micros);
+        let profile = view.map_or(self.survey.profile, |it| self.profile_of(record, &it.copy));
+        Some(Supply::new(name, host, profile, brief?))
+    }
+
+    /// Has a copy sent the flows of its lot's parts from `start` on, without waiting for it to ask.
+    pub(super) fn feed_parts(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        record: &Record,
+        (name, at): (HostId, usize),
+        start: usize,
+    ) {
+        let lot = self.lot(name).expect("it has a copy");
+        let (copy, parts) = (lot.copies[at].copy, &lot.parts[start..]);
+        if let Some(mut supply) = self.supply_to(record, copy.host, copy.ticket(record.ticket)) {
+            supply.flows = parts.iter().flat_map(Part::runs).collect();
+            supply.stake = Some(Stake {
+                loads: [load_of(parts), load_of(&[])],
+                ..Stake::default()
+            });
+            self.pass_on(cx, log, record, supply);
+        }
+    }
+
+    /// Whether another holder may have the flows that a host asks for under this ticket.
+    pub fn has_other_holders(&self, record: &Record, host: HostId, ticket: Ticket) -> bool {
+        let has_copies = self.lot(host).is_some_and(|lot| !lot.copies.is_empty());
+        ticket != self.ticket() || (has_copies && record.verdict == Some(Verdict::Complete))
+    }
+
+    pub fn on_fetch_of_holder(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        record: &Record,
+        (host, ticket): (HostId, Ticket),
+        mut wanted: Wanted,
+    ) {
+        let found = (self.holding(host, ticket)).zip(self.supply_to(record, host, ticket));
+        let Some(((name, _), mut supply)) = found else {
+            return;
+        };
+        if ticket == self.ticket() {
+            self.confirm_member(cx, record, host);
+        }
+        // It must know of a silent holder before a sender can tell it that a flow is lost.
+        let silent = self.silent_holder(cx, record, name, host);
+        if silent != wanted.silent_holder {
+            return cx.tell_member(host, ticket, ToMember::AskAgain(silent));
+        }
+        wanted.flows.sort_unstable();
+        wanted.flows.dedup();
+        (supply.flows, supply.terms) = (Run::cover(wanted.flows), wanted.terms);
+        self.pass_on(cx, log, record, supply);
+    }
+
+    fn can_feed(&self, name: HostId, supplier: &Holder, to: HostId) -> bool {
+        let mut cuts = self.lot(name).into_iter().flat_map(|lot| &lot.cuts);
+        supplier.answers() && !cuts.any(|it| (it.0, it.1) == (supplier.host, to))
+    }
+
+    /// Another whole holder of a complete coflow's lot, which cannot feed this one now and may later.
+    fn silent_holder(
+        &self,
+        cx: &Context,
+        record: &Record,
+        name: HostId,
+        to: HostId,
+    ) -> Option<HostId> {
+        let holders = self.holders_of(cx, record, name).into_iter();
+        let mut others = holders
+            .map(|it| it.0)
+            .filter(|it| it.host != to && it.is_whole);
+        let is_silent =
+            |it: &Holder| it.condition != Condition::Gone && !self.can_feed(name, it, to);
+        Some(
+            others
+                .find(is_silent)
+                .filter(|_| record.verdict.is_some())?
+                .host,
+        )
+    }
+
+    /// Gives an order to the best holder that has not had it, or else to the senders.
+    pub fn pass_on(&mut self, cx: &mut Context, log: &Log, record: &Record, mut supply: Supply) {
+        let (name, is_loan) = (supply.lot, supply.profile.ticket.is_loan_of(record.ticket));
+        if !is_loan && self.holding(supply.to, supply.profile.ticket).is_none() {
+            return;
+        } else if record.verdict.is_none() && supply.tried.is_empty() {
+            supply.tried.push(name);
+            return cx.tell_member(name, record.ticket, ToMember::Supply(supply.into()));
+        } else if record.verdict != Some(Verdict::Complete) {
+            return;
+        }
+        let mut holders = self.holders_of(cx, record, name);
+        holders.retain(|(it, _)| {
+            let is_untried = (it.host != supply.to || is_loan) && !supply.tried.contains(&it.host);
+            is_untried && it.stock != Stock::Nothing && self.can_feed(name, it, supply.to)
+        });
+        // A host that leaves has all its lots to send, and their other holders have one each.
+        let merit = |(it, _): &(Holder, _)| {
+            (
+                !it.is_whole,
+                // A reader does not wait until its holder is suspect.
+                is_loan && cx.link().is_doubtful(it.host),
+                it.stock == Stock::Some,
+                it.condition == Condition::Leaving,
+            )
+        };
+        let Some((supplier, ticket)) = holders.into_iter().min_by_key(merit) else {
+            if is_loan {
+                return self.refuse_loan(cx, record, supply);
+            }
+            let flows = supply.flows.into_iter().flat_map(Run::flows).collect();
+            let to = (supply.to, supply.profile.ticket);
+            return self.fetch_from_sources(
+                cx,
+                log,
+                Some(record),
+                (name, to),
+                (flows, supply.terms),
+            );
+        };
+        if ticket == record.ticket {
+            self.confirm_member(cx, record, supplier.host);
+        }
+        supply.tried.push(supplier.host);
+        supply.is_complete = true;
+        cx.tell_member(supplier.host, ticket, ToMember::Supply(supply.into()));
+    }
+
+    /// Has the holders that lack flows ask again, if the others have changed. Those that were just `fed` need not.
+    pub(super) fn follow_roster(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        name: HostId,
+        fed: &[HostId],
+    ) {
+        let lot = self.holders_mut().lots.entry(name).or_default();
+        let has_healed = lot.cuts.extract_if(.., |it| it.2 <= cx.now()).count() > 0;
+        let holders = self.holders_of(cx, record, name);
+        let entry = |(holder, ticket): &(Holder, Ticket)| {
+            let brief = self.holding(holder.host, *ticket).and_then(|it| it.1);
+            (holder.host, brief, holder.answers())
+        };
+        let roster = Vec::from_iter(holders.iter().map(entry));
+        let lot = self.holders_mut().lots.entry(name).or_default();
+        if lot.roster == roster && !has_healed {
+            return;
+        }
+        lot.roster = roster;
+        for (holder, ticket) in holders {
+            let lacks = holder.stock == Stock::Some || !holder.is_whole;
+            let is_fed_by_holders = ticket != record.ticket || record.verdict.is_some();
+            let silent = self.silent_holder(cx, record, name, holder.host);
+            let is_fed = fed.contains(&holder.host) && silent.is_none();
+            if lacks && is_fed_by_holders && holder.answers() && !is_fed {
+                cx.tell_member(holder.host, ticket, ToMember::AskAgain(silent));
+            }
+        }
+    }
+
+    /// A holder has given up on feeding another, which it cannot reach.
+    pub fn on_cut_off(&mut self, cx: &Context, supplier: HostId, ticket: Ticket, to: HostId) {
+        let Some((name, _)) = self.holding(to, ticket).filter(|_| self.holders.is_some()) else {
+            return;
+        };
+        let holders = self.holders_mut();
+        let error = cut_off(supplier, to);
+        if let Some(view) = holders.view_mut(to, ticket).filter(|it| !it.copy.is_whole) {
+            view.fault = Some(Box::new(error.clone()));
+        }
+        let lot = holders.lots.entry(name).or_default();
+        (lot.cuts).push((supplier, to, cx.now() + 4 * cx.link().patience()));
+        lot.roster.clear();
+        holders.note_setback(cx, name, to, error.at(to));
+    }
+
+    /// Has a sender join a copy's ticket with the sources of these flows, aimed at its holder.
+    /// Then passes it the order to send them.
+    pub(in super::super) fn enlist(
+        &mut self,
+        cx: &mut Context,
+        (log, record): (&Log, &Record),
+        (sender, flows): (HostId, &[FlowId]),
+        (holder, ticket): (HostId, Ticket),
+        order: Order,
+    ) {
+        let Some(view) = self.holders_mut().view_mut(holder, ticket) else {
+            return;
+        };
+        let copy = view.copy;
+        view.helpers.extend((sender != holder).then_some(sender));
+        let plans = Plans::of(log, self.shared).unwrap_or_default();
+        let part = |number| {
+            let batch = Routed::of(log, self.shared, &plans, number)?;
+            let mut parts = shares::split(&mut Survey::new(None, None), number, batch, |it| {
+                it == sender
+            });
+            let mut part = Part {
+                batch: number,
+                sends: parts.remove(&sender)?.sends,
+                ..Part::default()
+            };
+            for sends in &mut part.sends {
+                let (hosts, loads) = (vec![holder; sends.targets.hosts.len()], Vec::new());
+                sends.targets = Arc::new(Targets { hosts, loads });
+            }
+            Some(part)
+        };
+        let batches = BTreeSet::from_iter(flows.iter().map(|it| it.batch));
+        let parts = batches.into_iter().filter_map(part).collect();
+        let share = Share { upto: 0, parts };
+        if sender == holder {
+            (self.holders_mut()).order(cx, sender, ticket, Order::Add(share));
+        } else {
+            let mut brief = self.brief_of(record, &copy);
+            (brief.again, brief.epoch, brief.key) = (true, record.epoch, None);
+            cx.tell_member(sender, ticket, ToMember::Join(brief, share));
+        }
+        self.holders_mut().order(cx, sender, ticket, order);
+    }
+}

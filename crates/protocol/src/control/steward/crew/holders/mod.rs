@@ -1,0 +1,617 @@
+//! A steward's view of the copies of its coflow's lots. See [`crate::control::holdings`].
+//!
+//! To its holder, a copy is a coflow with one receiver and this coflow's verdict. A copy is chosen first
+//! and shared afterwards, and so is its dropping. [`review`] decides both, and [`feeding`] finds each
+//! holder the flows that it lacks.
+
+mod feeding;
+mod lending;
+mod placement;
+mod plan;
+mod review;
+mod standing;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub use self::review::too_few_hosts;
+use super::{Crew, Phase};
+use crate::control::context::Context;
+use crate::control::holdings::LotCopy;
+use crate::control::link::Watch;
+use crate::control::membership::Epoch;
+use crate::control::message::{Brief, Decision, Message, Order, Report, Role, Share, ToMember};
+use crate::control::record::{Log, Record};
+use crate::control::shares::routes::{Plans, Routed};
+use crate::control::shares::{Part, Receives};
+use crate::control::sizes;
+use crate::request::{Error, Verdict};
+use crate::transport::{Line, Load, Profile, Size, Stake};
+use crate::{HostId, Nanos, Ticket};
+
+/// Orders to copies are numbered from here, apart from those to the same hosts as members.
+const FIRST_SERIAL: u32 = 1 << 31;
+
+#[derive(Default)]
+pub struct Holders {
+    lots: BTreeMap<HostId, Lot>,
+    /// By the time in each copy's ticket, its lot.
+    lot_of: BTreeMap<u64, HostId>,
+    /// How much of the log `lots` has, and which write their copies are from.
+    surveyed: u32,
+    followed: Option<u32>,
+    epoch: Epoch,
+    /// The last write that changed the holdings. The next review waits until that is chosen.
+    written: u32,
+    /// The lots whose holders may have changed: since they were last fed, and since their last review.
+    stirred: BTreeSet<HostId>,
+    unreviewed: BTreeSet<HostId>,
+    /// The lots that wait for time to pass, and when to look at them again.
+    unsettled: BTreeSet<HostId>,
+    review_at: Option<Nanos>,
+    /// The hosts that have failed to take a copy, and when each last did.
+    failed_at: BTreeMap<HostId, Nanos>,
+    /// Some source has been opened twice, so a copy's disk may have had another version.
+    may_have_versions: bool,
+    orders: u32,
+}
+
+#[derive(Default)]
+struct Lot {
+    /// In the order of the log. They only receive.
+    parts: Vec<Part>,
+    flows: u32,
+    /// Its declared bytes, with a guess for the rest.
+    work: u64,
+    copies: Vec<CopyView>,
+    /// Its holders when they were last fed: each host, its last share, and whether it answers.
+    roster: Vec<(HostId, Option<u32>, bool)>,
+    /// Holders that cannot send to another, and until when they are not asked to.
+    cuts: Vec<(HostId, HostId, Nanos)>,
+    setbacks: Option<Setbacks>,
+}
+
+/// The failures of a lot's copies, since one last had all its flows.
+struct Setbacks {
+    count: u32,
+    first_at: Nanos,
+    last_at: Nanos,
+    last: Error,
+}
+
+struct CopyView {
+    copy: LotCopy,
+    /// That of its last share, unless its host may have restarted or missed something since.
+    brief_serial: Option<u32>,
+    joined_at: Nanos,
+    /// How many of the lot's parts it has been given, and their marks.
+    parts: usize,
+    line: Option<Line>,
+    /// Its last report on that share.
+    report: Option<Box<Report>>,
+    fault: Option<Box<Error>>,
+    knows_verdict: bool,
+    /// The senders that have joined its ticket, to send it flows from their sources.
+    helpers: BTreeSet<HostId>,
+}
+
+fn load_of(parts: &[Part]) -> Load {
+    let bytes = |part: &Part| Some(part.reserve).filter(|&bytes| bytes > 0);
+    Load {
+        flows: parts.iter().map(Part::flows_in).sum::<u64>() as u32,
+        bytes: (parts.iter()).try_fold(0, |sum: u64, it| Some(sum.saturating_add(bytes(it)?))),
+    }
+}
+
+/// Gives parts that only receive their stakes, along a line that may have begun.
+fn stake_out(parts: &mut [Part], line: &mut Option<Line>) {
+    let (load, idle) = (load_of(parts), load_of(&[]));
+    let line = line.get_or_insert_with(|| Line::new(load.work()));
+    for part in parts {
+        let load = load_of(std::slice::from_ref(part));
+        let (span, mut marks) = line.extend(&[load.work()]);
+        part.stake = Stake {
+            loads: [idle, load],
+            span,
+            marks: marks.remove(0),
+            ..Stake::default()
+        };
+    }
+}
+
+impl Holders {
+    /// Brings the lots up to the first `len` entries of the log.
+    fn survey(&mut self, log: &Log, len: u32) {
+        if (self.surveyed..len).any(|at| log.get(at).is_reroute()) {
+            self.surveyed = 0;
+            for (&name, lot) in &mut self.lots {
+                (lot.parts, lot.flows, lot.work) = Default::default();
+                self.stirred.insert(name);
+            }
+        }
+        let plans = Plans::of(log, len).unwrap_or_default();
+        for position in std::mem::replace(&mut self.surveyed, len)..len {
+            let entry = log.get(position);
+            self.may_have_versions |= entry.is_reroute() || entry.is_reopenings();
+            let batch = (entry.batch_number()).and_then(|it| Routed::of(log, len, &plans, it));
+            let mut parts = BTreeMap::<HostId, Part>::new();
+            for (first, group) in batch.iter().flat_map(sizes::groups) {
+                let (total, stride) = (sizes::total(group).unwrap_or(0), group.receivers.len());
+                for (receiver, first) in group.receivers.iter().zip(first..) {
+                    let part = parts.entry(receiver.host).or_default();
+                    let bytes = sizes::declared(receiver.bytes, total, stride);
+                    (part.batch, part.reserve) =
+                        (entry.number(), part.reserve.saturating_add(bytes));
+                    part.receives.push(Receives {
+                        first,
+                        stride: stride as u32,
+                        count: group.senders.len() as u32,
+                        bytes: None,
+                    });
+                }
+            }
+            for (name, part) in parts {
+                let (lot, load) = (
+                    self.lots.entry(name).or_default(),
+                    load_of(std::slice::from_ref(&part)),
+                );
+                (lot.flows, lot.work) =
+                    (lot.flows + load.flows, lot.work.saturating_add(load.work()));
+                lot.parts.push(part);
+                self.stirred.insert(name);
+            }
+        }
+    }
+
+    fn views(&self) -> impl Iterator<Item = &CopyView> {
+        self.lots.values().flat_map(|lot| &lot.copies)
+    }
+
+    /// The copy that a host holds under this ticket.
+    fn view_mut(&mut self, host: HostId, ticket: Ticket) -> Option<&mut CopyView> {
+        let lot = self.lots.get_mut(self.lot_of.get(&ticket.micros)?)?;
+        (lot.copies.iter_mut()).find(|it| (it.copy.host, it.copy.micros) == (host, ticket.micros))
+    }
+
+    fn next_serial(&mut self) -> u32 {
+        self.orders += 1;
+        FIRST_SERIAL + self.orders
+    }
+
+    fn order(&mut self, cx: &mut Context, host: HostId, ticket: Ticket, order: Order) -> u32 {
+        let serial = self.next_serial();
+        cx.tell_member(host, ticket, ToMember::Order(serial, order));
+        serial
+    }
+
+    /// Whether the host has failed too lately to be given a copy.
+    fn shuns(&self, cx: &Context, host: HostId) -> bool {
+        (self.failed_at.get(&host)).is_some_and(|at| cx.now() < at + 4 * cx.link().patience())
+    }
+
+    /// A host has failed to take a lot, or to get the flows that it lacks.
+    fn note_setback(&mut self, cx: &Context, name: HostId, host: HostId, error: Error) {
+        let now = cx.now();
+        self.failed_at.insert(host, now);
+        self.stirred.insert(name);
+        if let Some(lot) = self.lots.get_mut(&name) {
+            let before = lot.setbacks.take();
+            lot.setbacks = Some(Setbacks {
+                count: before.as_ref().map_or(0, |it| it.count) + 1,
+                first_at: before.map_or(now, |it| it.first_at),
+                last_at: now,
+                last: error,
+            });
+        }
+    }
+}
+
+impl CopyView {
+    /// The lot's parts that it has yet to be given.
+    fn next_share(&mut self, all: &[Part]) -> Share {
+        let mut parts = all[std::mem::replace(&mut self.parts, all.len())..].to_vec();
+        stake_out(&mut parts, &mut self.line);
+        Share { upto: 0, parts }
+    }
+
+    fn dismiss_helpers(&mut self, cx: &mut Context, coflow: Ticket) {
+        for helper in std::mem::take(&mut self.helpers) {
+            cx.tell_member(helper, self.copy.ticket(coflow), ToMember::Dropped);
+        }
+    }
+}
+
+impl Crew {
+    /// Passes on to the holders what the keepers have chosen in this write.
+    pub fn direct_holders(&mut self, cx: &mut Context, log: &Log, record: &Record, write: u32) {
+        let is_complete = record.verdict == Some(Verdict::Complete);
+        if is_complete && self.has_leaver {
+            // A mere sender is otherwise never told, and would not know that it can go.
+            for member in self
+                .members
+                .iter_mut()
+                .filter(|it| it.is_leaving && !it.knows_verdict)
+            {
+                member.tell_verdict(cx, record);
+            }
+        }
+        if self.holders.is_none() && record.holdings.is_none() && !(is_complete && self.has_leaver)
+        {
+            return;
+        }
+        let holders = self.holders.get_or_insert_default();
+        if holders.surveyed < self.shared {
+            holders.may_have_versions |= record.unnoted_below > 0;
+            holders.survey(log, self.shared);
+        }
+        if holders.review_at.take_if(|at| *at <= cx.now()).is_some() {
+            holders.stirred.append(&mut holders.unsettled);
+        }
+        // A holder may have left, or be in another rack.
+        if std::mem::replace(&mut holders.epoch, cx.chain().epoch()) != holders.epoch {
+            holders.stirred.extend(holders.lots.keys());
+        }
+        if holders.followed.replace(write) != Some(write) {
+            self.follow_holdings(cx, log, record);
+        }
+        while let Some(name) = self.holders_mut().stirred.pop_first() {
+            self.brief_copies(cx, log, record, name);
+            self.holders_mut().unreviewed.insert(name);
+        }
+    }
+
+    fn holders_mut(&mut self) -> &mut Holders {
+        self.holders.get_or_insert_default()
+    }
+
+    fn lot(&self, name: HostId) -> Option<&Lot> {
+        self.holders.as_ref()?.lots.get(&name)
+    }
+
+    /// Makes the views those of the record's copies, and tells the holders that it has dropped.
+    fn follow_holdings(&mut self, cx: &mut Context, log: &Log, record: &Record) {
+        let (Some(holders), Some(holdings)) = (&mut self.holders, &record.holdings) else {
+            return;
+        };
+        let (coflow, mut dropped) = (record.ticket, Vec::new());
+        for (&name, lot) in &mut holders.lots {
+            let listed = holdings.of(name);
+            if lot.copies.iter().map(|it| &it.copy).eq(listed) {
+                continue;
+            }
+            holders.stirred.insert(name);
+            let is_dropped = |it: &mut CopyView| listed.iter().all(|c| c.micros != it.copy.micros);
+            for mut view in lot.copies.extract_if(.., is_dropped) {
+                let (host, ticket) = (view.copy.host, view.copy.ticket(coflow));
+                holders.lot_of.remove(&ticket.micros);
+                view.dismiss_helpers(cx, coflow);
+                cx.tell_member(host, ticket, ToMember::Dropped);
+                cx.rewatch(Some(host), None, Watch::Loose);
+                dropped.push((name, ticket));
+            }
+            for (at, &copy) in listed.iter().enumerate() {
+                if let Some(view) = lot.copies.get_mut(at) {
+                    view.copy = copy;
+                    continue;
+                }
+                holders.lot_of.insert(copy.micros, name);
+                cx.rewatch(None, Some(copy.host), Watch::Loose);
+                lot.copies.push(CopyView {
+                    copy,
+                    brief_serial: None,
+                    joined_at: cx.now(),
+                    parts: 0,
+                    line: None,
+                    report: None,
+                    fault: None,
+                    knows_verdict: false,
+                    helpers: BTreeSet::new(),
+                });
+            }
+        }
+        let still_has = |&host: &HostId| self.member(host).is_some_and(|it| it.receives > 0);
+        let relieved = Vec::from_iter(holdings.relieved.iter().copied().filter(still_has));
+        if !relieved.is_empty() {
+            let is_relieved = |host| relieved.binary_search(&host).is_ok();
+            self.share_again(cx, log, record, Phase::Admitted, is_relieved);
+            dropped.extend(relieved.iter().map(|&name| (name, coflow)));
+        }
+        for (name, ticket) in dropped {
+            for (holder, own) in self.holders_of(cx, record, name) {
+                cx.tell_member(holder.host, own, ToMember::Unsupply(ticket));
+            }
+        }
+    }
+
+    /// Tells a lot's copies what they have yet to hear, and has them fed.
+    fn brief_copies(&mut self, cx: &mut Context, log: &Log, record: &Record, name: HostId) {
+        let mut fed = Vec::new();
+        for at in 0..self.lot(name).map_or(0, |lot| lot.copies.len()) {
+            let lot = self.lot(name).expect("it has copies");
+            let (view, parts) = (&lot.copies[at], lot.parts.len());
+            let (host, ticket, told) =
+                (view.copy.host, view.copy.ticket(record.ticket), view.parts);
+            if record.failure().is_some() || self.is_outdated(record, view) {
+                continue;
+            }
+            let is_shunned = (self.holders.as_ref()).is_some_and(|it| it.shuns(cx, host));
+            let (is_whole, may_retry) = (view.copy.is_whole, view.fault.is_some() && !is_shunned);
+            if told == 0 || (may_retry && record.verdict.is_some()) {
+                self.join_copy(cx, record, name, at);
+            } else if told < parts {
+                let holders = self.holders_mut();
+                let lot = holders.lots.entry(name).or_default();
+                let share = lot.copies[at].next_share(&lot.parts);
+                holders.order(cx, host, ticket, Order::Add(share));
+            } else if !view.knows_verdict && record.verdict.is_some() {
+                self.confirm_copy(cx, record, name, at);
+            }
+            if told < parts && !is_whole {
+                self.feed_parts(cx, log, record, (name, at), told);
+                fed.extend((told == 0).then_some(host));
+            }
+        }
+        self.follow_roster(cx, record, name, &fed);
+        self.note_debt_of_copy(cx, record, name);
+    }
+
+    /// Whether a reroute has changed the lot since the copy was placed.
+    fn is_outdated(&self, record: &Record, view: &CopyView) -> bool {
+        let moved = self.member(view.copy.lot).map(|it| it.moved);
+        record.verdict.is_none() && moved != Some(view.copy.moved)
+    }
+
+    /// A copy ranks as a coflow of its own size, which is as wide as this one until the verdict.
+    fn profile_of(&self, record: &Record, copy: &LotCopy) -> Profile {
+        let whole = self.survey.profile;
+        let declared = self.lot(copy.lot).and_then(|lot| load_of(&lot.parts).bytes);
+        let sizes = match record.verdict {
+            Some(_) => (self.saved_bytes_of(copy.lot).or(declared)).map(|bytes| (bytes, bytes)),
+            None => (declared.filter(|_| whole.senders > 0)).zip(whole.size.map(|it| it.total)),
+        };
+        let size = sizes.map(|(own, total)| Size {
+            total: total.max(own),
+            most_sent: own,
+            most_received: own,
+        });
+        Profile {
+            ticket: copy.ticket(record.ticket),
+            size: size.or(whole.size),
+            senders: 1,
+            receivers: 1,
+            mesh: false,
+            ..whole
+        }
+    }
+
+    /// The bytes of a lot, if some holder has had all its flows.
+    fn saved_bytes_of(&self, name: HostId) -> Option<u64> {
+        let lot = self.lot(name)?;
+        let own = self
+            .member(name)
+            .map(|it| (it.progress.flows, it.progress.bytes));
+        let reports = lot.copies.iter().filter_map(|it| it.report.as_ref());
+        let mut all = own
+            .into_iter()
+            .chain(reports.map(|it| (it.saved.into(), it.bytes_saved)));
+        Some(all.find(|it| it.0 == u64::from(lot.flows))?.1)
+    }
+
+    fn decision_for(&self, record: &Record, copy: &LotCopy) -> Option<Decision> {
+        Some(Decision {
+            revised: Some(self.holders.as_ref()?.may_have_versions),
+            ..record.decision_for(copy.lot)?
+        })
+    }
+
+    fn brief_of(&mut self, record: &Record, copy: &LotCopy) -> Box<Brief> {
+        let (profile, decision) = (
+            self.profile_of(record, copy),
+            self.decision_for(record, copy),
+        );
+        let mut brief = self.brief(record, profile, decision, Role::Copy(record.ticket));
+        (brief.again, brief.epoch) = (copy.is_whole, copy.epoch);
+        brief.serial = self.holders_mut().next_serial();
+        brief
+    }
+
+    /// Before the verdict a copy is not given the owner's key, so it serves no reader.
+    fn brief(
+        &self,
+        record: &Record,
+        profile: Profile,
+        decision: Option<Decision>,
+        role: Role,
+    ) -> Box<Brief> {
+        Box::new(Brief {
+            id: self.id,
+            ballot: self.ballot,
+            serial: 0,
+            profile,
+            tenant: record.tenant.clone(),
+            label: record.label.clone(),
+            key: decision.is_some().then_some(record.key),
+            lease_ms: record.lease.shortest_ms(),
+            kept: decision.is_some() && record.lease.keeps_flows(),
+            decision,
+            again: true,
+            replayed: false,
+            read: Vec::new(),
+            sealed: true,
+            is_in_debt: false,
+            sums: Vec::new(),
+            epoch: record.epoch,
+            role: Some(role),
+        })
+    }
+
+    /// Sends a copy its whole share, and forgets what it had reported.
+    fn join_copy(&mut self, cx: &mut Context, record: &Record, name: HostId, at: usize) {
+        let copy = self.holders_mut().lots[&name].copies[at].copy;
+        let (brief, bytes) = (self.brief_of(record, &copy), self.saved_bytes_of(name));
+        let lot = self.holders_mut().lots.entry(name).or_default();
+        let view = &mut lot.copies[at];
+        (view.parts, view.line, view.report, view.fault) = Default::default();
+        (view.brief_serial, view.knows_verdict) = (Some(brief.serial), brief.decision.is_some());
+        let mut share = view.next_share(&lot.parts);
+        // With the true size, a host that has no room refuses before any byte moves.
+        if let Some(mut bytes) = bytes.filter(|_| view.knows_verdict) {
+            for part in &mut share.parts {
+                part.reserve = std::mem::take(&mut bytes);
+            }
+        }
+        cx.tell_member(
+            copy.host,
+            brief.profile.ticket,
+            ToMember::Join(brief, share),
+        );
+        if self.closing {
+            self.confirm_copy(cx, record, name, at);
+        }
+    }
+
+    /// Lets a copy of a complete coflow serve readers, as far as the lease allows.
+    fn confirm_copy(&mut self, cx: &mut Context, record: &Record, name: HostId, at: usize) {
+        let (copy, is_closing) = (self.holders_mut().lots[&name].copies[at].copy, self.closing);
+        let decision = self.decision_for(record, &copy);
+        let Some(decision) = decision.filter(|it| it.verdict == Verdict::Complete) else {
+            return;
+        };
+        let (holders, ticket) = (self.holders_mut(), copy.ticket(record.ticket));
+        let view = &mut holders.lots.entry(name).or_default().copies[at];
+        if !std::mem::replace(&mut view.knows_verdict, true) {
+            view.fault = None;
+            holders.order(cx, copy.host, ticket, Order::Decided(decision));
+        }
+        let confirm = Order::Confirm {
+            key: record.key,
+            kept: record.lease.keeps_flows(),
+            is_closing,
+        };
+        holders.order(cx, copy.host, ticket, confirm);
+    }
+
+    /// The lot and place of each copy on these hosts that has had a share.
+    fn copies_on(&self, wanted: impl Fn(HostId) -> bool) -> Vec<(HostId, usize)> {
+        let lots = self.holders.iter().flat_map(|it| it.lots.values());
+        let views = lots.flat_map(|lot| lot.copies.iter().enumerate());
+        let views = views.filter(|(_, it)| it.parts > 0 && wanted(it.copy.host));
+        Vec::from_iter(views.map(|(at, it)| (it.copy.lot, at)))
+    }
+
+    pub(super) fn confirm_copies(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        wanted: impl Fn(HostId) -> bool,
+    ) {
+        for (name, at) in self.copies_on(wanted) {
+            self.confirm_copy(cx, record, name, at);
+        }
+    }
+
+    /// Sends these hosts the shares of their copies again.
+    pub fn share_copies_again(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        wanted: impl Fn(HostId) -> bool,
+    ) {
+        for (name, at) in self.copies_on(wanted) {
+            let view = &self.lot(name).expect("it has a copy").copies[at];
+            if record.failure().is_none() && !self.is_outdated(record, view) {
+                self.join_copy(cx, record, name, at);
+                self.stir(name);
+            }
+        }
+    }
+
+    pub fn hosts_with_copies(&self) -> impl Iterator<Item = HostId> {
+        let views = self.holders.iter().flat_map(|it| it.views());
+        views.map(|it| it.copy.host)
+    }
+
+    /// The host restarted, and may no longer have what it reported.
+    pub(super) fn forget_reports_of_copies(&mut self, host: HostId) {
+        self.stir(host);
+        for (name, at) in self.copies_on(|it| it == host) {
+            let view = &mut self.holders_mut().lots.entry(name).or_default().copies[at];
+            (view.brief_serial, view.report) = (None, None);
+            self.stir(name);
+        }
+    }
+
+    pub(super) fn on_report_of_copy(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        ticket: Ticket,
+        mut report: Report,
+    ) {
+        let coflow = self.ticket();
+        let Some(holders) = &mut self.holders else {
+            return;
+        };
+        let lot = holders.lot_of.get(&ticket.micros);
+        let flows = lot.and_then(|it| holders.lots.get(it)).map(|it| it.flows);
+        let Some(view) = holders.view_mut(from, ticket) else {
+            return;
+        };
+        let (name, fault) = (view.copy.lot, report.fault.take());
+        if view.brief_serial.is_some_and(|it| report.serial >= it) {
+            if Some(report.saved) == flows && report.content.is_some() {
+                view.dismiss_helpers(cx, coflow);
+            }
+            view.report = Some(Box::new(report));
+        }
+        if let Some(fault) = fault.filter(|_| view.fault.is_none() && !view.copy.is_whole) {
+            view.fault = Some(fault.clone());
+            holders.note_setback(cx, name, from, *fault);
+        }
+        holders.stirred.insert(name);
+    }
+
+    /// Has a lot looked at before the present event ends.
+    pub(super) fn stir(&mut self, name: HostId) {
+        if let Some(holders) = self
+            .holders
+            .as_mut()
+            .filter(|it| it.lots.contains_key(&name))
+        {
+            holders.stirred.insert(name);
+        }
+    }
+
+    pub fn stir_lots_of_suspects(&mut self, cx: &Context) {
+        if let Some(holders) = &mut self.holders {
+            for (&name, lot) in &holders.lots {
+                let mut hosts = lot.copies.iter().map(|it| it.copy.host).chain([name]);
+                if hosts.any(|host| cx.link().is_suspect(host)) {
+                    holders.stirred.insert(name);
+                }
+            }
+        }
+    }
+
+    pub fn holdings_deadline(&self) -> Option<Nanos> {
+        self.holders.as_ref()?.review_at
+    }
+
+    pub fn has_stirred_lots(&self) -> bool {
+        (self.holders.as_ref()).is_some_and(|it| !it.stirred.is_empty())
+    }
+
+    /// `farewell` is what the coflow's own members are told.
+    pub(super) fn dismiss_copies(&mut self, cx: &mut Context, farewell: &Message) {
+        let coflow = self.ticket();
+        let lots = self.holders.take().into_iter().flat_map(|it| it.lots);
+        for mut view in lots.flat_map(|(_, lot)| lot.copies) {
+            let mut farewell = farewell.clone();
+            if let Message::Member(ticket, _) = &mut farewell {
+                *ticket = view.copy.ticket(coflow);
+            }
+            view.dismiss_helpers(cx, coflow);
+            cx.send(view.copy.host, farewell);
+            cx.rewatch(Some(view.copy.host), None, Watch::Loose);
+        }
+    }
+}

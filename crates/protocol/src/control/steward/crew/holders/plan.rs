@@ -1,0 +1,165 @@
+//! Which of a lot's holders stay, which go, and whether it needs another.
+//!
+//! 1. **A whole holder goes only once it is replaced.** As many others as the coflow wants must be whole,
+//!    answer, and say that they have every flow now. One of them must just have shown the verdict's sum.
+//! 2. **No last byte goes.** A copy that never became whole is dropped only if it refused its share, or if
+//!    another holder has every flow now.
+//! 3. **A silent home keeps its lot,** since readers expect the flows there if it returns.
+
+use crate::HostId;
+use crate::request::HolderState;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Holder {
+    pub host: HostId,
+    pub is_home: bool,
+    /// See [`LotCopy::is_whole`](crate::control::holdings::LotCopy::is_whole).
+    pub is_whole: bool,
+    pub stock: Stock,
+    pub condition: Condition,
+}
+
+/// What a holder that answers has said of its flows since its last share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stock {
+    /// It has refused its share.
+    Nothing,
+    Unknown,
+    Some,
+    /// It has them all, and has yet to read some for their digests.
+    All,
+    Proved,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Sound,
+    /// It does not answer, and may only be restarting.
+    Silent,
+    /// It has been silent for long enough to be replaced.
+    Absent,
+    /// It has no room for the flows that it lacks, or they cannot reach it.
+    Stuck,
+    Leaving,
+    /// It has left the cluster.
+    Gone,
+}
+
+impl Holder {
+    pub fn state(&self) -> HolderState {
+        match self.condition {
+            Condition::Silent | Condition::Absent | Condition::Gone => HolderState::Silent,
+            Condition::Stuck => HolderState::Blocked,
+            _ if self.stock == Stock::Some || !self.is_whole => HolderState::Copying,
+            Condition::Leaving => HolderState::Leaving,
+            Condition::Sound => HolderState::Whole,
+        }
+    }
+
+    pub fn answers(&self) -> bool {
+        self.state() != HolderState::Silent
+    }
+
+    fn counts(&self) -> bool {
+        matches!(self.condition, Condition::Sound | Condition::Silent)
+    }
+
+    fn goes_away(&self) -> bool {
+        matches!(self.condition, Condition::Leaving | Condition::Gone)
+    }
+
+    fn has_all(&self) -> bool {
+        self.is_whole && self.stock >= Stock::All
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    Nothing,
+    /// It has holders enough, but they share a rack.
+    OtherRack,
+    Holder,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Those that make up the wanted number, the best first.
+    pub kept: Vec<HostId>,
+    pub dropped: Vec<HostId>,
+    pub need: Need,
+}
+
+/// For a complete coflow. Of holders that are as good as each other, the last is kept.
+pub fn plan(holders: &[Holder], wanted: usize, are_apart: impl Fn(HostId, HostId) -> bool) -> Plan {
+    let mut counted = Vec::from_iter(holders.iter().rev().filter(|it| it.counts()));
+    counted.sort_by_key(|it| (!it.is_home, !it.is_whole, it.stock == Stock::Some));
+    let mut kept: Vec<&Holder> = Vec::new();
+    counted.retain(|&holder| {
+        let fits = kept.len() < wanted && kept.iter().all(|it| are_apart(it.host, holder.host));
+        kept.extend(fits.then_some(holder));
+        !fits
+    });
+    let are_all_apart = kept.len() == wanted;
+    kept.extend(counted.iter().take(wanted - kept.len()));
+
+    // With one copy it is for the owner to give up on a silent holder.
+    let is_moving = holders.iter().any(Holder::goes_away);
+    let need = match kept.len() < wanted {
+        true if wanted > 1 || is_moving => Need::Holder,
+        false if !are_all_apart => Need::OtherRack,
+        _ => Need::Nothing,
+    };
+    let is_replaced = kept.len() == wanted
+        && kept.iter().all(|it| it.has_all())
+        && kept.iter().any(|it| it.stock == Stock::Proved);
+    let kept = Vec::from_iter(kept.iter().map(|it| it.host));
+    let may_go = |it: &&Holder| match it.is_whole {
+        _ if kept.contains(&it.host) => false,
+        _ if it.is_home && !it.goes_away() => false,
+        true => is_replaced,
+        false => it.stock == Stock::Nothing || holders.iter().any(Holder::has_all),
+    };
+    let dropped = Vec::from_iter(holders.iter().filter(may_go).map(|it| it.host));
+    Plan {
+        kept,
+        dropped,
+        need,
+    }
+}
+
+#[test]
+fn no_plan_drops_a_holder_that_is_not_replaced() {
+    use Condition::*;
+    let (mut rng, mut replaced) = (fastrand::Rng::with_seed(1), 0);
+    for _ in 0..50_000 {
+        let (count, wanted) = (rng.u16(1..6), rng.usize(1..=2));
+        let home = rng.u16(..count);
+        let holders = Vec::from_iter((0..count).map(|host| {
+            let condition = [Sound, Sound, Silent, Absent, Stuck, Leaving, Gone][rng.usize(..7)];
+            let stock = match condition {
+                Silent | Absent | Gone => Stock::Unknown,
+                Stuck => [Stock::Nothing, Stock::Some][rng.usize(..2)],
+                _ => [Stock::Unknown, Stock::Some, Stock::All, Stock::Proved][rng.usize(..4)],
+            };
+            Holder {
+                host,
+                is_home: host == home,
+                is_whole: stock != Stock::Nothing && rng.bool(),
+                stock,
+                condition,
+            }
+        }));
+        let Plan { dropped, .. } = plan(&holders, wanted, |a, b| a / 2 != b / 2);
+        let (going, staying): (Vec<&Holder>, Vec<_>) =
+            holders.iter().partition(|it| dropped.contains(&it.host));
+        let sound = || staying.iter().filter(|it| it.has_all());
+        for holder in going {
+            assert!(holder.stock == Stock::Nothing || sound().count() > 0);
+            if holder.is_whole {
+                assert!(sound().filter(|it| it.condition == Sound).count() >= wanted);
+                replaced += 1;
+            }
+        }
+    }
+    assert!(replaced > 500);
+}

@@ -1,0 +1,261 @@
+//! Changes the holdings: places the copies that lots need, and drops those that they can do without.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::super::Crew;
+use super::placement::{Candidates, Racks, Weight, weight};
+use super::plan::{Condition, Holder, Need, Stock, plan};
+use super::{Holders, Lot};
+use crate::control::context::Context;
+use crate::control::holdings::{Holdings, LotCopy};
+use crate::control::record::Record;
+use crate::request::{Code, Error};
+use crate::{HostId, Nanos};
+
+/// After so many setbacks, a lot's next copies are placed at growing intervals.
+const HASTY_TRIES: u32 = 3;
+/// Before the verdict, so many setbacks fail the coflow, once they have gone on for the host timeout.
+const MOST_TRIES: u32 = 6;
+/// A lot with so many holders gets no more. They are all silent, or have a part of it each.
+const MOST_HOLDERS: usize = 8;
+
+pub fn too_few_hosts() -> Error {
+    Error::new(Code::BadManifest, "two copies need a cluster of two hosts")
+}
+
+/// One look at the lots that have changed.
+struct Review<'a> {
+    cx: &'a Context,
+    crew: &'a Crew,
+    holders: &'a Holders,
+    record: &'a Record,
+    racks: Racks<'a>,
+    /// Each is made when it is first needed.
+    candidates: Option<Candidates>,
+    holdings: Option<Holdings>,
+}
+
+/// What a lot waits for, after its review.
+#[derive(PartialEq, Eq)]
+enum Outlook {
+    /// It has all its copies.
+    Safe,
+    /// For a holder's report.
+    Busy,
+    /// For time to pass.
+    Unsettled,
+}
+
+impl Crew {
+    /// The holdings as they should be, if that is not as they are, or else why the coflow must fail.
+    /// `record` must have been chosen.
+    pub fn review_holdings(
+        &mut self,
+        cx: &Context,
+        record: &Record,
+    ) -> Result<Option<Holdings>, Error> {
+        let is_due =
+            |it: &&mut Box<Holders>| Some(it.written) <= it.followed && !it.unreviewed.is_empty();
+        let Some(holders) = self.holders.as_mut().filter(is_due) else {
+            return Ok(None);
+        };
+        let mut names = Vec::from_iter(std::mem::take(&mut holders.unreviewed));
+        let mut review = Review {
+            cx,
+            crew: self,
+            holders: self.holders.as_ref().expect("it was just seen"),
+            record,
+            racks: Racks::of(cx.chain()),
+            candidates: None,
+            holdings: None,
+        };
+        let lots = &review.holders.lots;
+        names.sort_by_key(|name| Reverse(review.weigh(*name, lots[name].work)));
+        let mut outlooks = Vec::new();
+        for name in names {
+            let outlook = match record.verdict {
+                None => review.before_verdict(name, &lots[&name])?,
+                Some(_) => review.after_verdict(name, &lots[&name]),
+            };
+            outlooks.push((name, outlook));
+        }
+        let holdings = review.holdings;
+        let holders = self.holders_mut();
+        for (name, outlook) in outlooks {
+            if outlook == Outlook::Safe {
+                holders.lots.entry(name).or_default().setbacks = None;
+            } else if outlook == Outlook::Unsettled {
+                holders.unsettled.insert(name);
+                (holders.review_at).get_or_insert(cx.now() + cx.link().patience() / 2);
+            }
+        }
+        Ok(holdings)
+    }
+
+    /// This write changes the holdings.
+    pub fn await_holdings(&mut self, write: u32) {
+        self.holders_mut().written = write;
+    }
+}
+
+impl Review<'_> {
+    fn weigh(&self, host: HostId, bytes: u64) -> Weight {
+        weight(host, bytes, self.record.ticket.salt)
+    }
+
+    fn holdings(&mut self) -> &mut Holdings {
+        let recorded = || self.record.holdings.as_deref().cloned().unwrap_or_default();
+        self.holdings.get_or_insert_with(recorded)
+    }
+
+    /// A lot has one copy, in another rack. Nothing has been promised of it, so it is simply replaced.
+    fn before_verdict(&mut self, name: HostId, lot: &Lot) -> Result<Outlook, Error> {
+        let (crew, cx) = (self.crew, self.cx);
+        if let Some(setbacks) = &lot.setbacks
+            && setbacks.count >= MOST_TRIES
+            && setbacks.last_at - setbacks.first_at >= cx.config().host_timeout
+        {
+            return Err(setbacks.last.clone());
+        }
+        let holders = crew.holders_of(cx, self.record, name);
+        if let Some(view) = lot.copies.first() {
+            let has_other_bytes =
+                (crew.member(name).zip(view.report.as_ref())).is_some_and(|(member, report)| {
+                    let is_full = report.saved == member.receives && report.content.is_some();
+                    is_full && member.has_content() && member.content != report.content
+                });
+            let is_useless =
+                crew.is_outdated(self.record, view) || has_other_bytes || view.fault.is_some();
+            match holders.last().map(|it| it.0.condition) {
+                _ if is_useless => {}
+                Some(Condition::Gone) => {}
+                Some(Condition::Sound) if crew.is_level(view) => return Ok(Outlook::Safe),
+                Some(Condition::Sound | Condition::Stuck) => return Ok(Outlook::Busy),
+                Some(Condition::Absent | Condition::Leaving) => {
+                    if let Some(host) = self.choose(lot, &[name, view.copy.host], &[name], false) {
+                        self.holdings().take_from(name, view.copy.host);
+                        self.place(name, host);
+                    }
+                    return Ok(Outlook::Unsettled);
+                }
+                Some(Condition::Silent) | None => return Ok(Outlook::Unsettled),
+            }
+            self.holdings().take_from(name, view.copy.host);
+        }
+        if lot.flows == 0 {
+            return Ok(Outlook::Safe);
+        } else if !(cx.chain().seats()).any(|(host, seat)| host != name && !seat.has_left()) {
+            return Err(too_few_hosts());
+        }
+        // If only silent hosts are left, the coflow waits for one as for any member.
+        let host = self.choose(lot, &[name], &[name], false);
+
+        if let Some(host) = host.or_else(|| self.choose(lot, &[name], &[name], true)) {
+            self.place(name, host);
+        }
+        Ok(Outlook::Unsettled)
+    }
+
+    fn after_verdict(&mut self, name: HostId, lot: &Lot) -> Outlook {
+        let holders = self.crew.holders_of(self.cx, self.record, name);
+        let mut holders = Vec::from_iter(holders.into_iter().map(|it| it.0));
+        if holders.is_empty() {
+            return Outlook::Safe;
+        } else if self.record.sum_of_lot(name).is_none() {
+            // An earlier format's verdict has yet to get the sum that would prove a copy.
+            return Outlook::Unsettled;
+        }
+        for holder in holders
+            .iter_mut()
+            .filter(|it| !it.is_whole && it.stock == Stock::Proved)
+        {
+            holder.is_whole = true;
+            for copy in self.holdings().of_mut(name) {
+                copy.is_whole |= copy.host == holder.host;
+            }
+        }
+        let plan = plan(&holders, self.record.wanted_copies(), |a, b| {
+            self.racks.are_apart(a, b)
+        });
+        for &host in &plan.dropped {
+            self.holdings().take_from(name, host);
+        }
+        let hosts = Vec::from_iter(holders.iter().map(|it| it.host));
+        holders.retain(|it| !plan.dropped.contains(&it.host));
+        if !holders.iter().any(|it| it.is_home) {
+            let heir = plan.kept.first().or(holders.first().map(|it| &it.host));
+            self.holdings()
+                .set_home(name, *heir.expect("a lot keeps a holder"));
+        }
+        if plan.need != Need::Nothing && holders.len() < MOST_HOLDERS {
+            let mut host = self.choose(lot, &hosts, &plan.kept, false);
+            if plan.need == Need::Holder {
+                // Two copies in one rack are better than one, until another rack can take it.
+                host = host.or_else(|| self.choose(lot, &hosts, &[], false));
+            }
+            if let Some(host) = host {
+                self.place(name, host);
+            }
+        }
+        let is_calm = |it: &Holder| matches!(it.condition, Condition::Sound | Condition::Leaving);
+        if plan.need != Need::Nothing || !holders.iter().all(is_calm) || !lot.cuts.is_empty() {
+            Outlook::Unsettled
+        } else if holders.iter().all(|it| it.stock >= Stock::All) {
+            Outlook::Safe
+        } else {
+            Outlook::Busy
+        }
+    }
+
+    /// When a lot may be given its next copy.
+    fn rests_until(&self, lot: &Lot) -> Nanos {
+        let pause = |doublings: u32| (self.cx.link().patience() / 2) << doublings.min(3);
+        let setbacks = lot.setbacks.as_ref();
+        let until =
+            setbacks.and_then(|it| Some(it.last_at + pause(it.count.checked_sub(HASTY_TRIES)?)));
+        until.unwrap_or(0)
+    }
+
+    /// A host for a lot's next copy that is none of `holders`, and in another rack than each of `apart`.
+    fn choose(
+        &mut self,
+        lot: &Lot,
+        holders: &[HostId],
+        apart: &[HostId],
+        may_be_silent: bool,
+    ) -> Option<HostId> {
+        let (cx, link) = (self.cx, self.cx.link());
+        if cx.now() < self.rests_until(lot) {
+            return None;
+        }
+        let mut candidates = self.candidates.take().unwrap_or_else(|| {
+            let mut held = BTreeMap::<HostId, u64>::new();
+            for (&name, lot) in &self.holders.lots {
+                for host in lot.copies.iter().map(|it| it.copy.host).chain([name]) {
+                    let bytes = held.entry(host).or_default();
+                    *bytes = bytes.saturating_add(lot.work);
+                }
+            }
+            let weigh = |host| self.weigh(host, held.get(&host).copied().unwrap_or(0));
+            Candidates::of(cx.chain(), &self.holders.failed_at, weigh)
+        });
+        let found = candidates.take(lot.work, |host| {
+            let answers = cx.chain().is_active(host) && !link.is_silent(host);
+            (answers || may_be_silent)
+                && !holders.contains(&host)
+                && !self.holders.shuns(cx, host)
+                && apart.iter().all(|&other| self.racks.are_apart(host, other))
+        });
+        self.candidates = Some(candidates);
+        found
+    }
+
+    fn place(&mut self, lot: HostId, host: HostId) {
+        let copy = LotCopy {
+            moved: self.crew.member(lot).map_or(0, |it| it.moved),
+            ..LotCopy::new(self.cx, self.record, lot, host)
+        };
+        self.holdings().add(copy);
+    }
+}

@@ -1,0 +1,284 @@
+//! How each holder of a lot stands, and what clients are told of that.
+
+use super::super::Crew;
+use super::placement::Racks;
+use super::plan::{Condition, Holder, Stock};
+use super::{CopyView, Lot};
+use crate::control::context::Context;
+use crate::control::membership::Epoch;
+use crate::control::message::Order;
+use crate::control::record::Record;
+use crate::control::sums::ContentSum;
+use crate::request::{HolderState, Holding, Holdup, Risk, Verdict};
+use crate::{Digest, HostId, Nanos, Ticket};
+
+const MOST_RISKS: usize = 64;
+
+/// What a holder has last said.
+struct Word {
+    saved: u32,
+    content: Option<Digest>,
+    holdup: Option<Holdup>,
+    is_leaving: bool,
+}
+
+/// What it is judged against.
+struct Yardstick {
+    flows: u32,
+    sum: Option<Digest>,
+}
+
+/// A whole holder is given the time of a restart before its lot is copied again.
+fn grace(cx: &Context, is_whole: bool) -> Nanos {
+    match is_whole {
+        true => cx.config().host_timeout / 4,
+        false => 0,
+    }
+}
+
+impl Yardstick {
+    fn judge(
+        &self,
+        cx: &Context,
+        (host, epoch): (HostId, Epoch),
+        is_whole: bool,
+        word: Option<Word>,
+    ) -> Holder {
+        let (chain, link) = (cx.chain(), cx.link());
+        let stock = match &word {
+            None => Stock::Unknown,
+            Some(word) if word.saved != self.flows => Stock::Some,
+            Some(Word { content: None, .. }) => Stock::All,
+            Some(word) if word.content == self.sum => Stock::Proved,
+            Some(_) => Stock::Some,
+        };
+        let condition = match word {
+            _ if !chain.is_member(host) || chain.was_lent_anew(host, epoch) => Condition::Gone,
+            _ if link.is_suspect(host) && link.silence(host) > grace(cx, is_whole) => {
+                Condition::Absent
+            }
+            _ if link.is_suspect(host) => Condition::Silent,
+            Some(word) if word.is_leaving => Condition::Leaving,
+            Some(word) if stock == Stock::Some && word.holdup == Some(Holdup::NoRoom) => {
+                Condition::Stuck
+            }
+            _ => Condition::Sound,
+        };
+        // A chain that is behind the copy's does not know who has its number.
+        let is_stranger = condition == Condition::Gone && chain.epoch() < epoch;
+        let mut holder = Holder {
+            host,
+            is_home: false,
+            is_whole,
+            stock,
+            condition: if is_stranger {
+                Condition::Silent
+            } else {
+                condition
+            },
+        };
+        if !holder.answers() {
+            holder.stock = Stock::Unknown;
+        }
+        holder
+    }
+}
+
+impl Record {
+    /// What the digests of a lot's flows summed to when the coflow completed.
+    pub fn sum_of_lot(&self, name: HostId) -> Option<Digest> {
+        let at = self.contents.binary_search_by_key(&name, |it| it.0).ok()?;
+        match self.contents[at].1 {
+            ContentSum::Digests(sum) => Some(sum),
+            ContentSum::Crcs(_) => None,
+        }
+    }
+}
+
+impl Crew {
+    /// A lot's holders, from the oldest, each with the ticket that it has the flows under.
+    pub(super) fn holders_of(
+        &self,
+        cx: &Context,
+        record: &Record,
+        name: HostId,
+    ) -> Vec<(Holder, Ticket)> {
+        let (Some(member), lot) = (self.member(name), self.lot(name)) else {
+            return Vec::new();
+        };
+        let copies = lot.map_or(&[][..], |lot| &lot.copies);
+        let yardstick = Yardstick {
+            flows: lot.map_or(member.receives, |lot| lot.flows),
+            sum: record.sum_of_lot(name).or(member.content),
+        };
+        let (mut holders, is_complete) = (Vec::new(), record.verdict == Some(Verdict::Complete));
+        if member.receives > 0 {
+            let has_answered = (member.brief_serial).is_some_and(|it| member.heard_serial >= it);
+            let word = has_answered.then_some(Word {
+                saved: member.saved,
+                content: member.content,
+                holdup: member.holdup,
+                is_leaving: member.is_leaving,
+            });
+            let is_whole = is_complete || member.is_saved();
+            let mut holder = yardstick.judge(cx, (name, record.epoch), is_whole, word);
+            holder.is_home = copies.iter().all(|it| !it.copy.is_home);
+            holders.push((holder, record.ticket));
+        }
+        for view in copies {
+            let word = view.report.as_ref().map(|it| Word {
+                saved: it.saved,
+                content: it.content,
+                holdup: it.holdup,
+                is_leaving: it.is_leaving,
+            });
+            let copy = view.copy;
+            let mut holder = yardstick.judge(cx, (copy.host, copy.epoch), copy.is_whole, word);
+            holder.is_home = copy.is_home;
+            if view.fault.is_some() && holder.answers() {
+                holder.condition = Condition::Stuck;
+                if view
+                    .fault
+                    .as_ref()
+                    .is_some_and(|it| it.host == Some(copy.host))
+                    && view.report.is_none()
+                {
+                    holder.stock = Stock::Nothing;
+                }
+            }
+            holders.push((holder, copy.ticket(record.ticket)));
+        }
+        holders
+    }
+
+    /// Before the verdict, whether a copy has synced all that its lot's receiver has, which is everything.
+    pub(super) fn is_level(&self, view: &CopyView) -> bool {
+        let member = self.member(view.copy.lot);
+        let member = member.filter(|it| it.has_content() && it.moved == view.copy.moved);
+        (member.zip(view.report.as_ref())).is_some_and(|(member, report)| {
+            (report.saved, report.content) == (member.receives, member.content)
+        })
+    }
+
+    fn is_copied(&self, name: HostId) -> bool {
+        let is_copied = |lot: &Lot| lot.copies.iter().any(|it| self.is_level(it));
+        self.lot(name).is_some_and(is_copied)
+    }
+
+    /// Whether every flow is on as many hosts as a verdict needs.
+    pub fn has_all_copies(&self, record: &Record) -> bool {
+        let mut receivers = self.members.iter().filter(|it| it.receives > 0);
+        // The views must be those of the copies that the verdict's write will list.
+        let is_current = (self.holders.as_ref()).is_some_and(|it| Some(it.written) <= it.followed);
+        record.wanted_copies() == 1
+            || record.flows == 0
+            || (is_current && receivers.all(|it| self.is_copied(it.host)))
+    }
+
+    /// A receiver has work left until its lot is copied.
+    pub(super) fn note_debt_of_copy(&mut self, cx: &Context, record: &Record, name: HostId) {
+        let owes = record.verdict.is_none() && record.wanted_copies() > 1 && !self.is_copied(name);
+        if let Some(at) = self.find(name) {
+            let member = &mut self.members[at];
+            if owes {
+                member.rouse_to_answer(cx);
+            }
+            member.owes_copy = owes && member.receives > 0;
+        }
+    }
+
+    /// Before the verdict, the copies that it waits for.
+    fn awaited_copies(&self) -> impl Iterator<Item = &CopyView> {
+        let views = self.holders.iter().flat_map(|it| it.views());
+        views.filter(|it| !it.copy.is_whole && !self.is_level(it))
+    }
+
+    /// The hosts of those copies that have been awaited for so long. No other could take their place.
+    pub(in super::super) fn holders_awaited_for(
+        &self,
+        cx: &Context,
+        span: Nanos,
+    ) -> impl Iterator<Item = HostId> {
+        let now = cx.now();
+        let awaited = self
+            .awaited_copies()
+            .filter(move |it| it.joined_at + span <= now);
+        awaited.map(|it| it.copy.host)
+    }
+
+    pub(in super::super) fn holdups_of_copies(&self, cx: &Context) -> Vec<(HostId, Holdup)> {
+        let mut holdups = Vec::new();
+        for view in self.awaited_copies() {
+            let holdup = match cx.link().is_silent(view.copy.host) {
+                true => Some(Holdup::Silent),
+                false => view.report.as_ref().and_then(|it| it.holdup),
+            };
+            holdups.push((view.copy.host, holdup.unwrap_or(Holdup::Transferring)));
+        }
+        let lots = self.holders.iter().flat_map(|it| it.lots.values());
+        let refusals = lots
+            .filter(|it| it.copies.is_empty())
+            .filter_map(|it| it.setbacks.as_ref());
+        holdups.extend(refusals.filter_map(|it| Some((it.last.host?, Holdup::NoRoom))));
+        holdups
+    }
+
+    /// The names of the lots, in order.
+    pub fn lots<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = HostId> {
+        let members = self.members.iter();
+        (members.filter(|it| it.receives > 0 || record.is_relieved(it.host))).map(|it| it.host)
+    }
+
+    pub(in super::super) fn flows_of_lot(&self, name: HostId) -> u32 {
+        let received = || self.member(name).map_or(0, |it| it.receives);
+        self.lot(name).map_or_else(received, |lot| lot.flows)
+    }
+
+    /// A lot's holders, with its home first.
+    pub fn holdings_of(&self, cx: &Context, record: &Record, name: HostId) -> Vec<Holding> {
+        let mut holders = self.holders_of(cx, record, name);
+        holders.sort_by_key(|it| !it.0.is_home);
+        let holding = |(holder, _): (Holder, _)| Holding {
+            host: holder.host,
+            state: holder.state(),
+        };
+        holders.into_iter().map(holding).collect()
+    }
+
+    /// The lots of a complete coflow that are on fewer hosts or racks than it wants.
+    pub fn risks(&self, cx: &Context, record: &Record) -> Vec<Risk> {
+        let racks = std::cell::LazyCell::new(|| Racks::of(cx.chain()));
+        let risk = |name| {
+            let holders = self.holdings_of(cx, record, name);
+            let whole = || holders.iter().filter(|it| it.state == HolderState::Whole);
+            let has_partner =
+                |a: &Holding| whole().any(|b| a != b && racks.are_apart(a.host, b.host));
+            let is_safe = whole().any(|it| record.wanted_copies() == 1 || has_partner(it));
+            let setbacks = self.lot(name).and_then(|lot| lot.setbacks.as_ref());
+            (!is_safe).then(|| Risk {
+                receiver: name,
+                flows: self.flows_of_lot(name),
+                holders,
+                obstacle: setbacks.map(|it| it.last.clone()),
+            })
+        };
+        let lots = self.lots(record);
+        lots.filter_map(risk).take(MOST_RISKS).collect()
+    }
+
+    /// Asks a lot's home which flows it has, if that is a copy. Returns the serial of the order.
+    pub(in super::super) fn take_stock_of_copy(
+        &mut self,
+        cx: &mut Context,
+        name: HostId,
+    ) -> Option<u32> {
+        let home = self
+            .lot(name)?
+            .copies
+            .iter()
+            .find(|it| it.copy.is_home)?
+            .copy;
+        let ticket = home.ticket(self.ticket());
+        Some((self.holders_mut()).order(cx, home.host, ticket, Order::TakeStock))
+    }
+}

@@ -1,0 +1,92 @@
+//! Writes the changes to who holds the coflow's lots: those that the crew wants, and a client's.
+
+use super::Steward;
+use crate::control::config::MAX_REROUTES;
+use crate::control::context::Context;
+use crate::control::holdings::{Holdings, LotCopy};
+use crate::control::record::{Entry, Record};
+use crate::control::shares::routes::undecodable;
+use crate::control::sums::SourceSums;
+use crate::request::{Code, Error, Verdict};
+
+impl Record {
+    /// A verdict has just been set. `complete` has counted every copy, and a failure promises nothing of any.
+    pub(super) fn settle_copies(&mut self) {
+        if let Some(holdings) = &mut self.holdings {
+            holdings.copies.retain_mut(|copy| {
+                copy.is_whole = true;
+                self.verdict == Some(Verdict::Complete)
+            });
+        }
+    }
+}
+
+impl Steward {
+    pub(super) fn tend_holdings(&mut self, cx: &mut Context) {
+        let chosen = self.term.chosen.value.as_ref().filter(|it| !it.released);
+        let (Some(record), Some(crew)) = (chosen, &mut self.crew) else {
+            return;
+        };
+        crew.direct_holders(cx, &self.term.log, record, self.term.chosen.number);
+        // A verdict changes the holdings too, so a review waits until that is chosen.
+        let is_current = |it: &Record| it.verdict == record.verdict && !it.released;
+        if !self.term.value.as_deref().is_some_and(is_current) || record.failure().is_some() {
+            return;
+        }
+        match crew.review_holdings(cx, record) {
+            Ok(Some(holdings)) => self.write_holdings(holdings),
+            Ok(None) => {}
+            Err(error) => self.fail(cx, error),
+        }
+    }
+
+    fn write_holdings(&mut self, holdings: Holdings) {
+        self.change(|record| record.holdings = Some(Box::new(holdings)));
+        if let Some(crew) = &mut self.crew {
+            crew.await_holdings(self.term.latest_write());
+        }
+    }
+
+    /// Gives the lots of a complete coflow new homes. The old ones keep them until they are replaced.
+    pub(super) fn rehome(
+        &mut self,
+        cx: &Context,
+        record: &Record,
+        entry: &Entry,
+    ) -> Result<(), Error> {
+        let mut holdings = record.holdings.as_deref().cloned().unwrap_or_default();
+        let reroute = entry.unpack_reroute().ok_or_else(undecodable)?;
+        if let Some(&(_, digest)) = holdings.reroutes.iter().find(|it| it.0 == entry.number()) {
+            return (digest == entry.digest)
+                .then_some(())
+                .ok_or_else(super::reroute::conflict);
+        } else if !reroute.senders.is_empty() || reroute.moves().any(|it| it.flow.is_some()) {
+            let message = "the coflow is complete, so only whole receivers can be rerouted";
+            return Err(Error::new(Code::Decided, message));
+        } else if record
+            .contents
+            .iter()
+            .any(|it| record.sum_of_lot(it.0).is_none())
+            || record.sums == SourceSums::Unknown
+        {
+            let message = "the coflow was completed by a version that recorded no digests, so its flows stay where they are";
+            return Err(Error::new(Code::Decided, message));
+        } else if holdings.reroutes.len() >= MAX_REROUTES {
+            let message = format!("a coflow may have {MAX_REROUTES} reroutes after its verdict");
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        for &(lot, _) in &record.contents {
+            let home = holdings.home_of(lot);
+            let Some(one) = reroute.receivers.iter().find(|it| it.from == home) else {
+                continue;
+            };
+            if !holdings.is_held_by(lot, one.to) {
+                holdings.add(LotCopy::new(cx, record, lot, one.to));
+            }
+            holdings.set_home(lot, one.to);
+        }
+        holdings.reroutes.push((entry.number(), entry.digest));
+        self.write_holdings(holdings);
+        Ok(())
+    }
+}

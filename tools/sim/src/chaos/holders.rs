@@ -1,0 +1,280 @@
+//! Runs in which flows have other holders than their receivers. Most coflows want two copies, clients
+//! reroute receivers after the verdict, and the operator moves hosts' flows to others.
+//!
+//! The history's checkers follow each flow on its receiver alone, so the other holders are checked here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagflow_measure::history::Event;
+use tagflow_protocol::request::{Call, Code, Error, Request, RequestId, Status, Verdict};
+use tagflow_protocol::reroute::{Move, Reroute};
+use tagflow_protocol::{FlowId, HostId, Nanos, Run, SECOND, Ticket};
+
+use super::job::{Job, spread};
+use super::operator::Task;
+use super::{Alarm, Chaos, recorder};
+use crate::world::{Input, World, Written};
+
+/// Runs with seeds from this one on have holders.
+pub const FIRST_SEED_WITH_HOLDERS: u64 = 1_000_000_000;
+/// Beside half the host timeout, how long a healed cluster may take to restore every copy.
+const REPAIR_TIME: Nanos = 15 * SECOND;
+
+#[derive(Default)]
+pub struct Holders {
+    /// By the host and salt of a ticket, which its copies share, the hosts that have ever had each flow synced.
+    synced: BTreeMap<(HostId, u32, FlowId), BTreeSet<HostId>>,
+    /// The hosts whose disks have lost anything.
+    pub forgetful: BTreeSet<HostId>,
+    /// By job, when it last asked for a reroute after the verdict.
+    pub rehomed_at: BTreeMap<usize, Nanos>,
+    /// By job, its ticket and where it was last told to read each flow.
+    tickets: BTreeMap<usize, Ticket>,
+    hints: BTreeMap<(usize, FlowId), HostId>,
+    /// By read, the call that lets it borrow its flow.
+    loans: BTreeMap<RequestId, RequestId>,
+}
+
+impl Job<'_> {
+    pub fn rehome(&self, from: HostId, to: HostId) -> Call {
+        let reroute = Reroute {
+            receivers: vec![Move {
+                from,
+                to,
+                flow: None,
+            }],
+            ..Reroute::default()
+        };
+        let number = 1_000_000 + u32::from(from) * 1_000 + u32::from(to);
+        Call::Reroute { number, reroute }
+    }
+}
+
+impl Chaos<'_> {
+    pub(super) fn plan_holders(&mut self, world: &World) {
+        let hosts = self.operator.first_spare;
+        self.holders = Some(Holders::default());
+        for (number, job) in self.jobs.iter_mut().enumerate() {
+            job.spare_copies = u8::from(self.rng.u32(..4) > 0);
+            job.rehomes_among = if self.rng.u32(..3) == 0 { hosts } else { 0 };
+            // A copy may cross any link of its receiver, so a cut there can rightly fail the coflow.
+            for &from in job.receivers.iter().filter(|_| job.spare_copies > 0) {
+                for to in 0..world.nodes.len() as HostId {
+                    let (batch, index) = (u32::MAX, to.into());
+                    let (flow, content) = (
+                        recorder::flow(number, FlowId { batch, index }),
+                        recorder::content(0, None),
+                    );
+                    self.recorder.record(
+                        0,
+                        Event::Written {
+                            flow,
+                            from,
+                            to,
+                            content,
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    pub(super) fn plan_moves(&mut self, world: &mut World) {
+        let hosts = self.operator.first_spare;
+        for _ in 0..self.rng.u32(..4) {
+            let (host, start) = (self.rng.u16(..hosts), self.rng.u64(..=self.healed));
+            let end =
+                start + 1 + spread(&mut self.rng, 2 * self.limits.host_timeout.min(4 * SECOND));
+            self.recorder.record(0, Event::Rationed);
+            self.later(world, start, Alarm::Operator(Task::Move(host, true)));
+            self.later(world, end, Alarm::Operator(Task::Move(host, false)));
+            self.healed = self.healed.max(end);
+        }
+        // A host may have been down when its move was called off, or have had an old disk since.
+        for host in 0..hosts {
+            let task = Alarm::Operator(Task::Move(host, false));
+            self.later(world, self.healed + SECOND / 2, task);
+        }
+    }
+
+    pub(super) fn note_holder(&mut self, now: Nanos, host: HostId, written: Written) {
+        let (Some(holders), piece) = (&mut self.holders, written.append.piece) else {
+            return;
+        };
+        let (salt, flow) = (piece.key.ticket.salt, piece.key.with_copy(0).flow);
+        if written.whole {
+            holders
+                .synced
+                .entry((piece.key.ticket.host, salt, flow))
+                .or_default()
+                .insert(host);
+        }
+        if let Some(origin) = written.append.origin
+            && (origin.salt, origin.flow, origin.offset) != (salt, flow, piece.offset)
+        {
+            let (coflow, what) = (
+                origin.coflow.into(),
+                format!("host {host} stored {origin:?} as {piece:?}"),
+            );
+            self.recorder.record(now, Event::Wrong { coflow, what });
+        }
+    }
+
+    /// Where a job reads a flow next.
+    pub(super) fn reading_host(&mut self, now: Nanos, number: usize, flow: FlowId) -> HostId {
+        let receiver = self.jobs[number].receiver_of(flow);
+        let Some(holders) = &mut self.holders else {
+            return receiver;
+        };
+        match holders.hints.remove(&(number, flow)) {
+            Some(host) => host,
+            None if self.jobs[number].is_complete() && self.rng.bool() => self.any_host(now),
+            None => receiver,
+        }
+    }
+
+    /// Lets one read in three fetch its flow from another host, along with the next few.
+    pub(super) fn perhaps_borrow(
+        &mut self,
+        world: &mut World,
+        (host, read): (HostId, RequestId),
+        request: &mut Request,
+    ) {
+        if let (Some(holders), &Call::Locate { flow: first }) = (&mut self.holders, &request.call)
+            && self.rng.u32(..3) == 0
+        {
+            self.calls_made += 1;
+            holders.loans.insert(read, self.calls_made);
+            request.caller.loan = Some(read);
+            let (count, stride) = (self.rng.u32(1..=3), 1);
+            let call = Call::Borrow(vec![Run {
+                first,
+                count,
+                stride,
+            }]);
+            let borrow = Box::new(Request {
+                call,
+                ..request.clone()
+            });
+            world.input(host, Input::Request(self.calls_made, borrow));
+        }
+    }
+
+    pub(super) fn has_loan(&self, read: RequestId) -> bool {
+        self.holders
+            .as_ref()
+            .is_some_and(|it| it.loans.contains_key(&read))
+    }
+
+    pub(super) fn end_loan(&mut self, world: &mut World, host: HostId, read: RequestId) {
+        if let Some(loan) = self.holders.as_mut().and_then(|it| it.loans.remove(&read)) {
+            world.input(host, Input::Abandon(loan));
+        }
+    }
+
+    /// Whether every copy of a flow may be gone, and its source too.
+    fn may_be_lost(&self, holders: &Holders, number: usize, flow: FlowId) -> bool {
+        let (job, Ticket { host, salt, .. }) = (&self.jobs[number], holders.tickets[&number]);
+        let has_lost = |host: &&HostId| {
+            holders.forgetful.contains(host)
+                || self.misreading.contains_key(host)
+                || !self.operator.is_member(**host)
+        };
+        let synced = holders
+            .synced
+            .get(&(host, salt, flow))
+            .into_iter()
+            .flatten();
+        // A flow that only its lot's sum could prove needs the lot's other sources too.
+        synced.filter(has_lost).count() > job.spare_copies.into()
+            && job.files.iter().any(|it| it.version > 0)
+    }
+
+    /// Judges a read that failed for where its flow is. Returns whether that is final, or why it is wrong.
+    pub(super) fn judge_holders_error(
+        &mut self,
+        number: usize,
+        flow: FlowId,
+        error: &Error,
+    ) -> Option<Result<bool, String>> {
+        let holders = self.holders.as_ref()?;
+        match (error.code, self.jobs[number].is_complete()) {
+            (Code::WrongHost, true) => {
+                self.holders
+                    .as_mut()?
+                    .hints
+                    .insert((number, flow), error.host?);
+                Some(Ok(false))
+            }
+            // It may have completed, and been moved.
+            (Code::WrongHost, false) => Some(Ok(true)),
+            // A loan may have no room.
+            (Code::HostLost | Code::NoSpace | Code::OverQuota, true) => Some(Ok(false)),
+            (Code::DataLost, true) if self.may_be_lost(holders, number, flow) => Some(Ok(true)),
+            (Code::DataLost, true) => Some(Err(error.message.clone())),
+            _ => None,
+        }
+    }
+
+    /// Checks a complete coflow's status against the disks.
+    pub(super) fn check_holders(
+        &mut self,
+        world: &World,
+        number: usize,
+        status: &Status,
+    ) -> Result<(), String> {
+        let Some(holders) = &mut self.holders else {
+            return Ok(());
+        };
+        holders.tickets.insert(number, status.ticket);
+        if status.verdict != Some(Verdict::Complete) {
+            return Ok(());
+        }
+        let (holders, job) = (
+            self.holders.as_ref().expect("it was just seen"),
+            &self.jobs[number],
+        );
+        let (Ticket { host, salt, .. }, wanted) =
+            (status.ticket, 1 + usize::from(job.spare_copies));
+        for flow in job.added_flows() {
+            let synced = holders.synced.get(&(host, salt, flow));
+            if synced.map_or(0, BTreeSet::len) < wanted {
+                return Err(format!(
+                    "complete, though only {synced:?} have synced {flow:?}"
+                ));
+            }
+        }
+        let calm = self
+            .healed
+            .max(self.operator.calm_since())
+            .max(job.advanced);
+        let calm = calm.max(holders.rehomed_at.get(&number).copied().unwrap_or(0));
+        let is_repaired = world.now > calm + REPAIR_TIME + self.limits.host_timeout / 2;
+        if !is_repaired
+            || status.released
+            || job.left
+            || job
+                .added_flows()
+                .any(|it| self.may_be_lost(holders, number, it))
+        {
+            return Ok(());
+        } else if !status.risks.is_empty() {
+            return Err(format!("{:?} in a healed cluster", status.risks));
+        }
+        for flow in job.added_flows() {
+            let members = world
+                .nodes
+                .iter()
+                .filter(|it| self.operator.is_member(it.id));
+            let holding = Vec::from_iter(
+                members
+                    .filter(|it| it.disk.image.has_whole(status.ticket, flow))
+                    .map(|it| it.id),
+            );
+            if holding.len() != wanted {
+                return Err(format!("no risk, though {holding:?} have {flow:?}"));
+            }
+        }
+        Ok(())
+    }
+}
