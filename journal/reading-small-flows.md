@@ -25,6 +25,7 @@ A look answers only what a locate would answer at once, so it needs no rules of 
 
 ## What did not help, and what was not built
 
+- **Eight loads for a short read were removed again** (they are in 711633a0). An answer begins once its first load is read, so a lost flow of 1.9 MB ended in a broken body, where it had been refused with `data_lost`.
 - **A tiny stage gained nothing** from being served on the API's thread: 3.70 ms against 3.69 until read. Its receiver had not heard the verdict, so the look found nothing readable and only added a round trip.
 - **The cold reading of 16 kB flows hardly moved.** They lay in the mappers' order, so the time went on filling the page cache. Only their order on the disk can mend that.
 - **`vmsplice` is unsafe.** The socket keeps the pages, and a client that splices them onwards keeps them after the socket is empty. Nothing tells the daemon when a buffer may be used again.

@@ -11,9 +11,6 @@ use super::connections::{Connection, Undo};
 use super::shares::{Allotment, Budget, Client, holding};
 
 const LARGE_LOADS: usize = 36;
-/// A read of a few megabytes is cut into so many, so that its socket works while its disk does.
-const LEAST_LOADS: u64 = 8;
-const LEAST_LARGE_BYTES: u64 = 512 << 10;
 const SMALL_LOADS: usize = 192;
 const SMALL_LOAD_BYTES: u64 = 128 << 10;
 /// What every reader may hold.
@@ -66,7 +63,6 @@ impl ReadAhead {
             client: connection.client(),
             connection,
             granted: 0,
-            most_wanted: 0,
             long: None,
             bulk: None,
             apart: None,
@@ -81,7 +77,6 @@ pub struct Allowance {
     connection: Connection,
     client: Client,
     granted: u64,
-    most_wanted: u64,
     long: Option<Undo>,
     bulk: Option<(Allotment, Undo)>,
     apart: Option<(Allotment, Undo)>,
@@ -111,7 +106,6 @@ impl Allowance {
         if self.long.is_none() && (self.granted > 0 || wanted > SMALL_LOAD_BYTES) {
             self.long = Some(self.connection.begin_long());
         }
-        self.most_wanted = self.most_wanted.max(wanted);
         self.granted = self.granted.saturating_add(wanted);
         if self.bulk.is_none() && self.granted > SMALL_LOAD_BYTES {
             self.bulk = take(bulk).map(|share| (share, self.connection.begin_bulk()));
@@ -127,8 +121,7 @@ impl Allowance {
         if wanted > SMALL_LOAD_BYTES
             && let Some(share) = take(large)
         {
-            let bytes = (self.most_wanted / LEAST_LOADS).next_power_of_two();
-            return room(bytes.clamp(LEAST_LARGE_BYTES, Reader::BATCH_BYTES), share);
+            return room(Reader::BATCH_BYTES, share);
         } else if let Some(share) = take(small) {
             return room(SMALL_LOAD_BYTES, share);
         }
