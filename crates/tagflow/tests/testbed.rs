@@ -42,7 +42,7 @@ fn refusal(command: &mut Command) -> String {
 }
 
 #[test]
-fn both_systems_run_the_workload_beside_other_traffic() {
+fn all_systems_run_the_workload_beside_other_traffic() {
     if !can_run() {
         return;
     }
@@ -50,13 +50,14 @@ fn both_systems_run_the_workload_beside_other_traffic() {
         report("versus --scale 0.05 --beside 0.2 --no-realtime --mtu 1500 --source-root .");
     let run = &report["runs"][0];
     let figure = |system: &str, key: &str| run[system][key].as_f64().unwrap();
-    for system in ["cubic", "tagflow"] {
+    for system in ["cubic", "pooled", "tagflow"] {
         assert!(0.0 < figure(system, "p50_ms"), "{run}");
         assert!(figure(system, "p50_ms") < figure(system, "p99_ms"), "{run}");
         // A transfer is 20 ms of its link, less what the link lets through as a burst.
         assert!(figure(system, "others_mean_ms") > 15.0, "{run}");
     }
-    let gain = figure("cubic", "mean_ms") / figure("tagflow", "mean_ms");
+    let tcp = figure("cubic", "mean_ms").min(figure("pooled", "mean_ms"));
+    let gain = tcp / figure("tagflow", "mean_ms");
     assert!((figure("ratios", "mean") - gain).abs() < 1e-9);
     assert_eq!(report["ratios"]["worst"], run["ratios"]);
 }
