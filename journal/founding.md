@@ -47,3 +47,9 @@ So those three things wait for every voter once, or for `tagflow hosts destroyed
 
 The first exchange takes two syncs and a recall, where 0.4.0's took one round trip. A script that kills a host as soon as the last one listens would often get in between. So a new founder opens its API only when it
 has become sure, or some founder has missed two repeats, or 2 s have passed.
+
+## A mark that is installed again
+
+The mark was first called `host.founder`, so that the released command, which installs `host.*`, would go on working. A tester then reinstalled the one founder of a grown cluster by that command.
+It founded a second cluster, which denied a complete coflow and gave its ID another verdict. That start has the very files and disk of a first one, so no daemon can tell them apart, and an expiry would only shorten the window.
+The mark is now `founder`, which the manual moves once. An operator who forgets it gets a cluster that waits.

@@ -1,7 +1,8 @@
 //! The file by which `init` lets a host found its cluster. An empty disk alone never does.
 //!
 //! While the chain is at its first epoch, to found it again gives the same chain. After that it would
-//! give a second cluster with the same hosts, so the daemon then empties the file.
+//! give a second cluster with the same hosts, so the daemon then empties the file. It cannot empty a
+//! copy, so the name is none of the `host.*` that are kept and installed again.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use tagflow_protocol::HostId;
 use super::{files, read_text};
 
 pub fn path(key_file: &Path) -> PathBuf {
-    key_file.with_extension("founder")
+    key_file.with_file_name("founder")
 }
 
 /// The founders are the listed hosts up to `last`.

@@ -83,7 +83,8 @@ pub fn run(args: Args) -> Result<()> {
             dir.join(HOSTS_FILE).display()
         ),
         false => println!(
-            "Every host needs {}, and its own tagflow.toml and host.* files.",
+            "Every host needs {}, and its own tagflow.toml and host.* files. If it has a \
+             `founder` file, move that beside its key, and keep no copy.",
             dir.join(HOSTS_FILE).display()
         ),
     }
