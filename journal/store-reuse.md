@@ -40,6 +40,8 @@ The two floods before those, which warmed the machine's memory, took 16 and 96 G
 | A start without the journal keeps the old bytes for good, as unaccounted for | Each write ends with a mark. To search for a later header instead would infer the end, and read the whole file. |
 | A backup has an earlier state of the file, with the same length | The mark is the length. A start reads one more block of each segment for that. |
 | A backup overtook the writer, and has old bytes amid the new | Reads fail their checksums. A directory that is known for a copy resumes no unfinished flow from a reused file. |
+| Such a backup is restored, and is not known for a copy | On real daemons a flow resumed after the old bytes, and was then sent again whole before its verdict. A flow that was already whole is like one on a damaged disk: it needs its source. |
+| Such a backup is listed beside its original | It is as long, so the first on the list was used, and a read gave `data_lost`. A start now reads both files, and takes the one whose sound frames reach further. Their headers alone would miss old bytes inside one frame. The price is that an original with a damaged header can lose to an earlier copy, while that is listed. |
 | A power cut gives the file its old name again | The rename, and then the salt, are synced before any frame. |
 | A reader or a backup has the file open, or a hard link to it | It is removed instead. A write lease shows any other opening. |
 | Room is promised that a blank holds | Blanks count as held, as unpunched holes do, with the same limits of 1/32 and about 5 s. To count them as free would have needed a way to take them back in the middle of a write. |

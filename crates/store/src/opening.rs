@@ -32,6 +32,23 @@ impl Listed {
         self.allocated.iter().map(|it| it.end - it.start).sum()
     }
 
+    /// How far its frames reach, and then how many bytes it has. Of two files of one name, the greater is used.
+    ///
+    /// A copy of a fresh file is a prefix of it. A copy of a reused one that overtook the writer has old
+    /// bytes amid the new, which only a reading shows.
+    pub fn worth(&self, disk: &dyn Disk, pool: &Pool, id: SegmentId) -> Result<(u64, u64), Error> {
+        if self.layout == Layout::Fresh {
+            return Ok((self.size, self.allocated_bytes()));
+        }
+        let name = segment::name(id);
+        let file = disk.open(&name, Access::Read).to("open", &name)?;
+        let all = scan(&*file, pool, id, self.layout, 0)?;
+        let frames = all.frames.iter().chain(all.moved.iter().map(|it| &it.1));
+        let entries = frames.flat_map(|frame| &frame.entries);
+        let sound_bytes = entries.map(|entry| u64::from(entry.length)).sum();
+        Ok((all.end_mark.unwrap_or(all.end).into(), sound_bytes))
+    }
+
     /// For the log.
     pub fn describe_hold(&self, id: SegmentId) -> Option<String> {
         let from = self.kept_from?;

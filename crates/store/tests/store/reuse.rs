@@ -43,6 +43,12 @@ fn with_blank() -> (MemoryDisk, Host) {
     with_blank_of(&ballast().bytes(0..100_000))
 }
 
+fn disk_with(image: memory::Image) -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    disk.mount(image);
+    disk
+}
+
 #[test]
 fn released_bytes_that_imitate_the_next_segments_frames_never_pass_for_them() {
     let (model, forged) = (MemoryDisk::default(), Flow::new(5, 0, 100));
@@ -162,11 +168,7 @@ fn an_earlier_copy_of_a_reused_segment_counts_as_short_although_it_is_as_long() 
     host.store.close();
     assert_eq!(backup[name].cached.len(), disk.contents(name).len());
 
-    let both = [backup.clone(), disk.state().image()].map(|image| {
-        let disk = MemoryDisk::default();
-        disk.mount(image);
-        disk
-    });
+    let both = [backup.clone(), disk.state().image()].map(disk_with);
     let host = Host::on_all(&both, options()).unwrap();
     assert_eq!(host.read(flow, 0..20_000).unwrap(), flow.bytes(0..20_000));
 
@@ -174,6 +176,27 @@ fn an_earlier_copy_of_a_reused_segment_counts_as_short_although_it_is_as_long() 
     let host = Host::on(&disk, options());
     assert_eq!(host.durable_at_boot(flow), Some(10_000));
     assert!(host.found.damage[0].contains("missing or short"));
+}
+
+#[test]
+fn a_copy_that_overtook_the_writer_does_not_hide_its_original() {
+    let ((disk, mut host), name) = (with_blank(), "segment-00000001");
+    let flows = [0, 1, 2].map(|index| Flow::new(1, index, 20_000));
+    host.save(flows[0]);
+    let early = disk.contents(name);
+    flows[1..].iter().for_each(|&flow| host.save(flow));
+    host.store.close();
+    // The copy passed the end mark, or a write that was under way, and fell behind within that frame or after it.
+    for stale in [24_576..32_768, 28_672..32_768, 28_672..early.len()] {
+        let mut backup = disk.state().image();
+        backup.retain(|it, _| it == name);
+        let both = [backup, disk.state().image()].map(disk_with);
+        both[0].edit(name, |file| {
+            file[stale.clone()].copy_from_slice(&early[stale.clone()])
+        });
+        let host = Host::on_all(&both, options()).unwrap();
+        assert!(flows.iter().all(|&flow| host.serves(flow)), "{stale:?}");
+    }
 }
 
 #[test]
