@@ -4,12 +4,13 @@
 Seven of 20 hosts are lost for good, among them five keepers of a complete coflow. Its sixth keeper, its sender and its
 receiver keep their disks. `reload --wait` cannot return while the coflow lacks keepers, so the dead are removed, as
 operating.md says, two at a time. Just after the third change the sixth keeper stalls for 20 s, while a client asks.
-A change may be refused. The coflow may be `unavailable`, and must be complete and readable once the dead are back.
+A later change may be refused. The coflow may be `unavailable`, and must be complete and readable once the dead are back, with empty disks.
 
 Trigger: the third change comes while the register has yet to move. With --control that change removes the fifth keeper,
 and not two other hosts, so that it can."""
 
 import os
+import shutil
 import signal
 import sys
 import time
@@ -63,6 +64,7 @@ with Cluster(HOSTS) as c:
                 lambda it: c.call(it, "POST", "/v1/host/reload"), c.daemons
             )
             answers = {status for status, _ in reloads}
+        assert answers == {204} or gone != lost[:2], "the first change is refused"
         if 204 not in answers:
             open(c.dir + "/c/hosts.txt", "w").write(before)
     time.sleep(0.5)
@@ -83,6 +85,7 @@ with Cluster(HOSTS) as c:
     # A host that has left still votes in the groups that have yet to move.
     open(c.dir + "/c/hosts.txt", "w").write(first_list)
     for host in lost + others:
+        shutil.rmtree(c.home(host) + "/data")
         c.start(host)
     end = time.time() + 60
     while (final := c.outcome(front, url, 0)) == "unavailable" and time.time() < end:
