@@ -74,6 +74,19 @@ fn a_rack_is_replaced_by_adding_one_and_removing_the_other() {
 }
 
 #[test]
+fn a_rack_that_dies_under_load_comes_back_with_empty_disks() {
+    let mut site = racks(3, 3);
+    let load = Load::start(&site);
+    load.advance();
+    kill(&mut site, 0);
+    for host in hosts_of(&site, 0) {
+        std::fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
+        site.start(host);
+    }
+    load.finish(&site);
+}
+
+#[test]
 #[ignore = "runs 360 daemons for over a minute"]
 fn racks_of_forty_are_removed_and_added() {
     let mut site = racks(4, 40);
