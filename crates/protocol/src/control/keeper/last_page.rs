@@ -104,6 +104,7 @@ impl LastPage {
     /// The same for the records that are `wanted`, which costs less.
     pub fn select(&self, wanted: impl Fn(CoflowId, Ticket) -> bool) -> Option<Vec<Last>> {
         let shapes: Vec<ByteVec> = codec::decode(&self.shapes.unpack()?)?;
+        let mut decoded: Vec<Option<Final>> = vec![None; shapes.len()];
         let (mut found, mut date_ms, mut came_ms) = (Vec::new(), 0u64, 0u64);
         for row in positional::decode::<Vec<Row>>(&self.rows)? {
             date_ms = date_ms.wrapping_add_signed(row.date_ms);
@@ -118,7 +119,11 @@ impl LastPage {
             if !wanted(id, ticket) {
                 continue;
             }
-            let mut last: Final = codec::decode(shapes.get(row.shape as usize)?)?;
+            let shape = decoded.get_mut(row.shape as usize)?;
+            if shape.is_none() {
+                *shape = codec::decode(&shapes[row.shape as usize]);
+            }
+            let mut last = shape.clone()?;
             let record = &mut *last.record;
             (record.ticket, record.whole) = (ticket, row.whole.map(u64::from_le_bytes));
             (record.flows, record.bytes) = (row.flows, row.bytes);
