@@ -41,7 +41,7 @@ pub struct Config {
     /// The most unreleased coflows that a host takes part in, keeps, or is steward of.
     pub max_coflows: usize,
     /// The most registers that a host keeps, those that wait to expire included. Each of those takes
-    /// about 140 bytes in all: see `journal/released-records.md`.
+    /// about 150 bytes in all: see `journal/released-records.md`.
     pub max_records: usize,
     /// The most tombstones that a host keeps. The default takes 17 MiB, and lasts four months at 60,000
     /// coflows an hour on 4,000 hosts. Only tests lower it.
