@@ -74,6 +74,7 @@ The thread that parses a body now also checks, packs and cuts it. A peer's contr
 The shared system call alone took a stage of 650 listed flows from 12.8, 12.3 and 12.7 ms to 12.7, 11.9 and 12.3.
 
 A host's control plane still does these in one step each: encoding the shares, taking in a share, comparing the sums, and unpacking and cutting a batch that is added to an open coflow.
+With bundles, on three busy Xeon cores, the slowest tiny stage beside such a manifest still took 115 to 193 ms.
 
 ## What failed
 

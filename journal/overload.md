@@ -17,6 +17,7 @@ Each run below has all daemons on one core, and a client on another that offers 
 | | 40 | Yes | 60; 300 | 62; **12** | 13 ms; 12 s | 0.04 s |
 | **On transits**, with the new threads | 6 | Yes | 200; 800 | 196; 373 | 28 ms; 0.6 s | 0.16 s |
 | | 40 | Yes | 80; 300 | 78; 128 | 63 ms; 2.1 s | 0.64 s |
+| The same, with bundles | 6 | Yes | 300; 400; 800; 2,000 | 318; 411; 491; 418 | 0.1; 0.2; 0.7; 0.7 s | 0.93 s, and 0.11 s at p99 |
 
 On a quiet Zen 3 core, six hosts that were offered 1,500 a second ended 616, 612 and 662, and the slowest refusal took 0.22 s. At 250 a second they refused none.
 
