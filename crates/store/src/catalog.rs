@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
+use std::io::{BufWriter, Write};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -275,7 +275,9 @@ impl Catalog {
     }
 
     /// Some more of them. Returns where to go on, unless they were the last.
-    pub fn continue_snapshot(&self, step: Step, mut out: impl Write) -> Option<Step> {
+    pub fn continue_snapshot(&self, step: Step, out: impl Write) -> Option<Step> {
+        // Each integer is a write of its own.
+        let mut out = BufWriter::new(out);
         let after = match step {
             Step::Records(after) => match self.snapshot_records(after, &mut out) {
                 Some(last) => return Some(Step::Records(Some(last))),
@@ -411,6 +413,10 @@ impl Catalog {
     /// Returns false if the flow has it: a load that was written twice may be found twice, and a
     /// snapshot may have the frame.
     fn add_piece(&mut self, entry: &Entry, at: Extent, sum: Option<Partial>) -> bool {
+        let digest = sum.as_ref().and_then(|sum| sum.finish(entry.meta.length));
+        if digest.is_some_and(|digest| self.index.add_whole(entry.key, entry.meta, at, digest)) {
+            return true;
+        }
         let (meta, flow) = self.make_way(entry.key, entry.meta);
         if flow.is_some_and(|flow| flow.twins(&at).next().is_some()) {
             return false;

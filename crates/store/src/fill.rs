@@ -5,96 +5,120 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use smallvec::SmallVec;
 use tagflow_protocol::io::Piece;
 
 use crate::backlog::WantsBuffer;
 use crate::batch::Gap;
 use crate::digest::{self, Partial};
 use crate::era::Era;
-use crate::lane::Lane;
+
 use crate::placement::Placement;
 use crate::storage::Storage;
 use crate::{crew, frame};
 
-/// A piece whose order among the discards is fixed. Dropping this copies its bytes to the log.
+/// Pieces whose order among the discards is fixed. Dropping this copies their bytes to the log.
 pub struct Fill<'a> {
     storage: Arc<Storage>,
     era: Arc<Era>,
-    piece: Piece,
-    /// Once the piece has been counted.
-    lane: Option<Lane>,
-    bytes: &'a [u8],
+    pieces: SmallVec<[(Piece, &'a [u8]); 1]>,
 }
 
+/// Some or all of a piece, and its place in the log.
+type Placed<'a> = (Gap, Piece, &'a [u8]);
+
 impl<'a> Fill<'a> {
-    pub(crate) fn new(storage: Arc<Storage>, piece: Piece, bytes: &'a [u8]) -> Self {
-        assert_eq!(piece.length as usize, bytes.len());
+    pub(crate) fn new(
+        storage: Arc<Storage>,
+        pieces: impl Iterator<Item = (Piece, &'a [u8])>,
+    ) -> Self {
+        let pieces: SmallVec<_> = pieces.collect();
         let era = storage.era.lock().clone();
-        Self {
+        let this = Self {
             storage,
             era,
-            piece,
-            lane: None,
-            bytes,
-        }
+            pieces,
+        };
+        assert!(
+            this.pieces
+                .iter()
+                .all(|(piece, bytes)| piece.length as usize == bytes.len())
+        );
+        this
     }
 
-    /// Makes room for the start of what is left.
-    fn take_gap(&mut self) -> Gap {
-        let (storage, mut spare) = (&self.storage, None);
-        loop {
-            let (now, mut queue) = (Instant::now(), storage.queue.lock());
-            let home = Placement::new(&queue.seats, now).home_of(self.piece.key);
-            let shape = queue.shape(home, storage.options.batch_bytes);
-            let lane = *(self.lane).get_or_insert_with(|| queue.sizes.lane_of(&self.piece));
-            let placed = (queue.backlog).place(
-                now,
-                (self.piece, &self.era),
-                (home, lane, shape),
-                &mut spare,
-            );
-            drop(queue);
-            match placed {
-                Ok(gap) => return gap,
-                Err(WantsBuffer { huge }) => spare = Some(storage.pool.take_promptly(huge)),
+    /// Makes room for all the pieces, end to end unless a new buffer is needed.
+    fn take_gaps(&self) -> SmallVec<[Placed<'a>; 2]> {
+        let (storage, mut spare, mut placed) = (
+            &self.storage,
+            None,
+            SmallVec::with_capacity(self.pieces.len() + 1),
+        );
+        let (now, mut queue) = (Instant::now(), storage.queue.lock());
+        for &(mut piece, mut bytes) in &self.pieces {
+            let lane = queue.sizes.lane_of(&piece);
+            loop {
+                let home = Placement::new(&queue.seats, now).home_of(piece.key);
+                let shape = queue.shape(home, storage.options.batch_bytes);
+                let gap = match (queue.backlog).place(
+                    now,
+                    (piece, &self.era),
+                    (home, lane, shape),
+                    &mut spare,
+                ) {
+                    Ok(gap) => gap,
+                    Err(WantsBuffer { huge }) => {
+                        drop(queue);
+                        spare = Some(storage.pool.take_promptly(huge));
+                        queue = storage.queue.lock();
+                        continue;
+                    }
+                };
+                let (first, later) = bytes.split_at(gap.bytes());
+                placed.push((gap, piece, first));
+                if later.is_empty() {
+                    break;
+                }
+                piece.offset += first.len() as u64;
+                (piece.length, bytes) = (later.len() as u32, later);
             }
         }
+        // A buffer that was not needed after all goes back with no lock held.
+        drop(queue);
+        placed
     }
+}
 
-    fn fill(&self, gap: Gap, bytes: &[u8]) {
-        let (storage, piece) = (&self.storage, &self.piece);
-        (storage.meters.buffered_bytes).fetch_add(gap.memory_bytes, Relaxed);
-        let crc32c = frame::checksum(bytes);
-        let (length, offset) = (piece.meta.length, piece.offset);
-        let blocks = digest::whole_blocks(length, offset, bytes.len());
-        let partial = Partial::of(length, offset + blocks.start as u64, &bytes[blocks]);
-        // SAFETY: a gap's place is its holder's alone, and its batch stays until the gap is back.
-        copy_past_cache(unsafe { &mut *gap.place }, bytes);
-
-        let (now, mut queue) = (Instant::now(), storage.queue.lock());
-        let batch = queue.backlog.filling(gap.serial);
-        batch.filled(gap, crc32c, partial);
-        // The bytes in the middle of a batch change nothing of what is due.
-        let news = !batch.is_filling() && (batch.due <= now || !replace(&mut batch.timed, true));
-        if news || queue.roll.has_unanswered_call() {
-            crew::help(storage, queue);
-        }
-    }
+/// Copies bytes to their gap, and gives that back with their sums.
+fn fill((gap, piece, bytes): Placed) -> (Gap, u32, Partial) {
+    let crc32c = frame::checksum(bytes);
+    let (length, offset) = (piece.meta.length, piece.offset);
+    let blocks = digest::whole_blocks(length, offset, bytes.len());
+    let partial = Partial::of(length, offset + blocks.start as u64, &bytes[blocks]);
+    // SAFETY: a gap's place is its holder's alone, and its batch stays until the gap is back.
+    copy_past_cache(unsafe { &mut *gap.place }, bytes);
+    (gap, crc32c, partial)
 }
 
 impl Drop for Fill<'_> {
     fn drop(&mut self) {
-        let count = self.piece.length.max(1).into();
-        self.storage.meters.appended.fetch_add(count, Relaxed);
-        loop {
-            let gap = self.take_gap();
-            let (now, later) = self.bytes.split_at(gap.bytes());
-            self.fill(gap, now);
-            if later.is_empty() {
-                return;
-            }
-            self.piece.offset += now.len() as u64;
-            (self.piece.length, self.bytes) = (later.len() as u32, later);
+        let (storage, meters) = (&self.storage, &self.storage.meters);
+        let counts = self.pieces.iter().map(|it| u64::from(it.0.length.max(1)));
+        meters.appended.fetch_add(counts.sum(), Relaxed);
+        let placed = self.take_gaps();
+        let memory_bytes = placed.iter().map(|it| it.0.memory_bytes);
+        meters.buffered_bytes.fetch_add(memory_bytes.sum(), Relaxed);
+        let filled: SmallVec<[_; 2]> = placed.into_iter().map(fill).collect();
+
+        let (now, mut queue, mut news) = (Instant::now(), storage.queue.lock(), false);
+        for (gap, crc32c, partial) in filled {
+            let batch = queue.backlog.filling(gap.serial);
+            batch.filled(gap, crc32c, partial);
+            // The bytes in the middle of a batch change nothing of what is due.
+            news |= !batch.is_filling() && (batch.due <= now || !replace(&mut batch.timed, true));
+        }
+        if news || queue.roll.has_unanswered_call() {
+            crew::help(storage, queue);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Where each flow's bytes are.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
@@ -272,6 +273,37 @@ impl Index {
         let old = self.flows.get_mut(&key)?.anchor.replace(at.into());
         self.anchor_count += u64::from(old.is_none());
         old.map(|old| *old)
+    }
+
+    /// Does with one search what [`Self::add`] would, if this is all of a flow that is new and not empty.
+    /// Otherwise it does nothing, and returns false.
+    pub fn add_whole(
+        &mut self,
+        key: FlowKey,
+        meta: FlowMeta,
+        extent: Extent,
+        digest: Digest,
+    ) -> bool {
+        let applies = meta.length > 0
+            && meta.length == u64::from(extent.length)
+            && !self.is_discarded(key.ticket);
+        let Some(Entry::Vacant(place)) = applies.then(|| self.flows.entry(key)) else {
+            return false;
+        };
+        place.insert(Box::new(Flow {
+            meta,
+            extents: [extent].into(),
+            anchor: None,
+            sums: Some(Checksums {
+                crc32c: extent.checksum,
+                digest: Some(digest),
+            }),
+            salvaged: false,
+            partial: None,
+        }));
+        self.completed.push(key);
+        self.extent_count += 1;
+        true
     }
 
     pub fn add(

@@ -302,7 +302,7 @@ impl Hub {
                     bytes,
                 } => {
                     let (ends, bytes) = ((&self.store, &mut state.transport), &batch.plain[bytes]);
-                    intake::take_data(ends, now, (from, header, bytes), &mut fills)
+                    fills.extend(intake::take_data(ends, now, from, header, bytes))
                 }
                 Item::Message { from, bytes } => match &batch.plain[bytes] {
                     bytes @ [kind::CONTROL, ..] => state.post(Post::Datagram(from, bytes.to_vec())),
@@ -373,10 +373,9 @@ impl Hub {
                 let (mut state, now) = (self.lock(), clock::now());
                 let (host, bytes) = (self.outside.host, shipper.last_read());
                 let ends = (&self.store, &mut state.transport);
-                let mut fills = Vec::new();
-                intake::take_data(ends, now, (host, job.burst.header, bytes), &mut fills);
+                let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
                 self.release_aside(now, state);
-                drop(fills);
+                drop(fill);
             }
             Shipped::Failed((token, error)) => self.outside.mailer.send(Mail::Unreadable {
                 source: Arc::downgrade(job.source(token)),

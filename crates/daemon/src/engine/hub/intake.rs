@@ -11,20 +11,19 @@ use tagflow_store::{Fill, Store};
 pub const STEPS_PER_HOLD: usize = 64;
 
 /// Data that the store has no memory for is dropped unseen, and so is granted again. The caller
-/// holds the latch, and drops the `fills` once that is free.
+/// holds the latch, and drops the result once that is free.
 pub fn take_data<'a>(
     (store, transport): (&Store, &mut Transport),
     now: Nanos,
-    (from, header, bytes): (HostId, DataHeader, &'a [u8]),
-    fills: &mut Vec<Fill<'a>>,
-) {
-    if store.has_room()
-        && let Some(fresh) = transport.handle_data(now, from, header, bytes.len() as u32)
-    {
-        for (skip, piece) in fresh.pieces() {
-            fills.push(store.append(piece, &bytes[skip as usize..][..piece.length as usize]));
-        }
-    }
+    from: HostId,
+    header: DataHeader,
+    bytes: &'a [u8],
+) -> Option<Fill<'a>> {
+    store.has_room().then_some(())?;
+    let fresh = transport.handle_data(now, from, header, bytes.len() as u32)?;
+    let pieces = (fresh.pieces())
+        .map(|(skip, piece)| (piece, &bytes[skip as usize..][..piece.length as usize]));
+    Some(store.append_all(pieces))
 }
 
 /// Gives the transport control's commands, and then the store the `work` that must follow them. If that
@@ -138,14 +137,7 @@ mod tests {
                 return false;
             };
             let bytes = [byte; LENGTH as usize];
-            let mut fills = Vec::new();
-            take_data(
-                (&self.store, &mut self.transport),
-                0,
-                (0, header, &bytes),
-                &mut fills,
-            );
-            !fills.is_empty()
+            take_data((&self.store, &mut self.transport), 0, 0, header, &bytes).is_some()
         }
 
         /// Hands over, while another worker tries to take new bytes after each hold. Returns
