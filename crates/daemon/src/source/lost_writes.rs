@@ -34,19 +34,9 @@ pub(super) enum Sign {
 impl Sign {
     /// For a file on ext4 or Btrfs.
     pub fn counted(file: &File, device: u64, born: Option<SystemTime>) -> Option<Self> {
-        /// Each mount's count of failures, and when that was first seen.
-        static COUNTS: Mutex<BTreeMap<Mount, (u64, SystemTime)>> = Mutex::new(BTreeMap::new());
         let (mount, count) = Counters::read_for(file, device)?;
-        let found = (count, SystemTime::now());
-        if found.0 == 0 {
-            return None;
-        }
-        let mut counts = COUNTS.lock().unwrap();
-        let known = counts.entry(mount).or_insert(found);
-        if known.0 != found.0 {
-            *known = found;
-        }
-        (born.is_none_or(|born| born <= known.1)).then_some(Self::Counted)
+        let since = (count > 0).then(|| mounts::first_sight(mount, count))?;
+        (born.is_none_or(|born| born <= since)).then_some(Self::Counted)
     }
 
     /// For a file on XFS.

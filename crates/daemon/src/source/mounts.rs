@@ -13,7 +13,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{major, minor};
@@ -35,6 +35,9 @@ pub(super) static BOOT: LazyLock<String> = LazyLock::new(|| {
 static CHANGES: OnceLock<File> = OnceLock::new();
 static TABLE: LazyLock<Mutex<Table>> = LazyLock::new(|| Mutex::new(Table::as_of_boot()));
 
+/// The file that keeps the table, and what that has.
+static RECORD: Mutex<Option<(PathBuf, Option<Table>)>> = Mutex::new(None);
+
 /// One time of a file system's being mounted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Mount(pub u64);
@@ -44,6 +47,9 @@ struct Table {
     boot: String,
     /// The machine's uptime when each was first seen.
     seen_at: BTreeMap<Mount, Duration>,
+    /// The failures that each has counted, if any, and when that count was first seen.
+    #[serde(default)]
+    failures: BTreeMap<Mount, (u64, SystemTime)>,
 }
 
 impl Table {
@@ -52,6 +58,7 @@ impl Table {
         Self {
             boot: BOOT.clone(),
             seen_at: present().map(|mount| (mount, Duration::ZERO)).collect(),
+            failures: BTreeMap::new(),
         }
     }
 
@@ -63,6 +70,8 @@ impl Table {
             )
         };
         self.seen_at = present().map(dated).collect();
+        self.failures
+            .retain(|mount, _| self.seen_at.contains_key(mount));
     }
 
     fn save(&self, record: &Path) -> io::Result<()> {
@@ -136,22 +145,42 @@ pub fn follow_mounts(record: PathBuf) -> io::Result<()> {
         Ok(Err(_)) | Err(_) => table.seen_at.clear(),
     }
     table.refresh();
+    drop(table);
+    *RECORD.lock().unwrap() = Some((record, None));
     let follow = move || {
-        let mut saved = None;
         loop {
-            let table = TABLE.lock().unwrap().clone();
-            if saved.as_ref() != Some(&table) {
-                match table.save(&record) {
-                    Ok(()) => saved = Some(table),
-                    Err(error) => tracing::warn!(%error, ?record, "cannot record the mounts"),
-                }
-            }
+            update_record();
             let _ = await_change(&changes, None);
             TABLE.lock().unwrap().refresh();
         }
     };
     let builder = std::thread::Builder::new().name("source-mounts".into());
     builder.spawn(follow).map(drop)
+}
+
+fn update_record() {
+    let Some((record, saved)) = &mut *RECORD.lock().unwrap() else {
+        return;
+    };
+    let table = TABLE.lock().unwrap().clone();
+    if saved.as_ref() != Some(&table) {
+        match table.save(record) {
+            Ok(()) => *saved = Some(table),
+            Err(error) => tracing::warn!(%error, ?record, "cannot record the mounts"),
+        }
+    }
+}
+
+/// When a daemon first saw this count of failures on this mount. None can have happened since.
+pub(super) fn first_sight(mount: Mount, count: u64) -> SystemTime {
+    let (mut table, now) = (TABLE.lock().unwrap(), SystemTime::now());
+    if let Some(&(_, since)) = table.failures.get(&mount).filter(|it| it.0 == count) {
+        return since;
+    }
+    table.failures.insert(mount, (count, now));
+    drop(table);
+    update_record();
+    now
 }
 
 fn present() -> impl Iterator<Item = Mount> {
