@@ -1,0 +1,246 @@
+//! Takes on sources, and acts on what the driver finds of them.
+
+use super::{Links, Sources};
+use crate::control::context::Context;
+use crate::control::member::source::{Phase, Source};
+use crate::control::shares::Part;
+use crate::io::{SourceInfo, SourceNews};
+use crate::request::{Code, Error};
+use crate::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
+
+/// Sources that are doubted within this time are opened again together, and so find their files in one state.
+const DOUBT_PAUSE: Nanos = 5 * MILLISECOND;
+
+impl Sources {
+    /// Takes on a part's sources. With `start`, the log's length before them, it sends them all.
+    /// With `again`, an earlier boot may have begun to.
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): Links,
+        part: Part,
+        start: Option<u32>,
+        (again, steward): (bool, Option<HostId>),
+    ) {
+        self.pass_over_blocked(cx);
+        // A message that was made before this boot may name a call that is long over. Those that waited in a
+        // stream were never sent before, so only the steward's answer to this boot's greeting marks their end.
+        let is_current = match cx.link().is_young(cx.now()) {
+            true => !again && steward.is_some_and(|host| cx.greetings.has_heard(host)),
+            false => !again || part.call.is_some(),
+        };
+        let again = again || part.change.is_some();
+        if let Some(call) = part.call {
+            (self.own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
+        }
+        for sends in part.sends {
+            for feed in sends.feeds {
+                let flow = FlowId {
+                    batch: part.batch,
+                    index: feed.first,
+                };
+                if self.own.sources.contains_key(&flow) {
+                    continue;
+                }
+                let first = FlowKey {
+                    ticket: self.ticket,
+                    flow,
+                };
+                let mut source =
+                    Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
+                self.own.flows += source.parts() as u32;
+                let found = self.own.notes.take_found(flow);
+                let stored = found.fingerprint;
+                let expected = self.own.expected.get(&flow).copied();
+                let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
+                let call = part.call.filter(|_| !is_known);
+                if let Some(before) = start {
+                    if again || stored.is_some() {
+                        source.looked_at = Some(0);
+                        self.own.shared.recall(flow, source.paths());
+                    }
+                    if source.late {
+                        self.own.absent.edit(|all| all.insert(flow));
+                    }
+                    // A call waits for a late source only if that is there at the first look.
+                    if !source.late || call.is_some() {
+                        self.own.checking.edit(|all| all.insert((before, flow)));
+                    }
+                }
+                self.own.sources.insert(flow, Box::new(source));
+
+                self.with(flow, |source| {
+                    source.expected = expected;
+                    source.history.footing = found.footing;
+                    source.history.heard_at = is_current.then_some(cx.now());
+                    (source.fingerprint, source.again) = (stored, again || stored.is_some());
+                    if start.is_some() {
+                        source.call = call;
+                        source.named_at = cx.now();
+                        source.open(cx, tokens, net, Phase::Undecided);
+                    }
+                });
+            }
+        }
+    }
+
+    /// A source that has outlasted its own call's wait, as for a writer, must not hold up later calls.
+    fn pass_over_blocked(&mut self, cx: &Context) {
+        let Some(own) = self.own.made() else { return };
+        let is_over =
+            |it: &Source| it.call.is_none() && it.named_at + cx.link().patience() <= cx.now();
+        while (own.checking.first()).is_some_and(|first| is_over(&own.sources[&first.1])) {
+            own.checking.edit(|all| all.pop_first());
+        }
+    }
+
+    /// Takes the driver's answer, or its word that a source that is open could not be read.
+    pub fn on_opened(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): Links,
+        first: FlowId,
+        mut result: Result<SourceInfo, Error>,
+    ) -> Result<(), Error> {
+        let (phase, Some(source)) = (self.phase, self.own.sources.get(&first)) else {
+            return Ok(());
+        };
+        let (before, parts) = (source.before, source.parts());
+        let (call, named_at) = (source.call, source.named_at);
+        if self.own.checking.contains(&(before, first)) {
+            (tokens.turnover).note(named_at, cx.now(), cx.link().patience());
+        }
+        if let Some((call, witness)) = call.zip(self.own.witness.as_mut()) {
+            witness.note_turn(call, cx.now());
+        }
+        let source = &self.own.sources[&first];
+        let doubt = |error: &Error| error.code == Code::SourceChanged;
+        if !source.is_opening() && result.as_ref().is_err_and(doubt) {
+            self.shake(cx, (net, tokens), first);
+            return Ok(());
+        }
+        let (is_free, raced) = (source.content().is_none(), source.races());
+        if source.refuses_writers() && result.as_ref().is_err_and(doubt) {
+            self.race(cx, (net, tokens), first);
+            return Ok(());
+        }
+        // A call would give up on a sender that is still getting through many, and the last may have a writer.
+        let pause = cx.link().patience() / 4;
+        let is_slow = raced.is_some() || source.named_at + pause <= cx.now();
+        if let Some(call) = source.call.filter(|_| is_slow) {
+            self.work_on(call, (before, first), (cx.now(), pause));
+        }
+        self.with(first, |source| {
+            source.call = raced.filter(|_| result.is_ok())
+        });
+        if let Some(call) = raced {
+            let source = &self.own.sources[&first];
+            // A file whose writer has just gone has no digests, and needs none.
+            let sum = result.as_ref().ok().and_then(|info| source.sum_of(info));
+            let taken = sum.zip(result.as_ref().ok().cloned());
+            (self.own.witness.get_or_insert_default()).end(call, first, taken);
+            if sum.is_some() {
+                return Ok(());
+            }
+            self.with(first, |source| source.call = None);
+        }
+        let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
+        let files = files.ok().filter(|_| phase == Phase::Undecided);
+        let accept = |source: &mut Source| {
+            let Err(mut error) = result.and_then(|info| source.accept(cx, info, phase)) else {
+                return Some(Ok(()));
+            };
+            if phase == Phase::Undecided {
+                match error.code {
+                    Code::SourceChanged | Code::BadManifest
+                        if source.check_closed(cx, tokens, net) =>
+                    {
+                        return None;
+                    }
+                    // The source hangs, and its host is sound.
+                    Code::HostLost => error.code = Code::SourceMissing,
+                    _ => {}
+                }
+            }
+            let error = error.at(cx.host());
+            source.refuse(cx, &error);
+            source.close(cx, tokens, net);
+            Some(Err(error))
+        };
+        let Some(accepted) = self.with(first, accept).flatten() else {
+            return Ok(());
+        };
+        self.own.checking.edit(|all| all.remove(&(before, first)));
+        self.own.absent.edit(|all| all.remove(&first));
+        accepted?;
+        if let Some(files) = files {
+            self.note_files(cx, tokens, first, files, is_free);
+        }
+        let source = &self.own.sources[&first];
+        match source.unnoted_sum() {
+            Some(sum) => self.untold.reopened.edit(|all| all.push((first, sum))),
+            None if source.is_wanted() => {
+                match source.is_small() && !self.own.checking.is_empty() {
+                    true => self.own.intake.push_lingering(cx.now(), first, parts),
+                    false => self.own.intake.push(first, parts),
+                }
+            }
+            None => {
+                self.with(first, |source| source.close(cx, tokens, net));
+                self.close_if_delivered(cx, (net, tokens), first);
+            }
+        }
+        self.offer_opened(cx, net);
+        self.check_shared_if_due(cx, (net, tokens));
+        Ok(())
+    }
+
+    /// Takes a source off offer until it is checked.
+    fn shake(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+        self.with(first, |source| source.withdraw(cx, tokens, net));
+        let later = || Box::new((Vec::new(), cx.now() + DOUBT_PAUSE));
+        self.own.shaken.get_or_insert_with(later).0.push(first);
+    }
+
+    pub fn on_news(&mut self, cx: &Context, first: FlowId, news: SourceNews) {
+        let own = &mut *self.own;
+        let Some(source) = own.sources.get_mut(&first).filter(|it| it.is_opening()) else {
+            return;
+        };
+        match (news, source.call) {
+            (SourceNews::Working, Some(call)) => {
+                let times = (cx.now(), cx.link().patience() / 4);
+                (own.witness.get_or_insert_default()).work_on(call, times, || true);
+            }
+            (SourceNews::Working, None) => {}
+            (SourceNews::Absent, _) => {
+                if let Some((call, witness)) = source.races().zip(own.witness.as_mut()) {
+                    witness.end(call, first, None);
+                }
+                source.forgo_call();
+                own.checking.edit(|all| all.remove(&(source.before, first)));
+            }
+        }
+    }
+
+    /// Before the verdict, has the receivers compare their bytes with those of the chosen sources.
+    pub fn check_again(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): Links,
+        chosen: impl Fn(FlowId, &Source) -> bool,
+    ) {
+        let sources = self
+            .own
+            .sources
+            .iter()
+            .filter(|_| self.phase == Phase::Undecided);
+        let sources = sources
+            .filter(|(first, source)| source.fingerprint.is_some() && chosen(**first, source));
+        for first in sources.map(|(&first, _)| first).collect::<Vec<_>>() {
+            self.with(first, |source| {
+                source.open(cx, tokens, net, Phase::Undecided)
+            });
+        }
+    }
+}
