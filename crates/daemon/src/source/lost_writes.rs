@@ -20,6 +20,9 @@ use super::writeback::has_unwritten;
 
 const EXT4_COUNTERS: [&str; 2] = ["warning_count", "errors_count"];
 
+/// By device. The kernel fails their reads once the mount has ended.
+static KEPT: Mutex<BTreeMap<u64, Arc<Counters>>> = Mutex::new(BTreeMap::new());
+
 /// A sign that a file may have lost bytes.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Sign {
@@ -74,8 +77,6 @@ struct Counters {
 impl Counters {
     /// The mount that has this file, and its count as of now.
     fn read_for(file: &File, device: u64) -> Option<(Mount, u64)> {
-        /// By device. The kernel fails their reads once the mount has ended.
-        static KEPT: Mutex<BTreeMap<u64, Arc<Counters>>> = Mutex::new(BTreeMap::new());
         let kept = KEPT.lock().unwrap().get(&device).cloned();
         if let Some(kept) = kept
             && let Some(count) = kept.counts().sum()
@@ -103,6 +104,11 @@ impl Counters {
             Some(failures(str::from_utf8(&text[..length]).ok()?))
         })
     }
+}
+
+/// Closes the counters, so that an idle host keeps none.
+pub(super) fn sweep() {
+    KEPT.lock().unwrap().clear();
 }
 
 fn has_hole(file: &File, bytes: Range<u64>) -> bool {
