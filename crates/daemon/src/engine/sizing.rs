@@ -28,6 +28,10 @@ const BACKLOG: (u64, Nanos) = (1_250_000, 400 * MICROSECOND);
 const LEAST_LOAD_BYTES: u64 = 64 << 10;
 /// Less than this share of the link is a trickle.
 const TRICKLE_SHARE: f64 = 0.25;
+/// To wake a sender for less would cost a seventh more CPU at 5 Gbps. An ordinary worker takes on less,
+/// since only one that uses little of a busy core gets it promptly.
+const OWN_BYTES: u64 = 256 << 10;
+const ORDINARY_OWN_BYTES: u64 = 96 << 10;
 /// An ordinary turn is shorter than this.
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
 /// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
@@ -59,6 +63,8 @@ pub struct Timing {
     pub backlog: Nanos,
     /// What a sender takes at once.
     pub load_bytes: u64,
+    /// While no sender is at work, a worker sends up to so much itself.
+    pub own_bytes: u64,
     /// Links that move less than this need no prompt standby.
     pub trickle_bytes_per_nano: f64,
 }
@@ -110,6 +116,10 @@ impl Sizing {
             inflow: time_of(INFLOW),
             backlog: time_of(BACKLOG),
             trickle_bytes_per_nano: TRICKLE_SHARE * config.link_bytes_per_s as f64 / SECOND as f64,
+            own_bytes: match self.realtime {
+                true => OWN_BYTES,
+                false => ORDINARY_OWN_BYTES,
+            },
             load_bytes: LEAST_LOAD_BYTES.max(config.burst_bytes.into()),
         }
     }

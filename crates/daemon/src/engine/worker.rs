@@ -14,11 +14,12 @@ use super::errands::{Errand, cost_of};
 use super::hub::{Hub, State};
 use super::node::Berth;
 use super::rota::{Load, Sleep};
+use super::sizing::Timing;
 use super::{QUIET, clock, crew};
 use crate::net::Reader;
 
-/// A worker sends so much itself, which is sooner than a sender could wake for it.
-const OWN_BYTES: u64 = 96 << 10;
+/// With no senders, a worker takes short bursts until it has this much, so that they share a turn.
+const LONE_BYTES: u64 = 32 << 10;
 /// After a turn that has taken this long, a worker offers its core to others.
 const LONG_TURN: Nanos = 100 * MICROSECOND;
 
@@ -27,7 +28,7 @@ pub struct Worker {
     pub hub: Arc<Hub>,
     pub number: usize,
     pub realtime: bool,
-    pub patience: Nanos,
+    pub timing: Timing,
     pub reader: Reader,
     pub courier: Courier,
     /// When it will give up the reader's buffers.
@@ -74,12 +75,16 @@ impl Worker {
         // A timer gives up on nothing until every socket has been read past its time.
         let awaits_timer = outlook.timer.is_some_and(|at| at <= now);
         if !expects_data && (awaits_timer || outlook.load != Load::None) {
-            let patience = if awaits_timer { 0 } else { self.patience };
+            let patience = if awaits_timer {
+                0
+            } else {
+                self.timing.patience
+            };
             expects_data = self.reader.drain_neglected(now, patience);
             more |= expects_data;
         }
         if expects_data {
-            let called = hub.shifts.lock().call(now, self.patience);
+            let called = hub.shifts.lock().call(now, self.timing.patience);
             hub.receivers.wake(called);
         }
         if !self.reader.batch.items.is_empty() {
@@ -116,7 +121,7 @@ impl Worker {
         if let Some(node) = &mut node {
             node.collect(now, &mut state);
         }
-        let (own, called) = dispatch(now, hub, &mut state, controls);
+        let (own, called) = dispatch(now, hub, &mut state, controls, self.timing.own_bytes);
         hub.release_with(now, state, |rota| {
             rota.begin_turn(self.number, now, controls)
         });
@@ -159,7 +164,13 @@ impl Worker {
 
 /// Takes the bursts that are due. Returns those that this worker is to send, which are none if it
 /// `controls`, and the senders to wake for the others.
-fn dispatch(now: Nanos, hub: &Hub, state: &mut State, controls: bool) -> (Vec<Burst>, Vec<usize>) {
+fn dispatch(
+    now: Nanos,
+    hub: &Hub,
+    state: &mut State,
+    controls: bool,
+    own_bytes: u64,
+) -> (Vec<Burst>, Vec<usize>) {
     let mut errands = hub.errands.lock();
     let is_stuck = errands.stuck_at().is_some_and(|at| at <= now);
     let is_alone = is_stuck || hub.senders.count() == 0;
@@ -169,13 +180,13 @@ fn dispatch(now: Nanos, hub: &Hub, state: &mut State, controls: bool) -> (Vec<Bu
     } else if is_alone {
         let mut own = errands.take_back(now);
         drop(errands);
-        own.extend(take_bursts(now, hub, state, OWN_BYTES / 3));
+        own.extend(take_bursts(now, hub, state, LONE_BYTES));
         return (own, Vec::new());
     }
     let (room, is_idle) = (errands.room(), errands.is_idle());
     drop(errands);
     let bursts = take_bursts(now, hub, state, room);
-    if is_idle && bursts.iter().map(cost_of).sum::<u64>() <= OWN_BYTES {
+    if is_idle && !controls && bursts.iter().map(cost_of).sum::<u64>() <= own_bytes {
         return (bursts, Vec::new());
     }
     let mut errands = hub.errands.lock();
