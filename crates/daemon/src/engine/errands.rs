@@ -16,6 +16,8 @@ use crate::net::Progress;
 const LEAST_COST: u64 = 16 << 10;
 /// One sender is awake for so many loads in the queue. With fewer, each would sleep more often.
 const LOADS_PER_SENDER: u64 = 2;
+/// A sender that keeps its core sends at least so much in one span of patience.
+const BYTES_PER_PATIENCE: u64 = 256 << 10;
 /// Senders that have taken nothing for so long may all hang in their sources.
 const STUCK: Nanos = 20 * MILLISECOND;
 
@@ -69,7 +71,7 @@ impl Errands {
             is_full: false,
             moved_at: 0,
             in_hand: Vec::new(),
-            abandoned_after: 2 * patience,
+            abandoned_after: 2 * patience * load.div_ceil(BYTES_PER_PATIENCE),
             crew: Crew::new(senders, patience),
             bytes_taken_over: 0,
         }

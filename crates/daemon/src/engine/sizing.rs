@@ -1,4 +1,4 @@
-//! How many threads and sockets a link needs, and how often they look. See `journal/workers.md`.
+//! How many threads and sockets a link needs, and how often they look. See `journal/senders-and-receivers.md`.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -10,10 +10,10 @@ use crate::net::Sockets;
 
 /// What one thread sends with room to spare, even in small datagrams.
 const GBPS_PER_LANE: f64 = 9.0;
-/// One receiver stays busy on so much, and workers take what it cannot. More receivers would each
-/// sleep and wake often, for an eighth more CPU.
-const GBPS_PER_RECEIVER: f64 = 25.0;
-/// But there are enough that their sockets hold so much of the link.
+/// One socket for data serves so much. A faster link has one for each lane, rounded up so that they share
+/// the stripes equally. With fewer, they overflow while receivers that are short of CPU go round them.
+const GBPS_PER_SOCKET: f64 = 25.0;
+/// There are also enough to hold so much of the link.
 const BUFFERED: Nanos = 1_250 * MICROSECOND;
 /// More lanes than this gain nothing on busy cores.
 const ORDINARY_LANES: usize = 6;
@@ -85,9 +85,12 @@ impl Sizing {
         };
         let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
         let buffers = (link.bytes_per_s() * BUFFERED / SECOND) as f64 / buffer_bytes as f64;
-        let receivers = match realtime && link.lanes == 0 {
-            true => lanes.min(buffers.max(link.gbps / GBPS_PER_RECEIVER).ceil() as usize),
-            false => lanes,
+        let data_sockets = if link.gbps > GBPS_PER_SOCKET {
+            lanes.next_power_of_two()
+        } else if realtime && link.lanes == 0 {
+            lanes.min(buffers.ceil() as usize)
+        } else {
+            lanes
         };
         Self {
             lanes,
@@ -96,7 +99,7 @@ impl Sizing {
             // Those beyond the lanes stand in for any that lose their cores.
             senders: if apart { lanes + 2 } else { 0 },
             receivers: if apart { lanes + 1 } else { 0 },
-            data_sockets: if apart { receivers } else { 0 },
+            data_sockets: if apart { data_sockets } else { 0 },
             realtime,
         }
     }
@@ -147,7 +150,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fast_link_has_one_receiver_unless_its_buffer_is_small_or_lanes_are_set() {
+    fn a_fast_link_has_one_data_socket_unless_its_buffer_is_small_or_lanes_are_set() {
         let sizing = |lanes, buffer_bytes| {
             let link = Link {
                 gbps: 25.0,

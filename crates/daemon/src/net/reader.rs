@@ -19,8 +19,8 @@ const BUFFER_BYTES: usize = 1 << 16;
 /// Buffers filled by one system call, if the kernel joins datagrams and if it does not.
 const BUFFERS: usize = 4;
 const MOST_BUFFERS: usize = quinn_udp::BATCH_SIZE;
-/// A batch with this much takes no more, so that it stays in the core's cache.
-const BATCH_BYTES: usize = 3 * BUFFER_BYTES;
+/// A batch with this much takes no more, so that it stays in the cache. Each costs a hold of the latch.
+const BATCH_BYTES: usize = 7 * BUFFER_BYTES;
 /// The most calls on one socket for a batch.
 const MOST_CALLS: usize = 8;
 /// And on one that has only messages, each of which may concern many flows (`journal/many-flows.md`).

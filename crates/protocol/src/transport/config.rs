@@ -73,9 +73,10 @@ const QUANTA: [(Nanos, u64); 3] = [
     // With less, its messages would pass 1% of the link.
     (2_120 * MICROSECOND, 26_500),
 ];
-/// What the kernel takes in one call, and the most such calls in a burst.
+/// What the kernel takes in one call.
 const OFFLOAD_BYTES: u32 = 65_000;
-const BURST_OFFLOADS: u32 = 4;
+/// A burst is a sixth of a quantum, within these counts of such calls: `journal/senders-and-receivers.md`.
+const BURST_OFFLOADS: (u32, u32) = (4, 8);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -117,7 +118,9 @@ impl Config {
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {
             0 => datagrams.max(1),
-            offloads => offloads.min(BURST_OFFLOADS) * offload,
+            offloads => {
+                offloads.min((offloads / 6).clamp(BURST_OFFLOADS.0, BURST_OFFLOADS.1)) * offload
+            }
         };
         config.burst_bytes = config.bytes_of(burst);
         config.quantum_bytes = (datagrams / burst).max(1) * config.burst_bytes;
