@@ -3,6 +3,8 @@
 **Kept: as few receivers as stay busy, on their own sockets, and a few like workers for everything else, each with a stand-in. Control meets the
 transport only through a port.**
 
+The ticks and the receivers' own sockets have since gone: [senders-and-receivers.md](senders-and-receivers.md).
+
 | Design | Commit | Removed in |
 |---|---|---|
 | An engine thread, and lanes that send or receive, under one lock with control (0.2.0) | `770b50c` | `2fdfd78` |
