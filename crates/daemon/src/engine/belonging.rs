@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tagflow_protocol::control::membership::{Chain, Change, Proposal, TokenId, has_left};
+use tagflow_protocol::control::membership::{Chain, Change, Epoch, Proposal, TokenId, has_left};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::Mail;
@@ -39,6 +39,7 @@ pub struct View {
 pub struct Belonging {
     is_founder: bool,
     visits: Vec<(TokenId, Visit)>,
+    reclaimed_in: Epoch,
     search_at: Nanos,
     pause: Nanos,
 }
@@ -48,6 +49,7 @@ impl Belonging {
         Self {
             is_founder,
             visits: Vec::new(),
+            reclaimed_in: 0,
             search_at: now + FIRST_PAUSE,
             pause: FIRST_PAUSE,
         }
@@ -77,11 +79,28 @@ impl Node {
         }
         if chain.seat(host).is_some() && !chain.is_peer(host) {
             self.depart(has_left(host).message);
-        } else if let Some(address) = self.plane.displaced_by() {
+        }
+    }
+
+    /// The seat may have gone to an earlier boot at another address, whose proposal came late. So the host
+    /// claims it back. If another machine does run there, peers refuse this one and say so.
+    fn reclaim_seat(&mut self, now: Nanos) {
+        let epoch = self.plane.chain().epoch();
+        if self.belonging.reclaimed_in < epoch && self.plane.displaced_by().is_some() {
+            self.belonging.reclaimed_in = epoch;
+            let Identity { host, machine, .. } = self.environment.identity.read().unwrap().clone();
+            self.plane
+                .propose(now, Proposal::Change(Change::Update { host, machine }));
+        }
+    }
+
+    fn yield_to_twin(&mut self) {
+        if let Some(address) = self.plane.displaced_by() {
+            let host = self.environment.host;
             self.dismiss(format!(
                 "another machine, at {address}, has started as host {host}. Stop one of the two, and \
                  restart the other"
-            ));
+));
         }
     }
 
@@ -129,10 +148,12 @@ impl Node {
                     self.plane.propose(now, Proposal::Change(join));
                 }
                 Event::Dismissed => self.depart(has_left(self.environment.host).message),
+                Event::Twinned => self.yield_to_twin(),
                 Event::Knock(datagram) => self.answer_knock(now, &datagram),
                 Event::Answer(datagram) => self.take_answer(now, &datagram),
             }
         }
+        self.reclaim_seat(now);
         if now >= self.belonging.search_at {
             self.search_if_lost(now);
         }
@@ -161,6 +182,10 @@ impl Node {
         this.search_at = now + this.pause;
         this.visits.clear();
         if !is_lost {
+            // The root has answered, so the chain is current.
+            if !self.peers.directory().contacts.is_empty() {
+                self.peers.edit(|it| it.contacts.clear());
+            }
             return;
         }
         let Some(join) = join else {
@@ -179,6 +204,12 @@ impl Node {
     fn try_host_list(&mut self, now: Nanos) {
         let mut lines = self.peers.directory().differing_lines();
         lines.retain(|it| it.host != self.environment.host && !self.peers.has_session(it.host));
+        // A host that has yet to join is no help while any that the chain has is in reach.
+        let chain = self.plane.chain();
+        if !self.plane.is_confirmed() || chain.active().iter().any(|&it| self.peers.has_session(it))
+        {
+            lines.retain(|it| chain.has_lent(it.host));
+        }
         if lines.is_empty() {
             return;
         }
@@ -238,8 +269,8 @@ impl Node {
         let no_answer = || {
             "this host's disk is empty, and no host of its cluster has answered. Start them, and \
              if this host was added to the host list, roll that out, and see in `tagflow hosts` \
-             that no other machine has had its number. If its list names no host that runs, add the first \
-             line of such a host's `host.contacts`, and restart"
+             that no other machine has had its number. If its list names no host that runs, add such a \
+             host's own line from its `host.contacts`, and restart"
                 .into()
         };
         let waiting =

@@ -71,13 +71,14 @@ impl Directory {
         self.take_in(named, !self.chain.may_have_revoked(token));
     }
 
-    /// The lines of the host list that have other keys or addresses than the chain does.
+    /// The lines of the host list that the chain lacks, or has with other keys or addresses.
     pub fn differing_lines(&self) -> Vec<HostEntry> {
-        let differs = |line: &HostEntry| {
-            self.chain.is_member(line.host)
-                && self
-                    .seated(line.host)
-                    .is_some_and(|it| (it.key, it.address) != (line.key, line.address))
+        let differs = |line: &HostEntry| match self.seated(line.host) {
+            Some(known) => {
+                self.chain.is_member(line.host)
+                    && (known.key, known.address) != (line.key, line.address)
+            }
+            None => !self.chain.has_lent(line.host),
         };
         self.list
             .entries()

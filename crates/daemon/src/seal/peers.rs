@@ -53,6 +53,8 @@ pub enum Event {
     Newcomer(HostId, Machine),
     /// A peer says that this host has left.
     Dismissed,
+    /// A peer says that another machine answers it as this host.
+    Twinned,
     /// Datagrams of the [gate](super::gate), not yet opened.
     Knock(Message),
     Answer(Message),
@@ -460,8 +462,9 @@ impl Peers {
         if address.is_empty() {
             return self.note(Event::Dismissed);
         }
-        // It may be a replay, so it only warns.
+        // It may be a replay, so by itself it only warns.
         (address == self.identity.address.to_string().as_bytes()).then_some(())?;
+        self.note(Event::Twinned);
         self.refuse(now, from, Refusal::OwnTwin)
     }
 
