@@ -1,77 +1,34 @@
 # The new membership: what is built, and what is left
 
-Groups, moves, the chain, joining by token and the upgrade to them are built, but not whole, so they are not in this tree. They are commit 51cb4c4c, which is in this history and has all of 73806966.
-Its `journal/groups.md`, `the-chain.md` and `inheritance.md` have the decisions, and the paths below are its own. To go on from it:
-
-    git switch -c membership && git diff 73806966 51cb4c4c | git apply --3way --index
-
-Do not merge into 51cb4c4c: the merge that recorded it kept none of its changes, so that would undo them.
-
-It was held back for three reasons. A new cluster waits until every founder has been up once, which 0.4.0 did not, and the harnesses were loosened to get past that. Two tests of the simulator fail.
-And nobody but its authors has tried to break it, or has checked its changes to tests.
+[groups.md](groups.md), [the-chain.md](the-chain.md), [founding.md](founding.md) and [inheritance.md](inheritance.md) have the decisions. This file has what is still open.
 
 ## Groups and moves
 
-Read docs/verdicts.md "Groups" and journal/groups.md first. Code, in crates/protocol/src/control, each using only those before it:
-`register/` (census.rs is the mover's count; model/{terms,moves}.rs), `keeper/` (tenure, fence, votes, recall, supply, handover, takeover), `mover/` (plan, term),
-and group_message.rs, issuer.rs.
-
-### What works (branch at 51cb4c4c, with main merged in at 14:52)
-Groups, generations in ballots and requests, recall among mates, moves in pieces with redirects and takeovers, destroyed hosts (the root too), IDs from groups that work, copies of directories.
-Placement by ID, previous lists, gaps, the first-list mark, guides and the old handover are deleted. What was run, and when:
-- Control tests: all 463 passed at 14:22. After the later fixes and merges only parts were run again (moves, lone, restored, writers at the last commit: 55 pass; inheritance at 14:36-14:39). **Run all of them first.**
-- Quick models of moves pass (11 s at worst), and each of 11 safeguards' removal is found (one of them only in an ignored, long test). model/terms.rs was ported and compiles, but was NOT run.
-- Soak: seeds 0-199 pass at f2508969. With the fixes, about 150-520 and 640-820 passed on earlier builds. It found two real faults (journal), and two in its own operator.
-- Real daemons, debug build of f2508969: fleet/churn_under_load, fleet/issued_ids_get_dead_keepers and wrong/removals_alone_give_two_verdicts pass. A wider selection was cut off by my timeout.
-- A seventh host joining six (test cluster): all groups move in 78 ms, and the longest call takes 6.4 ms.
-
-### What fails
-- `cargo test -p tagflow-sim`: 43 pass, 2 FAIL, cause unknown, and I did not check them on main. `stages::racks::shallow_queues_do_not_leave_a_racks_link_idle` (2,790 ms, limit 2,299) and
-  `a_seeded_workload_keeps_its_means_at_25_gbps` (34.1 ms, pinned 32.0). It may be another random stream, or the beats and greetings at time 0. Compare several seeds with main before re-pinning.
-- clippy stops at crates/tagflow/src/operator/hosts.rs:77 (`while chosen.wait`), as of 14:36.
-- fleet/restarted_hosts_probe_dead_ones_for_ever is marked as expected to fail. The recall's part is mended (lost mates get only a knock), and I have no result for the script since.
+Read "Groups" in docs/verdicts.md first. The code is in crates/protocol/src/control: `register/`, `chain/`, `keeper/` and `mover/`, each of which uses only those before it.
+[groups.md](groups.md#a-simulated-fleet) has the figures for 10,000 hosts.
 
 ### Left, in order
-1. **Nobody who did not write this has tried to break it.** Aim at: a sealed group whose voters restart; Destroyed during a move; a voter that is a copy; returned disks
-   (stored/returned.rs `progress`, keeper/returned.rs `take_back_tenure` have no test across a move).
-2. **Run the soak long** (tens of thousands of seeds; it found two real faults in its first 300). Its three pinned seeds are other histories now, and it never draws is_copy, missing disks, or a re-lent number.
-3. **A host that leaves just as it is given votes.** A chosen but unrecorded generation can name a host whose Leave is recorded with 0 votes, so `leave --wait` says it is free and its key is
-   refused until `Moved` is recorded. Movers and the host now refuse once they know of the leave, and the root records its own move first. What remains: the operator stops it within that window
-   (one voter down, or a quorum if many), and two root movers of which the second holds an unchosen Leave. The full fix is in the chain: keep a stable leaver a peer, and not free, until no move
-   picked before its leave can be in flight. No test shows it.
-4. **The simulator's start is quadratic**: each host packs and stores the whole first epoch (Replica::replace). 4,000 hosts take 14 CPU-s and 400 MB in a debug build, against 0.65 s and 108 MB for
-   b0b15fdf's release build. All its hosts are stable; it needs a transient share, and one shared snapshot. 10,000 hosts were not run. None of the fleet targets was measured here.
-5. **CI is longer.** Each test cluster recalls 1,025 groups at its start. The control suite took 551 s on four shared cores (load 50), and I have no figure for before. Worst: fuzz, lapses::a_read_that_is_served...,
-   faults::malformed..., reroutes::whenever..., proof::a_register_that_had_no_quorum.... A soak seed with changes takes up to 37 s. Try fewer groups in the first epoch for tests.
-6. **A recall sends every last record** of the shared groups from every mate, as before, so a restart stays under 5,000 datagrams only on a quiet cluster. Send a digest for each group and range of dates.
-   A seal does the same, and there is no copying ahead, so a group with a 64 MiB manifest pauses for as long as that takes five times. Large copies across a move have no test.
+1. The soak has had only about 2,700 seeds with groups. It draws no missing disk, no number that is lent again, no upgrade and no absent founder.
+2. The long searches of `register/model` have not been run as a suite since the port. Those with four voters across a move, and with two movers and a wipe, did not end in 700 s.
+   The model has one move, and no destroyed hosts, digests, nominees or inheritance. The founders' rules have only an abstract model.
+3. A restart takes over each unreleased coflow that the host keeps, at about three datagrams each. With 1,500 of them it misses the target of 5,000.
+4. Each host that joins fetches the whole chain, so a cold start is linear in messages but not in bytes. It takes over 1% of the seeds' links.
+5. The roll call remains, for a coflow's own hosts and for clusters of up to 24.
+6. Nothing is copied ahead of a seal, so a group with a 64 MiB manifest pauses while a new voter fetches it. A move also sends all of the group's tombstones. Large copies across a move have no test.
 7. Retired voters keep last records and tombstones until they age out, and a move restarts their retention time on new voters. Marks are per host, not per group.
-8. A valueless register that four voters are unsure of holds up its group's move beside a dead voter, until it expires (the retention time). The group serves meanwhile.
-9. After an eviction, a group without a quorum keeps probing its dead (Movers.awaited). Errors at a host that is no voter name only the voters that it suspects.
-10. Model: searches with four voters, and with two movers and a wipe, did not end in 700 s. It has one move, and no destroyed hosts. `cargo test -p tagflow-protocol --lib --release register::model::moves -- --ignored`
-    was not run as such: its exhaustive cases were run one by one, and its 100,000 walks not at all. Mark.doubted_ms (clocks) is outside the model.
-11. Main tightened tests/faults/wrong/removals_in_turn_erase_verdict.py (the dead return with EMPTY disks; the first change must be accepted). The branch keeps its own port: apply the same.
-12. membership/role.rs is `impl Control` and calls the keeper and movers, so that folder does not yet depend one way. Move it beside dispatch.rs.
-
-### Changelog
-- **Coflows are kept by 1,024 groups of stable hosts**, and each group chooses its own next voters. Any number of hosts may join or leave at once, and no sequence of changes erases a verdict or gives two. A restart asks only the hosts that share a group.
-- **After a power cut, a group with a voter down takes no new coflow**, even under an issued ID, until that host is back or `tagflow hosts destroyed` says that it never will be. Daemons issue IDs from the other groups, but with one to four stable hosts, or six, there are none. A new cluster waits likewise until each host has been up once. Issued IDs did not wait before. The voter that is down may be the only one that remembers that the group has moved.
-- **A backup counts against the voters that its groups had when it was taken.** After a cluster of one to five hosts has grown, give a host an empty disk and not an older backup.
-- A group without a quorum blocks only its own coflows, and removing its dead hosts no longer frees it: start them, or declare them destroyed.
-
-### README rows
-Ended on the branch: those of previous lists, gaps, the first list, removals in turn, and issued IDs with dead keepers (tests/control/moves.rs).
-To add: item 3 (no test); the two costs (moves::only_a_declaration_excuses_a_voter_after_a_power_cut, moves::a_voter_that_has_forgotten_its_seal_admits_no_issued_id).
+8. A valueless register that four voters are unsure of holds up its group's move beside a dead voter, until it expires. The group serves meanwhile.
+9. After an eviction, a group without a quorum keeps probing its dead. Errors at a host that is no voter name only the voters that it suspects.
+10. `membership/role.rs` is still `impl Control`, and keepers call the root's voter, so `membership/` and `keeper/` depend on each other.
 
 ## The chain and the daemon
 
 Read docs/membership.md (the manual), journal/the-chain.md (decisions, numbers) and the invariants at the top of
-crates/protocol/src/control/membership/{mod,chain}.rs.
+crates/protocol/src/control/{membership,chain}/mod.rs.
 
 ### Where things are
 | What | Where |
 |---|---|
-| State, `Chain::check`; what may be proposed; wanted voters | control/membership/{chain,rules,wanted}.rs |
+| State, `Chain::check`; what may be proposed; wanted voters | control/chain/{state,rules,wanted,nominees}.rs |
 | Root voter and steward; pull, snapshots, neighbours, eviction | membership/{root,steward}.rs; {role,pull,replica,neighbours,proposals}.rs |
 | Keys and addresses; token handshake | daemon/src/seal/{directory,gate,peers}.rs |
 | First join, founding; following the chain, searching by seeds | daemon/src/engine/{identity,belonging}.rs, config/{join,founder}.rs |
@@ -96,18 +53,12 @@ crates/protocol/src/control/membership/{mod,chain}.rs.
 7. A joined host cannot change its key. A restart with a shorter list removes nobody. A host that is forgotten after 16,384 absentees must wipe its disk. The store's `is_alone` goes by the list, and not the chain.
    An entry with an unknown change does not decode, so a later release must not write a new kind until all hosts run it. Joining through the lab's fabric bypasses its cuts.
    The numbers that the upgrade passes over, the new metrics and the warning of a copy have no test of their own.
+8. A host with no seeds that knows no running host waits until a line is added to its list, and only one with an empty disk says so. An empty disk knows of no revocation, so it believes any seed that has its token.
+9. A host that was drained for removal and then wiped stays without votes until `drain --cancel`. A joined host that has lost its key joins under a new number before it refuses its disk.
 
 ## The upgrade
 
 Design and argument: journal/inheritance.md. Steps: docs/upgrades.md. Code: keeper/inheritance.rs, membership/{upgrade,list}.rs.
-
-### Changelog (0.5.0), to follow "Stop every daemon once"
-- Give every host the same host list, and leave it as it is until `tagflow_handovers_left` is 0. The listed hosts become the first stable hosts, and each coflow's record moves to its group. Most hosts must be up.
-- A listed host that is down holds up the coflows that it kept or whose groups it votes in, and every move of a group. Start it, or run `tagflow hosts destroyed HOST`. `tagflow hosts` names it (`upgrade_awaits` in `GET /v1/membership`). Removing dead hosts under the old release avoids this.
-- A cluster that an older `tagflow init` set up, and whose disks are all empty, needs `tagflow init` again.
-
-### journal/README.md
-| [inheritance.md](inheritance.md) | How records that were placed by ID reach their groups in the one upgrade |
 
 ### What works (debug build, 3 cores)
 - `cargo test --test control inheritance`: 14 tests, also with TAGFLOW_SEEDS=24 (14:39). 1-30 hosts, racks, crashes with lost writes, dead/evicted/removed hosts that return, wiped and restored disks, stops within a list's change, wrong lists, dropped tombstones. Each of 9 removed safeguards fails a test. About 30 s on 3 cores.
