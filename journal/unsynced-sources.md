@@ -61,6 +61,8 @@ For the time when the daemon was down, the first version asked `syncfs`, if the 
 | Btrfs | `write_errs`, and holes | That the count would do. It missed the writes that a full thin volume refused |
 
 A mark is no proof, so it never refuses a call: the source is digested while the call waits. It only fails a source whose call was missed.
+That was first extended to every late source, and a tester paused a sender across the rename and got zeros. Excusing it only within a second of its rename failed the script too. A late source is now never excused.
+The same test under `await_senders` still gives zeros. The file has them while its call waits, and to refuse it would be to refuse every sparse file.
 `syncfs` is kept, once for each mount and start, for failures that leave no mark.
 
 ## Cost

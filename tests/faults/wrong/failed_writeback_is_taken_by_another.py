@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P1: a read "never gives short, empty or mixed data".
 
-A sender has its sources on ext4, XFS and Btrfs, on thin volumes whose pools are full. It is paused for each call, and in a second round it is down.
+A sender has its sources on ext4, XFS and Btrfs, on thin volumes whose pools are full. It is paused for each call, and in a second round it is down. In a third it is paused for the rename of a late source.
 Meanwhile the writebacks fail, another program is told of every error, and the pages are evicted. Each coflow must fail.
 A file that is written once the pools have room must be sent. It needs root and loop devices.
 """
@@ -44,8 +44,10 @@ def mount(kind, name, stack):
     run("fallocate", "--length", str(room.f_bavail * room.f_frsize), pool + "/others")
 
 
-def submit(host, path):
-    return c.submit(3, {"flows": [{"from": host, "to": 3, "path": path}]})[0]
+def submit(host, path, late=False):
+    return c.submit(
+        3, {"flows": [{"from": host, "to": 3, "path": path, "late": late}]}
+    )[0]
 
 
 def lose(path):
@@ -60,22 +62,24 @@ def lose(path):
 
 ends = {}
 with Cluster(5) as c, contextlib.ExitStack() as stack:
-    cases = [(kind, fault) for fault in ("paused", "down") for kind in KINDS]
+    cases = [(kind, fault) for fault in ("paused", "down", "late") for kind in KINDS]
     for kind, fault in cases:
         mount(kind, f"{kind}-{fault}", stack)
     c.boot()
     for kind, fault in cases:
         name = f"{kind}-{fault}"
         assert c.outcome(3, submit(0, c.file("first-" + name, b"1")), 30) == "complete"
-        path = c.file(name + "/part", DATA)
-        if fault == "paused":
-            c.daemons[0].send_signal(signal.SIGSTOP)
-        else:
+        draft, path = c.file(name + "/draft", DATA), f"{c.root}/{name}/part"
+        url = submit(0, path, late=True) if fault == "late" else None
+        if fault == "down":
             c.kill(0)
-        url = submit(0, path)
+        else:
+            c.daemons[0].send_signal(signal.SIGSTOP)
+        os.rename(draft, path)
+        url = url or submit(0, path)
         lose(path)
         os.remove(f"{c.dir}/pool-{name}/others")
-        if fault == "paused":
+        if fault != "down":
             c.daemons[0].send_signal(signal.SIGCONT)
         else:
             c.start(0)
