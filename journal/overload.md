@@ -40,5 +40,6 @@ It is kept for each tenant, since a tenant can make its own transits slow.
 
 - None of the clients repeated `overloaded`, so a program that was only slowed would have failed. The command, Python and the Rust client now repeat it for their patience, if its hint is under a second. Spark uses stock shuffle for that stage. Other programs must heed `retry_after_ms`, as the manual always said.
 - A disk that takes over half a second to sync, or a link that is full of higher priorities, looks the same. A tenant then has as few as one to eight short coflows under way at each host.
-- The first half second of an overload is all admitted.
+- The first half second of an overload is all admitted, and then 32 more submissions at each host. That grace came after the runs above: without it, `busy_sender_fails_files_on_overlay` had 6 of a burst of 100 stages refused on a loaded machine.
+  Where each of many hosts gets only a few submissions a second, it puts off the first refusal by seconds. Holding those 32 at the front would spare the cluster their work meanwhile, and was not built.
 - Reads, statuses and batches are not refused, and a flood of them was not tried. Nor was one host whose own mailbox is the only queue.

@@ -16,6 +16,8 @@ const TARGET: Nanos = 250 * MILLISECOND;
 const LINK_QUEUES: u64 = 8;
 /// So many may always be under way, and in proportion fewer while each takes over twice the target.
 const LEAST_TRANSITS: u64 = 8;
+/// So many submissions may pass a new limit. A burst that ends within them is only slow, and none of it is refused.
+const GRACE: u32 = 32;
 /// In targets: how long the limit lasts with no refusal, and with no end of a transit.
 const CALM: u64 = 4;
 const STALLED: u64 = 40;
@@ -33,6 +35,7 @@ struct Limit {
     /// When each transit of the last target's time ended.
     ended: VecDeque<Nanos>,
     least_transits: u64,
+    grace: u32,
     calm_at: Nanos,
     stalled_at: Nanos,
 }
@@ -58,6 +61,7 @@ impl Throttle {
                 tenant.limit.get_or_insert(Limit {
                     ended: VecDeque::new(),
                     least_transits,
+                    grace: GRACE,
                     calm_at: now + CALM * target,
                     stalled_at: now + STALLED * target,
                 });
@@ -80,7 +84,9 @@ impl Throttle {
         match tenant.limit_at(now, target) {
             Some(limit) if transits >= limit.least_transits.max(limit.ended.len() as u64) => {
                 limit.calm_at = now + CALM * target;
-                true
+                let is_spent = limit.grace == 0;
+                limit.grace = limit.grace.saturating_sub(1);
+                is_spent
             }
             _ => false,
         }

@@ -213,3 +213,18 @@ fn so_are_short_coflows_that_are_admitted_faster_than_they_move() {
     let (admitted, _) = offer(&mut cluster, 0, false);
     assert!((240..400).contains(&admitted), "{admitted}");
 }
+
+#[test]
+fn a_burst_that_is_only_slow_is_all_taken() {
+    let mut cluster = Cluster::new(3);
+    let start = |n: u64| {
+        cluster.queued.insert("data-1".into(), (n + 6) * SECOND / 5);
+        let id = cluster.id();
+        cluster.sleep(SECOND / 10);
+        cluster.start(0, id, whole(shuffle(&[1], &[2])))
+    };
+    for request in Vec::from_iter((0..30).map(start)) {
+        let answer = cluster.finish(request);
+        assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+    }
+}
