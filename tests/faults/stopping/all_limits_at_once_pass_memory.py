@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/operating.md: "Allow 1 GiB" of memory.
 
 No fault, and default limits. Host 1 has stalled readers, and takes coflows of many extents until it refuses one. It is then sent large

@@ -34,7 +34,8 @@ def held(seconds):
         time.sleep(0.3)
 
 
-for _ in range(4):
+# It shows in about one try of six.
+for _ in range(40):
     with Cluster(1) as c:
         d = c.dir + "/m"
         run(
