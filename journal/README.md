@@ -16,6 +16,10 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [overdue.md](overdue.md) | A bound on what the order costs a large stage |
 | | [tenants.md](tenants.md) | Weights and priorities, and why weights are off by default |
 | Transport | [fast-links.md](fast-links.md) | Paced credit against matching, over UDP and over TCP |
+| | [bundles.md](bundles.md) | Small flows move in bundles that exist only on the wire |
+| | [senders-and-receivers.md](senders-and-receivers.md) | The threads that replaced the ticks, and what still slows short stages at 100 Gbps |
+| | [ordinary-priority.md](ordinary-priority.md) | Shared cores with no raised priority, and what did not help |
+| | [flows-in-order.md](flows-in-order.md) | A pair's flows go one after another |
 | | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
 | | [loss-limits.md](loss-limits.md) | A limit for each lossy path, and how low it may fall |
@@ -37,6 +41,9 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [slow-links.md](slow-links.md) | Fewer wake-ups on slow links, on small machines and when idle |
 | | [short-stages.md](short-stages.md) | Every hop, sync and wake-up of a tiny stage, and why an idle link is no quicker than TCP |
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
+| | [store-lanes.md](store-lanes.md) | A lane at the disk for short coflows |
+| | [store-reuse.md](store-reuse.md) | Overwriting freed segments safely |
+| | [reading-small-flows.md](reading-small-flows.md) | Locating and framing a read's flows together |
 | | [store-threads.md](store-threads.md) | No late thread of the store holds up the rest; what tmpfs costs |
 | | [several-disks.md](several-disks.md) | Homes for flows, a journal on every disk, and no boot after a failed write |
 | | [disk-credit.md](disk-credit.md) | Credit at the disks' own rate |
@@ -56,6 +63,14 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [digests-not-openings.md](digests-not-openings.md) | The log has the sum of every later opening, and the verdict compares digests |
 | | [digest-before-bytes.md](digest-before-bytes.md) | After the verdict, only proved flows are sent |
 | Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
+| | [groups.md](groups.md) | Groups that choose their own next voters |
+| | [the-chain.md](the-chain.md) | The agreed log of hosts: tokens, eviction, addresses and numbers |
+| | [founding.md](founding.md) | How a new cluster runs before all of its founders have |
+| | [inheritance.md](inheritance.md) | How records reach their groups in the upgrade |
+| | [copies-are-members.md](copies-are-members.md) | One mechanism for second copies, repairs, moves and remote reads |
+| | [cost-of-a-stage.md](cost-of-a-stage.md) | What a stage costs apart from its bytes |
+| | [overload.md](overload.md) | Refusing work by the time that coflows spend in transit |
+| | [released-records.md](released-records.md) | Last records in packed pages |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
 | | [records-and-leases.md](records-and-leases.md) | Stored formats, leases, calls that admit nothing, cut links and racks |
 | | [restored-keepers.md](restored-keepers.md) | Catching up before a vote, and what a power cut then costs |
@@ -64,7 +79,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [deleting-on-proof.md](deleting-on-proof.md) | Every place that deletes, tombstones, and wrong clocks |
 | | [early-replacements.md](early-replacements.md) | How a new machine has the old hosts wait for its line |
 | | [one-change-at-a-time.md](one-change-at-a-time.md) | Two refusals that keep changes of the host list from losing a verdict |
-| | [membership-status.md](membership-status.md) | Groups and the chain: where the unfinished work is, and what is left of it |
+| | [membership-status.md](membership-status.md) | What is left to do on groups and the chain |
 | | [unclaimed-flows.md](unclaimed-flows.md) | Keeping flows that no host knows |
 | | [tagged-encoding.md](tagged-encoding.md) | CBOR with integer tags for messages and records, and what it costs |
 | | [reroutes.md](reroutes.md) | Hearing of a lost host, and giving its flows to another |
