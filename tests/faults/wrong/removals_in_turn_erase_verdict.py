@@ -14,11 +14,18 @@ import shutil
 import signal
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import Cluster, finish, new_id
 
 HOSTS = 20
+
+
+def count_kept():
+    hosts = {it: c.call(it, "GET", "/v1/host")[1] for it in range(HOSTS)}
+    return Counter({it: state["kept_coflows"] for it, state in hosts.items()})
+
 
 with Cluster(HOSTS) as c:
     c.boot(
@@ -27,12 +34,16 @@ with Cluster(HOSTS) as c:
         )
     )
     time.sleep(3)
-    id, data = new_id(), os.urandom(10_000)
-    url = "/v1/coflows/" + id
-    assert c.call(0, "PUT", url, {"open": True})[0] == 200
-    time.sleep(1)
-    kept = [c.call(it, "GET", "/v1/host")[1]["kept_coflows"] for it in range(HOSTS)]
-    ranked = sorted(range(HOSTS), key=lambda host: (-kept[host], host))
+    root, data = c.call(0, "GET", "/v1/membership")[1]["root"], os.urandom(10_000)
+    # The root must keep its quorum, or no host can be removed and nothing is tested.
+    while True:
+        url, earlier = "/v1/coflows/" + new_id(), count_kept()
+        assert c.call(0, "PUT", url, {"open": True})[0] == 200
+        time.sleep(1)
+        kept = count_kept() - earlier
+        if sum(kept[host] for host in root) <= 2:
+            break
+    ranked = sorted(range(HOSTS), key=lambda host: (-kept[host], host not in root))
     lost, keeper, (front, sender, receiver), others = (
         ranked[:5],
         ranked[5],
@@ -44,9 +55,7 @@ with Cluster(HOSTS) as c:
     c.call(lost[0], "POST", url + "/seal")
     assert c.outcome(lost[0], url, 10) == "complete"
     time.sleep(3)
-    assert [
-        c.call(host, "GET", "/v1/host")[1]["kept_coflows"] for host in ranked[:7]
-    ] == [1] * 6 + [0]
+    assert count_kept() - earlier == Counter(ranked[:6])
     first_list = open(c.dir + "/c/hosts.txt").read()
     for host in lost + others:
         c.kill(host)
