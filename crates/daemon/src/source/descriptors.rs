@@ -8,10 +8,10 @@ use tagflow_protocol::io::MOST_WOVEN_SOURCES;
 
 use super::pinned::Pinned;
 
-/// A hundred threads together keep at most a fortieth of the process's descriptors, or else one each.
+/// A hundred threads together keep at most a tenth of the process's descriptors, or else one each.
 static MOST_KEPT: LazyLock<usize> = LazyLock::new(|| {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (limit / 4_096).clamp(1, MOST_WOVEN_SOURCES as u64) as usize
+    (limit / 1_024).clamp(1, MOST_WOVEN_SOURCES as u64) as usize
 });
 
 /// The latest is last.
