@@ -33,20 +33,37 @@ receiver and at the senders, are worth comparing, and they are about twice those
 | Bundles alone | 35, 23 | 24, 52 | 16, 6.5 | 16,685 |
 | With the three changes below, and the engine's new threads | 37, 35 | 22, 32 | 13, 7.1 | 15,853 |
 
-The three were not timed apart.
+Of the three, only the second was timed apart.
 
 - **Sources in batches.** A listed flow is a source. Each took a letter, a control event, a look at its mount through sysfs and two journal
   records. The syncer's share of a sender's CPU fell from a quarter to about 3%. Sources of one file are now reported together, since they
   can only hang together, and one event's notes share a record. ext4's counters are read through kept descriptors, which the kernel fails after an unmount.
 - **Reducer by reducer.** Flows are stored as they come, and a reducer reads one of each mapper. Sending all mappers in turn would reopen
   a file and look at its index for every flow. So 16 go in turn, with their files kept open. It costs the sender a read and a check for each flow of 16 kB,
-  where one served eight.
+  where one served eight. Switched on and off in one program, four runs each, it took the senders from 26-29 µs a flow to 32-44, and the
+  reducers' reads only from 1.49-1.76 s to 1.41-1.65. **So it does not yet pay.** In one segment that was looked at, other senders' bytes cut a reducer's runs to 4 to 12 flows.
+  That is about the 96 kB under which a read still goes through the page cache. A lower threshold and longer runs are untried.
 - **One append for a bundle's pieces,** and one search of the index for a flow that arrives whole.
+
+On a quiet Zen 3 with 32 cores, three runs each, in turn. The later commit also has the other changes of that hour, and its threads kept only four files open.
+
+| | Before | After | Aim |
+|---|---|---|---|
+| Wide stages of small blocks, 2 s, seeds 1 to 3: mean, ms | 446, 915, 1,103 | 93, 72, 124 | |
+| Their gain over pooled TCP | 0.46 on a cold machine, 0.06, 0.06 | 0.64, 0.77, 0.54 | 1.5 |
+| Flows of 16 kB a second | 38,000, 78,000, 30,000 | 109,000, 107,000, 112,000 | 150,000 |
+| A million of 1 kB: verdict, s | 11.0, in one run | 2.5, 2.6, 2.8 | |
+| The same until read | 12.6 | 4.4, 4.8, 5.0 | 3 |
+| Listed flows of 64 KiB over loopback to one disk: CPU-s/GB | 4.4 to 4.5 | 2.5 to 2.7 | 1.4 |
+
+All four aims are missed. The wide stages keep half of the cores busy, at 4.0 CPU-s/GB against TCP's 2.8. Flows of 64 KiB moved at 14 to 17 Gbps both before and after,
+and those of 16 kB now move at 14, so the one disk probably limits both. That was not isolated.
 
 ## What went wrong
 
 - The first version forgot to take a flow out of its bundle when it was offered alone. No run without faults showed it. A seeded test that
   withdraws and bars flows under loss did, and then found a count of bytes left that never returned to zero.
+- A thread first kept a 4,096th of the process's descriptors. With a limit of 20,000 that is four, so 16 files in turn never found one open.
 - Bundles did little for flows of 64 KiB on those cores: 116 and 129 µs, from 126 and 147. There the bytes and the sources cost most.
 
 ## What is left
