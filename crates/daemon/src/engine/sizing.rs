@@ -17,6 +17,8 @@ const GBPS_PER_SOCKET: f64 = 25.0;
 const BUFFERED: Nanos = 1_250 * MICROSECOND;
 /// More lanes than this gain nothing on busy cores.
 const ORDINARY_LANES: usize = 6;
+/// A fast link with no jumbo frames has as many whatever its priority: `journal/ordinary-priority.md`.
+const SMALL_DATAGRAM_BYTES: u32 = 1_500;
 /// Up to this rate one thread does all the work, and messages and data share a socket.
 const ONE_THREAD_GBPS: f64 = 1.5;
 const GRANTS_PER_BUFFER: usize = 3;
@@ -73,6 +75,14 @@ impl Sizing {
     /// Without real-time priority there are more threads than the work needs, because only one that
     /// uses little of a busy core gets it promptly. A socket can hold `buffer_bytes`.
     pub fn new(link: &Link, realtime: bool, buffer_bytes: usize) -> Self {
+        // Small datagrams may come one by one, and receivers that shared a socket would queue for its lock.
+        if realtime && link.gbps > GBPS_PER_LANE && link.datagram_bytes <= SMALL_DATAGRAM_BYTES {
+            let ordinary = Self::new(link, false, buffer_bytes);
+            return Self {
+                realtime,
+                ..ordinary
+            };
+        }
         let needed = (link.gbps / GBPS_PER_LANE).ceil() as usize;
         let wanted = match realtime {
             true => needed,
@@ -162,5 +172,19 @@ mod tests {
         assert_eq!(sizing(0, 4 << 20).data_sockets, 1);
         assert_eq!(sizing(0, 212_992).data_sockets, sizing(0, 212_992).lanes);
         assert_eq!(sizing(4, 4 << 20).data_sockets, 4);
+    }
+
+    #[test]
+    fn only_a_fast_link_has_more_sockets_for_small_datagrams() {
+        let sockets = |gbps, realtime| {
+            let link = Link {
+                gbps,
+                datagram_bytes: 1_472,
+                ..Link::default()
+            };
+            Sizing::new(&link, realtime, 4 << 20).data_sockets
+        };
+        assert_eq!(sockets(25.0, true), sockets(25.0, false));
+        assert_eq!(sockets(5.0, true), 1);
     }
 }
