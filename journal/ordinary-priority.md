@@ -3,7 +3,7 @@
 **Kept: an ordinary thread sleeps at a latch until the holder lets go. Deeper credit, more threads and every hint to the scheduler were not kept.
 Beside busy cores, Tagflow still gains only about 1.1 over TCP, where it gains 2.1 with real-time priority.**
 
-The designs that lost are environment switches in the commit "Try deeper credit and hints to the scheduler, behind switches". The next one removes them.
+The designs that lost are environment switches in `16999f37`, and `3e6b00f8` removes them. The switches that only the older workers had were not committed.
 
 All figures are single runs of seed 1, cut to 2 or 2.5 s, with memory for disks and no bytes read back. The machines had 32 virtual cores of an AMD EPYC, and Linux 6.18.
 Equal runs differ by about a tenth. One whole set of runs was thrown away, because its hypervisor took up to 77% of the time.
@@ -88,6 +88,22 @@ disk would wait out a spinner's slice after every write. That case was not measu
 
 In the simulator, which has no late threads, a window of 5 quanta, slower grants, more first demand and earlier offers each moved `volleys` by under 3%.
 Bursts of a whole quantum cost it 5%, so links of up to 25 Gbps keep theirs.
+
+## Small datagrams need the same sockets at any priority
+
+At an MTU of 1500 with no offloads, ordinary priority was the faster, because it has a socket for each lane. So a link above 9 Gbps without jumbo frames is now sized that way at any priority.
+These are two hosts on a veth pair at 25 Gbps, on Zen 3, saving to memory. The first three rows share one machine, which lost up to 11% of its time, and the last two another, with `lanes = 6`.
+
+| Priority | Sockets | Datagrams in a call | Gbps | Receiver's CPU-s/GB |
+|---|---|---|---|---|
+| Real-time | 1 | 4 | 5.6, 6.2 | 12.4 |
+| Real-time | 1 | Up to 32 | 5.4, 6.2 | 10.8 |
+| Ordinary | 6 | Up to 32 | 12.9, 18.0 | 4.4 |
+| Real-time | 6 | 4 | 14.3, 14.5, 15.8 | 5.6 |
+| **Real-time** | **6** | **Up to 32** | **17.6, 18.5, 18.6** | 4.7 |
+
+We take the cost of one socket to be its lock, but did not profile it. With offloads, `fast` at that MTU took 41 and 42 ms with six sockets, and 41 to 45 with one, for 3% more CPU.
+The first run of each set is left out. Those took 79 and 156 ms, probably on cold memory.
 
 ## What is left
 
