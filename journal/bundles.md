@@ -42,7 +42,7 @@ Of the three, only the second was timed apart.
   a file and look at its index for every flow. So 16 go in turn, with their files kept open. It costs the sender a read and a check for each flow of 16 kB,
   where one served eight. Switched on and off in one program, four runs each, it took the senders from 26-29 µs a flow to 32-44, and the
   reducers' reads only from 1.49-1.76 s to 1.41-1.65. **So it does not yet pay.** In one segment that was looked at, other senders' bytes cut a reducer's runs to 4 to 12 flows.
-  That is about the 96 kB under which a read still goes through the page cache. A lower threshold and longer runs are untried.
+  That is about the 96 kB under which a read still goes through the page cache. Lowering that to 40 kB gained nothing: 1.26-2.45 s, against 1.28-1.40. Longer runs are untried.
 - **One append for a bundle's pieces,** and one search of the index for a flow that arrives whole.
 
 On a quiet Zen 3 with 32 cores, three runs each, in turn. The later commit also has the other changes of that hour, and its threads kept only four files open.
