@@ -116,3 +116,5 @@ A trace of seed 2 gives these mean times from admission, in ms. `ping` took 0.04
 2. **Control is slow on a host that receives much.** A pass takes 0.23 ms, and the workers wait 0.3 s of 2 for the latch. The verdict takes about 3 ms. Receivers that claimed granted ranges under a latch for each flow,
    and told the transport later, would end that wait.
 3. **CPU is the roofline on this machine.** With tmpfs a GB costs 2.6 CPU-s, so 100 Gbps takes all 32 cores. Each way at once, 80 Gbps would need 42 even with no device.
+
+The switches and the harness for these runs are in 67d7f0b3.

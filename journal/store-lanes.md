@@ -65,3 +65,5 @@ A sync on disk costs a store's thread four sleeps, which fits one hand-off and t
 
 Behind a disk throttled to 0.45 GB/s, loads of 4 ms in place of 1 took 4.1 and 4.4 CPU-s/GB at both ends, against 4.8 and 5.0. That was on three busy cores, which hid any change in the stages' times.
 It was left out: a real disk's loads already last twelve syncs, and a short write would wait four times as long behind one.
+
+The variants that lost are behind switches in cb19b239.
