@@ -107,6 +107,7 @@ Only a recorded move clears a group's nominees. So a group whose nominee leaves 
 ## Sending only what differs
 
 Each answer to a recall or a seal brought the whole group. At 400,000 stages an hour, one of 200 stable hosts keeps 12,000 last records, and a restart fetched each three to five times.
+With digests, a restart among six hosts with 3,000 records takes 63 kB where it took 2,005, and a seventh host joins for 471 kB where it took 3,350.
 
 A hash of each register would cost a six-host cluster 16 MB a restart. Equal spans fail because every group's oldest span differs while records expire. So spans hold one register at each end, and double
 towards the middle. A recall ignores the number of a term's last write, as a repeated value is not stored. Tombstones are still sent whole: at most 4,096 for a recall, but all of a group's for a move.
@@ -117,9 +118,28 @@ A roll call asked every host, at four datagrams each. The plan was to delete it,
 Receivers also serve reads without the steward, so they must be asked or told either way. So the question stays for the coflow's own hosts, and each other host is either asked or waited for. Up to 24 hosts,
 asking all costs under 100 datagrams.
 
+## A simulated fleet
+
+`tagflow sim-fleet` has 10,000 hosts, of which 200 are stable and 2% dead, and 400,000 small stages an hour, with every byte checked. It has no racks and no handshakes, and no dead host votes in the root.
+Each row is one run. No stage among live hosts failed.
+
+| Act | Result | Target |
+|---|---|---|
+| `churn`, for one minute | A host served within 1.9 s. Control took 0.002% of the busiest link | 10 s; 1% |
+| `surge`: 1,000 join and 1,000 leave | 1.1 s; 0.05% | The same |
+| `vanish`, over three minutes | The other stages' mean is 3.57 ms, as in `calm` | Under 10% more |
+| `restart`, with 12,000 last records | 784 datagrams | 5,000 |
+| `restart-held`: 1,500 of them are unreleased | **5,862** | 5,000 |
+| `lapse` | 77 datagrams in the five seconds around it. A held coflow also costs about 15 a second | 200 |
+| `power-cut` | 50 datagrams a host, and 42 among 500 hosts | Linear |
+| `cold-start` | 4.1 s. **569** datagrams a host, and 250 among 500. Control took **2.6%** | Linear; 1% |
+
+In both restarts a few stages waited until the host was back, probably since their group had two dead voters besides.
+
 ## Few groups in tests
 
-Recalling and moving 1,025 groups took most of the tests' time, and the profile was flat. A soak seed's 20 coflows also never shared a group. So the number is now a value, which only tests change.
+Recalling and moving 1,025 groups took most of the tests' time, and the profile was flat. A soak seed's 20 coflows also never shared a group. So the number is now a value, which only tests change. The control tests
+then took 64 s on four cores, where they had taken 394 to 551 s on a busy machine.
 
 ## What the soak found
 

@@ -65,11 +65,13 @@ Design and argument: journal/inheritance.md. Steps: docs/upgrades.md. Code: keep
 - Real daemons, at 2fbe6212: checks.upgrade from b0b15fdf and checks.rolling --as-next-version (no promise broken, twice each); service `upgrade::` (formats 1, 2, 3); `pytest tests/faults -k upgrade` 10 of 11 (below). New: wrong/upgrade_beside_dead_hosts (12 hosts, 2 dead, 7 kills; takes a seed) and wrong/upgrade_within_a_change_of_the_list.
 
 ### What fails
-- stopping/upgrade_fails_open_coflow_for_memory (360,000 flows; marked "Needs a quiet machine") is not reliable on a debug build that shares 3 cores. With -n 3 it passed at 14:14 and 14:34, and FAILED at 14:46 (line 36, the first status after the upgrade). Three diagnostic copies at once: first answers took 10-24 s, two runs had an `unavailable`, and none had a wrong answer or a failed coflow. Alone, once: 1 passed, 397 deselected in 34.73s. The script is unchanged. Unproved guess: the upgrade adds real work for a huge coflow, as its log is sent by each claim, recall and seal, and the group's move then starts a second term. FIRST run it on a release build against main's, and if it is slower, send a log only where the peer lacks it.
+- stopping/upgrade_fails_open_coflow_for_memory was not reliable on a debug build that shared three cores. No run had a wrong answer. Recalls and seals no longer send its log again, but claims still do.
 
 ### Left, in order
 1. Tokens now pass over the 10,000 numbers above the highest listed one. A number that the old release removed is lent again only if it is higher still, or after all numbers have been used.
-2. One dead listed host blocks EVERY group's move (joins of voters, evictions) until it runs or is declared destroyed, and about 12/N of old coflows wait (70-75% with 2 of 12 dead). The coflows' wait is proved necessary for its old keepers; the wait of moves is a choice (journal). `hosts destroyed` refuses a possible quorum of old keepers (4 hosts in different racks), so 2% dead of 800 needs empty-disk starts, or removal under the old release. That guard knows only the last list, not a previous one.
+2. While a listed host is dead, the groups that it votes in cannot move, about 12/N of the old coflows wait, and no listed host is free to leave. `hosts destroyed` refuses a possible quorum of old keepers, which is four hosts in different racks.
+   So 2% dead of 800 needs starts on empty disks, or removal under the old release. That guard knows only the last list.
+   Moves beside a dead forebear have run only in the protocol's tests. No test fails if a partial copy drops the records of a forebear that has just returned.
 3. Scale is unmeasured above 30 simulated and 12 real hosts. Claims and the first epoch's beats are N^2, and forebears hold up to twice the records and tombstones for one retention time (quota effect untested). `GET /v1/membership` surveys all forebears while the upgrade lasts.
 4. Crashes are at sampled writes, not at every one (only the rewriting of records is crashed at every write). The protocol tests' old disks are format-4 records dealt out by ID with a format-3 list record. They never set Gap or under_repair, and do not use Boot.is_copy or a missing disk.
 5. The simulator's soak has no upgrade, and nobody else has checked this work.

@@ -101,3 +101,15 @@ All are single runs of a development build, on three shared cores.
 | 100 real daemons, two dead, with 250 joins in 150 s. One in ten was stable, and one in five vanished | A host had completed a stage 1.2 s after its start at the median, and 4.1 s at worst. All 3,674 stages and reads were right. |
 | 57 real daemons at rest beside three dead | 22 bytes a second for each dead host, against a target of 10. Two thirds of that is the recall of one group that had all three as voters. |
 | A transient daemon at rest, in a cluster of four | 26 MiB resident. |
+
+## What a tester found
+
+| Fault | Mend |
+|---|---|
+| A seed's answer proves only the token. So a removed host could name itself with a new key, to a host that knocked with a revoked one | Under a token that the chain has revoked, only addresses are taken. Proving the seed's key instead would strand a host whose peers are all new |
+| A host that was cut off reloaded a short list, found all others stopped, and removed them when the cut healed | The root's steward listens for each, as before an eviction |
+| The front refused the repeat of a call that named a host which had since left | The steward refuses only new work |
+| A late proposal of an earlier boot made the only machine with that key stop | It claims its seat back, and stops only if a peer also says that a twin answers |
+| Any dismissal counted as having left, and a host with a second key was told that it was forgotten | Both now go by the seat |
+| A listed host that had missed new keys or addresses never met its peers | Once it has lost touch, it tries its list and its chain in turn |
+| A refused `hosts destroyed` had destroyed some of its hosts | Each call checks them all |
