@@ -62,7 +62,9 @@ impl RootSteward {
         }
         for numbered in proposals {
             let mut ready_at = cx.now();
-            if let Some(host) = numbered.proposal.suspect() {
+            if let Some(host) = numbered.proposal.suspect()
+                && cx.chain().is_member(host)
+            {
                 cx.probe(host);
                 ready_at += 2 * cx.link().suspect_after();
             }
@@ -260,7 +262,7 @@ fn draft(
             continue;
         }
         let outcome = match numbered.proposal.suspect() {
-            Some(host) if !cx.link().is_suspect(host) => {
+            Some(host) if next.is_member(host) && !cx.link().is_suspect(host) => {
                 Err(Error::new(Code::Conflict, format!("host {host} answers")))
             }
             _ => next.judge(&numbered.proposal, numbered.seen, cx.wall_ms()),

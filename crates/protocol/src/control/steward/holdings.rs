@@ -5,6 +5,7 @@ use crate::control::config::MAX_REROUTES;
 use crate::control::context::Context;
 use crate::control::holdings::{Holdings, LotCopy};
 use crate::control::record::{Entry, Record};
+use crate::control::shares::check_none_left;
 use crate::control::shares::routes::undecodable;
 use crate::control::sums::SourceSums;
 use crate::request::{Code, Error, Verdict};
@@ -75,6 +76,7 @@ impl Steward {
             let message = format!("a coflow may have {MAX_REROUTES} reroutes after its verdict");
             return Err(Error::new(Code::TooLarge, message));
         }
+        check_none_left(reroute.moves().map(|one| one.to), cx.chain())?;
         for &(lot, _) in &record.contents {
             let home = holdings.home_of(lot);
             let Some(one) = reroute.receivers.iter().find(|it| it.from == home) else {
