@@ -10,6 +10,7 @@ use tagflow_protocol::io::Piece;
 use crate::batch::{Batch, Gap, Shape};
 use crate::buffer::{BUFFER_BYTES, Buffer, LEAST_STREAMING_BYTES};
 use crate::era::Era;
+use crate::lane::Lane;
 use crate::volume::VolumeId;
 
 /// Nobody waits for the middle of a flow, so on a slow link it lingers to share a sync.
@@ -28,10 +29,11 @@ pub struct WantsBuffer {
 }
 
 pub struct Backlog {
-    /// Oldest first. At most one for each home is open.
+    /// Oldest first. At most one for each home and lane is open.
     pub batches: Vec<Batch>,
     begun: u64,
-    streaming: bool,
+    /// For each lane, whether its batches are large.
+    streaming: [bool; 2],
     /// Handles of flows whose last byte has come. What else comes fills a gap, and may end them.
     ended: Vec<Option<u64>>,
 }
@@ -41,7 +43,7 @@ impl Backlog {
         Self {
             batches: Vec::new(),
             begun: 0,
-            streaming: false,
+            streaming: [false; 2],
             ended: vec![None; REMEMBERED],
         }
     }
@@ -51,18 +53,18 @@ impl Backlog {
         &mut self,
         now: Instant,
         (piece, era): (Piece, &Arc<Era>),
-        (home, shape): (VolumeId, Shape),
+        (home, lane, shape): (VolumeId, Lane, Shape),
         spare: &mut Option<Buffer>,
     ) -> Result<Gap, WantsBuffer> {
         let ended = self.has_ended(&piece);
-        let is_open = |batch: &Batch| batch.home == home && batch.is_open();
+        let is_open = |batch: &Batch| (batch.home, batch.lane) == (home, lane) && batch.is_open();
         let at = match self.batches.iter().rposition(is_open) {
             Some(at) => at,
             None => {
-                let huge = self.streaming && shape.most_bytes >= BUFFER_BYTES / 2;
+                let huge = self.streaming[lane as usize] && shape.most_bytes >= BUFFER_BYTES / 2;
                 let buffer = spare.take().ok_or(WantsBuffer { huge })?;
                 let (serial, due) = (self.begun, now + LINGER);
-                (self.batches).push(Batch::new(buffer, serial, (home, shape), era, due));
+                (self.batches).push(Batch::new(buffer, serial, (home, lane, shape), era, due));
                 self.begun += 1;
                 self.batches.len() - 1
             }
@@ -73,11 +75,15 @@ impl Backlog {
         if !batch.is_small() {
             batch.due = batch.due.min(now);
         }
-        self.streaming |= batch.data_bytes >= LEAST_STREAMING_BYTES;
+        self.streaming[lane as usize] |= batch.data_bytes >= LEAST_STREAMING_BYTES;
         // A coflow's rank improves as it goes. Its earlier bytes keep up, or its later ones would
-        // pass them. They may also have had another home, and linger there.
+        // pass them. They may also have had another home or lane, and linger there.
         for batch in &mut self.batches {
-            let due = if hurries { now } else { batch.due };
+            let due = if hurries || batch.lane != lane {
+                now
+            } else {
+                batch.due
+            };
             let lags = batch.rank > piece.rank || batch.due > due;
             if lags && batch.tickets.contains(&piece.key.ticket) {
                 (batch.rank, batch.due) = (batch.rank.min(piece.rank), batch.due.min(due));
@@ -119,7 +125,9 @@ impl Backlog {
         let passes = self.batches[oldest].passed < MOST_PASSES;
         self.batches[oldest].passed += 1;
         let batch = self.batches.remove(if passes { best } else { oldest });
-        self.streaming = !self.batches.is_empty() || batch.data_bytes >= LEAST_STREAMING_BYTES;
+        let has_backlog = self.batches.iter().any(|it| it.lane == batch.lane);
+        self.streaming[batch.lane as usize] =
+            has_backlog || batch.data_bytes >= LEAST_STREAMING_BYTES;
         Some(batch)
     }
 }
@@ -152,7 +160,12 @@ mod tests {
                 awaited: false,
             };
             let mut spare = Some(pool.take(BLOCK, false));
-            let placed = backlog.place(Instant::now(), (piece, &era), (0, shape), &mut spare);
+            let placed = backlog.place(
+                Instant::now(),
+                (piece, &era),
+                (0, Lane::Bulk, shape),
+                &mut spare,
+            );
             let gap = placed.ok().unwrap();
             (backlog.filling(gap.serial)).filled(gap, 0, Default::default());
         }

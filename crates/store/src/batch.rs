@@ -16,6 +16,7 @@ use crate::disk::BLOCK;
 use crate::era::Era;
 use crate::frame::HEADER_BYTES;
 use crate::index::{STEP_ITEMS, STRIDE};
+use crate::lane::{Lane, Standing};
 use crate::volume::VolumeId;
 
 /// Room for the counts that lead an encoded table's two lists.
@@ -74,6 +75,7 @@ pub struct Batch {
     /// How many batches were begun before it.
     pub serial: u64,
     pub home: VolumeId,
+    pub lane: Lane,
     shape: Shape,
     pub data_bytes: usize,
     pub pieces: Vec<Piece>,
@@ -98,7 +100,7 @@ impl Batch {
     pub fn new(
         buffer: Buffer,
         serial: u64,
-        (home, mut shape): (VolumeId, Shape),
+        (home, lane, mut shape): (VolumeId, Lane, Shape),
         era: &Arc<Era>,
         due: Instant,
     ) -> Self {
@@ -108,6 +110,7 @@ impl Batch {
             buffer,
             serial,
             home,
+            lane,
             shape,
             data_bytes: 0,
             pieces: Vec::new(),
@@ -122,6 +125,11 @@ impl Batch {
             due,
             timed: false,
         }
+    }
+
+    pub fn standing(&self) -> Standing {
+        let Self { lane, rank, .. } = *self;
+        Standing { lane, rank }
     }
 
     pub fn is_open(&self) -> bool {

@@ -540,7 +540,10 @@ mod tests {
                 range: 0..BLOCK as u32,
                 data_bytes: 3,
             };
-            storage.recent.lock().offer(Instant::now(), place, buffer);
+            storage
+                .recent
+                .lock()
+                .offer(Instant::now(), place, crate::lane::Lane::Bulk, buffer);
             assert_eq!(kept(), expected);
         }
     }

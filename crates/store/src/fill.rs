@@ -11,6 +11,7 @@ use crate::backlog::WantsBuffer;
 use crate::batch::Gap;
 use crate::digest::{self, Partial};
 use crate::era::Era;
+use crate::lane::Lane;
 use crate::placement::Placement;
 use crate::storage::Storage;
 use crate::{crew, frame};
@@ -20,6 +21,8 @@ pub struct Fill<'a> {
     storage: Arc<Storage>,
     era: Arc<Era>,
     piece: Piece,
+    /// Once the piece has been counted.
+    lane: Option<Lane>,
     bytes: &'a [u8],
 }
 
@@ -31,19 +34,25 @@ impl<'a> Fill<'a> {
             storage,
             era,
             piece,
+            lane: None,
             bytes,
         }
     }
 
     /// Makes room for the start of what is left.
-    fn take_gap(&self) -> Gap {
+    fn take_gap(&mut self) -> Gap {
         let (storage, mut spare) = (&self.storage, None);
         loop {
             let (now, mut queue) = (Instant::now(), storage.queue.lock());
             let home = Placement::new(&queue.seats, now).home_of(self.piece.key);
             let shape = queue.shape(home, storage.options.batch_bytes);
-            let placed =
-                (queue.backlog).place(now, (self.piece, &self.era), (home, shape), &mut spare);
+            let lane = *(self.lane).get_or_insert_with(|| queue.sizes.lane_of(&self.piece));
+            let placed = (queue.backlog).place(
+                now,
+                (self.piece, &self.era),
+                (home, lane, shape),
+                &mut spare,
+            );
             drop(queue);
             match placed {
                 Ok(gap) => return gap,

@@ -168,6 +168,11 @@ impl Ledger {
         Vec::new()
     }
 
+    /// Whether a record's or a piece's report waits for the journal.
+    pub fn has_reports(&self) -> bool {
+        !self.tokens.is_empty() || !self.held_back.is_empty()
+    }
+
     /// The tokens that can be reported now that some copy has `count` changes.
     pub fn synced(&mut self, count: u64) -> Vec<Event> {
         self.changes_synced = self.changes_synced.max(count);

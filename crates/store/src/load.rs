@@ -12,6 +12,7 @@ use crate::batch::{Batch, Table};
 use crate::buffer::{Buffer, Pool};
 use crate::frame::{self, HEADER_BYTES, Header};
 use crate::index::SegmentId;
+use crate::lane::Standing;
 use crate::latch::Latch;
 
 /// What a write is given.
@@ -30,6 +31,7 @@ pub struct Taken {
     pub era: u64,
     pub awaits: u64,
     pub small: bool,
+    pub standing: Standing,
 }
 
 pub struct Load {

@@ -4,6 +4,7 @@
 //! gets about a millisecond's worth, or more if its syncs are slow. The constants are from
 //! `journal/several-disks.md`.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use crate::buffer::BUFFER_BYTES;
@@ -18,9 +19,17 @@ const MOST_LOAD_BYTES: usize = 4 * BUFFER_BYTES;
 pub const LEAST_TIMED_BYTES: usize = LEAST_LOAD_BYTES / 2;
 
 /// Two writers keep a device busy, and more would only lengthen its queue. Where a write is a
-/// copy, it takes more threads to match a fast link.
+/// copy, a thread moves about 10 Gbps, so a fast link may take up to half of the cores.
 const DEVICE_WRITERS: usize = 2;
-const MOST_WRITERS: usize = 5;
+const LEAST_COPIERS: usize = 5;
+const MOST_COPIERS: usize = 16;
+static COPIERS: LazyLock<usize> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores / 2).clamp(
+        LEAST_COPIERS,
+        crate::knob!("K_COPIERS", MOST_COPIERS as u64) as usize,
+    )
+});
 /// While the least load takes less than this, two late copiers would leave the disk idle.
 const BRIEF_WRITE: Duration = Duration::from_millis(3);
 
@@ -84,16 +93,17 @@ impl Pace {
 
     /// The bytes that share a sync when there is a backlog.
     pub fn load_bytes(&self) -> usize {
-        let time = WRITE_TIME.max(SYNC_SHARE * self.quick_sync);
+        let time = Duration::from_micros(crate::knob!("K_TIME", 1000))
+            .max(crate::knob!("K_SYNCS", SYNC_SHARE as u64) as u32 * self.quick_sync);
         ((self.rate * time.as_secs_f64()) as usize).clamp(LEAST_LOAD_BYTES, MOST_LOAD_BYTES)
     }
 
     pub fn writers(&self) -> usize {
         let is_brief = self.rate * BRIEF_WRITE.as_secs_f64() > LEAST_LOAD_BYTES as f64;
         match (self.copying, self.load_bytes() > LEAST_LOAD_BYTES) {
-            (true, true) => MOST_WRITERS,
-            (true, false) if is_brief => MOST_WRITERS - 1,
-            _ => DEVICE_WRITERS,
+            (true, true) => *COPIERS,
+            (true, false) if is_brief => LEAST_COPIERS - 1,
+            _ => crate::knob!("K_WRITERS", DEVICE_WRITERS as u64) as usize,
         }
     }
 

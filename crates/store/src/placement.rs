@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 use tagflow_protocol::FlowKey;
 
 use crate::batch::Batch;
+use crate::lane::Standing;
 use crate::pace::LEAST_TIMED_BYTES;
 use crate::seat::Seat;
 use crate::volume::VolumeId;
@@ -66,18 +67,30 @@ impl<'a> Placement<'a> {
         (in_turn.find(|&volume| self.is_home(&self.seats[volume]))).unwrap_or(first)
     }
 
-    /// When `volume` may begin a write, unless it must first end a job.
+    /// When `volume` may begin a compaction or a rewrite, unless it must first end a job.
     pub fn free_at(&self, volume: VolumeId) -> Option<Instant> {
         let seat = &self.seats[volume];
-        let is_free = self.is_usable(seat) && seat.has_free_writer();
-        is_free.then(|| seat.retry_at.map_or(self.now, |at| at.max(self.now)))
+        self.usable_at(seat)
+            .filter(|_| seat.has_writer_for(Standing::UPKEEP))
     }
 
-    /// When a free `volume` may take `batch`, unless some write must end first.
+    fn usable_at(&self, seat: &Seat) -> Option<Instant> {
+        (self.is_usable(seat)).then(|| seat.retry_at.map_or(self.now, |at| at.max(self.now)))
+    }
+
+    /// When `volume` may take `batch`, unless some write must end first.
     pub fn due(&self, volume: VolumeId, batch: &Batch) -> Option<Instant> {
+        let seat = &self.seats[volume];
+        let free_at = (self.usable_at(seat)).filter(|_| seat.has_writer_for(batch.standing()))?;
+        Some(self.due_if_free(volume, batch)?.max(free_at))
+    }
+
+    fn due_if_free(&self, volume: VolumeId, batch: &Batch) -> Option<Instant> {
         let (seat, home) = (&self.seats[volume], &self.seats[batch.home]);
         let grouping = GROUPING.max(2 * seat.pace.short_load);
-        if batch.is_small() && seat.writing_part.is_some_and(|at| self.now < at + grouping) {
+        if batch.is_small()
+            && seat.writing_part[batch.lane as usize].is_some_and(|at| self.now < at + grouping)
+        {
             return None;
         }
         let slow = self.slow(seat);
@@ -90,7 +103,7 @@ impl<'a> Placement<'a> {
             return Some(batch.due);
         }
         let has_other_home = volume != batch.home && self.is_home(home);
-        if has_other_home && home.has_free_writer() {
+        if has_other_home && home.has_writer_for(batch.standing()) {
             return None;
         }
         let wait = match slow {
@@ -115,6 +128,7 @@ mod tests {
     use crate::batch::Shape;
     use crate::buffer::{BUFFER_BYTES, Pool};
     use crate::directory::Directory;
+    use crate::lane::Lane;
     use crate::mounts::Mounts;
     use crate::pace::Timing;
 
@@ -144,7 +158,7 @@ mod tests {
                 most_bytes,
             },
         );
-        let mut batch = Batch::new(buffer, 0, (0, shape), &Arc::default(), now);
+        let mut batch = Batch::new(buffer, 0, (0, Lane::Bulk, shape), &Arc::default(), now);
         batch.data_bytes = bytes;
         batch.close();
         let waits = |seats: &[Seat]| {

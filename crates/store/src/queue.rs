@@ -15,6 +15,7 @@ use crate::buffer::BUFFER_BYTES;
 use crate::changes::Changes;
 use crate::index::STEP_ITEMS;
 use crate::journal::{Journal, Renewal};
+use crate::lane::Sizes;
 use crate::ledger::Ledger;
 use crate::load::{Cargo, Load, Taken};
 use crate::placement::Placement;
@@ -86,6 +87,7 @@ pub struct Queue {
     pub changes: Changes,
     /// The IDs that frames give their coflows.
     pub names: FxHashMap<Ticket, CoflowId>,
+    pub sizes: Sizes,
     pub seats: Vec<Seat>,
     /// The volume whose journal is written first.
     lead: VolumeId,
@@ -110,6 +112,7 @@ impl Queue {
             era: 0,
             changes: Changes::default(),
             names: FxHashMap::default(),
+            sizes: Sizes::default(),
             seats,
             lead,
             commit_due: None,
@@ -202,16 +205,13 @@ impl Queue {
         }
         let (placement, mut first) = (Placement::new(&self.seats, now), None::<Instant>);
         for volume in 0..self.seats.len() {
-            let Some(free_at) = placement.free_at(volume) else {
-                continue;
-            };
+            let free_at = placement.free_at(volume);
             let filled = self.backlog.batches.iter().filter(|b| !b.is_filling());
             let rewrites = self
                 .flights
                 .iter()
-                .map(|f| Self::rewrite_due(f, volume, now));
+                .map(|f| Some(free_at?.max(Self::rewrite_due(f, volume, now)?)));
             for due in (filled.map(|b| placement.due(volume, b)).chain(rewrites)).flatten() {
-                let due = due.max(free_at);
                 if due <= now {
                     return Some(now);
                 }
@@ -350,8 +350,9 @@ impl Queue {
         volumes.sort_by_key(|&volume| self.seats[volume].writing);
         let (volume, cargo) = volumes.into_iter().find_map(|volume| {
             let free_at = Placement::new(&self.seats, now).free_at(volume);
-            free_at.filter(|at| *at <= now)?;
-            let cargo = (self.take_flight(now, volume)).or_else(|| self.take_batches(now, volume));
+            let again =
+                (free_at.filter(|at| *at <= now)).and_then(|_| self.take_flight(now, volume));
+            let cargo = again.or_else(|| self.take_batches(now, volume));
             Some((volume, cargo?))
         })?;
         let seat = &mut self.seats[volume];
@@ -373,11 +374,13 @@ impl Queue {
         let placement = Placement::new(&self.seats, now);
         let is_due = |batch: &Batch| placement.due(volume, batch).is_some_and(|due| due <= now);
         let first = self.backlog.take(is_due)?;
-        let (rank, small) = (first.rank, first.is_small());
+        let (standing, small) = (first.standing(), first.is_small());
         let load_bytes = self.seats[volume].pace.load_bytes();
         let mut room = load_bytes.saturating_sub(first.bytes());
         let (mut pieces, mut batches) = (first.pieces.len(), vec![first]);
-        let fits = |b: &Batch, room| !b.is_open() && b.rank <= rank && b.bytes() <= room;
+        let fits = |b: &Batch, room| {
+            !b.is_open() && b.lane == standing.lane && b.rank <= standing.rank && b.bytes() <= room
+        };
         while pieces < STEP_ITEMS
             && let Some(next) = self.backlog.take(|b| !small && fits(b, room) && is_due(b))
         {
@@ -396,9 +399,7 @@ impl Queue {
         if awaits > self.changes.taken {
             self.commit_within(Duration::ZERO);
         }
-        if small {
-            self.seats[volume].writing_part = Some(now);
-        }
+        self.seats[volume].begin_batches(now, standing, small);
         let named = |batch: Batch| {
             let name = |ticket: &Ticket| Some((*ticket, *self.names.get(ticket)?));
             let names = batch.tickets.iter().filter_map(name).collect();
@@ -410,6 +411,7 @@ impl Queue {
             era: self.era,
             awaits,
             small,
+            standing,
         }))
     }
 
@@ -431,6 +433,7 @@ mod tests {
     use super::*;
     use crate::buffer::Pool;
     use crate::directory::Directory;
+    use crate::lane::Lane;
     use crate::mounts::Mounts;
     use crate::pace::Timing;
 
@@ -454,7 +457,7 @@ mod tests {
         };
         let (era, shape) = (Arc::default(), queue.shape(0, BUFFER_BYTES));
         let mut spare = Some(Pool::default().take(BUFFER_BYTES, false));
-        let placed = (queue.backlog).place(now, (piece, &era), (0, shape), &mut spare);
+        let placed = (queue.backlog).place(now, (piece, &era), (0, Lane::Short, shape), &mut spare);
         let gap = placed.ok().unwrap();
         (queue.backlog.filling(gap.serial)).filled(gap, 0, Default::default());
     }

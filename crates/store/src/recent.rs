@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use crate::buffer::Buffer;
 use crate::index::{Extent, SegmentId};
+use crate::lane::Lane;
 
 /// The most frames in memory, with those that only a reader still holds. Later ones are left out:
 /// readers take the oldest first, so one that lags would never find a frame if those made way.
@@ -40,6 +41,7 @@ struct Kept {
     place: Range<u32>,
     bytes: Bytes,
     unread: usize,
+    lane: Lane,
     since: Instant,
 }
 
@@ -56,10 +58,21 @@ impl AsRef<[u8]> for Counted {
 
 impl Recent {
     /// Offers a written frame, which starts `buffer`. Gives that back if it is not wanted.
-    pub fn offer(&mut self, now: Instant, place: Place, buffer: Buffer) -> Option<Buffer> {
+    pub fn offer(
+        &mut self,
+        now: Instant,
+        place: Place,
+        lane: Lane,
+        buffer: Buffer,
+    ) -> Option<Buffer> {
         self.expire(now);
         let wanted = self.last_read.is_some_and(|read| now < read + INTEREST);
-        if !wanted || Arc::strong_count(&self.in_memory) > MOST_FRAMES {
+        if wanted && lane == Lane::Short && self.is_full() {
+            // Bulk that nobody reads yet would else keep every place.
+            let latest = self.frames.iter().rposition(|it| it.lane == Lane::Bulk);
+            latest.map(|at| self.frames.remove(at));
+        }
+        if !wanted || self.is_full() {
             return Some(buffer);
         }
         let _count = self.in_memory.clone();
@@ -68,9 +81,14 @@ impl Recent {
             place: place.range,
             bytes: Bytes::from_owner(Counted { buffer, _count }),
             unread: place.data_bytes,
+            lane,
             since: now,
         });
         None
+    }
+
+    fn is_full(&self) -> bool {
+        Arc::strong_count(&self.in_memory) > MOST_FRAMES
     }
 
     /// The frame that has `extent`, and its position in the segment. `wanted` more of its bytes
@@ -84,7 +102,7 @@ impl Recent {
         let found = (kept.bytes.clone(), kept.place.start as usize);
         kept.unread = kept.unread.saturating_sub(wanted);
         if kept.unread == 0 {
-            self.frames.swap_remove(at);
+            self.frames.remove(at);
         }
         Some(found)
     }
@@ -105,7 +123,7 @@ mod tests {
             range: 0..4096,
             data_bytes: 0,
         };
-        recent.offer(now, place, Pool::default().take(4096, false));
+        recent.offer(now, place, Lane::Bulk, Pool::default().take(4096, false));
     }
 
     fn read(recent: &mut Recent, now: Instant, segment: SegmentId) -> Option<(Bytes, usize)> {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use crate::Error;
 use crate::disk::Disk;
 use crate::journal::{Journal, Renewal};
+use crate::lane::{Lane, Standing};
 use crate::pace::Pace;
 use crate::segment::Writer;
 use crate::space::Reclaim;
@@ -38,9 +39,11 @@ pub struct Seat {
     pub wrote_at: Option<Instant>,
     /// The segments that no write has.
     pub writers: Vec<Writer>,
+    /// The writes under way, and the standings of those that took batches.
     pub writing: usize,
-    /// When a write of a small batch began that has not ended.
-    pub writing_part: Option<Instant>,
+    pub standings: Vec<Standing>,
+    /// For each lane, when a write of a small batch began that has not ended.
+    pub writing_part: [Option<Instant>; 2],
     /// It had no space, and takes no write before this.
     pub retry_at: Option<Instant>,
     /// What its file system may be promised.
@@ -80,7 +83,8 @@ impl Seat {
             wrote_at: None,
             writers: Vec::new(),
             writing: 0,
-            writing_part: None,
+            standings: Vec::new(),
+            writing_part: [None; 2],
             retry_at: None,
             offer: u64::MAX,
             suspect: false,
@@ -144,8 +148,25 @@ impl Seat {
         self.retry_at.is_some_and(|at| now < at)
     }
 
-    pub fn has_free_writer(&self) -> bool {
-        self.writing < self.pace.writers()
+    /// A batch needs no writer that is held by a write which it passes, and bulk none of the short lane's.
+    pub fn has_writer_for(&self, batch: Standing) -> bool {
+        let is_apart = |write: &&Standing| {
+            batch.passes(**write) || (batch.lane, write.lane) == (Lane::Bulk, Lane::Short)
+        };
+        self.writing - self.standings.iter().filter(is_apart).count() < self.pace.writers()
+    }
+
+    pub fn begin_batches(&mut self, now: Instant, standing: Standing, small: bool) {
+        self.standings.push(standing);
+        if small {
+            self.writing_part[standing.lane as usize] = Some(now);
+        }
+    }
+
+    pub fn end_batches(&mut self, standing: Standing, small: bool) {
+        let own = self.standings.iter().position(|it| *it == standing);
+        self.standings.swap_remove(own.expect("it has begun"));
+        self.writing_part[standing.lane as usize].take_if(|_| small);
     }
 
     pub fn end_write(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::buffer::Pool;
 use crate::disk::{Access, BLOCK, Disk, File};
@@ -75,9 +75,12 @@ impl Writer {
         &mut self,
         disk: &dyn Disk,
         frames: impl Iterator<Item = &'a [u8]>,
+        make_way: impl Fn(),
     ) -> Result<Timing, Error> {
-        let (start, mut bytes) = (Instant::now(), 0);
+        let (mut write, mut bytes) = (Duration::ZERO, 0);
         for frame in frames {
+            make_way();
+            let start = Instant::now();
             let offset = u64::from(self.end) + bytes as u64;
             let written = self.file.write_at(frame, offset);
             if written.is_err() {
@@ -86,11 +89,12 @@ impl Writer {
             }
             written.to("write", &self.name)?;
             bytes += frame.len();
+            write += start.elapsed();
         }
-        let write = start.elapsed();
+        let start = Instant::now();
         self.sync(disk)?;
         self.end += bytes as u32;
-        let sync = start.elapsed() - write;
+        let sync = start.elapsed();
         Ok(Timing { bytes, write, sync })
     }
 

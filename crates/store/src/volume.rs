@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use crate::Options;
 use crate::disk::Disk;
 use crate::doubt::Doubts;
+use crate::lane::Way;
 use crate::latch::Latch;
 use crate::removal::Leave;
 use crate::watch::Watch;
@@ -58,6 +59,7 @@ pub struct Volume {
     pub leaving: AtomicBool,
     pub gone: AtomicBool,
     pub watch: Arc<Watch>,
+    pub way: Way,
     /// A thread is asking its file system for these figures.
     pub measuring: AtomicBool,
     /// A thread is looking whether it has been [replaced](crate::replace).
@@ -91,6 +93,7 @@ impl Volume {
             leaving: false.into(),
             gone: false.into(),
             watch,
+            way: Way::default(),
             measuring: false.into(),
             probing: false.into(),
             inspections: 0.into(),

@@ -134,7 +134,7 @@ fn copy(
         let entries = Vec::from_iter(starts.iter().map(|(entry, ..)| *entry));
         let (segment, start) = (writer.id, writer.end);
         let frame = moved::seal(&mut buffer, segment, found.count, &entries);
-        let written = writer.append(disk, [frame].into_iter())?.bytes as u64;
+        let written = writer.append(disk, [frame].into_iter(), || {})?.bytes as u64;
         let onto = &storage.volumes[volume];
         onto.measure_free();
         onto.copied_bytes.fetch_add(written, Relaxed);

@@ -9,6 +9,7 @@ use tagflow_protocol::io::{Concern, Piece};
 
 use crate::catalog::Frame;
 use crate::error::Context;
+use crate::lane::{Lane, Passer, Standing};
 use crate::ledger::Ledger;
 use crate::load::{Cargo, Contents, Image, Load};
 use crate::pace::Timing;
@@ -24,21 +25,22 @@ use crate::{Error, Event};
 const FULL_RETRY: Duration = Duration::from_millis(20);
 
 pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, cargo: Cargo) {
-    let (load, copies, small) = match cargo {
+    let (load, copies, begun) = match cargo {
         Cargo::Fresh(taken) => {
-            let (small, load) = (taken.small, Arc::new(Load::new(taken)));
+            let (begun, load) = ((taken.standing, taken.small), Arc::new(Load::new(taken)));
             let mut queue = storage.queue.lock();
             let mut flights = queue.flights.iter_mut();
             let own = flights.find(|flight| flight.first_piece == load.first_piece);
             own.expect("it has no load, so no other write").load = Some(load.clone());
-            (load, None, small)
+            (load, None, Some(begun))
         }
         Cargo::Again(load) => {
             let copies = load.images.iter().map(|image| image.copy(&storage.pool));
             let copies: Vec<Image> = copies.collect();
-            (load, Some(copies), false)
+            (load, Some(copies), None)
         }
     };
+    let standing = begun.map_or(Standing::UPKEEP, |(standing, _)| standing);
     let images = copies.as_ref().unwrap_or(&load.images);
     let (bytes, writing) = (
         load.frame_bytes() as u64,
@@ -48,7 +50,7 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     let yields = bytes > 0 && storage.awaits_squeeze();
     let outcome = match yields {
         true => Err(Errno::NOSPC.into()).to("write", "a segment"),
-        false => append(storage, volume, &mut writer, images),
+        false => append(storage, volume, &mut writer, images, standing),
     };
     storage.volumes[volume].measure_free();
     let full = outcome.as_ref().is_err_and(Error::is_full);
@@ -98,7 +100,9 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     let seat = &mut queue.seats[volume];
     seat.writers.extend(writer);
     seat.end_write();
-    seat.writing_part = seat.writing_part.filter(|_| !small);
+    if let Some((standing, small)) = begun {
+        seat.end_batches(standing, small);
+    }
     seat.retry_at = full.then(|| Instant::now() + FULL_RETRY);
     match outcome {
         Ok(Some(timing)) => seat.pace.learn(Instant::now(), timing),
@@ -114,7 +118,8 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     // A rewrite may have left the first write's header in place, which no reader looks at.
     let images = Arc::into_inner(load).map(|load| load.images);
     for (image, place) in images.into_iter().flatten().zip(places) {
-        let unwanted = (storage.recent.lock()).offer(Instant::now(), place, image.buffer);
+        let unwanted =
+            (storage.recent.lock()).offer(Instant::now(), place, standing.lane, image.buffer);
         drop(unwanted);
     }
 }
@@ -151,6 +156,7 @@ fn append(
     volume: VolumeId,
     writer: &mut Option<Writer>,
     images: &[Image],
+    standing: Standing,
 ) -> Result<Option<Timing>, Error> {
     if images.is_empty() {
         return Ok(None);
@@ -166,7 +172,17 @@ fn append(
     // SAFETY: a load's own images are written only by its first write, and copies by their maker.
     let id = writer.id;
     let frames = (images.iter()).map(|image| unsafe { image.for_segment(id) });
-    let timing = writer.append(&*volume.disk, frames)?;
+    let timing = match volume.in_memory.load(Relaxed) {
+        true => writer.append(&*volume.disk, frames, || {})?,
+        false => volume.way.pass(Passer::Write(standing), || {
+            let part = match standing.lane {
+                Lane::Short => usize::MAX,
+                Lane::Bulk => (crate::knob!("K_PART", 2048) as usize) << 10,
+            };
+            let parts = frames.flat_map(|frame| frame.chunks(part));
+            writer.append(&*volume.disk, parts, || volume.way.make_way(standing))
+        })?,
+    };
     storage.count_sync(timing.sync);
     volume.bytes_written.fetch_add(timing.bytes as u64, Relaxed);
     Ok(Some(timing))
