@@ -1,6 +1,6 @@
 //! Measures the store alone, with no network or protocol in front of it.
 //!
-//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY [bulk|paced|many|latency]`
+//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY [bulk|turnover|paced|many|latency]`
 
 use std::error::Error;
 use std::path::Path;
@@ -164,6 +164,25 @@ fn throughput(directory: &Path, name: &str, flows: u64, length: u64, senders: u6
     );
 }
 
+/// Coflows of 512 MiB follow each other, and each is released when the next is saved.
+fn turnover(directory: &Path) {
+    let (mut host, length) = (Host::open(directory), 64 << 20);
+    let mut run = |coflows: std::ops::Range<u64>| {
+        for coflow in coflows {
+            host.save(coflow << 32, 8, length, 1);
+            host.store.discard(key((coflow - 1) << 32).ticket);
+            host.persist();
+        }
+    };
+    run(1..3);
+    let ((wall, cpu), gb) = (time(|| run(3..11)), 64.0 * length as f64 * 1e-9);
+    println!(
+        "turnover       write {:5.1} Gbps {:.2} s/GB",
+        gb * 8.0 / wall,
+        cpu / gb
+    );
+}
+
 /// Three threads take turns at bursts of flows that come at 25 Gbps with pauses, as receivers do.
 fn paced(directory: &Path) {
     const THREADS: u64 = 3;
@@ -281,6 +300,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         throughput(fresh()?.path(), "1 sender", 8, BULK_BYTES / 8, 1);
         throughput(fresh()?.path(), "32 senders", 32, BULK_BYTES / 32, 32);
         throughput(fresh()?.path(), "100,000 flows", 100_000, 16 << 10, 4);
+    }
+    if wants("turnover") {
+        turnover(fresh()?.path());
     }
     if wants("paced") {
         paced(fresh()?.path());

@@ -285,6 +285,10 @@ impl File for FaultyFile {
         self.file.reserve(size)
     }
 
+    fn check_sole_use(&self) -> io::Result<()> {
+        self.file.check_sole_use()
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.file.truncate(size)
     }

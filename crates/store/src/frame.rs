@@ -54,15 +54,33 @@ impl Header {
 
     /// The one that `bytes` start with, if it is sound.
     pub fn read(bytes: &[u8]) -> Option<Self> {
+        Self::read_with(bytes, MAGIC)
+    }
+
+    /// What starts a block of a [reused](crate::reused) file that is no frame.
+    pub fn mark(magic: [u8; 8], salt: u64) -> Self {
+        Self {
+            magic,
+            ..Self::new(0, 0, 0, 0)
+        }
+        .for_stream(salt)
+    }
+
+    /// Its salt.
+    pub fn read_mark(bytes: &[u8], magic: [u8; 8]) -> Option<u64> {
+        Some(Self::read_with(bytes, magic)?.stream.get())
+    }
+
+    fn read_with(bytes: &[u8], magic: [u8; 8]) -> Option<Self> {
         let (header, _) = Self::read_from_prefix(bytes).ok()?;
-        (header.magic == MAGIC && header.checksum.get() == header.expected_checksum())
+        (header.magic == magic && header.checksum.get() == header.expected_checksum())
             .then_some(header)
     }
 
-    /// Where its frame ends, if it can be that segment's frame at `start`.
-    pub fn end_in(&self, segment: u64, start: u32) -> Option<u32> {
+    /// Where its frame ends, if it can be that stream's frame at `start`.
+    pub fn end_in(&self, stream: u64, start: u32) -> Option<u32> {
         let end = start.checked_add(self.frame_bytes().try_into().ok()?);
-        end.filter(|_| self.stream.get() == segment)
+        end.filter(|_| self.stream.get() == stream)
     }
 
     pub fn data_bytes(&self) -> usize {
@@ -154,6 +172,13 @@ impl<'a> Scanner<'a> {
     /// The header at `offset`, if a sound one is there.
     pub fn header(&mut self, offset: u64) -> io::Result<Option<Header>> {
         Ok(Header::read(self.bytes(offset, BLOCK)?))
+    }
+
+    /// The file's first block, with no more read.
+    pub fn first_block(&mut self) -> io::Result<&[u8]> {
+        (self.start, self.filled) = (0, 0);
+        self.filled = self.read(0, BLOCK, BLOCK)?;
+        Ok(&self.window[..self.filled])
     }
 
     /// The `length` bytes at `offset`, or fewer where the file ends or has a bad sector.

@@ -150,3 +150,24 @@ impl Way {
         state.charge(start, Instant::now());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_waits_only_its_share_of_the_time_however_many_writers_wait() {
+        let (mut state, start, write) =
+            (State::default(), Instant::now(), Duration::from_millis(1));
+        let (mut now, mut waited) = (start, Duration::ZERO);
+        for _ in 0..10_000 {
+            let wait = state.allowance(now);
+            assert!(wait <= LONGEST_WAIT);
+            state.charge(now, now + wait);
+            state.charge(now, now + wait);
+            (now, waited) = (now + wait + write, waited + wait);
+        }
+        let share = waited.div_duration_f64(now - start) * f64::from(WAITING_SHARE);
+        assert!((0.99..1.01).contains(&share), "{share}");
+    }
+}

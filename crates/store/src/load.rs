@@ -14,6 +14,7 @@ use crate::frame::{self, HEADER_BYTES, Header};
 use crate::index::SegmentId;
 use crate::lane::Standing;
 use crate::latch::Latch;
+use crate::reused::Layout;
 
 /// What a write is given.
 pub enum Cargo {
@@ -110,14 +111,21 @@ impl Image {
         Self { buffer, ..*self }
     }
 
-    /// The whole frame, as it is to lie in `segment`.
+    /// The whole frame, as it is to lie in `segment`, with its [end](Layout::put_end).
     ///
     /// # Safety
     /// Only one thread may ever call this, and not while it has an earlier result.
-    pub unsafe fn for_segment(&self, segment: SegmentId) -> &[u8] {
-        let header = self.header.for_stream(segment);
-        // SAFETY: other threads touch the buffer only through `copy`, which leaves the header alone.
-        unsafe { self.buffer.place().cast::<Header>().write(header) };
-        &self.buffer[..self.bytes()]
+    pub unsafe fn for_segment(&self, segment: SegmentId, layout: Layout) -> &[u8] {
+        let header = self.header.for_stream(layout.stream(segment));
+        let (place, mark_bytes) = (self.buffer.place(), layout.mark_bytes() as usize);
+        assert!(self.bytes() + mark_bytes <= place.len());
+        // SAFETY: both are within the buffer. Other threads touch that only through `copy`, which reads
+        // what lies between them.
+        unsafe {
+            place.cast::<Header>().write(header);
+            let end = place.cast::<u8>().add(self.bytes());
+            layout.put_end(std::slice::from_raw_parts_mut(end, mark_bytes));
+        }
+        &self.buffer[..self.bytes() + mark_bytes]
     }
 }

@@ -6,14 +6,18 @@ use std::ops::Range;
 use crate::buffer::Pool;
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
+use crate::frame::Scanner;
 use crate::index::SegmentId;
+use crate::reused::Layout;
 use crate::scan::{Tail, scan};
 use crate::survey::Survey;
 use crate::{moved, segment};
 
 /// A segment's file.
 pub struct Listed {
+    /// Without what a reused file has past its end mark.
     pub size: u64,
+    pub layout: Layout,
     pub allocated: Vec<Range<u64>>,
     /// The frames that the journal lacks.
     pub tail: Tail,
@@ -73,7 +77,9 @@ pub fn list(
         // It will be reported as durable, and a crash or an operator's copy may have left it
         // unsynced. A disk that cannot be written has no more to sync.
         unless_unwritable(survey, file.sync().to("sync", name))?;
+        let layout = Layout::of(Scanner::new(&*file, pool).first_block().to("read", name)?);
         let mut listed = Listed {
+            layout,
             size: file.size().to("measure", name)?,
             allocated: file.allocated().to("measure", name)?,
             tail: Tail::default(),
@@ -81,7 +87,21 @@ pub fn list(
             is_opaque: all.contains(&segment::opaque_name(id)),
         };
         if listed.size > start.into() {
-            listed.tail = scan(&*file, pool, id, start)?;
+            listed.tail = scan(&*file, pool, id, layout, start)?;
+        }
+        let end_mark = match listed.tail.end_mark {
+            // An earlier copy of a reused file is as long as the later, and only its mark shows it.
+            None if layout != Layout::Fresh && start > layout.mark_bytes() => {
+                scan(&*file, pool, id, layout, 0)?.end_mark
+            }
+            found => found,
+        };
+        listed.size = end_mark.map_or(listed.size, u64::from);
+        if end_mark.is_some_and(|mark| mark < start) {
+            listed.allocated.retain_mut(|range| {
+                range.end = range.end.min(listed.size);
+                !range.is_empty()
+            });
         }
         let end = listed.allocated.last().map_or(0, |last| last.end);
         (listed.tail.unknown_from).take_if(|from| u64::from(*from) >= end);

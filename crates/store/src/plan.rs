@@ -11,7 +11,7 @@ use crate::reached::{self, Mark};
 use crate::replay::Found;
 use crate::restore::{self, Restore};
 use crate::survey::Survey;
-use crate::{Error, Options, format_3, owner};
+use crate::{Error, Options, blank, format_3, owner};
 
 /// Whom a plan is for.
 #[derive(Clone, Copy)]
@@ -228,7 +228,7 @@ fn damage(survey: &Survey) -> Option<String> {
 }
 
 /// The new journal takes over the files of the directory's latest, since a full disk has room for no
-/// others. All else that describes an earlier one goes once it is written.
+/// others. All else that describes an earlier one goes once it is written, and so do blanks.
 fn home(survey: &Survey, name: Name) -> Home {
     let writable = (survey.journals.iter()).filter(|it| !format_3::is_carried(&it.stem));
     let reused = writable.max_by_key(|found| found.state.as_ref().map(State::rank));
@@ -238,6 +238,7 @@ fn home(survey: &Survey, name: Name) -> Home {
         journal::stem_of(file).is_some_and(|other| other != stem)
             || (file.starts_with(reached::PREFIX) && Some(*file) != mark)
             || file.starts_with(restore::PREFIX)
+            || file.starts_with(blank::PREFIX)
             || survey.format_3.files.contains(file)
     };
     Home {

@@ -13,6 +13,7 @@ use crate::buffer::{Buffer, Pool};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::frame::{HEADER_BYTES, Header};
 use crate::index::SegmentId;
+use crate::reused::Layout;
 use crate::{moved, segment};
 
 /// A punch holds up the writes to its file, and tmpfs frees this much in a millisecond.
@@ -29,11 +30,16 @@ pub fn punch(
     let Ok(file) = disk.open(&segment::name(id), Access::Write) else {
         return Vec::new();
     };
+    let mut block = pool.take(BLOCK, false);
+    let Ok(layout) = Layout::read(&*file, &mut block) else {
+        return Vec::new();
+    };
     let mut walk = Walk {
         file: &*file,
-        block: pool.take(BLOCK, false),
+        block,
+        layout,
         id,
-        at: 0,
+        at: layout.mark_bytes(),
         voids: Vec::new(),
         punched: Vec::new(),
     };
@@ -45,6 +51,7 @@ pub fn punch(
 struct Walk<'a> {
     file: &'a dyn File,
     block: Buffer,
+    layout: Layout,
     id: SegmentId,
     /// Where the next frame starts.
     at: u32,
@@ -59,8 +66,8 @@ impl Walk<'_> {
         while self.at < unused.end {
             let start = self.at;
             let Some((header, end)) = self.read_header(start)? else {
-                // Nothing leads past this, as after a punch by 0.3.0, so there is nothing to spare.
-                self.punch(start.max(unused.start)..unused.end)?;
+                // Nothing leads past this, as after a punch by 0.3.0. Only an end mark is to be spared.
+                self.punch((start + self.layout.mark_bytes()).max(unused.start)..unused.end)?;
                 break;
             };
             let pieces = (header.data_bytes()).saturating_sub(moved::list_bytes(&header));
@@ -105,13 +112,14 @@ impl Walk<'_> {
     fn read_header(&mut self, at: u32) -> io::Result<Option<(Header, u32)>> {
         let filled = self.file.read_at(&mut self.block[..BLOCK], at.into())?;
         let header = Header::read(&self.block[..filled]);
-        Ok(header.and_then(|header| Some((header, header.end_in(self.id, at)?))))
+        Ok(header
+            .and_then(|header| Some((header, header.end_in(self.layout.stream(self.id), at)?))))
     }
 
     fn make_void(&mut self, frames: &Range<u32>) -> io::Result<()> {
         // The rest of the block counts as held, and so stays as it is.
         self.read_header(frames.start)?;
-        let header = Header::void(frames.len()).for_stream(self.id);
+        let header = Header::void(frames.len()).for_stream(self.layout.stream(self.id));
         self.block[..HEADER_BYTES].copy_from_slice(header.as_bytes());
         self.file
             .write_at(&self.block[..BLOCK], frames.start.into())

@@ -15,7 +15,7 @@ use crate::buffer::BUFFER_BYTES;
 use crate::changes::Changes;
 use crate::index::STEP_ITEMS;
 use crate::journal::{Journal, Renewal};
-use crate::lane::Sizes;
+use crate::lane::{Lane, Sizes};
 use crate::ledger::Ledger;
 use crate::load::{Cargo, Load, Taken};
 use crate::placement::Placement;
@@ -357,7 +357,11 @@ impl Queue {
         })?;
         let seat = &mut self.seats[volume];
         seat.writing += 1;
-        Some(Job::Write(volume, seat.writers.pop(), cargo))
+        let lane = match &cargo {
+            Cargo::Fresh(taken) => taken.standing.lane,
+            Cargo::Again(_) => Lane::Bulk,
+        };
+        Some(Job::Write(volume, seat.take_writer(lane), cargo))
     }
 
     fn take_flight(&mut self, now: Instant, volume: VolumeId) -> Option<Cargo> {
@@ -433,7 +437,6 @@ mod tests {
     use super::*;
     use crate::buffer::Pool;
     use crate::directory::Directory;
-    use crate::lane::Lane;
     use crate::mounts::Mounts;
     use crate::pace::Timing;
 

@@ -7,10 +7,11 @@ use tagflow_protocol::{CoflowId, Ticket};
 
 use crate::buffer::Pool;
 use crate::catalog::{Entry, Frame};
-use crate::disk::File;
+use crate::disk::{BLOCK, File};
 use crate::error::{Context, Error};
 use crate::frame::{self, Header, Scanner};
 use crate::index::SegmentId;
+use crate::reused::Layout;
 use crate::{moved, segment};
 
 /// The sound pieces of those frames. Each `Frame` is a run of them.
@@ -26,14 +27,29 @@ pub struct Tail {
     /// From here on some bytes are of no flow that the file names. A write was torn, or they are
     /// flows that only a journal could find.
     pub unknown_from: Option<u32>,
+    /// Where they lead to a [reused](crate::reused) file's end mark.
+    pub end_mark: Option<u32>,
 }
 
-pub fn scan(file: &dyn File, pool: &Pool, id: SegmentId, mut start: u32) -> Result<Tail, Error> {
+pub fn scan(
+    file: &dyn File,
+    pool: &Pool,
+    id: SegmentId,
+    layout: Layout,
+    mut start: u32,
+) -> Result<Tail, Error> {
     let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
     let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
+    start = start.max(layout.mark_bytes());
     while u64::from(start) < size {
-        let header = scanner.header(start.into()).to("read", &name)?;
-        let Some((header, end)) = header.and_then(|it| Some((it, it.end_in(id, start)?))) else {
+        let block = scanner.bytes(start.into(), BLOCK).to("read", &name)?;
+        if layout.is_end(block) {
+            tail.end_mark = Some(start);
+            break;
+        }
+        let (header, stream) = (Header::read(block), layout.stream(id));
+        let Some((header, end)) = header.and_then(|it| Some((it, it.end_in(stream, start)?)))
+        else {
             tail.unknown_from.get_or_insert(start);
             break;
         };

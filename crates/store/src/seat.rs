@@ -156,6 +156,14 @@ impl Seat {
         self.writing - self.standings.iter().filter(is_apart).count() < self.pace.writers()
     }
 
+    /// The latest that this lane has used, or else any.
+    pub fn take_writer(&mut self, lane: Lane) -> Option<Writer> {
+        match self.writers.iter().rposition(|it| it.lane == lane) {
+            Some(at) => Some(self.writers.remove(at)),
+            None => self.writers.pop(),
+        }
+    }
+
     pub fn begin_batches(&mut self, now: Instant, standing: Standing, small: bool) {
         self.standings.push(standing);
         if small {

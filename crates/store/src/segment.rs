@@ -1,15 +1,17 @@
 //! Segment files: appending frames of flow data.
 
 use std::ffi::OsStr;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::io;
 use std::time::{Duration, Instant};
 
 use crate::buffer::Pool;
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
-use crate::frame;
 use crate::index::SegmentId;
+use crate::lane::Lane;
 use crate::pace::Timing;
+use crate::reused::Layout;
+use crate::{blank, frame};
 
 const PREFIX: &str = "segment-";
 const HOLD_INFIX: &str = ".kept-from-";
@@ -51,26 +53,55 @@ pub fn parse_hold(text: &str) -> Option<(SegmentId, u32)> {
 pub struct Writer {
     pub id: SegmentId,
     pub end: u32,
+    pub layout: Layout,
+    /// Of its last write. Lanes keep to their own segments, so that bulk's are freed whole.
+    pub lane: Lane,
     name: String,
     file: Box<dyn File>,
     name_synced: bool,
 }
 
 impl Writer {
-    pub fn create(disk: &dyn Disk, next_id: &AtomicU64) -> Result<Self, Error> {
-        let id = next_id.fetch_add(1, Relaxed);
+    pub fn create(disk: &dyn Disk, id: SegmentId) -> Result<Self, Error> {
         let name = name(id);
         let file = disk.open(&name, Access::Create).to("create", &name)?;
         Ok(Self {
             id,
             end: 0,
+            layout: Layout::Fresh,
+            lane: Lane::Bulk,
             name,
             file,
             name_synced: false,
         })
     }
 
-    /// Writes frames and syncs them. It can be repeated after it fails for lack of space.
+    /// Starts a segment in the [blank] that was made of `former`.
+    pub fn reuse(
+        disk: &dyn Disk,
+        pool: &Pool,
+        id: SegmentId,
+        former: SegmentId,
+    ) -> io::Result<Self> {
+        let (blank, name) = (blank::name(former), name(id));
+        let file = disk.open(&blank, Access::Write)?;
+        let layout = Layout::read(&*file, &mut pool.take(BLOCK, false))?;
+        if layout == Layout::Fresh {
+            return Err(io::Error::other("its lead is damaged"));
+        }
+        disk.rename(&blank, &name)?;
+        Ok(Self {
+            id,
+            end: layout.mark_bytes(),
+            layout,
+            lane: Lane::Bulk,
+            name,
+            file,
+            name_synced: false,
+        })
+    }
+
+    /// Writes frames, each with its [end](Layout::put_end), and syncs them. It can be repeated after it fails for lack of space.
     pub fn append<'a>(
         &mut self,
         disk: &dyn Disk,
@@ -88,7 +119,7 @@ impl Writer {
                 let _ = self.file.truncate(self.end.into());
             }
             written.to("write", &self.name)?;
-            bytes += frame.len();
+            bytes += frame.len() - self.layout.mark_bytes() as usize;
             write += start.elapsed();
         }
         let start = Instant::now();

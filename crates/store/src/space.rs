@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
+use crate::blank::{Allowance, Blanks};
 use crate::catalog::Entry;
 use crate::disk::BLOCK;
 use crate::index::{Extent, Flow, SegmentId};
@@ -30,6 +31,9 @@ const MOST_WALKED: usize = 2_048;
 #[derive(Debug)]
 pub enum Reclaim {
     Remove(SegmentId),
+    /// Keeps the file as a blank of this length.
+    Reuse(SegmentId, u32),
+    RemoveBlank(SegmentId),
     Punch(SegmentId, Vec<Range<u32>>),
 }
 
@@ -53,6 +57,8 @@ struct Segment {
     kept_from: Option<u32>,
     /// [Only the journal](Listed::is_opaque) can find its flows, until a compaction has moved them.
     is_opaque: bool,
+    /// Its file was found, and not made by this start.
+    is_adopted: bool,
     /// How many more extents than one start at each of these positions.
     shared: BTreeMap<u32, u32>,
     /// The bytes that take disk space.
@@ -135,6 +141,7 @@ pub struct Space {
     /// The segments that only the journal describes, until each is removed.
     opaque: BTreeSet<SegmentId>,
     held_bytes: Vec<u64>,
+    pub blanks: Blanks,
     /// The segments with more padding than the room allows for, each with its bytes, and their sum.
     padded: BTreeMap<SegmentId, u64>,
     padded_bytes: u64,
@@ -197,9 +204,10 @@ impl Space {
         movable.map(|(id, it)| (*id, it.compacted_bytes()))
     }
 
-    /// Whether a segment of this volume is yet to be removed.
+    /// Whether a segment or a blank of this volume is yet to be removed.
     pub fn has_unused_on(&self, volume: VolumeId) -> bool {
         (self.on(volume)).any(|(_, it)| it.is_unused() && it.kept_from.is_none())
+            || self.blanks.bytes_on(volume) > 0
     }
 
     pub fn keeps_any_on(&self, volume: VolumeId) -> bool {
@@ -233,7 +241,7 @@ impl Space {
     }
 
     pub fn held_bytes(&self, volume: VolumeId) -> u64 {
-        self.held_bytes.get(volume).copied().unwrap_or(0)
+        self.held_bytes.get(volume).copied().unwrap_or(0) + self.blanks.bytes_on(volume)
     }
 
     /// Makes a change to where a segment is, or to what it holds.
@@ -262,6 +270,7 @@ impl Space {
 
     /// Notes that a segment's frames are indexed up to `end`.
     pub fn extend(&mut self, id: SegmentId, end: u32) {
+        self.blanks.fill(id, end);
         self.edit(id, |segment| {
             segment.open = true;
             if end > segment.end {
@@ -280,7 +289,7 @@ impl Space {
         self.opaque.extend(is_opaque.then_some(id));
         self.edit(id, |segment| {
             (segment.volume, segment.kept_from) = (Some(volume), file.kept_from);
-            segment.is_opaque = is_opaque;
+            (segment.is_opaque, segment.is_adopted) = (is_opaque, true);
             segment.held = ranges.filter(|range| !range.is_empty()).collect();
             segment.held_bytes = segment.held.iter().map(|range| range.len() as u64).sum();
         });
@@ -296,6 +305,13 @@ impl Space {
     }
 
     pub fn close(&mut self, id: SegmentId) {
+        if let Some(length) = self.blanks.close(id) {
+            // What is left of its blank is now a hole like any other.
+            self.edit(id, |segment| {
+                segment.held.insert(segment.end..length);
+                segment.held_bytes += u64::from(length - segment.end);
+            });
+        }
         self.segments.entry(id).or_default().open = false;
         self.changed.insert(id);
     }
@@ -305,19 +321,15 @@ impl Space {
         (Vec::from_iter(own.map(|(id, _)| *id)).into_iter()).for_each(|id| self.close(id));
     }
 
-    /// Closes an idle writer's segment if it has nothing in use, is worth compacting, or is about
+    /// Whether to close an idle writer's segment: it has nothing in use, is worth compacting, or is about
     /// to be punched, which would hold up its writes.
-    pub fn retire(&mut self, id: SegmentId, punching: bool, squeezing: bool) -> bool {
-        let retired = self.segments.get(&id).is_none_or(|segment| {
+    pub fn should_retire(&self, id: SegmentId, punching: bool, squeezing: bool) -> bool {
+        self.segments.get(&id).is_none_or(|segment| {
             segment.is_unused()
                 || (segment.is_sparse() && segment.waste() >= LEAST_COMPACTED_WASTE)
                 || (punching && self.thinned.contains(&id))
                 || (squeezing && self.padded.contains_key(&id))
-        });
-        if retired {
-            self.close(id);
-        }
-        retired
+        })
     }
 
     pub fn occupy(&mut self, extent: &Extent) {
@@ -399,9 +411,9 @@ impl Space {
         !self.thinned.is_empty()
     }
 
-    /// Lists the segments that have fallen out of use, which it counts as free, and with `punch`
-    /// the unused parts of the others, which count until [`Space::punched`].
-    pub fn take_reclaims(&mut self, punch: bool) -> Vec<(VolumeId, Reclaim)> {
+    /// Lists the segments that have fallen out of use, which it counts as free or as blanks, and with
+    /// `punch` the unused parts of the others, which count until [`Space::punched`].
+    pub fn take_reclaims(&mut self, punch: bool, blanks: Allowance) -> Vec<(VolumeId, Reclaim)> {
         let mut reclaims = Vec::new();
         for id in take(&mut self.changed) {
             let segment = &self.segments[&id];
@@ -409,7 +421,15 @@ impl Space {
                 self.thinned.insert(id);
             } else if let Some(volume) = segment.volume {
                 // An absent one stays known, or its frames would be news when its disk returns.
-                reclaims.push((volume, Reclaim::Remove(id)));
+                let is_whole = (segment.held.get(&0)).is_some_and(|run| run.end >= blanks.length);
+                let reclaim = match is_whole
+                    && !segment.is_adopted
+                    && self.blanks.offer(volume, id, blanks)
+                {
+                    true => Reclaim::Reuse(id, blanks.length),
+                    false => Reclaim::Remove(id),
+                };
+                reclaims.push((volume, reclaim));
                 self.forget(id);
             }
         }
@@ -577,7 +597,7 @@ mod tests {
         }
         for id in 0..3 {
             assert!(space.has_changed());
-            let found = space.take_reclaims(true);
+            let found = space.take_reclaims(true, Allowance::default());
             assert!(matches!(found[..], [(0, Reclaim::Punch(of, _))] if of == id));
         }
         assert!(!space.has_changed() && !space.may_have_holes());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use crate::buffer::Pool;
 use crate::era::Era;
 use crate::errand::Errands;
-use crate::index::Target;
+use crate::index::{SegmentId, Target};
 use crate::latch::{Held, Latch};
 use crate::ledger::Ledger;
 use crate::queue::{Queue, TIDY_PERIOD};
@@ -212,6 +212,10 @@ impl Storage {
     pub fn notice(&self, volume: VolumeId, what: std::fmt::Arguments) {
         let name = self.volumes[volume].disk.name();
         self.post(vec![Event::Notice(format!("the disk of {name} {what}"))]);
+    }
+
+    pub fn new_segment(&self) -> SegmentId {
+        self.next_segment.fetch_add(1, Relaxed)
     }
 
     pub fn count_sync(&self, took: Duration) {

@@ -398,6 +398,10 @@ impl File for Watched<dyn File> {
         self.call(Kind::Other, move |file| file.reserve(size))
     }
 
+    fn check_sole_use(&self) -> io::Result<()> {
+        self.call(Kind::Other, |file| file.check_sole_use())
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.call(Kind::Other, move |file| file.truncate(size))
     }

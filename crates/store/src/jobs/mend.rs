@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::apply_queued;
+use crate::blank::Allowance;
 use crate::buffer::BUFFER_BYTES;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
@@ -224,7 +225,12 @@ fn free_ahead(storage: &Storage) {
     while storage.ledger.lock_last().catalog.sweep() {}
     let mut ledger = storage.ledger.lock();
     let mut reclaims = Vec::from_iter(ledger.reclaims.drain(..).map(|(_, of, it)| (of, it)));
-    reclaims.extend(ledger.catalog.space.take_reclaims(true));
+    reclaims.extend(
+        ledger
+            .catalog
+            .space
+            .take_reclaims(true, Allowance::default()),
+    );
     let mut queue = storage.settle(ledger);
     (reclaims.into_iter()).for_each(|(of, reclaim)| queue.seats[of].reclaims.push(reclaim));
 }

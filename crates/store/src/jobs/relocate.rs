@@ -129,7 +129,7 @@ fn copy(
         }
         let writer = match writer {
             Some(writer) => writer,
-            None => writer.insert(Writer::create(disk, &storage.next_segment)?),
+            None => writer.insert(Writer::create(disk, storage.new_segment())?),
         };
         let entries = Vec::from_iter(starts.iter().map(|(entry, ..)| *entry));
         let (segment, start) = (writer.id, writer.end);

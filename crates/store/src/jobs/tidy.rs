@@ -5,10 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::apply_queued;
+use crate::blank::{self, Allowance};
 use crate::buffer::BUFFER_BYTES;
+use crate::disk::BLOCK;
+use crate::index::SegmentId;
 use crate::ledger::Ledger;
 use crate::punch::punch;
 use crate::queue::Queue;
+use crate::seat::Seat;
 use crate::segment::{self, Writer};
 use crate::space::Reclaim;
 use crate::storage::Storage;
@@ -18,6 +22,9 @@ use crate::{crew, removal, replace};
 /// A punch is slow and holds up the file's other I/O. So holes wait this many tidyings, in which
 /// most merge or go with their whole segment.
 pub const HOLE_TIDYINGS: u32 = 4;
+
+/// Holes that are this fraction of the free space are punched at once, and blanks take no more either.
+pub const HOLE_SHARE: u64 = 32;
 
 /// With less free space than this the store keeps looking, since others may free some.
 const LOW_SPACE: u64 = 64 << 20;
@@ -37,6 +44,21 @@ pub fn release(storage: &Storage, now: Instant, ledger: &mut Ledger, queue: &mut
     }
 }
 
+/// Only a store that is writing keeps blanks.
+pub fn blank_allowance(storage: &Storage, free_bytes: u64) -> Allowance {
+    let has_written = |seat: &Seat| seat.wrote_at.is_some_and(|at| at.elapsed() < blank::LIFE);
+    let is_writing = storage.queue.lock().seats.iter().any(has_written);
+    let block = BLOCK as u32;
+    Allowance {
+        length: (storage.options.segment_bytes / block).max(2) * block,
+        total_bytes: if is_writing && crate::knob!("K_REUSE", 1) > 0 {
+            free_bytes / HOLE_SHARE
+        } else {
+            0
+        },
+    }
+}
+
 pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
     let disk = &*storage.volumes[volume].disk;
     let mut removed = Vec::new();
@@ -50,6 +72,8 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
                 let _ = disk.remove(&segment::opaque_name(*id));
                 removed.extend(disk.remove(&segment::name(*id)).is_ok().then_some(*id));
             }
+            Reclaim::Reuse(id, length) => make_blank(storage, volume, *id, *length),
+            Reclaim::RemoveBlank(former) => _ = disk.remove(&blank::name(*former)),
             Reclaim::Punch(id, holes) => {
                 let punched = punch(disk, &storage.pool, *id, holes);
                 let mut ledger = storage.ledger.lock();
@@ -66,6 +90,19 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
         removed.iter().for_each(|id| _ = inherited.remove(id));
     }
     storage.queue.lock().seats[volume].reclaiming = false;
+}
+
+fn make_blank(storage: &Storage, volume: VolumeId, id: SegmentId, length: u32) {
+    let disk = &*storage.volumes[volume].disk;
+    if blank::make(disk, &storage.pool, id, length).is_ok() {
+        return storage.ledger.lock().catalog.space.blanks.note_made(id);
+    }
+    for name in [segment::name(id), blank::name(id)] {
+        let _ = disk.remove(&name);
+    }
+    let mut ledger = storage.ledger.lock();
+    ledger.catalog.space.blanks.forget(id);
+    drop(storage.settle(ledger));
 }
 
 /// Frees what large discards have left in the index.
@@ -121,7 +158,17 @@ pub fn tidy(storage: &Arc<Storage>) {
 fn retire(storage: &Storage) -> Vec<Writer> {
     let mut ledger = storage.ledger.lock();
     let holes = ledger.catalog.space.may_have_holes();
-    ledger.holes_age += u32::from(holes);
+    let (unused, unfilled) = ledger
+        .catalog
+        .space
+        .blanks
+        .expire(storage.free_bytes() / HOLE_SHARE);
+    // The rest of an unfilled blank has already waited as long as a hole may.
+    ledger.holes_age += if unfilled.is_empty() {
+        u32::from(holes)
+    } else {
+        HOLE_TIDYINGS
+    };
     let punching = ledger.holes_age >= HOLE_TIDYINGS;
     let space = &mut ledger.catalog.space;
     let squeezing = storage.is_squeezed();
@@ -129,14 +176,22 @@ fn retire(storage: &Storage) -> Vec<Writer> {
 
     let (mut queue, mut retired) = (storage.queue.lock(), Vec::new());
     for seat in &mut queue.seats {
-        retired.extend(
-            (seat.writers).extract_if(.., |writer| space.retire(writer.id, punching, squeezing)),
-        );
+        retired.extend(seat.writers.extract_if(.., |writer| {
+            unfilled.contains(&writer.id) || space.should_retire(writer.id, punching, squeezing)
+        }));
     }
-    if punching || !retired.is_empty() {
+    for writer in &retired {
+        space.close(writer.id);
+    }
+    for &(volume, former) in &unused {
+        queue.seats[volume]
+            .reclaims
+            .push(Reclaim::RemoveBlank(former));
+    }
+    if punching || !retired.is_empty() || !unused.is_empty() {
         queue.commit_within(Duration::ZERO);
     }
-    if holes {
+    if holes || !space.blanks.is_empty() {
         queue.tidy_soon();
     }
     queue.compaction_wanted = compacting;

@@ -19,7 +19,7 @@ use crate::seat::Part;
 use crate::segment::Writer;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, Event};
+use crate::{Error, Event, blank};
 
 /// How often a volume that has no space is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(20);
@@ -151,6 +151,20 @@ fn give_back(
     }
 }
 
+/// In a blank, if the volume has one.
+fn begin_segment(storage: &Storage, volume: VolumeId) -> Result<Writer, Error> {
+    let (disk, id) = (&*storage.volumes[volume].disk, storage.new_segment());
+    let Some(former) = storage.ledger.lock().catalog.space.blanks.take(volume, id) else {
+        return Writer::create(disk, id);
+    };
+    Writer::reuse(disk, &storage.pool, id, former).or_else(|_| {
+        let _ = disk.remove(&blank::name(former));
+        storage.ledger.lock().catalog.space.blanks.forget(former);
+        // A rename that failed may yet have taken the first name.
+        Writer::create(disk, storage.new_segment())
+    })
+}
+
 fn append(
     storage: &Storage,
     volume: VolumeId,
@@ -161,17 +175,18 @@ fn append(
     if images.is_empty() {
         return Ok(None);
     }
-    let volume = &storage.volumes[volume];
+    let (number, volume) = (volume, &storage.volumes[volume]);
     if !volume.can_grow() || !storage.is_under_cap() {
         return Err(Errno::NOSPC.into()).to("write", "a segment");
     }
     let writer = match writer {
         Some(writer) => writer,
-        None => writer.insert(Writer::create(&*volume.disk, &storage.next_segment)?),
+        None => writer.insert(begin_segment(storage, number)?),
     };
+    writer.lane = standing.lane;
+    let (id, layout) = (writer.id, writer.layout);
     // SAFETY: a load's own images are written only by its first write, and copies by their maker.
-    let id = writer.id;
-    let frames = (images.iter()).map(|image| unsafe { image.for_segment(id) });
+    let frames = (images.iter()).map(|image| unsafe { image.for_segment(id, layout) });
     let timing = match volume.in_memory.load(Relaxed) {
         true => writer.append(&*volume.disk, frames, || {})?,
         false => volume.way.pass(Passer::Write(standing), || {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fastrand::Rng;
 use rangemap::RangeSet;
@@ -11,6 +12,9 @@ use tagflow_store::Options;
 
 use crate::memory::MemoryDisk;
 use crate::{Flow, Host, run_seeds};
+
+/// Some crash has left a segment in a reused file.
+static HAS_REUSED: AtomicBool = AtomicBool::new(false);
 
 type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -278,6 +282,10 @@ fn run(seed: u64, largest_record: usize) {
         set_fuses(Some(0));
         model.note_reports(&mut host);
         drop(host);
+        HAS_REUSED.fetch_or(
+            disks.iter().any(|disk| disk.has_reused("segment-")),
+            Relaxed,
+        );
         let cut = rng.bool();
         for disk in &disks {
             if cut {
@@ -292,6 +300,7 @@ fn run(seed: u64, largest_record: usize) {
 #[test]
 fn nothing_reported_is_lost_and_nothing_discarded_returns() {
     run_seeds(60, |seed| run(seed, 60_000));
+    assert!(HAS_REUSED.load(Relaxed));
 }
 
 #[test]

@@ -6,6 +6,8 @@
 //! - A start finds all that is in the directories that it is given.
 //! - Only the operator, or a release, makes any of it vanish from all directories.
 
+use std::sync::atomic::AtomicBool;
+
 use fastrand::Rng;
 
 use super::memory::Image;
@@ -15,6 +17,8 @@ const DIRECTORIES: usize = 4;
 const FLOW_BYTES: u64 = 3_000;
 /// A coflow that only takes space.
 const BALLAST: u64 = 1_000;
+
+static HAS_REUSED: AtomicBool = AtomicBool::new(false);
 
 /// What the store has reported as synced.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +74,8 @@ struct World {
     backups: Vec<Image>,
     facts: Vec<Fact>,
     coflows: u64,
+    /// Each start first frees some segments, so that its flows go to their files.
+    reuses: bool,
     /// How long a run waits for a compaction.
     pause: Duration,
     /// What has happened, for a failure's message.
@@ -128,7 +134,7 @@ impl World {
     fn options(&mut self) -> Options {
         Options {
             first_segment: self.rng.u64(..1 << 46),
-            segment_bytes: 1 << self.rng.u32(14..22),
+            segment_bytes: 1 << self.rng.u32(14..if self.reuses { 17 } else { 22 }),
             // This makes it punch at once.
             capacity_bytes: Some(4 << 20),
             ..merging()
@@ -217,13 +223,14 @@ impl World {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, reuses: bool) {
     let mut world = World {
         rng: Rng::with_seed(seed),
         disks: Vec::from_iter((0..DIRECTORIES).map(|_| MemoryDisk::default())),
         backups: Vec::new(),
         facts: Vec::new(),
         coflows: 0,
+        reuses,
         pause: Duration::from_millis(if seed % 100 == 99 { 1_200 } else { 0 }),
         story: Vec::new(),
     };
@@ -232,9 +239,24 @@ fn run(seed: u64) {
         world.rng.shuffle(&mut places);
         let count = [1, 1, 2, 2, 3][world.rng.usize(..5)];
         let mut host = world.start(&places[..count]);
+        if reuses {
+            let ballast = Flow::new(BALLAST, 0, 300_000);
+            host.save(ballast);
+            host.store.discard(ballast.key.ticket);
+            host.set("key", None);
+            let deadline = Instant::now() + Duration::from_millis(100);
+            let has_blank = |&at: &usize| world.disks[at].has_reused("blank-");
+            eventually("it has had time", || {
+                places[..count].iter().any(has_blank) || Instant::now() > deadline
+            });
+        }
         for _ in 0..world.rng.u8(..8) {
             world.work(&mut host);
         }
+        HAS_REUSED.fetch_or(
+            reuses && world.disks.iter().any(|it| it.has_reused("segment-")),
+            Relaxed,
+        );
         if world.rng.bool() {
             world.crash(Some(host));
         } else {
@@ -256,5 +278,11 @@ fn run(seed: u64) {
 
 #[test]
 fn nothing_synced_is_lost_through_copies_moves_restores_and_crashes() {
-    run_seeds(60, run);
+    run_seeds(60, |seed| run(seed, false));
+}
+
+#[test]
+fn nothing_synced_is_lost_from_reused_files_either() {
+    run_seeds(24, |seed| run(seed, true));
+    assert!(HAS_REUSED.load(Relaxed));
 }

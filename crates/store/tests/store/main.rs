@@ -14,6 +14,7 @@ mod ordering;
 mod recent;
 mod removal;
 mod returns;
+mod reuse;
 mod several;
 mod space;
 mod threads;

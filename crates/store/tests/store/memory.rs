@@ -40,6 +40,8 @@ impl Contents {
 fn is_hit(name: &str, prefix: &str) -> bool {
     let kind = if crate::is_journal(name) {
         "journal"
+    } else if name.starts_with("blank-") {
+        "segment"
     } else {
         name
     };
@@ -203,6 +205,16 @@ impl MemoryDisk {
     pub fn journals(&self) -> Vec<String> {
         let names = self.state().names.keys().cloned().collect::<Vec<_>>();
         Vec::from_iter(names.into_iter().filter(|name| crate::is_journal(name)))
+    }
+
+    /// Whether a file whose name starts so has been synced with the lead of a reused one.
+    pub fn has_reused(&self, prefix: &str) -> bool {
+        let state = self.state();
+        let mut files = state
+            .names
+            .iter()
+            .filter(|(name, _)| name.starts_with(prefix));
+        files.any(|(_, &file)| state.files[file].durable.starts_with(b"TagflowR"))
     }
 
     pub fn mount(&self, image: Image) {
@@ -486,6 +498,11 @@ impl File for MemoryFile {
         let mut state = self.disk.state();
         state.step()?;
         state.allocate(self.number, 0, size as usize)
+    }
+
+    /// It hides its readers, so that their checksums are tested too.
+    fn check_sole_use(&self) -> io::Result<()> {
+        self.disk.state().answer()
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
