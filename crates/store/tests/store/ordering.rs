@@ -201,3 +201,35 @@ fn the_longest_names_fit_in_frames_and_snapshots() {
     host.set("index", None);
     eventually("they are swept out", || host.store.stats().flows == 0);
 }
+
+#[test]
+fn a_short_coflow_needs_no_writer_of_a_giant_even_if_that_has_small_flows() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let part = |index| Flow::new(1, index, 100_000);
+    (0..90).for_each(|index| host.save(part(index)));
+    disk.hold_syncs(Some("segment"));
+    (90..900).for_each(|index| host.append(part(index), 0..100_000));
+    // By then the giant has all the writers that it may have, and only their syncs are held.
+    std::thread::sleep(Duration::from_millis(500));
+    disk.state().holds_left = Some(0);
+    let short = Flow::new(2, 0, 10);
+    host.append(short, 0..10);
+    host.wait(|host| host.saved.last().unwrap().key == short.key);
+    assert!(host.store.stats().buffered_bytes > 80_000_000);
+    disk.hold_syncs(None);
+}
+
+#[test]
+fn bulk_goes_on_beside_a_record_that_never_ends() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let written = host.store.stats().bytes_written;
+    disk.hold_syncs(Some("journal"));
+    host.store.persist(b"key".into(), None, Some(0));
+    host.store.commit();
+    eventually("it is held", || disk.state().holding == 1);
+    host.append(Flow::new(1, 0, 20 << 20), 0..20 << 20);
+    eventually("all is written", || host.store.stats().bytes_written > written + (20 << 20));
+    disk.hold_syncs(None);
+}
