@@ -109,6 +109,11 @@ impl State {
         (self.node_is_free).then_some(if has_news { 0 } else { self.node_due })
     }
 
+    /// Counts a hold of the latch that `began` then. Returns the long stalls that it ends.
+    pub fn end_hold(&mut self, began: Nanos) -> Vec<Stall> {
+        (self.stalls).note(began..clock::now(), self.transport.link_states())
+    }
+
     fn post(&mut self, post: Post) {
         if self.posted.len() < MOST_POSTED {
             self.posted.push(post);
@@ -202,8 +207,7 @@ impl Hub {
         let timer = state.transport.next_deadline();
         let outlook = self.outlook(&state, timer);
         let mut rota = self.rota.lock();
-        let links = state.transport.link_states();
-        let stalls = state.stalls.note(now..clock::now(), links);
+        let stalls = state.end_hold(now);
         drop(state);
         rota.outlook = outlook;
         note(&mut rota);
@@ -289,7 +293,12 @@ impl Hub {
         (fills, received || synced || timed_out)
     }
 
-    fn deliver<'a>(&self, now: Nanos, state: &mut State, batch: &'a mut Inbound) -> Vec<Fill<'a>> {
+    pub fn deliver<'a>(
+        &self,
+        now: Nanos,
+        state: &mut State,
+        batch: &'a mut Inbound,
+    ) -> Vec<Fill<'a>> {
         let mut fills = Vec::new();
         for (from, bytes) in batch.marked.drain(..) {
             state.transport.handle_marked(now, from, bytes);

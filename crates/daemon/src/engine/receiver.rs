@@ -10,21 +10,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-use tagflow_protocol::Nanos;
+use tagflow_protocol::{MICROSECOND, Nanos};
 
 use super::bell::Bell;
 use super::hub::Hub;
 use super::sizing::Timing;
+use super::stalls::Stall;
 use super::{QUIET, clock, crew};
 use crate::net::Reader;
 
 /// A stream ends once no data has come for this many spans of patience.
 const SILENT_SPANS: u64 = 8;
+/// Under a backlog, grants, timers and the disk's news are attended to this often, and not for each batch.
+const TURN_INTERVAL: Nanos = 150 * MICROSECOND;
 
 /// What the receivers share.
 pub struct Inflow {
     /// It changes only under the transport's latch, and before the store is polled there.
     streams: AtomicBool,
+    /// The last turn that followed data.
     data_at: AtomicU64,
     /// Counts the sockets that have been read.
     visits: AtomicUsize,
@@ -44,6 +48,10 @@ impl Inflow {
     pub fn streams(&self) -> bool {
         self.streams.load(SeqCst)
     }
+
+    fn wants_turn(&self, now: Nanos) -> bool {
+        now >= self.data_at.load(Relaxed) + TURN_INTERVAL
+    }
 }
 
 pub struct Receiver {
@@ -53,18 +61,23 @@ pub struct Receiver {
     pub data_sockets: usize,
     pub timing: Timing,
     pub reader: Reader,
+    /// The socket that it has yet to empty.
+    pub unfinished: Option<usize>,
 }
 
 impl Receiver {
     pub fn run(mut self) {
-        let (hub, mut shrink_at) = (self.hub.clone(), None);
+        let (hub, mut shrink_at, mut owes_turn) = (self.hub.clone(), None, false);
         while !hub.is_stopped() {
             let is_behind = self.fill_batch();
             let found_data = !self.reader.batch.items.is_empty();
-            let timer = match found_data || hub.inflow.streams() || hub.inflow.bell.is_rung() {
-                true => self.take_turn(found_data),
-                false => None,
-            };
+            let mut timer = None;
+            owes_turn |= found_data;
+            if is_behind && !hub.inflow.wants_turn(clock::now()) {
+                self.hand_in();
+            } else if owes_turn || hub.inflow.streams() || hub.inflow.bell.is_rung() {
+                timer = self.take_turn(std::mem::take(&mut owes_turn));
+            }
             let now = clock::now();
             if found_data {
                 shrink_at = Some(now + QUIET);
@@ -85,13 +98,30 @@ impl Receiver {
     }
 
     /// Returns whether the batch was full before every socket had been emptied.
+    ///
+    /// It leaves a socket only once that is empty. So even under a lasting backlog each is emptied in
+    /// every round, without which no loss would be repaired.
     fn fill_batch(&mut self) -> bool {
         self.reader.batch.clear();
-        let visits = &self.hub.inflow.visits;
-        (0..self.data_sockets).any(|_| {
-            let socket = 1 + visits.fetch_add(1, Relaxed) % self.data_sockets;
-            self.reader.drain(socket) || self.reader.is_full()
-        })
+        for _ in 0..self.data_sockets + usize::from(self.unfinished.is_some()) {
+            let next = || 1 + self.hub.inflow.visits.fetch_add(1, Relaxed) % self.data_sockets;
+            let socket = self.unfinished.unwrap_or_else(next);
+            self.unfinished = self.reader.drain(socket).then_some(socket);
+            if self.unfinished.is_some() || self.reader.is_full() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Tells the transport of the batch, and leaves all that follows from it to the next turn.
+    fn hand_in(&mut self) {
+        let (mut state, now) = (self.hub.lock(), clock::now());
+        let fills = self.hub.deliver(now, &mut state, &mut self.reader.batch);
+        let stalls = state.end_hold(now);
+        drop(state);
+        drop(fills);
+        stalls.into_iter().for_each(Stall::log);
     }
 
     /// Returns the transport's next timer, if the receivers keep that.
