@@ -76,7 +76,8 @@ impl Receiver {
             if is_behind && !hub.inflow.wants_turn(clock::now()) {
                 self.hand_in();
             } else if owes_turn || hub.inflow.streams() || hub.inflow.bell.is_rung() {
-                timer = self.take_turn(std::mem::take(&mut owes_turn));
+                timer = self.take_turn(owes_turn, is_behind);
+                owes_turn = is_behind;
             }
             let now = clock::now();
             if found_data {
@@ -125,7 +126,7 @@ impl Receiver {
     }
 
     /// Returns the transport's next timer, if the receivers keep that.
-    fn take_turn(&mut self, found_data: bool) -> Option<Nanos> {
+    fn take_turn(&mut self, found_data: bool, is_behind: bool) -> Option<Nanos> {
         let (hub, inflow) = (&*self.hub, &self.hub.inflow);
         inflow.bell.answer();
         let (mut state, now) = (hub.lock(), clock::now());
@@ -137,6 +138,7 @@ impl Receiver {
         if streams != inflow.streams() {
             inflow.streams.store(streams, SeqCst);
         }
+        state.transport.set_backlog(is_behind);
         let (fills, _) = hub.take_news(now, &mut state, &mut self.reader.batch);
         let timer = hub.release_aside(now, state);
         drop(fills);

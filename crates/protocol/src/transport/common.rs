@@ -20,6 +20,8 @@ pub(super) struct Common {
     pub budget: Budget,
     /// See [`Transport::set_read_up_to`](super::Transport::set_read_up_to).
     pub read_up_to: Nanos,
+    /// See [`Transport::set_backlog`](super::Transport::set_backlog).
+    pub has_backlog: bool,
     pub outbox: Outbox,
     pub events: VecDeque<Event>,
     pub counters: Counters,

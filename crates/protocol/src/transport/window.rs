@@ -11,6 +11,8 @@ pub(super) struct Window {
     /// no queue of this host's, and each of them has a window of its own.
     pub granted: u64,
     pub apart: u64,
+    /// Credit that was overtaken, and whose data may only be waiting in a socket.
+    pub unread: u64,
     pub unsynced: Unsynced,
     /// When the link will have carried all that was granted.
     idle_at: Nanos,
@@ -21,6 +23,7 @@ impl Window {
         Self {
             granted: 0,
             apart: 0,
+            unread: 0,
             unsynced: Unsynced::new(config),
             idle_at: 0,
         }
@@ -43,7 +46,7 @@ impl Window {
             .sizes
             .time_of(own.saturating_sub(self.granted + self.apart - own));
         let paced = (self.idle_at).saturating_sub(paths.sizes.grant_lead + surplus.min(LATE));
-        Some(paths.opens_at(self.granted, need)?.max(paced))
+        Some(paths.opens_at(self.granted + self.unread, need)?.max(paced))
     }
 
     /// Whether another grant would leave so many bytes of the window unused. One is always allowed.

@@ -149,6 +149,10 @@ impl List {
         self.get(handle).map_or(0, |own| own.cost)
     }
 
+    pub fn cost(&self) -> u64 {
+        self.by_sender.values().sum()
+    }
+
     pub fn senders(&self) -> impl Iterator<Item = HostId> {
         self.by_sender.keys().copied()
     }

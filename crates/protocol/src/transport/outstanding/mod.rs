@@ -71,7 +71,7 @@ pub(super) struct Sighting {
 #[derive(Default)]
 pub(super) struct Outstanding {
     awaited: List,
-    /// A sender spends a flow's credit in order, so this is likely lost. It holds no room.
+    /// A sender spends a flow's credit in order, so this is likely lost. It holds room only under a backlog.
     overtaken: List,
     extra_reordering: Nanos,
 }
@@ -105,6 +105,10 @@ impl Outstanding {
     /// The same for all of a sender's flows.
     pub fn cost_of_sender(&self, sender: HostId) -> u64 {
         self.awaited.cost_of_sender(sender)
+    }
+
+    pub fn cost_of_overtaken(&self) -> u64 {
+        self.overtaken.cost()
     }
 
     /// Those that hold any.

@@ -24,6 +24,10 @@ impl Receiver {
     pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
         let before = self.window.granted + self.window.apart;
+        self.window.unread = match common.has_backlog {
+            true => self.outstanding.cost_of_overtaken(),
+            false => 0,
+        };
         for count in 0.. {
             self.call_up(now, common);
             let handle;

@@ -414,6 +414,31 @@ fn a_round_trip_longer_than_the_timeouts_is_learned() {
 }
 
 #[test]
+fn a_backlog_that_is_read_out_of_order_stays_within_the_window() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    net.start(&[0], &[1], 50_000_000);
+    net.run_until(100 * MILLISECOND);
+    net.hosts[1].set_backlog(true);
+    net.hosts[1].set_read_up_to(net.now);
+    let (mut unread, window) = (Vec::new(), net.config.margins().window);
+    for _ in 0..20 {
+        net.stopped.insert(1, unread);
+        net.run_until(net.now + 20 * MILLISECOND);
+        unread = net.stopped.remove(&1).unwrap();
+        // It reads only the newest datagram.
+        let (from, newest) = unread.pop().unwrap();
+        net.deliver(from, 1, newest);
+        for _ in 0..8 {
+            net.now += net.config.time_of(net.config.quantum());
+            net.poll(1);
+        }
+        let [sender, receiver] = [0, 1].map(|host| net.hosts[host].counters());
+        let waiting = sender.bytes_sent - receiver.bytes_received;
+        assert!(waiting <= window, "{waiting} bytes wait");
+    }
+}
+
+#[test]
 fn incast_never_overflows_the_standard_queue() {
     let mut net = Net::new(Policy::FifoTiers, 101, 1);
     net.start(&(0..100).collect::<Vec<_>>(), &[100], 50_000);
