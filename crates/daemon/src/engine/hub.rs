@@ -240,7 +240,13 @@ impl Hub {
                 .into_iter()
                 .flatten()
                 .min(),
-            timer: timer.filter(|_| !streams),
+            timer: timer.filter(|&at| !self.inflow.keeps_timer(at)),
+            moved: state
+                .transport
+                .link_states()
+                .iter()
+                .map(|link| link.0)
+                .sum(),
             load,
             sends_much: sends_much && self.senders.count() > 0,
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-use tagflow_protocol::{MICROSECOND, Nanos};
+use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos};
 
 use super::bell::Bell;
 use super::hub::Hub;
@@ -19,8 +19,8 @@ use super::stalls::Stall;
 use super::{QUIET, clock, crew};
 use crate::net::Reader;
 
-/// A stream ends once no data has come for this many spans of patience.
-const SILENT_SPANS: u64 = 8;
+/// A stream ends once no data has come for this long.
+const SILENCE: Nanos = 8 * MILLISECOND;
 /// Under a backlog, grants, timers and the disk's news are attended to this often, and not for each batch.
 const TURN_INTERVAL: Nanos = 150 * MICROSECOND;
 
@@ -30,6 +30,8 @@ pub struct Inflow {
     streams: AtomicBool,
     /// The last turn that followed data.
     data_at: AtomicU64,
+    /// While a stream pauses, when its receiver will wake at the latest. Otherwise 0.
+    pauses_until: AtomicU64,
     /// Counts the sockets that have been read.
     visits: AtomicUsize,
     pub bell: Bell,
@@ -40,6 +42,7 @@ impl Inflow {
         Ok(Self {
             streams: false.into(),
             data_at: 0.into(),
+            pauses_until: 0.into(),
             visits: 0.into(),
             bell: Bell::new()?,
         })
@@ -47,6 +50,16 @@ impl Inflow {
 
     pub fn streams(&self) -> bool {
         self.streams.load(SeqCst)
+    }
+
+    /// Whether receivers come back to the sockets unasked, and wait for no datagram to wake them.
+    pub fn is_polled(&self) -> bool {
+        self.streams() && self.pauses_until.load(Relaxed) == 0
+    }
+
+    /// Whether a receiver will take a turn by about that time.
+    pub fn keeps_timer(&self, at: Nanos) -> bool {
+        self.streams() && self.pauses_until.load(Relaxed) <= at.saturating_add(TURN_INTERVAL)
     }
 
     fn wants_turn(&self, now: Nanos) -> bool {
@@ -133,7 +146,7 @@ impl Receiver {
         if found_data {
             inflow.data_at.store(now, Relaxed);
         }
-        let is_silent = now > inflow.data_at.load(Relaxed) + SILENT_SPANS * self.timing.patience;
+        let is_silent = now > inflow.data_at.load(Relaxed) + SILENCE;
         let streams = !is_silent && state.transport.has_much_left()[1];
         if streams != inflow.streams() {
             inflow.streams.store(streams, SeqCst);
@@ -147,7 +160,7 @@ impl Receiver {
 
     fn sleep(&self, now: Nanos, found_data: bool, timer: Option<Nanos>, tidy_at: Option<Nanos>) {
         let (hub, streams) = (&*self.hub, self.hub.inflow.streams());
-        let (gathered, at_latest) = (now + self.timing.inflow, now + self.timing.patience);
+        let (gathered, at_latest) = (now + self.timing.inflow, now + SILENCE);
         // A timer gives up on nothing until the messages have been read past its time.
         if timer.is_some_and(|at| at + self.timing.inflow <= now) {
             hub.outside.mailer.bell.ring();
@@ -157,7 +170,12 @@ impl Receiver {
             (true, false) => timer.map_or(at_latest, |at| at.clamp(gathered, at_latest)),
             (false, _) => now,
         };
-        let rests = (hub.shifts.lock()).has_caught_up(self.number, now, found_data, next_look);
+        let rests = (hub.shifts.lock()).has_caught_up(
+            self.number,
+            now,
+            found_data,
+            next_look.min(gathered),
+        );
         if rests {
             crew::park(tidy_at);
         } else if streams && found_data {
@@ -165,7 +183,9 @@ impl Receiver {
         } else {
             let sockets = (1..=self.data_sockets).map(|it| hub.outside.sockets.listening(it));
             let until = if streams { Some(next_look) } else { tidy_at };
+            hub.inflow.pauses_until.store(next_look, Relaxed);
             hub.inflow.bell.watch(sockets, until);
+            hub.inflow.pauses_until.store(0, Relaxed);
         }
     }
 }

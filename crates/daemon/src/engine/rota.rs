@@ -9,6 +9,8 @@ use super::sizing::Timing;
 
 /// With little to move, a prompter standby would cost more than the work: `journal/short-stages.md`.
 const LIGHT_PATIENCE: Nanos = 20 * MILLISECOND;
+/// While disks or peers hold the links to a trickle, the standby looks only this often.
+const TRICKLE_PATIENCE: Nanos = 3 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sleep {
@@ -47,6 +49,8 @@ pub struct Outlook {
     /// `None` while the receivers keep the transport's timers.
     pub timer: Option<Nanos>,
     pub load: Load,
+    /// All the flow bytes that the links have moved.
+    pub moved: u64,
     /// Grants keep coming, and each must be acted on at once.
     pub sends_much: bool,
 }
@@ -56,6 +60,10 @@ pub struct Rota {
     pub outlook: Outlook,
     duties: Vec<Duty>,
     turn_ended_at: Nanos,
+    /// When the links were last found to move more than a trickle, or to have little work.
+    brisk_at: Nanos,
+    /// When the standby last woke, and what they had moved by then.
+    sample: (Nanos, u64),
 }
 
 impl Rota {
@@ -65,6 +73,8 @@ impl Rota {
             outlook: Outlook::default(),
             duties: vec![Duty::Working { since: 0 }; workers],
             turn_ended_at: 0,
+            brisk_at: 0,
+            sample: (0, 0),
         }
     }
 
@@ -106,6 +116,9 @@ impl Rota {
         match self.outlook.load {
             Load::None => None,
             Load::Light => Some(self.timing.patience.max(LIGHT_PATIENCE)),
+            Load::Heavy if self.sample.0 > self.brisk_at + TRICKLE_PATIENCE => {
+                Some(self.timing.patience.max(TRICKLE_PATIENCE))
+            }
             Load::Heavy => Some(self.timing.patience),
         }
     }
@@ -141,6 +154,11 @@ impl Rota {
         let Duty::Asleep(Sleep::Nap(until)) = self.duties[worker] else {
             return None;
         };
+        let (since, before) = std::mem::replace(&mut self.sample, (now, self.outlook.moved));
+        let trickle = self.timing.trickle_bytes_per_nano * now.saturating_sub(since) as f64;
+        if (self.outlook.moved - before) as f64 > trickle {
+            self.brisk_at = now;
+        }
         let sleep = match self.patience() {
             Some(patience) => Sleep::Nap(until.max(self.turn_ended_at + patience)),
             None => Sleep::Rest,
@@ -155,6 +173,10 @@ impl Rota {
     /// Ends a worker's turn. One that has `worked` watches next, since the watcher may have left that
     /// work for lack of a core.
     pub fn sleep(&mut self, worker: usize, now: Nanos, worked: bool) -> Sleep {
+        if self.outlook.load != Load::Heavy {
+            self.sample = (now, self.outlook.moved);
+            self.brisk_at = now;
+        }
         let due = self.due();
         let was_relieved = self.duties[worker] == Duty::Controlling;
         self.duties[worker] = Duty::Asleep(Sleep::Rest);
@@ -250,6 +272,19 @@ mod tests {
         assert_eq!(rota.call(2_500), Some(2));
         rota.outlook.load = Load::None;
         assert_eq!(rota.sleep_on(2, 2_900), Some(Rest));
+    }
+
+    #[test]
+    fn the_standby_looks_seldom_while_the_links_are_held_to_a_trickle() {
+        let (mut rota, mut now) = (busy(), 2_000);
+        rota.timing.trickle_bytes_per_nano = 1.0;
+        let naps = [10, 10, 4 * MILLISECOND].map(|bytes| {
+            now += TRICKLE_PATIENCE;
+            rota.outlook.moved += bytes;
+            rota.sleep(0, now, true);
+            rota.sleep_on(1, now) == Some(Nap(now + TRICKLE_PATIENCE))
+        });
+        assert_eq!(naps, [true, true, false]);
     }
 
     #[test]

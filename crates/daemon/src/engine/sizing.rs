@@ -26,6 +26,8 @@ const INFLOW: (u64, Nanos) = (500_000, 200 * MICROSECOND);
 const BACKLOG: (u64, Nanos) = (1_250_000, 400 * MICROSECOND);
 /// Bursts are shorter than this where the sockets' buffers are small.
 const LEAST_LOAD_BYTES: u64 = 64 << 10;
+/// Less than this share of the link is a trickle.
+const TRICKLE_SHARE: f64 = 0.25;
 /// An ordinary turn is shorter than this.
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
 /// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
@@ -57,6 +59,8 @@ pub struct Timing {
     pub backlog: Nanos,
     /// What a sender takes at once.
     pub load_bytes: u64,
+    /// Links that move less than this need no prompt standby.
+    pub trickle_bytes_per_nano: f64,
 }
 
 impl Sizing {
@@ -105,6 +109,7 @@ impl Sizing {
             gathering: u64::from(one_thread) * burst,
             inflow: time_of(INFLOW),
             backlog: time_of(BACKLOG),
+            trickle_bytes_per_nano: TRICKLE_SHARE * config.link_bytes_per_s as f64 / SECOND as f64,
             load_bytes: LEAST_LOAD_BYTES.max(config.burst_bytes.into()),
         }
     }

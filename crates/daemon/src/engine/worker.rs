@@ -70,7 +70,7 @@ impl Worker {
         let hub = &*self.hub;
         self.reader.batch.clear();
         let mut more = self.reader.drain(0);
-        let (mut expects_data, outlook) = (hub.inflow.streams(), hub.rota.lock().outlook);
+        let (mut expects_data, outlook) = (hub.inflow.is_polled(), hub.rota.lock().outlook);
         // A timer gives up on nothing until every socket has been read past its time.
         let awaits_timer = outlook.timer.is_some_and(|at| at <= now);
         if !expects_data && (awaits_timer || outlook.load != Load::None) {

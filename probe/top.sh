@@ -1,0 +1,1 @@
+perf report -i /tmp/eng/perf.data --no-children -g none --sort comm,sym --stdio 2>/dev/null | grep -v '^#' | grep . | head -${1:-45} | sed -E 's/tagflow_[a-z]+:://g; s/\[.\] //; s/ +/ /g; s/ - -.*//' | cut -c1-70
