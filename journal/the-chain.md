@@ -113,3 +113,8 @@ All are single runs of a development build, on three shared cores.
 | Any dismissal counted as having left, and a host with a second key was told that it was forgotten | Both now go by the seat |
 | A listed host that had missed new keys or addresses never met its peers | Once it has lost touch, it tries its list and its chain in turn |
 | A refused `hosts destroyed` had destroyed some of its hosts | Each call checks them all |
+
+## A steward that is cut off
+
+A reload's removals are granted only if the root's steward finds those hosts silent. A tester then cut off the steward itself, which found four live hosts silent and had that chosen after the heal.
+A steward that lacks a quorum at any look while such a removal waits now refuses it. One that hears a quorum can still remove a live host that is cut off and that the list lacks.

@@ -1,27 +1,29 @@
 #!/usr/bin/env python3
 """One host reloads a host list that lacks lines (an older or cut-short file), and a second later the right one. No saved flow may be lost for that. It is cut off meanwhile."""
 
+import sys
 import time
 
 from addressed import Site, heal
 from machines import cut
 from rig import finish
 
-N, KEPT = 8, 2
+N = 8
+HOST, KEPT = (3, 4) if "--steward" in sys.argv else (0, 2)
 with Site(N) as c:
     c.found()
     time.sleep(2)
     url, data = c.save(0, N - 1, 100)
     path = c.dir + "/c/hosts.txt"
     whole = open(path).read()
-    cut([0], range(1, N))
+    cut([HOST], set(range(N)) - {HOST})
     open(path, "w").write(
         "".join([l for l in whole.splitlines(True) if l[0].isdigit()][:KEPT])
     )
-    print(c.call(0, "POST", "/v1/host/reload"))
+    print(c.call(HOST, "POST", "/v1/host/reload"))
     time.sleep(1)
     open(path, "w").write(whole)
-    print(c.call(0, "POST", "/v1/host/reload"))
+    print(c.call(HOST, "POST", "/v1/host/reload"))
     heal()
     time.sleep(15)
     got = c.check(N - 1, url, data)

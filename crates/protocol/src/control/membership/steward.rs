@@ -24,6 +24,8 @@ struct Queued {
     numbered: Numbered,
     /// An eviction waits while the steward listens for the host itself.
     ready_at: Nanos,
+    /// The steward has lacked a quorum since it came, so the silence that it found may be its own.
+    was_cut_off: bool,
 }
 
 struct Write {
@@ -68,8 +70,17 @@ impl RootSteward {
                 cx.probe(host);
                 ready_at += 2 * cx.link().suspect_after();
             }
+            if matches!(numbered.proposal, Proposal::Unlist(_)) {
+                for voter in other_voters(cx) {
+                    cx.probe(voter);
+                }
+            }
             let name = (from, numbered.number);
-            (self.queue.entry(name)).or_insert(Queued { numbered, ready_at });
+            (self.queue.entry(name)).or_insert(Queued {
+                numbered,
+                ready_at,
+                was_cut_off: false,
+            });
         }
     }
 
@@ -152,6 +163,13 @@ impl RootSteward {
         } else if now >= self.gives_up_at {
             (self.queue, self.term) = (BTreeMap::new(), None);
             return None;
+        }
+        let others = other_voters(cx);
+        let heard = others.iter().filter(|&&it| !cx.link().is_suspect(it));
+        if 2 * heard.count() < others.len() {
+            for queued in self.queue.values_mut() {
+                queued.was_cut_off = true;
+            }
         }
         let term = match &mut self.term {
             Some(term) => term,
@@ -257,13 +275,25 @@ fn draft(
             changes.push(change);
         }
     }
-    for (&name, Queued { numbered, ready_at }) in queue {
+    for (
+        &name,
+        Queued {
+            numbered,
+            ready_at,
+            was_cut_off,
+        },
+    ) in queue
+    {
         if !is_rested || cx.now() < *ready_at || changes.len() == MAX_CHANGES {
             continue;
         }
         let outcome = match numbered.proposal.suspect() {
             Some(host) if next.is_member(host) && !cx.link().is_suspect(host) => {
                 Err(Error::new(Code::Conflict, format!("host {host} answers")))
+            }
+            _ if *was_cut_off && matches!(numbered.proposal, Proposal::Unlist(_)) => {
+                let message = "too few hosts have answered to tell which are stopped";
+                Err(Error::new(Code::Unavailable, message))
             }
             _ => next.judge(&numbered.proposal, numbered.seen, cx.wall_ms()),
         };
@@ -286,6 +316,14 @@ fn draft(
             (Head::Next(entry), answers)
         }
     }
+}
+
+fn other_voters(cx: &Context) -> Vec<HostId> {
+    let voters = cx
+        .generation(GroupId::ROOT)
+        .into_iter()
+        .flat_map(|it| it.hosts.iter().copied());
+    voters.filter(|&voter| voter != cx.host()).collect()
 }
 
 fn patience(cx: &Context) -> Nanos {
