@@ -182,7 +182,7 @@ impl Members {
             .count()
     }
 
-    /// The coflows that are undecided, or that have saved flows here.
+    /// The coflows that are undecided, have saved flows here, or are being repaired from here.
     pub fn unmoved(&self) -> usize {
         self.members.values().filter(|it| it.needs_host()).count()
     }

@@ -29,8 +29,9 @@ impl Member {
         }
     }
 
+    /// A source that is being sent again may be its flow's last copy.
     pub fn needs_host(&self) -> bool {
-        !self.is_decided() || self.holds_flows()
+        !self.is_decided() || self.holds_flows() || (self.is_complete() && self.sources.is_busy())
     }
 
     pub fn is_loan(&self) -> bool {
