@@ -31,7 +31,47 @@ pub struct Tail {
     pub end_mark: Option<u32>,
 }
 
+/// A journal says that a frame ends at `start`. A later punch may have put that place inside a void frame,
+/// where no header need lead on. The tail then begins where the void ends.
 pub fn scan(
+    file: &dyn File,
+    pool: &Pool,
+    id: SegmentId,
+    layout: Layout,
+    start: u32,
+) -> Result<Tail, Error> {
+    let tail = read_frames(file, pool, id, layout, start)?;
+    if tail.unknown_from.is_some()
+        && let Some(end) = end_of_void_around(file, pool, id, layout, start)?
+    {
+        return read_frames(file, pool, id, layout, end);
+    }
+    Ok(tail)
+}
+
+/// Follows the headers from the segment's first, to see whether `place` is inside a void frame.
+fn end_of_void_around(
+    file: &dyn File,
+    pool: &Pool,
+    id: SegmentId,
+    layout: Layout,
+    place: u32,
+) -> Result<Option<u32>, Error> {
+    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
+    let (mut at, stream) = (layout.mark_bytes(), layout.stream(id));
+    while at < place
+        && let Some(header) = scanner.header(at.into()).to("read", &name)?
+        && let Some(end) = header.end_in(stream, at)
+    {
+        if end > place && header.is_void() {
+            return Ok(Some(end));
+        }
+        at = end;
+    }
+    Ok(None)
+}
+
+fn read_frames(
     file: &dyn File,
     pool: &Pool,
     id: SegmentId,

@@ -61,7 +61,7 @@ fn assert_starts_with(disks: &[MemoryDisk], flows: &[Flow]) {
     }
 }
 
-fn put_back_journal(disk: &MemoryDisk, old: &Image) {
+pub fn put_back_journal(disk: &MemoryDisk, old: &Image) {
     for name in disk.journals() {
         disk.edit(&name, |bytes| bytes.clone_from(&old[&name].durable));
     }

@@ -2,6 +2,9 @@
 
 use std::os::unix::fs::FileExt;
 
+use tagflow_store::disk::BLOCK;
+
+use super::journals::put_back_journal;
 use super::*;
 
 const SEGMENT_BYTES: u32 = 96 << 10;
@@ -49,8 +52,8 @@ fn disk_with(image: memory::Image) -> MemoryDisk {
     disk
 }
 
-#[test]
-fn released_bytes_that_imitate_the_next_segments_frames_never_pass_for_them() {
+/// A flow's bytes that look like frames of segment 1 in a fresh file.
+fn imitations() -> Vec<u8> {
     let (model, forged) = (MemoryDisk::default(), Flow::new(5, 0, 100));
     Host::on(
         &model,
@@ -61,7 +64,12 @@ fn released_bytes_that_imitate_the_next_segments_frames_never_pass_for_them() {
     )
     .save(forged);
     // They start after a header, so each imitation starts a block.
-    let imitations = &model.contents("segment-00000001").repeat(25)[48..][..100_000];
+    model.contents("segment-00000001").repeat(25)[48..][..100_000].to_vec()
+}
+
+#[test]
+fn released_bytes_that_imitate_the_next_segments_frames_never_pass_for_them() {
+    let imitations = &imitations();
     for (keeps_journal, keeps_mark) in [(true, true), (true, false), (false, true), (false, false)]
     {
         let ((disk, mut host), flow) = (with_blank_of(imitations), Flow::new(1, 0, 100));
@@ -154,6 +162,67 @@ fn a_reused_segment_describes_itself_after_a_punch() {
     let host = Host::on(&disk, options());
     assert!(disk.has_reused("segment-") && host.serves(kept) && !host.serves(released));
     assert_eq!(host.found.damage.len(), 1);
+}
+
+#[test]
+fn a_journal_that_ends_inside_a_later_punch_hides_no_flow_of_a_fresh_file() {
+    let disk = MemoryDisk::default();
+    let options = Options {
+        first_segment: 1,
+        ..options()
+    };
+    start_inside_a_later_punch(&disk, Host::on(&disk, options), 0);
+}
+
+#[test]
+fn a_journal_that_ends_inside_a_later_punch_hides_no_flow_of_a_reused_file() {
+    let (disk, host) = with_blank();
+    start_inside_a_later_punch(&disk, host, 1);
+}
+
+/// Three released frames of four blocks each become one void. The journal knows only the first.
+fn start_inside_a_later_punch(disk: &MemoryDisk, mut host: Host, lead_blocks: usize) {
+    disk.state().punches_durably = true;
+    let (name, imitations) = ("segment-00000001", imitations());
+    let block = |n: usize| (lead_blocks + n) * BLOCK..(lead_blocks + n + 1) * BLOCK;
+    let released = [1, 2, 3].map(|coflow| Flow::new(coflow, 0, 16_000));
+    let kept = Flow::new(4, 0, 60_000);
+    host.save(released[0]);
+    host.set("key", None);
+    let old = disk.state().image();
+    host.save(released[1]);
+    host.appended_bytes += 16_000;
+    (host.store).append(released[2].piece(0..16_000), &imitations[..16_000]);
+    host.wait_for_pieces();
+    host.save(kept);
+    let unpunched = disk.contents(name);
+    assert_eq!(disk.has_reused("segment-"), lead_blocks > 0);
+    for flow in released {
+        host.store.discard(flow.key.ticket);
+    }
+    host.store.commit();
+    eventually("it is punched", || {
+        disk.contents(name)[block(1).start..block(12).start] == [0; 11 * BLOCK]
+    });
+    drop(host);
+    // A power cut may keep any part of a punch: here it spares nothing, a whole frame, or imitations.
+    for spared in [0..0, 4..8, 9..12] {
+        let disk = disk_with(disk.state().image());
+        put_back_journal(&disk, &old);
+        for n in spared {
+            disk.edit(name, |file| {
+                file[block(n)].copy_from_slice(&unpunched[block(n)])
+            });
+        }
+        for _ in 0..2 {
+            let host = Host::on(&disk, options());
+            assert!(host.serves(kept));
+            assert!(!released.iter().any(|&flow| host.serves(flow)));
+            let known = [released[0].key.ticket, kept.key.ticket];
+            assert!((host.found.flows.iter()).all(|it| known.contains(&it.key.ticket)));
+            assert!(!disk.files().iter().any(|name| name.contains("kept-from")));
+        }
+    }
 }
 
 #[test]
