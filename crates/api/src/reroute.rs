@@ -23,6 +23,10 @@ pub struct Stock {
     /// All the hosts that hold these flows, starting with `host`.
     #[serde(default)]
     pub holders: Vec<Holder>,
+    /// If the host has taken over other receivers' flows, the same for each receiver's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion)]
+    pub lots: Vec<Stock>,
 }
 
 /// Gives flows to other hosts. They keep their numbers. Of a complete coflow, only whole receivers can move.

@@ -335,18 +335,65 @@ pub fn inventory(receivers: Vec<request::Inventory>) -> api::Inventory {
         holders: holders.into_iter().map(holder).collect(),
         host,
         flows: flows.into(),
+        lots: Vec::new(),
         answered: stock.is_some(),
         saved: stock.iter().flat_map(|it| &it.saved).map(range).collect(),
         missing: stock.iter().flat_map(|it| &it.missing).map(range).collect(),
     };
-    api::Inventory {
-        receivers: receivers.into_iter().map(stock).collect(),
+    let mut receivers = Vec::from_iter(receivers.into_iter().map(stock));
+    receivers.dedup_by(|next, first| {
+        let is_same_host = next.host == first.host;
+        if is_same_host {
+            join_stocks(first, next);
+        }
+        is_same_host
+    });
+    api::Inventory { receivers }
+}
+
+/// A host that has taken over another's flows is still listed once.
+fn join_stocks(first: &mut api::Stock, next: &mut api::Stock) {
+    if first.lots.is_empty() {
+        first.lots = vec![first.clone()];
     }
+    first.lots.push(next.clone());
+    first.flows += next.flows;
+    first.answered &= next.answered;
+    first.saved.append(&mut next.saved);
+    first.missing.append(&mut next.missing);
+    if !first.answered {
+        (first.saved, first.missing) = Default::default();
+    }
+    first.holders.retain_mut(|holder| {
+        let other = next.holders.iter().find(|it| it.host == holder.host);
+        if let Some(other) = other.filter(|_| holder.state == api::HolderState::Whole) {
+            holder.clone_from(other);
+        }
+        other.is_some()
+    });
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_with_two_lots_is_listed_once() {
+        let lot = |host| request::Inventory {
+            host,
+            flows: 2,
+            stock: None,
+            holders: Vec::new(),
+        };
+        let listed = inventory([1, 1, 2].map(lot).into()).receivers;
+        assert!(listed.iter().map(|it| it.lots.len()).eq([2, 0]));
+        assert!(
+            listed
+                .iter()
+                .map(|it| (it.host, it.flows))
+                .eq([(1, 4), (2, 2)])
+        );
+    }
 
     fn convert(json: &str) -> Result<Call, String> {
         let call = submission(api::parse_json(json.as_bytes())?).map(|(call, _)| call);
