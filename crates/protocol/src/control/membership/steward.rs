@@ -201,6 +201,14 @@ impl RootSteward {
             if now < due {
                 return Some(due);
             }
+            // Another steward may have confirmed a later boot meanwhile. A live host asks again.
+            self.queue.retain(|_, it| {
+                let is_update = matches!(
+                    it.numbered.proposal,
+                    Proposal::Change(Change::Update { .. })
+                );
+                !(it.was_cut_off && is_update)
+            });
             // An entry that was found may have been chosen, so it is written again before any other.
             let unsettled =
                 |head: &Head| matches!(head, Head::Next(it) if it.parent == cx.chain().tip());
