@@ -62,7 +62,9 @@ For the time when the daemon was down, the first version asked `syncfs`, if the 
 
 A mark is no proof, so it never refuses a call: the source is digested while the call waits. It only fails a source whose call was missed.
 That was first extended to every late source, and a tester paused a sender across the rename and got zeros. Excusing it only within a second of its rename failed the script too. A late source is now never excused.
-The same test under `await_senders` still gives zeros. The file has them while its call waits, and to refuse it would be to refuse every sparse file.
+The same test under `await_senders` still gave zeros, since the call waited for as long as the sender was paused. That was first thought unavoidable, short of refusing every sparse file.
+But a digest during the call only guards against writers, who have promised to keep off, and the kernel has promised nothing. So the sender now says for how long it has had a descriptor of each marked file,
+and the steward records the sums only if that reaches back to the call's first second. Otherwise the sender reads them again, and must refute the marks. Going by the sender's silence would have missed one that was only busy.
 `syncfs` is kept, once for each mount and start, for failures that leave no mark.
 
 ## Cost
@@ -118,4 +120,5 @@ The median is 8.6% longer, but stock shuffle's, which did not change, is 7% long
 - **On XFS a writeback can fail unseen** if no daemon has the file open, another program takes the error or the inode is evicted, and the failure leaves older bytes or a shorter file. After a restart, another `syncfs` must have taken the error too.
   The machine is then in a state that a mere restart of the daemon also gives, with another file. To refuse it would be to refuse every source whose call was missed, synced or not.
   A sender that was only paused cannot tell that it was, and would have to sync the file system for every call.
+- **A writeback that fails before the call, or in its first second and before the sender's opening,** leaves the very file that a producer of sparse files would submit, once another program has taken the error. Only a declared `crc32c` tells them apart.
 - **A producer that rewrites a submitted file** still has the new version sent whole, if no receiver has other bytes. To tell that from a rewrite with the same bytes takes a first reading.

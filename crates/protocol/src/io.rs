@@ -118,6 +118,8 @@ pub struct History {
     /// When its share came, if its call was made while this process ran. That may have been long before.
     pub heard_at: Option<Nanos>,
     pub footing: Option<Footing>,
+    /// It was first opened long after its call began, so no digest excuses a sign of a failed writeback.
+    pub was_unwatched: bool,
 }
 
 /// What the bytes of a source without digests rest on. It is stored, so no release may change its hashes.
@@ -145,6 +147,8 @@ pub struct SourceInfo {
     /// The local disk that has all its bytes, if they are in few places. Its flows may then share reads
     /// with those of other such sources.
     pub disk: Option<u64>,
+    /// If its digests are to excuse signs of failed writebacks, a time by which it had them all.
+    pub suspect_since: Option<Nanos>,
 }
 
 /// A file as an opening found it.

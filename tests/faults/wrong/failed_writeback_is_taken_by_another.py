@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """P1: a read "never gives short, empty or mixed data".
 
-A sender has its sources on ext4, XFS and Btrfs, on thin volumes whose pools are full. It is paused for each call, and in a second round it is down. In a third it is paused for the rename of a late source.
+A sender has its sources on ext4, XFS and Btrfs, on thin volumes whose pools are full. It is paused for each call, and in a second round it is down. In a third it is paused for the rename of a late source, and in a fourth for a call that awaits it.
 Meanwhile the writebacks fail, another program is told of every error, and the pages are evicted. Each coflow must fail.
-A file that is written once the pools have room must be sent. It needs root and loop devices.
+A file that is written once the pools have room must be sent, and so must a sparse one. It needs root and loop devices.
 """
 
 import contextlib
@@ -11,6 +11,8 @@ import mmap
 import os
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from device import run
 from rig import MIB, Cluster, finish
@@ -44,10 +46,10 @@ def mount(kind, name, stack):
     run("fallocate", "--length", str(room.f_bavail * room.f_frsize), pool + "/others")
 
 
-def submit(host, path, late=False):
-    return c.submit(
-        3, {"flows": [{"from": host, "to": 3, "path": path, "late": late}]}
-    )[0]
+def submit(host, path, late=False, **more):
+    flows = [{"from": host, "to": 3, "path": path, "late": late}]
+    url, _, answer = c.submit(3, {"flows": flows, **more})
+    return answer.get("code", url)
 
 
 def lose(path):
@@ -62,10 +64,15 @@ def lose(path):
 
 ends = {}
 with Cluster(5) as c, contextlib.ExitStack() as stack:
-    cases = [(kind, fault) for fault in ("paused", "down", "late") for kind in KINDS]
+    cases = [
+        (kind, fault)
+        for fault in ("paused", "down", "late", "awaited")
+        for kind in KINDS
+    ]
     for kind, fault in cases:
         mount(kind, f"{kind}-{fault}", stack)
     c.boot()
+    caller = stack.enter_context(ThreadPoolExecutor())
     for kind, fault in cases:
         name = f"{kind}-{fault}"
         assert c.outcome(3, submit(0, c.file("first-" + name, b"1")), 30) == "complete"
@@ -76,15 +83,37 @@ with Cluster(5) as c, contextlib.ExitStack() as stack:
         else:
             c.daemons[0].send_signal(signal.SIGSTOP)
         os.rename(draft, path)
-        url = url or submit(0, path)
+        if fault == "awaited":
+            call = caller.submit(submit, 0, path, await_senders=True)
+            time.sleep(1.5)
+        else:
+            url = url or submit(0, path)
         lose(path)
         os.remove(f"{c.dir}/pool-{name}/others")
         if fault != "down":
             c.daemons[0].send_signal(signal.SIGCONT)
         else:
             c.start(0)
-        end = c.outcome(3, url, 30)
+        url = url or call.result()
+        end = c.outcome(3, url, 30) if url.startswith("/") else url
         ends[name] = c.check(3, url, DATA) if end == "complete" else end
         url = submit(0, c.file(name + "/later", DATA))
         assert (c.outcome(3, url, 30), c.check(3, url, DATA)) == ("complete", "ok")
+    for kind in KINDS:
+        path = c.file(f"{kind}-awaited/sparse", DATA[:MIB])
+        run("fallocate", "--offset", "2M", "--length", "1M", path)
+        url, sparse = submit(0, path, await_senders=True), DATA[:MIB] + bytes(2 * MIB)
+        assert (c.outcome(3, url, 30), c.check(3, url, sparse)) == ("complete", "ok")
+    # A sender that comes late to a call still sends a source whose own bytes show no sign.
+    with open(c.root + "/xfs-awaited/spill", "wb", buffering=0) as spill:
+        os.posix_fallocate(spill.fileno(), 0, 2 * MIB)
+        spill.write(DATA[:MIB])
+        flow = {"from": 0, "to": 3, "extents": [{"path": spill.name, "length": MIB}]}
+        c.daemons[0].send_signal(signal.SIGSTOP)
+        call = caller.submit(c.submit, 3, {"flows": [flow], "await_senders": True})
+        time.sleep(1.5)
+        c.daemons[0].send_signal(signal.SIGCONT)
+        url = call.result()[0]
+        assert c.outcome(3, url, 30) == "complete"
+        assert c.check(3, url, DATA[:MIB]) == "ok"
 finish(all(end.startswith("source_") for end in ends.values()), f"they end {ends}")

@@ -5,8 +5,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tagflow_protocol::Digest;
 use tagflow_protocol::io::{FileState, SourceInfo};
+use tagflow_protocol::{Digest, Nanos};
 
 use super::Roots;
 use super::cuts::Index;
@@ -52,6 +52,8 @@ pub struct Opened {
     pub(super) digests: Vec<Digest>,
     /// Its files that a power cut could change, empty ones too, unless it has digests.
     pub(super) at_risk: Vec<Arc<Pinned>>,
+    /// For [`SourceInfo::suspect_since`].
+    pub(super) suspect_since: Option<Nanos>,
     /// [`SourceInfo::files`], until they are taken.
     pub files: Vec<FileState>,
     /// Set if its bytes are in the store. It then has no files.
@@ -179,6 +181,7 @@ impl Opened {
             digests: digests.copied().collect(),
             files: Vec::new(),
             disk: self.only_disk(),
+            suspect_since: self.suspect_since,
         }
     }
 }

@@ -13,9 +13,9 @@ use std::time::SystemTime;
 
 use rustix::fs::makedev;
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
-use tagflow_protocol::SECOND;
 use tagflow_protocol::io::{Assurance, FileState};
 use tagflow_protocol::request::{Code, Error};
+use tagflow_protocol::{Nanos, SECOND};
 
 use super::lost_writes::{Sign, check_before_start};
 use super::mounts::Mount;
@@ -24,6 +24,7 @@ use super::roots::{Roots, io_fault};
 use super::visits::cached;
 use super::writeback::{Writeback, take_error};
 use super::{Fault, Wait, error, unusable};
+use crate::clock;
 
 /// File system types, from `statfs(2)`.
 const XFS: u32 = 0x5846_5342;
@@ -233,6 +234,12 @@ impl Pinned {
     /// Whether it shows a sign of a failed writeback from before it was opened.
     pub fn is_suspect(&self) -> bool {
         self.sign.is_some()
+    }
+
+    /// A time by which it had that sign. Its kept descriptor hears of any later failure.
+    pub fn suspect_since(&self) -> Option<Nanos> {
+        let since = self.writeback.as_ref().map(|it| it.since);
+        self.sign.map(|_| since.unwrap_or_else(clock::now))
     }
 
     /// Succeeds if these bytes are whole in spite of that. It may write the file out.

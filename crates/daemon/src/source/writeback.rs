@@ -13,8 +13,10 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
+use tagflow_protocol::Nanos;
 
 use super::pinned::Identity;
+use crate::clock;
 
 const FS_IOC_FIEMAP: libc::Ioctl = 0xc020_660b_u32 as _;
 /// `FIEMAP_EXTENT_DELALLOC` and `FIEMAP_EXTENT_UNWRITTEN`.
@@ -32,7 +34,11 @@ static MOST_FOLLOWED: LazyLock<u64> =
     LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4);
 
 #[derive(Debug)]
-pub(super) struct Writeback(Mutex<State>);
+pub(super) struct Writeback {
+    state: Mutex<State>,
+    /// When the descriptor was kept.
+    pub since: Nanos,
+}
 
 #[derive(Debug)]
 enum State {
@@ -52,14 +58,17 @@ impl Writeback {
         let has_room = (table.len() as u64) < *MOST_FOLLOWED;
         drop(table);
         let state = State::Pending(has_room.then(|| file.try_clone().ok())??);
-        let new = Arc::new(Self(Mutex::new(state)));
+        let new = Arc::new(Self {
+            state: Mutex::new(state),
+            since: clock::now(),
+        });
         let mut table = FOLLOWED.lock().unwrap();
         Some(table.entry(version).or_insert_with(|| new.clone()).clone())
     }
 
     /// Succeeds if all that has been read so far was the file's own bytes. It waits for no disk.
     pub fn check(&self) -> io::Result<()> {
-        let mut state = self.0.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
         match &*state {
             State::Pending(file) => take_error(file).inspect_err(|error| {
                 *state = State::Failed(error.raw_os_error().unwrap_or(libc::EIO))
@@ -70,14 +79,15 @@ impl Writeback {
     }
 
     pub fn is_synced(&self) -> bool {
-        matches!(*self.0.lock().unwrap(), State::Synced)
+        matches!(*self.state.lock().unwrap(), State::Synced)
     }
 
     /// Syncs the file by `another` opening of it, which leaves any error for the kept one to hear.
     pub fn sync(&self, another: &File) -> io::Result<()> {
         another.sync_all()?;
         self.check()?;
-        let _closed_after_the_lock = std::mem::replace(&mut *self.0.lock().unwrap(), State::Synced);
+        let _closed_after_the_lock =
+            std::mem::replace(&mut *self.state.lock().unwrap(), State::Synced);
         Ok(())
     }
 }

@@ -645,6 +645,7 @@ impl Cluster {
                     }
                     SourceInfo {
                         disk: Some(0),
+                        suspect_since: None,
                         lengths,
                         opening: self.now,
                         files: vec![tagflow_protocol::io::FileState {

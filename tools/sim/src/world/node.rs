@@ -592,6 +592,7 @@ impl Process {
                 let digests = lengths.iter().filter(|_| check);
                 SourceInfo {
                     disk: Some(0),
+                    suspect_since: None,
                     digests: digests
                         .map(|&length| digest_of(length, Some(version)))
                         .collect(),

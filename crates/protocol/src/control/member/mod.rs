@@ -299,9 +299,9 @@ impl Members {
                     }
                 });
             }
-            ToMember::Witnessed { question, in_time } => {
+            ToMember::Witnessed { question, finding } => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
-                    member.on_witnessed(cx, all, net, question, in_time)
+                    member.on_witnessed(cx, all, net, question, finding)
                 });
             }
             ToMember::DebtNoted(question) => {

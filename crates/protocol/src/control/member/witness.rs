@@ -115,14 +115,20 @@ impl Witness {
     }
 
     /// By call. No boot may use a `question` again.
-    pub fn take_untold(&mut self, mut question: impl FnMut() -> u64) -> Vec<(u32, DigestStage)> {
+    pub fn take_untold(
+        &mut self,
+        now: Nanos,
+        mut question: impl FnMut() -> u64,
+    ) -> Vec<(u32, DigestStage)> {
         self.held.retain(|&call, held| {
             if held.asked.is_none() && !held.taken.is_empty() {
                 let taken = held.taken.drain(..held.taken.len().min(SUMS_PER_QUESTION));
                 let (sums, found) =
                     (taken.map(|(first, (sum, info))| ((first, sum), (first, info)))).unzip();
                 let asked = held.asked.insert((question(), found));
-                self.untold.push((call, DigestStage::Taken(asked.0, sums)));
+                let since = asked.1.iter().filter_map(|it| it.1.suspect_since).max();
+                let watched_for = since.map(|since| now.saturating_sub(since));
+                (self.untold).push((call, DigestStage::Taken(asked.0, sums, watched_for)));
             }
             let is_over = held.taking.is_empty() && held.asked.is_none();
             (self.untold).extend(is_over.then_some((call, DigestStage::Done)));

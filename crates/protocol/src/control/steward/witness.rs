@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use super::calls::Hold;
 use super::{NO_CALL, Steward};
 use crate::control::context::Context;
-use crate::control::message::{DigestStage, Digesting, ToMember};
+use crate::control::message::{DigestStage, Digesting, Finding, ToMember};
 use crate::sparse::Sparse;
-use crate::{HostId, Nanos, Ticket};
+use crate::{HostId, Nanos, SECOND, Ticket};
 
 /// The calls that this term took first and has not answered, by their positions in the log.
 #[derive(Default)]
@@ -18,9 +18,13 @@ pub struct Unanswered(Sparse<BTreeMap<u32, Call>>);
 /// In patiences, how long a sender that has been getting through sources may then spend on one. A source
 /// that hangs costs its call this, so it is below the 5 s after which Spark suspects a host.
 const SEARCH_GAP: u64 = 3;
+/// A sparse file looks like one whose writeback has failed. It counts as submitted that way only if its
+/// sender has watched it since this far into the call.
+const MOST_UNWATCHED: Nanos = SECOND;
 
 #[derive(Default)]
 struct Call {
+    began: Nanos,
     /// The senders that it waits for, and that have yet to check their sources.
     holders: BTreeMap<HostId, Holder>,
     /// When to see whether they are still alive.
@@ -65,8 +69,8 @@ impl Call {
 
 impl Unanswered {
     /// For a call whose senders are about to hear of it.
-    pub fn add(&mut self, position: u32) {
-        self.0.edit(|all| _ = all.entry(position).or_default());
+    pub fn add(&mut self, position: u32, began: Nanos) {
+        (self.0).edit(|all| all.entry(position).or_default().began = began);
     }
 
     /// For a sender whose share of the call is about to go out.
@@ -122,11 +126,10 @@ impl Unanswered {
         times.filter(|&at| at > now).min()
     }
 
-    /// Returns whether the sender is in time.
-    fn note(&mut self, cx: &Context, sender: HostId, word: &Digesting) -> bool {
+    fn note(&mut self, cx: &Context, sender: HostId, word: &Digesting) -> Finding {
         self.0.edit(|all| {
             let Some(call) = all.get_mut(&word.call) else {
-                return false;
+                return Finding::Late;
             };
             let holder = call.holders.entry(sender).or_default();
             let renewed = Some(cx.now() + cx.config().call_timeout / 2);
@@ -140,7 +143,15 @@ impl Unanswered {
                     holder.searches_until = cx.now() + SEARCH_GAP * cx.link().patience();
                 }
             }
-            true
+            match word.stage {
+                // A delay of the question counts against the sender, and so does a stop of its clock.
+                DigestStage::Taken(.., Some(watched_for))
+                    if cx.now().saturating_sub(watched_for) > call.began + MOST_UNWATCHED =>
+                {
+                    Finding::Unwatched
+                }
+                _ => Finding::InTime,
+            }
         })
     }
 }
@@ -164,8 +175,10 @@ impl Steward {
             return;
         };
         let decided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_some());
-        let in_time = crew.unanswered.note(cx, from, &word) && !decided;
-        let DigestStage::Taken(question, sums) = word.stage else {
+        let finding = crew.unanswered.note(cx, from, &word);
+        let finding = if decided { Finding::Late } else { finding };
+        let in_time = finding == Finding::InTime;
+        let DigestStage::Taken(question, sums, _) = word.stage else {
             return;
         };
         if !crew.has_routed(from, word.routed) {
@@ -180,7 +193,7 @@ impl Steward {
             // sums share the write of its admission.
             self.hold(cx, from, NO_CALL, Hold::Witness(question));
         } else {
-            cx.tell_member(from, ticket, ToMember::Witnessed { question, in_time });
+            cx.tell_member(from, ticket, ToMember::Witnessed { question, finding });
         }
     }
 }

@@ -39,7 +39,7 @@ use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
-use crate::control::message::{Brief, Decision, Order, Role, Share};
+use crate::control::message::{Brief, Decision, Finding, Order, Role, Share};
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Receives};
 use crate::control::sums::ContentSum;
@@ -582,10 +582,10 @@ impl Member {
         all: &mut Resources,
         net: &mut Port,
         question: u64,
-        in_time: bool,
+        finding: Finding,
     ) {
         let links = (&mut *net, &mut all.tokens);
-        let found = self.sources.on_witnessed(cx, links, question, in_time);
+        let found = self.sources.on_witnessed(cx, links, question, finding);
         for (first, info) in found.unwrap_or_default() {
             self.on_opened(cx, all, net, first, Ok(info));
         }

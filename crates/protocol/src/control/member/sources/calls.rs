@@ -6,7 +6,7 @@ use super::{Links, Sources};
 use crate::control::context::Context;
 use crate::control::member::source::Phase;
 use crate::control::member::witness::Found;
-use crate::control::message::DigestStage;
+use crate::control::message::{DigestStage, Finding};
 use crate::control::shares::Part;
 use crate::{FlowId, Nanos};
 
@@ -47,23 +47,31 @@ impl Sources {
         let untold = own
             .witness
             .as_mut()
-            .map(|witness| witness.take_untold(|| cx.rng().u64(..)));
+            .map(|witness| witness.take_untold(cx.now(), || cx.rng().u64(..)));
         (own.witness).take_if(|_| own.checking.is_empty());
         untold.unwrap_or_default()
     }
 
-    /// Returns the openings that now count. The others start again, and wait for the writers that they saw.
+    /// Returns the openings that now count. The others start again. Those that were late then wait for the
+    /// writers that they saw.
     pub fn on_witnessed(
         &mut self,
         cx: &mut Context,
         (net, tokens): Links,
         question: u64,
-        in_time: bool,
+        finding: Finding,
     ) -> Option<Found> {
         let mut found = self.own.made()?.witness.as_mut()?.take_answered(question)?;
         found.retain(|&(first, _)| {
-            let raced = self.with(first, |source| source.races().and(source.call.take()));
-            let stands = raced.flatten().is_some();
+            let raced = self.with(first, |source| {
+                let raced = source.races();
+                match finding {
+                    Finding::Unwatched => source.history.was_unwatched = true,
+                    Finding::InTime | Finding::Late => source.call = None,
+                }
+                raced
+            });
+            let (stands, in_time) = (raced.flatten().is_some(), finding == Finding::InTime);
             if stands && !in_time {
                 self.race(cx, (net, tokens), first);
             }
