@@ -192,10 +192,12 @@ def in_mid_transfer(
     act: Callable[[], object],
     seconds: int = HANG_SECONDS,
     driver: int = 0,
-) -> None:
+    settings: Settings | None = None,
+) -> Outcome:
     bed, rows = ordeal.bed, 1_000_000
     # Over half of what a worker offers, so that none has room for a second executor.
-    app = ordeal.application(2, {"spark.executor.memory": "33g"}, 0.05, driver)
+    settings = {"spark.executor.memory": "33g", **(settings or {})}
+    app = ordeal.application(2, settings, 0.05, driver)
 
     def under_way() -> bool:
         counters = [bed.host_info(host)["counters"] for host in bed.workers]
@@ -205,7 +207,7 @@ def in_mid_transfer(
     await_true("the shuffle", under_way, 600)
     act()
     await_true("the job to end", lambda: not app.running(), seconds)
-    counted(app.finish(), rows)
+    return counted(app.finish(), rows)
 
 
 def quorum_is_lost(ordeal: Ordeal) -> None:
@@ -221,6 +223,18 @@ def quorum_is_lost_with_its_hosts(ordeal: Ordeal) -> None:
             os.killpg(ordeal.bed.worker_pids[host], signal.SIGKILL)
 
     in_mid_transfer(ordeal, kill)
+
+
+def host_is_killed(ordeal: Ordeal) -> None:
+    """Spark drops its outputs at once. Reads that wait for them must not use up their patience."""
+
+    def kill() -> None:
+        ordeal.bed.daemon("kill", 2)
+        os.killpg(ordeal.bed.worker_pids[2], signal.SIGKILL)
+
+    patient = {"spark.tagflow.patience": "600s"}
+    log = in_mid_transfer(ordeal, kill, settings=patient).log
+    require("has given up a map output" in log, "no read failed for that reason")
 
 
 def drivers_daemon_dies(ordeal: Ordeal) -> None:
@@ -577,6 +591,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     daemon_returns_after_host_timeout: 4,
     quorum_is_lost: 4,
     quorum_is_lost_with_its_hosts: 4,
+    host_is_killed: 4,
     drivers_daemon_dies: 4,
     workers_are_cut_apart: 4,
     workers_stay_cut_apart: 4,

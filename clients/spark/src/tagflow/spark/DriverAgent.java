@@ -25,6 +25,7 @@ import tagflow.spark.Messages.Join;
 import tagflow.spark.Messages.Joined;
 import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.Packed;
+import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
 import tagflow.spark.Messages.Testimony;
@@ -54,6 +55,7 @@ final class DriverAgent implements DriverPlugin {
   private Health health;
   private Inquiries inquiries;
   private Leases leases;
+  private Shuffles shuffles;
   private String priority;
 
   @Override
@@ -74,6 +76,8 @@ final class DriverAgent implements DriverPlugin {
       Setup.warnUnused(obstacle);
       return Map.of();
     }
+    shuffles = new Shuffles(executors);
+    shuffles.install();
     probe();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);
     Threads.every(sweeper, SWEEP_INTERVAL, this::sweep);
@@ -108,6 +112,8 @@ final class DriverAgent implements DriverPlugin {
     Object message = Wire.decode(bytes);
     if (message instanceof Join join) {
       return Wire.encode(join(join));
+    } else if (message instanceof ReadLedger request) {
+      return Wire.encode(shuffles.read(request));
     } else if (message instanceof FindPacks find) {
       return Wire.encode(findPacks(find));
     } else if (message instanceof PackReport report) {
@@ -216,11 +222,11 @@ final class DriverAgent implements DriverPlugin {
     if (stage.failures >= FAILURES_PER_STAGE_MAX) {
       throw new Unserved(FAILURES_PER_STAGE_MAX + " coflows of this stage have failed");
     }
-    Set<Integer> shuffles = new HashSet<>(listener.shufflesRead(join.stage()));
+    Set<Integer> inputs = new HashSet<>(listener.shufflesRead(join.stage()));
     if (join.shuffle() != null) {
-      shuffles.add(join.shuffle());
+      inputs.add(join.shuffle());
     }
-    var estimate = Estimate.of(shuffles, stage.tasksLeft(), join.partitions(), executors.hosts());
+    var estimate = Estimate.of(inputs, stage.tasksLeft(), join.partitions(), executors.hosts());
     // The name goes last, as it may be cut.
     String label = spark.applicationId() + " stage " + stage.attempt + ": " + spark.appName();
     Coflow coflow;

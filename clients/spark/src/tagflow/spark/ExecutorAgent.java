@@ -32,10 +32,13 @@ import tagflow.spark.Messages.FindPacks;
 import tagflow.spark.Messages.Join;
 import tagflow.spark.Messages.Joined;
 import tagflow.spark.Messages.Knock;
+import tagflow.spark.Messages.LedgerChanged;
 import tagflow.spark.Messages.PackOrder;
 import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.PackState;
 import tagflow.spark.Messages.Packed;
+import tagflow.spark.Messages.Page;
+import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Shunned;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
@@ -65,6 +68,7 @@ final class ExecutorAgent implements ExecutorPlugin {
 
   private final Map<StageAttempt, Membership> stages =
       Collections.synchronizedMap(new Newest<>(STAGES_REMEMBERED));
+  private final Map<Integer, Whereabouts> shuffles = new ConcurrentHashMap<>();
   private final Map<String, Site> sites = new ConcurrentHashMap<>();
   private final ScheduledExecutorService prober = Threads.named("probe");
   private final ScheduledExecutorService reassurer = Threads.named("progress");
@@ -166,6 +170,8 @@ final class ExecutorAgent implements ExecutorPlugin {
       shunned = news;
     } else if (message instanceof Site site) {
       sites.put(site.executor(), site);
+    } else if (message instanceof LedgerChanged changed) {
+      shuffles.getOrDefault(changed.shuffle(), new Whereabouts()).noteChange();
     } else if (message instanceof Knock knock) {
       witness.start(knock);
     } else if (message instanceof PackOrder order) {
@@ -173,6 +179,19 @@ final class ExecutorAgent implements ExecutorPlugin {
     } else if (message instanceof Discard discard) {
       packer.discard(discard.pack());
     }
+  }
+
+  /** Asks the driver only if it has said that there is news. */
+  Whereabouts whereabouts(int shuffle) {
+    Whereabouts known = shuffles.computeIfAbsent(shuffle, s -> new Whereabouts());
+    known.refresh(
+        (edition, seen) ->
+            (Page) ask(new ReadLedger(context.executorID(), shuffle, edition, seen)));
+    return known;
+  }
+
+  void forget(int shuffle) {
+    shuffles.remove(shuffle);
   }
 
   private void reportPack(Pack pack, PackState state) {

@@ -12,8 +12,6 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.TaskContext;
-import org.apache.spark.shuffle.FetchFailedException;
-import org.apache.spark.unsafe.Platform;
 import org.apache.spark.util.TaskCompletionListener;
 import tagflow.spark.Read.Block;
 
@@ -315,11 +313,7 @@ final class FlowBlocks implements Iterator<InputStream> {
         }
         return decoder.read(into, offset, length);
       } catch (IOException e) {
-        var id = block.id();
-        Platform.throwException(
-            new FetchFailedException(
-                block.address(), id.shuffleId(), id.mapId(), block.mapIndex(), id.reduceId(), e));
-        throw new AssertionError(e);
+        throw block.fail(e.getMessage(), e);
       }
     }
 

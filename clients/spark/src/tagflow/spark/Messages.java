@@ -158,6 +158,14 @@ final class Messages {
    */
   record Crowded(int host, boolean lostTask) implements Serializable {}
 
+  /** An executor has {@code seen} entries of an edition. The answer is a {@link Page}. */
+  record ReadLedger(String executor, int shuffle, long edition, int seen) implements Serializable {}
+
+  /** The rest of a ledger, or all of it if the edition is not the one that was asked for. */
+  record Page(long edition, List<Ledger.Entry> entries) implements Serializable {}
+
+  record LedgerChanged(int shuffle) implements Serializable {}
+
   /** A task has read some blocks by stock shuffle. */
   record FellBack(StageAttempt stage, String executor, String reason) implements Serializable {
     /** Whether the cause is that the driver took the stage to be over. */

@@ -38,6 +38,8 @@ record Read(
     TaskContext task,
     ShuffleReadMetricsReporter metrics) {
 
+  static final String DROPPED = "Spark has given up a map output that this read needs";
+
   private static final package$ CONFIG = package$.MODULE$;
 
   private static final Comparator<Tuple3<BlockId, Object, Object>> IN_FILE_ORDER =
@@ -45,7 +47,15 @@ record Read(
           .thenComparingInt(block -> ((ShuffleBlockId) block._1()).reduceId());
 
   /** One partition of one map's output. It is never empty, and its size is approximate. */
-  record Block(BlockManagerId address, ShuffleBlockId id, long size, int mapIndex) {}
+  record Block(BlockManagerId address, ShuffleBlockId id, long size, int mapIndex) {
+    /** Throws Spark's fetch failure, which is a checked exception, and so never returns. */
+    AssertionError fail(String reason, Throwable cause) {
+      Platform.throwException(
+          new FetchFailedException(
+              address, id.shuffleId(), id.mapId(), mapIndex, id.reduceId(), reason, cause));
+      return new AssertionError(reason);
+    }
+  }
 
   /** The blocks to read, by the executor that holds them, and then by map and partition. */
   List<List<Block>> locate() {
@@ -106,21 +116,19 @@ record Read(
     return fetch(List.of(block), (id, stored) -> stored, false).next();
   }
 
-  /** Stock shuffle would take minutes to say the same. */
-  private static void failIfLost(Block block) {
+  /** Stock shuffle would take from seconds to minutes to say the same. */
+  private void failIfLost(List<Block> blocks) {
     ExecutorAgent agent = ExecutorAgent.current();
-    String reason = agent == null ? null : agent.whyLost(block.address().executorId());
-    if (reason != null) {
-      var id = block.id();
-      Platform.throwException(
-          new FetchFailedException(
-              block.address(),
-              id.shuffleId(),
-              id.mapId(),
-              block.mapIndex(),
-              id.reduceId(),
-              reason,
-              null));
+    if (agent == null) {
+      return;
+    }
+    Whereabouts whereabouts = agent.whereabouts(dependency.shuffleId());
+    for (Block block : blocks) {
+      String reason =
+          whereabouts.isDropped(block) ? DROPPED : agent.whyLost(block.address().executorId());
+      if (reason != null) {
+        throw block.fail(reason, null);
+      }
     }
   }
 
@@ -130,11 +138,9 @@ record Read(
     if (blocks.isEmpty()) {
       return List.<InputStream>of().iterator();
     }
+    failIfLost(blocks);
     Map<BlockManagerId, List<Tuple3<BlockId, Object, Object>>> grouped = new LinkedHashMap<>();
     for (Block block : blocks) {
-      if (!grouped.containsKey(block.address())) {
-        failIfLost(block);
-      }
       grouped
           .computeIfAbsent(block.address(), address -> new ArrayList<>())
           .add(new Tuple3<>(block.id(), block.size(), block.mapIndex()));

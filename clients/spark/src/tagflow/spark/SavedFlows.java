@@ -116,6 +116,11 @@ final class SavedFlows implements Flows {
     } else if (router.agent.isSettled(coflow) && overdue() != null) {
       return overdue();
     }
+    Whereabouts whereabouts = router.agent.whereabouts(router.read.dependency().shuffleId());
+    var runs = unstarted.values().stream().flatMap(i -> flows.get(i).runs().stream());
+    if (runs.anyMatch(run -> whereabouts.isDropped(run.get(0)))) {
+      return Read.DROPPED;
+    }
     for (int i : unstarted.values()) {
       reason = router.agent.whyShunned(flows.get(i).sender().host());
       if (reason == null) {

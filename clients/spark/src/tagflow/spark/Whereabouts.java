@@ -1,0 +1,64 @@
+package tagflow.spark;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Page;
+import tagflow.spark.Read.Block;
+
+/** On an executor: the sum of a shuffle's {@link Ledger}. */
+final class Whereabouts {
+  private static final Logger LOG = LoggerFactory.getLogger(Whereabouts.class);
+
+  interface Driver {
+    Page read(long edition, int seen) throws Unserved;
+  }
+
+  private final Set<Ledger.Dropped> dropped = ConcurrentHashMap.newKeySet();
+  private volatile boolean isStale = true;
+  private long edition;
+  private int seen;
+
+  void noteChange() {
+    isStale = true;
+  }
+
+  synchronized void refresh(Driver driver) {
+    if (!isStale) {
+      return;
+    }
+    // First, since word of the next change can overtake the answer.
+    isStale = false;
+    Page page = null;
+    try {
+      page = driver.read(edition, seen);
+      apply(page);
+    } catch (Unserved e) {
+      LOG.info("Going on with old news of a shuffle: {}", e.getMessage());
+    } finally {
+      if (page == null) {
+        isStale = true;
+      }
+    }
+  }
+
+  private void apply(Page page) {
+    if (page.edition() != edition) {
+      edition = page.edition();
+      seen = 0;
+      dropped.clear();
+    }
+    seen += page.entries().size();
+    for (Ledger.Entry entry : page.entries()) {
+      if (entry instanceof Ledger.Dropped output) {
+        dropped.add(output);
+      }
+    }
+  }
+
+  boolean isDropped(Block block) {
+    return !dropped.isEmpty()
+        && dropped.contains(new Ledger.Dropped(block.id().mapId(), block.address().executorId()));
+  }
+}
