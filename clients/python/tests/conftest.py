@@ -10,6 +10,7 @@ import pytest
 from tagflow import Client
 
 PROGRAM = os.environ.get("TAGFLOW", "tagflow")
+NAME = f"pytest-{os.getpid()}"
 
 
 @dataclass
@@ -29,9 +30,17 @@ class Cluster:
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    cluster = Cluster(f"pytest-{os.getpid()}", tmp_path_factory.mktemp("sources"))
+    cluster = Cluster(NAME, tmp_path_factory.mktemp("sources"))
     start = cluster.command("start", "--foreground", "--root", cluster.root)
     with subprocess.Popen(start, stdout=subprocess.PIPE) as process:
         assert process.stdout and process.stdout.readline(), "the cluster did not start"
         yield cluster
         cluster.run("stop")
+
+
+@pytest.fixture(scope="session", autouse=True)
+def only_our_cluster() -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TAGFLOW_CLUSTER", NAME)
+        patch.delenv("TAGFLOW_SOCKET", raising=False)
+        yield

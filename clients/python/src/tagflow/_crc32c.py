@@ -19,7 +19,7 @@ def _remainder(byte: int) -> int:
 _TABLE = [_remainder(byte) for byte in range(256)]
 
 
-def crc32c(data: bytes, before: int = 0) -> int:
+def crc32c(data: bytes | memoryview, before: int = 0) -> int:
     """The checksum of `data`, after bytes whose checksum was `before`."""
     state, view = before ^ _ONES, memoryview(data)
     for start in range(0, len(view), _BLOCK_BYTES):

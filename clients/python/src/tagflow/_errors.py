@@ -8,15 +8,22 @@ class TagflowError(Exception):
 
 
 class RefusedError(TagflowError):
-    """The daemon answered, and said no."""
+    """The daemon answered, and said no. Each `code` has a subclass."""
+
+    code: str
 
     def __init__(self, problem: Problem) -> None:
         super().__init__(problem)
         self.problem = problem
+        self.code = problem.code
 
 
 class UnreachableError(TagflowError):
     """No whole answer came. The call may or may not have taken effect."""
+
+
+class NoDaemonError(UnreachableError):
+    """No daemon was named, and none was found on this machine."""
 
 
 class DamagedError(TagflowError):

@@ -1,17 +1,27 @@
-"""Keeps a coflow's lease for a reader whose process the daemon cannot see."""
+"""Keeps a coflow's lease while the application is busy."""
 
+import json
+import math
 import os
+import sys
+import secrets
 import socket
 import tempfile
 import threading
 from collections.abc import Callable, Generator, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from typing import IO, NamedTuple
 
-from ._errors import TagflowError
+from ._deadline import Deadline, shut_down
+from ._errors import RefusedError, TagflowError
+from ._http import Daemon, coflow_path
+from ._read import Read
+from ._retry import call
 
 # Under half of the least lease.
 _PAUSE_SECONDS = 0.04
+# How long the end of a hold may keep its caller.
+_END_SECONDS = 1.0
 
 
 class Piece(NamedTuple):
@@ -23,8 +33,70 @@ class Piece(NamedTuple):
     lease: str
 
 
+def leased(
+    read: Read,
+    parts: Generator[tuple[bytes, bool], None, None],
+    is_saved: Callable[[], bool],
+) -> Generator[bytes, None, None]:
+    """Holds the lease from the first part to the last. Each part has the read's whole timeout.
+
+    Where the hold could break while the consumer is busy, and that could delete the flows,
+    the rest is taken at once, as soon as it `is_saved` and so keeps no part waiting.
+    """
+
+    def timed() -> Iterator[Piece]:
+        for data, is_last in parts:
+            yield Piece(data, is_last, read.lease)
+            read.deadline.renew()
+
+    with closing(parts), ExitStack() as files, ExitStack() as held:
+        rest = pieces = timed()
+        is_firm = None
+        while piece := next(rest, None):
+            if piece.is_last:
+                held.close()
+            elif is_firm is None and piece.lease != "none":
+                is_firm = hold(read.daemon, read.coflow, held, read.deadline)
+            is_at_risk = not (is_firm or piece.is_last) and piece.lease == "deletes"
+            if is_at_risk and rest is pieces and is_saved():
+                rest = drained(pieces, files)
+            yield piece.data
+
+
+def hold(daemon: Daemon, coflow: str, until: ExitStack, deadline: Deadline) -> bool:
+    """Holds the lease. Returns whether that outlasts a restart of the daemon by itself."""
+    path = coflow_path(coflow, f"/holds/{secrets.randbits(63)}")
+    if not daemon.is_tcp:
+        # A call that times out or is interrupted may still take effect.
+        until.callback(_end_hold, daemon, path)
+        with suppress(RefusedError):
+            answer = call(daemon, "PUT", f"{path}?pid={os.getpid()}", deadline)
+            if json.loads(answer)["held"]:
+                return True
+    connected = coflow_path(coflow, "/hold")
+    until.enter_context(
+        closing(ConnectedHold(lambda: daemon.begin(connected, Deadline())))
+    )
+    return False
+
+
+def _end_hold(daemon: Daemon, path: str) -> None:
+    def end(seconds: float) -> None:
+        # A hold that is not ended here ends with this process.
+        with suppress(TagflowError):
+            call(daemon, "DELETE", path, Deadline(seconds))
+
+    try:
+        end(_END_SECONDS)
+    except TimeoutError:
+        # While the interpreter exits, starting a thread would wait for ever.
+        if not sys.is_finalizing():
+            with suppress(RuntimeError):
+                threading.Thread(target=end, args=(math.inf,), daemon=True).start()
+
+
 class ConnectedHold:
-    """Keeps a call open that holds the lease. A thread makes it again if it breaks."""
+    """For a process that the daemon cannot see: an open call, which a thread makes again if it breaks."""
 
     def __init__(self, call: Callable[[], socket.socket]) -> None:
         self._call = call
@@ -54,8 +126,7 @@ class ConnectedHold:
         self._closed.set()
         # This ends the call even if a child has its descriptor, so no child may do it.
         if self._socket and os.getpid() == self._pid:
-            with suppress(OSError):
-                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+            shut_down(self._socket)
 
 
 def drained(pieces: Iterator[Piece], files: ExitStack) -> Iterator[Piece]:

@@ -4,22 +4,26 @@ import functools
 import http.client
 import io
 import json
-import math
 import socket
 import ssl
 import struct
-import time
 import traceback
+import uuid
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlsplit
 
+from ._deadline import Deadline
 from ._errors import RefusedError, TagflowError, UnreachableError
-from ._types import Problem, from_json
+from ._find import INSTALLED, find
+from ._pool import Pool
+from ._refusals import refused
+from ._types import Problem, from_json, to_json
 
 _CONNECT_SECONDS = 10.0
+_BUFFER_BYTES = 1 << 16
 # A socket refuses a timeout of centuries.
 _LONGEST_SECONDS = 1e6
 # A daemon on a busy machine can take this long to answer a probe.
@@ -40,17 +44,36 @@ class SilentError(UnreachableError):
     """The daemon has had all its patience, and has answered neither a call nor a probe."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class Daemon:
     """Where a daemon listens, and how to call it."""
 
-    endpoint: str
+    # Its endpoint, or its number in the local cluster, or None for any on this machine.
+    place: str | int | None
     headers: dict[str, str | bytes]
     patience: float
+    always_check: bool
+    pool: Pool = field(default_factory=Pool, init=False)
+
+    def at(self, place: str | int | None) -> "Daemon":
+        return Daemon(place, self.headers, self.patience, self.always_check)
+
+    @functools.cached_property
+    def endpoint(self) -> str:
+        return self.place if isinstance(self.place, str) else find(self.place)
+
+    @property
+    def stands_for_local_cluster(self) -> bool:
+        return self.place is None and self.endpoint != str(INSTALLED)
 
     @property
     def is_tcp(self) -> bool:
         return self.endpoint.startswith(("http://", "https://"))
+
+    @functools.cached_property
+    def is_checked(self) -> bool:
+        """Over a Unix socket the kernel copies bytes that the daemon has just checked."""
+        return self.always_check or self.is_tcp
 
     @property
     def _silence(self) -> float:
@@ -62,39 +85,63 @@ class Daemon:
         self,
         method: str,
         path: str,
-        body: bytes | None = None,
-        deadline: float = math.inf,
+        body: bytes | None,
+        deadline: Deadline,
     ) -> Iterator[http.client.HTTPResponse]:
-        """Makes one call, gives the successful response, and closes the connection."""
-        with self._translated(), self._connect(deadline) as sock:
-            connection = self._request(sock, method, path, body, deadline)
-            with connection.getresponse() as response:
+        """Makes one call, and gives the successful response, which the caller reads whole."""
+        with self._translated(), ExitStack() as unless_kept:
+            sock = unless_kept.push(self.pool.take() or self._connect(deadline))
+            with (
+                deadline.interrupter.watching(sock),
+                self._request(
+                    sock, method, path, body, deadline
+                ).getresponse() as response,
+            ):
                 # The library takes headers that are cut short for whole ones.
                 if response.length is None and not response.chunked:
                     raise http.client.IncompleteRead(b"")
                 if response.status >= http.client.MULTIPLE_CHOICES:
                     raise refusal(response.read(), response.status)
                 yield response
+                is_kept = self._is_reusable(response)
+            if is_kept:
+                unless_kept.pop_all()
+                self.pool.give(sock)
 
-    def begin(self, path: str) -> socket.socket:
+    def _is_reusable(self, response: http.client.HTTPResponse) -> bool:
+        # Over TCP, a read renews the lease until its connection is closed or used again.
+        renews = self.is_tcp and response.headers.get("Tagflow-Lease", "none") != "none"
+        try:
+            return not (renews or response.will_close or response.read())
+        except (http.client.HTTPException, ConnectionError):
+            # The caller has all its bytes, and only the mark of their end is missing.
+            return False
+
+    def begin(self, path: str, deadline: Deadline) -> socket.socket:
         """Sends a `GET`, and gives its socket, which blocks."""
         with self._translated(), ExitStack() as unless_sent:
-            sock = unless_sent.enter_context(self._connect(math.inf))
+            sock = unless_sent.enter_context(self._connect(deadline))
             # It closes with a reset. An orderly close would keep its port for a minute.
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
-            self._request(sock, "GET", path, None, math.inf)
+            self._request(sock, "GET", path, None, deadline)
             sock.settimeout(None)
             unless_sent.pop_all()
             return sock
 
-    def probe(self, deadline: float = math.inf) -> None:
+    def probe(self, deadline: Deadline) -> None:
         """Returns if the daemon answers at all."""
-        deadline = min(deadline, time.monotonic() + self._silence)
-        with suppress(RefusedError), self.exchange("GET", "/healthz", None, deadline):
+        # A daemon that was away has broken every connection, though no sign of that may have come.
+        self.pool.close()
+        deadline, twin = Deadline(deadline.cap(self._silence)), self.at(self.endpoint)
+        with (
+            closing(twin.pool),
+            suppress(RefusedError),
+            twin.exchange("GET", "/healthz", None, deadline),
+        ):
             pass
 
-    def _connect(self, deadline: float) -> socket.socket:
-        timeout = _until(deadline, _CONNECT_SECONDS)
+    def _connect(self, deadline: Deadline) -> socket.socket:
+        timeout = deadline.cap(_CONNECT_SECONDS)
         with ExitStack() as unless_connected:
             if self.is_tcp:
                 url = urlsplit(self.endpoint)
@@ -123,7 +170,7 @@ class Daemon:
         method: str,
         path: str,
         body: bytes | None,
-        deadline: float,
+        deadline: Deadline,
     ) -> http.client.HTTPConnection:
         host = urlsplit(self.endpoint).netloc if self.is_tcp else "localhost"
         connection = http.client.HTTPConnection(host)
@@ -134,25 +181,22 @@ class Daemon:
         return connection
 
     def _step(
-        self, sock: socket.socket, deadline: float, step: Callable[[], int]
+        self, sock: socket.socket, deadline: Deadline, step: Callable[[], int]
     ) -> int:
         """Waits for one transfer as long as the daemon shows that it is not paused."""
-        while True:
-            sock.settimeout(_until(deadline, self._silence))
+        while deadline.left:
+            sock.settimeout(deadline.cap(self._silence))
             try:
                 return step()
             except TimeoutError as error:
-                if (
-                    error.errno
-                    or _is_applications(error)
-                    or time.monotonic() >= deadline
-                ):
+                if error.errno or _is_applications(error) or not deadline.left:
                     raise
             try:
                 self.probe(deadline)
             except TagflowError as error:
                 if isinstance(error.__cause__, TimeoutError):
                     raise SilentError(f"{error}: is it paused?") from error
+        raise TimeoutError("timed out")
 
     @contextmanager
     def _translated(self) -> Iterator[None]:
@@ -181,7 +225,7 @@ class _Stream(io.RawIOBase):
 
     def makefile(self, _mode: str) -> io.BufferedReader:
         # The library closes this stream before it has read an answer that ends the connection.
-        return io.BufferedReader(_Stream(self._socket, self._patiently))
+        return io.BufferedReader(_Stream(self._socket, self._patiently), _BUFFER_BYTES)
 
     def readable(self) -> bool:
         return True
@@ -195,11 +239,6 @@ def _tls() -> ssl.SSLContext:
     return ssl.create_default_context()
 
 
-def _until(deadline: float, most: float) -> float:
-    """A socket's timeout. With one of 0 it would not block."""
-    return min(max(deadline - time.monotonic(), 0.001), most)
-
-
 def _is_applications(error: BaseException) -> bool:
     """Whether a signal handler raised this timeout. A socket's own comes from no Python code."""
     if not isinstance(error, TimeoutError) or error.errno:
@@ -210,7 +249,7 @@ def _is_applications(error: BaseException) -> bool:
 
 def refusal(body: bytes, status: int | None = None) -> TagflowError:
     try:
-        return RefusedError(from_json(Problem, json.loads(body)))
+        return refused(from_json(Problem, json.loads(body)))
     except (ValueError, TypeError, AttributeError):
         if status in _GATEWAY_STATUSES:
             return UnreachableError(f"a proxy answers for the daemon, with {status}")
@@ -224,3 +263,19 @@ def read_exactly(response: http.client.HTTPResponse, length: int) -> bytes:
     if len(data) != length:
         raise http.client.IncompleteRead(data, length - len(data))
     return data
+
+
+def fill(response: http.client.HTTPResponse, view: memoryview) -> None:
+    """As `read_exactly`, into the caller's memory."""
+    while view:
+        if not (length := response.readinto(view)):
+            raise http.client.IncompleteRead(b"", len(view))
+        view = view[length:]
+
+
+def coflow_path(coflow: str, rest: str = "") -> str:
+    return f"/v1/coflows/{uuid.UUID(coflow)}{rest}"
+
+
+def encode(body: object) -> bytes | None:
+    return None if body is None else json.dumps(body, default=to_json).encode()

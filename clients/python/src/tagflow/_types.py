@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import operator
 import os
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, SupportsIndex, TypeVar
 
 Path = str | os.PathLike[str]
 T = TypeVar("T")
@@ -63,6 +64,11 @@ class FlowRange:
     stride: int = 1
     batch: int = 0
 
+    def __post_init__(self) -> None:
+        # Sums of NumPy's narrow integers would wrap, and name other flows.
+        for name, value in vars(self).items():
+            object.__setattr__(self, name, operator.index(value))
+
 
 @dataclass(frozen=True)
 class Shuffle:
@@ -76,7 +82,8 @@ class Shuffle:
         stride = len(self.receivers)
         if not 0 <= receiver < stride:
             raise IndexError(f"the shuffle has {stride} receivers")
-        return FlowRange(first + receiver, len(self.senders), stride, batch)
+        index = operator.index(first) + operator.index(receiver)
+        return FlowRange(index, len(self.senders), stride, batch)
 
 
 @dataclass(frozen=True)
@@ -162,7 +169,10 @@ class Risk:
 
 @dataclass(frozen=True)
 class Stock:
-    """One receiver's flows. Both lists are empty if it has not `answered`."""
+    """One receiver's flows. Both lists are empty if it has not `answered`.
+
+    If it has taken over other receivers' flows, `lots` gives the same for each receiver's.
+    """
 
     host: int
     flows: int
@@ -170,6 +180,7 @@ class Stock:
     saved: Sequence[FlowRange]
     missing: Sequence[FlowRange]
     holders: Sequence[Holder] = ()
+    lots: Sequence[Stock] = ()
 
 
 @dataclass(frozen=True)
@@ -215,6 +226,8 @@ def to_json(value: object) -> object:
         }
     if isinstance(value, os.PathLike):
         return os.fspath(value)
+    if isinstance(value, SupportsIndex):
+        return operator.index(value)
     raise TypeError(f"{value!r} cannot go in a manifest")
 
 
@@ -249,4 +262,5 @@ def stock_from_json(fields: dict[str, Any]) -> Stock:
         name: [from_json(FlowRange, flows) for flows in fields[name]]
         for name in ("saved", "missing")
     }
-    return from_json(Stock, fields | nested | _holders(fields))
+    lots = [stock_from_json(lot) for lot in fields.get("lots", ())]
+    return from_json(Stock, fields | nested | _holders(fields) | {"lots": lots})
