@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import itertools
 import json
 import os
 import pickle
@@ -123,7 +124,11 @@ def test_threads_that_drop_reads_never_get_each_others_bytes(cluster):
         list(pool.map(work, range(8)))
 
 
-CALLS = sorted(name for name in vars(Client) if name[0] != "_" and name != "close")
+CALLS = sorted(
+    name
+    for name in vars(Client)
+    if name[0] != "_" and name not in ("close", "endpoint")
+)
 
 
 def test_every_call_has_a_timeout_and_an_awaited_form(paused, monkeypatch):
@@ -244,3 +249,32 @@ def test_a_cancelled_task_ends_its_call(paused):
     before = set(threading.enumerate())
     asyncio.run(main())
     until(lambda: set(threading.enumerate()) <= before)
+
+
+def test_a_unix_socket_is_checked_on_request(cluster, monkeypatch):
+    (coflow, data), client = saved(cluster, 1000), Client(host=1, always_check=True)
+    assert client.read(coflow, 0) == data
+    monkeypatch.setattr(_http, "fill", lambda response, view: response.read(len(view)))
+    with pytest.raises(tagflow.DamagedError):
+        client.read_into(coflow, 0, bytearray(1000))
+    with pytest.raises(tagflow.DamagedError):
+        client.read_many_into(coflow, FlowRange(0), allocate=bytearray)
+
+
+def test_a_read_resumes_at_its_place_in_the_buffer(cluster, monkeypatch):
+    (coflow, data), fill, turns = (
+        saved(cluster, 5_000_000),
+        _http.fill,
+        itertools.count(1),
+    )
+
+    def breaking(response, view):
+        if next(turns) % 2:
+            return fill(response, view)
+        view[:] = bytes(len(view))
+        raise ConnectionResetError
+
+    monkeypatch.setattr(_http, "fill", breaking)
+    assert cluster.client(1).read_many_into(
+        coflow, FlowRange(0), allocate=bytearray
+    ) == [data]

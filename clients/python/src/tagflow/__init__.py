@@ -5,11 +5,13 @@ from ._client import Client, new_id
 from ._errors import (
     CoflowFailedError,
     DamagedError,
+    MapsLostError,
     NoDaemonError,
     RefusedError,
     TagflowError,
     UnreachableError,
 )
+from ._exchange import Exchange, Written
 from ._refusals import (
     BadManifestError,
     BadRequestError,
@@ -69,6 +71,7 @@ __all__ = [
     "DecidedError",
     "DrainingError",
     "Estimate",
+    "Exchange",
     "ExpiredError",
     "Extent",
     "Flow",
@@ -79,6 +82,7 @@ __all__ = [
     "Holdup",
     "HostLostError",
     "LeaseExpiredError",
+    "MapsLostError",
     "Move",
     "NoDaemonError",
     "NoSpaceError",
@@ -105,6 +109,7 @@ __all__ = [
     "UnauthorizedError",
     "UnavailableError",
     "UnreachableError",
+    "Written",
     "WrongHostError",
     "new_id",
 ]

@@ -57,12 +57,17 @@ class _Call:
             await asyncio.wait([future])
 
 
+async def in_thread(work: Callable[[], T]) -> T:
+    """Runs code that makes blocking calls. Cancelling this ends those."""
+    with _Call() as call:
+        return await call.run(work)
+
+
 def _awaited(
     method: Callable[Concatenate[Client, P], T],
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
     async def awaited(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        with _Call() as call:
-            return await call.run(lambda: method(self.blocking, *args, **kwargs))
+        return await in_thread(lambda: method(self.blocking, *args, **kwargs))
 
     functools.update_wrapper(awaited, method)
     return awaited

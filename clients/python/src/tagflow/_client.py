@@ -1,5 +1,6 @@
 """The client."""
 
+import copy
 import functools
 import json
 import math
@@ -90,6 +91,19 @@ class Client:
         if token := token or os.environ.get("TAGFLOW_TOKEN"):
             headers["Authorization"] = f"Bearer {token}"
         self._daemon = _http.Daemon(place, headers, patience, always_check)
+
+    @property
+    def endpoint(self) -> str:
+        """The daemon's socket or URL."""
+        return self._daemon.endpoint
+
+    def _for_this_process(self) -> "Self":
+        """The same caller, at this process's own daemon. Only a URL would name the same one everywhere."""
+        twin, place = copy.copy(self), self._daemon.place
+        if isinstance(place, str) and self._daemon.is_tcp:
+            place = None
+        twin._daemon = self._daemon.at(os.environ.get("TAGFLOW_SOCKET") or place)
+        return twin
 
     def close(self) -> None:
         """Closes the idle connections. A later call makes a new one."""

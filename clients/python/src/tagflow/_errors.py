@@ -39,3 +39,14 @@ class CoflowFailedError(TagflowError):
 
     def __str__(self) -> str:
         return f"coflow {self.status.id} failed: {self.status.failure}"
+
+
+class MapsLostError(TagflowError):
+    """These `maps` of a shuffle are on a silent host. Write them on another, and finish again."""
+
+    def __init__(self, maps: list[int]) -> None:
+        super().__init__(maps)
+        self.maps = maps
+
+    def __str__(self) -> str:
+        return f"maps {self.maps} are on a silent host, and must be written again"

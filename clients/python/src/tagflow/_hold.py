@@ -3,9 +3,9 @@
 import json
 import math
 import os
-import sys
 import secrets
 import socket
+import sys
 import tempfile
 import threading
 from collections.abc import Callable, Generator, Iterator

@@ -1,0 +1,345 @@
+"""A whole shuffle, from the maps' pieces to the reducers' partitions."""
+
+import concurrent.futures
+import copy
+import itertools
+import math
+import operator
+import pathlib
+import secrets
+import struct
+import time
+import uuid
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import ExitStack, suppress
+from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple
+
+from . import _lost
+from ._client import Client
+from ._deadline import Deadline
+from ._errors import CoflowFailedError, MapsLostError, TagflowError
+from ._read import B
+from ._refusals import ConflictError, HostLostError, SealedError, SourceForbiddenError
+from ._spool import Spool
+from ._types import Estimate, FlowRange, Path, Receiver, Sender, Shuffle, Source, Status
+
+if TYPE_CHECKING:
+    from typing import Self
+
+    import pyarrow as pa  # type: ignore[import-untyped]
+
+# How long a shuffle outlasts its owner's process, and then its last reader.
+_LEASE_MS = 600_000
+# How often the owner looks for lost hosts while maps run.
+_LOOK_SECONDS = 1.0
+# Between two looks at a trouble that has not passed.
+_PAUSE_SECONDS = 0.1
+
+# Arrow tables, or bytes of any kind: one for each partition, or some by their partition's number.
+Pieces = Iterable[Any] | Mapping[int, Any]
+
+
+class Written(NamedTuple):
+    """A map that is in the shuffle. `host` is None if an earlier attempt stands."""
+
+    map: int
+    host: int | None
+
+
+class Exchange:
+    """A shuffle: each of `maps` tasks writes a piece for each of `partitions` readers.
+
+    Threads may share it, and a pickled copy works in any process on a host of the cluster.
+    Partition p goes to `hosts[p % len(hosts)]`, by default of all the active hosts. The maps'
+    files go in `directory`, by default their host's first root. Processes that give the
+    same `coflow` and settings open the same shuffle. The rest is as for `Client.open`.
+
+    Map m is batch m of one coflow, and its piece for partition p is flow p. No piece is read
+    before the verdict, so all readers get the same attempt at each map.
+    """
+
+    def __init__(
+        self,
+        maps: int,
+        partitions: int,
+        *,
+        hosts: Sequence[int] | None = None,
+        copies: int = 1,
+        client: Client | None = None,
+        directory: Path | None = None,
+        coflow: str | None = None,
+        estimate: Estimate | None = None,
+        label: str | None = None,
+        priority: int | None = None,
+        timeout: float = math.inf,
+    ) -> None:
+        self.maps, self.partitions = operator.index(maps), operator.index(partitions)
+        if maps < 0 or partitions < 1 or (hosts is not None and not len(hosts)):
+            raise ValueError("a shuffle needs a partition, a host, and 0 or more maps")
+        self._client = client = client or Client()
+        self._directory = pathlib.Path(directory).absolute() if directory else None
+        self._spool: Spool | None = None
+        self._held = ExitStack()
+        deadline = Deadline(timeout)
+        hosts = sorted(client.hosts(timeout=deadline.left)) if hosts is None else hosts
+        #: The host of each partition, where it is quickest to read.
+        self.hosts = [operator.index(hosts[p % len(hosts)]) for p in range(partitions)]
+        self.coflow = str(uuid.UUID(coflow or client.new_id(timeout=deadline.left)))
+        client.open(
+            self.coflow,
+            estimate=estimate,
+            label=label,
+            lease_ms=_LEASE_MS,
+            priority=priority,
+            copies=copies,
+            timeout=deadline.left,
+        )
+        client._hold(self.coflow, self._held, deadline.left)
+
+    def __enter__(self) -> "Self":
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        # The lease ends a shuffle that cannot be released, so the first error is the one to raise.
+        with suppress(TagflowError) if failure else ExitStack():
+            self.release()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_spool": None, "_held": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, _held=ExitStack())
+        self._client = self._client._for_this_process()
+
+    def via(self, client: Client) -> "Self":
+        """The same shuffle, written and read through another daemon."""
+        twin = copy.copy(self)
+        twin._client = client
+        return twin
+
+    def run(
+        self,
+        task: Callable[[int], Pieces],
+        executor: concurrent.futures.Executor | None = None,
+        *,
+        attempts: int = 3,
+        timeout: float = math.inf,
+    ) -> Status:
+        """Writes `task(m)` for each map m, on the executor or in threads, and finishes the shuffle.
+
+        A task that raises gets `attempts` tries in all. One whose host is lost is run again.
+        """
+        if executor is None:
+            threads = concurrent.futures.ThreadPoolExecutor()
+            try:
+                return self.run(task, threads, attempts=attempts, timeout=timeout)
+            finally:
+                threads.shutdown(wait=False)
+        deadline, look = Deadline(timeout), Deadline(_LOOK_SECONDS)
+        due, failures = list(range(self.maps)), Counter[int]()
+        running: dict[concurrent.futures.Future[Written], int] = {}
+        senders: dict[int, int | None] = {}
+        try:
+            while deadline.left:
+                for number in due:
+                    senders.pop(number, None)
+                    running[
+                        executor.submit(
+                            _attempt, self, task, number, secrets.randbits(64)
+                        )
+                    ] = number
+                due = []
+                done, _ = concurrent.futures.wait(
+                    running, deadline.cap(look.left), concurrent.futures.FIRST_EXCEPTION
+                )
+                for future in done:
+                    number = running.pop(future)
+                    if (error := future.exception()) is None:
+                        senders[number] = future.result().host
+                        continue
+                    failures[number] += 1
+                    if failures[number] >= attempts:
+                        raise error
+                    due.append(number)
+                if not (running or due):
+                    try:
+                        return self.finish(senders.items(), timeout=deadline.left)
+                    except MapsLostError as lost:
+                        due = lost.maps
+                elif not look.left:
+                    status = self._unless_failed(deadline)
+                    due += _lost.mend(
+                        self._client, status, senders, self.hosts, deadline
+                    )
+                    look.renew()
+            raise TimeoutError(f"the maps were not all written after {timeout} s")
+        finally:
+            for future in running:
+                future.cancel()
+
+    def write(self, map: int, pieces: Pieces, *, timeout: float = math.inf) -> Written:
+        """Starts to send one map's pieces, from files on this host.
+
+        It is safe to repeat, anywhere and with other rows. The first attempt stands, unless its host is silent.
+        """
+        map = _within(map, self.maps, "map")
+        deadline = Deadline(timeout)
+        spool = self._spool = self._spool or Spool(
+            self._client, self._directory, deadline.left
+        )
+        data = spool.directory(self.coflow) / f"{map}-{secrets.token_hex(8)}"
+        index = data.with_suffix(".index")
+        with ExitStack() as unless_sent:
+            for path in data, index:
+                unless_sent.callback(path.unlink, missing_ok=True)
+            sizes = _write_files(data, index, self._in_order(pieces))
+            # A call that raises may still take effect, and then the files are needed.
+            delete = unless_sent.pop_all()
+        sender = Sender(spool.host, data, index=index, bytes=sum(sizes))
+        receivers = [Receiver(*pair) for pair in zip(self.hosts, sizes, strict=True)]
+        try:
+            self._client.add(
+                self.coflow,
+                map,
+                shuffles=[Shuffle([sender], receivers)],
+                timeout=deadline.left,
+            )
+        except (ConflictError, SealedError):
+            source = Source(data, index=index, bytes=sender.bytes)
+            if not _lost.take_over(
+                self._client, self.coflow, map, spool.host, source, deadline
+            ):
+                delete.close()
+                return Written(map, None)
+        return Written(map, spool.host)
+
+    def finish(
+        self,
+        written: Iterable[tuple[int, int | None]] = (),
+        *,
+        timeout: float = math.inf,
+    ) -> Status:
+        """Once every map is written, waits until every piece is saved. It replaces receivers that are lost.
+
+        It raises `MapsLostError` for the maps of a lost sender. Without what `write` returned,
+        it must name every map that has not arrived.
+        """
+        deadline = Deadline(timeout)
+        senders = dict.fromkeys(range(self.maps)) | dict(written)
+        found = self._unless_failed(deadline).flows // self.partitions
+        if found != self.maps:
+            raise ValueError(f"{found} of the shuffle's {self.maps} maps are written")
+        status = self._client.seal(self.coflow, timeout=deadline.left)
+        while status.state != "complete":
+            slow = [trouble for trouble in status.troubles if trouble.kind != "silent"]
+            status = self._client.watch(self.coflow, known=slow, timeout=deadline.left)
+            if maps := _lost.mend(self._client, status, senders, self.hosts, deadline):
+                raise MapsLostError(maps)
+            if _lost.silent_hosts(status):
+                time.sleep(_PAUSE_SECONDS)
+        return status
+
+    def read(self, partition: int, *, timeout: float = math.inf) -> list[bytearray]:
+        """Each map's piece for that partition, once the shuffle is finished. Any host may read it."""
+        return self._read(partition, bytearray, timeout)
+
+    def read_table(self, partition: int, *, timeout: float = math.inf) -> "pa.Table":
+        """The same for pieces that are Arrow tables, as one table in the order of the maps."""
+        from . import _ipc
+
+        return _ipc.join(self._read(partition, _ipc.allocate, timeout))
+
+    def release(self, *, timeout: float = math.inf) -> None:
+        """Ends the shuffle for every process, and frees its bytes and its files."""
+        deadline = Deadline(timeout)
+        with self._held:
+            self._client.release(self.coflow, timeout=deadline.left)
+        # A host with no root has no files.
+        with suppress(SourceForbiddenError):
+            spool = self._spool or Spool(self._client, self._directory, deadline.left)
+            spool.delete(self.coflow)
+
+    def _read(
+        self, partition: int, allocate: Callable[[int], B], timeout: float
+    ) -> list[B]:
+        partition = _within(partition, self.partitions, "partition")
+        flows = [FlowRange(partition, batch=number) for number in range(self.maps)]
+        client, deadline = self._client, Deadline(timeout)
+
+        def replace_lost_holders() -> bool:
+            status = client.wait(self.coflow, timeout=deadline.left)
+            return _lost.fetch_again(client, status, deadline)
+
+        def read() -> list[B]:
+            return client.read_many_into(
+                self.coflow,
+                *flows,
+                allocate=allocate,
+                anywhere=True,
+                timeout=deadline.left,
+            )
+
+        replace_lost_holders()
+        try:
+            return read()
+        except HostLostError:
+            if not replace_lost_holders():
+                raise
+        return read()
+
+    def _unless_failed(self, deadline: Deadline) -> Status:
+        status = self._client.status(self.coflow, timeout=deadline.left)
+        if status.state == "failed":
+            raise CoflowFailedError(status)
+        return status
+
+    def _in_order(self, pieces: Pieces) -> Iterable[Any]:
+        if isinstance(pieces, Mapping):
+            for partition in pieces:
+                _within(partition, self.partitions, "partition")
+            pieces = [pieces.get(p, b"") for p in range(self.partitions)]
+        count = 0
+        for count, piece in enumerate(pieces, 1):
+            if count > self.partitions:
+                break
+            yield piece
+        if count != self.partitions:
+            raise ValueError(f"a map must give {self.partitions} pieces, or a mapping")
+
+
+def _attempt(
+    shuffle: Exchange, task: Callable[[int], Pieces], number: int, _nonce: int
+) -> Written:
+    """The nonce keeps an executor that remembers results, as Dask's does, from giving an earlier attempt's."""
+    return shuffle.write(number, task(number))
+
+
+def _within(number: int, count: int, what: str) -> int:
+    if not 0 <= (number := operator.index(number)) < count:
+        raise IndexError(f"the shuffle has {count} {what}s, and no {what} {number}")
+    return number
+
+
+def _write_files(
+    data: pathlib.Path, index: pathlib.Path, pieces: Iterable[Any]
+) -> list[int]:
+    """Returns each piece's size."""
+    sizes, tables = [], None
+    with data.open("xb", buffering=1 << 18) as file:
+        for piece in pieces:
+            if hasattr(piece, "schema"):
+                tables = tables or _table_writer(file)
+                sizes.append(tables(piece))
+            else:
+                sizes.append(file.write(piece))
+    offsets = itertools.accumulate(sizes, initial=0)
+    index.write_bytes(struct.pack(f">{len(sizes) + 1}Q", *offsets))
+    return sizes
+
+
+def _table_writer(file: BinaryIO) -> Callable[[Any], int]:
+    # Only a shuffle of tables needs Arrow.
+    from . import _ipc
+
+    return _ipc.Writer(file).write

@@ -1,0 +1,40 @@
+"""Dataframes to Arrow and back, with the types that Dask's own shuffle gives."""
+
+import pandas as pd  # type: ignore[import-untyped]
+import pyarrow as pa  # type: ignore[import-untyped]
+from dask.dataframe.dispatch import (
+    from_pyarrow_table_dispatch,
+    to_pyarrow_table_dispatch,
+)
+from pandas.core.dtypes.cast import find_common_type  # type: ignore[import-untyped]
+
+from .. import arrow
+
+
+def split(
+    frame: pd.DataFrame, column: str, drop_column: bool, partitions: int
+) -> list[pa.Table]:
+    """A table for each partition that `column` can name."""
+    table = to_pyarrow_table_dispatch(frame, preserve_index=True)
+    rest = table.drop_columns(column) if drop_column else table
+    return arrow.split(rest, frame[column].to_numpy(), partitions)
+
+
+def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
+    if not table.num_columns:
+        return meta.copy()
+    # Otherwise a column of strings would keep alive all the pieces that it came in.
+    frame = from_pyarrow_table_dispatch(
+        meta, table.combine_chunks(), self_destruct=True
+    )
+    changes = {}
+    for column, wanted in meta.dtypes.items():
+        both = frame[column].dtype, wanted
+        # `meta` may not know a column's categories.
+        if both[0] == wanted or all(
+            isinstance(kind, pd.CategoricalDtype) for kind in both
+        ):
+            continue
+        is_text = all(isinstance(kind, pd.StringDtype) for kind in both)
+        changes[column] = wanted if is_text else find_common_type(list(both))
+    return frame.astype(changes) if changes else frame

@@ -1,0 +1,181 @@
+"""Real Dask, with a worker process on each of three hosts."""
+
+import importlib
+import os
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import dask.dataframe as dd
+import distributed
+import numpy as np
+import pandas as pd
+import pytest
+import tagflow.dask
+from tagflow import Client
+from test_client import PACKAGE
+from test_exchange import files, without
+from test_hold import until
+
+ROWS = 6000
+draw = np.random.default_rng(1)
+FRAME = pd.DataFrame(
+    {
+        "id": draw.permutation(ROWS),
+        "key": draw.zipf(1.5, ROWS) % 50,
+        "text": pd.array(
+            [None if n % 7 == 0 else f"ü{n}" for n in range(ROWS)], "string"
+        ),
+        "kind": pd.Categorical(draw.choice(["a", "b"], ROWS)),
+        "when": pd.date_range("2020", periods=ROWS, freq="s", tz="Asia/Tokyo"),
+        "maybe": pd.array([None if n < 2000 else n for n in range(ROWS)], "Int32"),
+    }
+)
+KEYS = pd.DataFrame({"key": range(5, 60), "share": np.linspace(0, 1, 55)})
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    preload = {
+        "preload": ["tagflow.dask"],
+        "host": "127.0.0.1",
+        "dashboard_address": "127.0.0.1:0",
+    }
+    workers = {
+        host: {
+            "cls": distributed.Nanny,
+            "options": preload
+            | {"nthreads": 2, "env": {"TAGFLOW_SOCKET": cluster.run("socket", host)}},
+        }
+        for host in (1, 2, 3)
+    }
+    scheduler = {"cls": distributed.Scheduler, "options": preload}
+    with (
+        distributed.SpecCluster(workers, scheduler) as dasks,
+        distributed.Client(dasks) as client,
+    ):
+        yield client
+
+
+def hosts(client):
+    workers = list(client.cluster.scheduler.workers.values())
+    return {worker.metrics["tagflow_host"] for worker in workers}
+
+
+@pytest.fixture
+def events(client):
+    """What the plug-in has chosen since the test began."""
+    until(lambda: hosts(client) == {1, 2, 3})
+    before = len(client.get_events("tagflow"))
+    return lambda: [event for _, event in client.get_events("tagflow")[before:]]
+
+
+def join(frame):
+    return frame.merge(dd.from_pandas(KEYS, 3), how="outer", broadcast=False)
+
+
+QUERIES = {
+    "join": join,
+    "sort": lambda frame: frame.sort_values("id"),
+    "index": lambda frame: frame.set_index("id"),
+    "empty partitions": lambda frame: frame[frame.maybe > 2500].shuffle(
+        "kind", npartitions=9
+    ),
+    "some partitions": lambda frame: frame.shuffle("key").partitions[[4, 1]],
+}
+
+
+def partitions(client, query):
+    futures = distributed.futures_of(client.persist(query))
+    return client.gather(sorted(futures, key=lambda future: future.key))
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_each_partition_is_what_dasks_own_shuffle_gives(
+    client, events, monkeypatch, name
+):
+    ours = partitions(client, QUERIES[name](dd.from_pandas(FRAME, 6)))
+    coflows = [event["coflow"] for event in events()]
+    assert coflows and all(
+        Client().status(coflow).state == "complete" for coflow in coflows
+    )
+    until(lambda: all(Client().status(coflow).released for coflow in coflows))
+    until(lambda: not any(map(files, coflows)) and not client.cluster.scheduler.tasks)
+    monkeypatch.setattr("tagflow.dask._scheduler._MOST_FLOWS", 0)
+    dasks = partitions(client, QUERIES[name](dd.from_pandas(FRAME, 6)))
+    assert "over 0 pieces" in events()[-1]["fallback"]
+    for our, their in zip(ours, dasks, strict=True):
+        pd.testing.assert_frame_equal(our, their)
+
+
+def disturbed(client, phase, fault):
+    """Runs the join, with the fault while a map or a reducer is held up."""
+    reached, go = distributed.Event(), distributed.Event()
+
+    def hold(frame, partition_info=None):
+        if phase == "reduce" or partition_info["number"] == 3:
+            reached.set()
+            go.wait()
+        return frame
+
+    frame = dd.from_pandas(FRAME, 12)
+    if phase == "map":
+        query = join(frame.map_partitions(hold, meta=frame._meta))
+    else:
+        query = join(frame).map_partitions(hold, meta=join(frame)._meta)
+    future = client.compute(query)
+    assert reached.wait(60)
+    with fault():
+        go.set()
+        got = future.result(120)
+    got, wanted = (
+        it.sort_values(["id", "key"], ignore_index=True)
+        for it in (got, FRAME.merge(KEYS, how="outer"))
+    )
+    pd.testing.assert_frame_equal(got, wanted)
+
+
+@pytest.mark.parametrize("phase", ["map", "reduce"])
+def test_a_killed_worker_changes_no_row(client, events, phase):
+    @contextmanager
+    def kill():
+        os.kill(client.cluster.workers[2].pid, signal.SIGKILL)
+        yield
+
+    disturbed(client, phase, kill)
+    assert len([event for event in events() if "coflow" in event]) >= 2
+
+
+@pytest.mark.parametrize("phase", ["map", "reduce"])
+def test_a_dead_daemon_changes_no_row(cluster, client, events, phase):
+    disturbed(client, phase, lambda: without(cluster, 2))
+    assert any("fallback" in event for event in events())
+
+
+def test_dask_shuffles_by_itself_while_a_worker_has_no_daemon(cluster, client, events):
+    with without(cluster, 2):
+        until(lambda: None in hosts(client))
+        parts = partitions(client, dd.from_pandas(FRAME, 3).shuffle("key"))
+    pd.testing.assert_frame_equal(pd.concat(parts).sort_index(), FRAME)
+    [event] = events()
+    assert "no daemon answers" in event["fallback"]
+
+
+def test_an_untested_version_is_refused(monkeypatch):
+    monkeypatch.setattr(distributed, "__version__", "2031.1.0")
+    with pytest.raises(ImportError, match="2027.1.0, and this is 2031.1.0"):
+        importlib.reload(tagflow.dask)
+
+
+def test_the_example_joins_through_tagflow(cluster):
+    said = subprocess.check_output(
+        [sys.executable, PACKAGE / "examples/dask_join.py"],
+        env=os.environ | {"PYTHONPATH": str(PACKAGE / "src")},
+        text=True,
+    )
+    assert (
+        said.count("25000") == 4
+        and said.count("'coflow'") == 2
+        and "fallback" not in said
+    )
