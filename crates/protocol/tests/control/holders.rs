@@ -440,6 +440,80 @@ fn a_host_that_leaves_spreads_its_flows_over_the_others() {
     }
 }
 
+/// Runs until the host may be stopped, and stops it at that very moment.
+fn leave(cluster: &mut Cluster, host: HostId) {
+    start_moving(cluster, host);
+    let end = cluster.now + 60 * SECOND;
+    while unmoved(cluster, host) != Some(0) {
+        assert!(cluster.step(end), "host {host} cannot leave");
+    }
+    cluster.kill(host);
+}
+
+#[test]
+fn a_sender_leaves_at_once_if_its_flows_are_safe() {
+    let mut cluster = Cluster::new(8);
+    complete(&mut cluster, 1);
+    let start = cluster.now;
+    leave(&mut cluster, 0);
+    assert!(cluster.now - start < 10 * MILLISECOND);
+    assert_eq!(holders(&cluster, 0), [2]);
+}
+
+#[test]
+fn a_sender_does_not_leave_with_a_last_copy() {
+    for (copies, was_excused, is_wiped) in [
+        (1, false, false),
+        (1, true, false),
+        (2, false, false),
+        (1, false, true),
+        (1, true, true),
+    ] {
+        let mut cluster = Cluster::new(12);
+        let id = complete(&mut cluster, copies);
+        if was_excused {
+            start_moving(&mut cluster, 0);
+        }
+        cluster.sleep(SECOND);
+        for host in holders(&cluster, 0) {
+            match is_wiped {
+                true => cluster.replace(host),
+                false => cluster.kill(host),
+            }
+        }
+        leave(&mut cluster, 0);
+        let holder = holders(&cluster, 0)[0];
+        assert_eq!(read(&mut cluster, holder, id), Ok(0));
+    }
+}
+
+#[test]
+fn a_sender_is_needed_again_once_its_receiver_dies_and_until_it_returns() {
+    let mut cluster = Cluster::new(8);
+    complete(&mut cluster, 1);
+    set_capacities(&mut cluster, [0, 1, 3, 4, 5, 6, 7], 1);
+    start_moving(&mut cluster, 0);
+    cluster.sleep(SECOND);
+    cluster.kill(2);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(unmoved(&cluster, 0), Some(1));
+    cluster.boot(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(unmoved(&cluster, 0), Some(0));
+}
+
+#[test]
+fn a_sender_need_not_stay_for_a_source_that_is_spoilt_or_for_another_senders() {
+    for (path, version) in [("data-0", None), ("data-0", Some(3)), ("data-1", None)] {
+        let mut cluster = Cluster::new(8);
+        complete(&mut cluster, 1);
+        cluster.files.insert(path.into(), version);
+        cluster.kill(2);
+        leave(&mut cluster, 0);
+        assert_eq!(holders(&cluster, 0).len(), usize::from(path == "data-1"));
+    }
+}
+
 #[test]
 fn a_move_with_no_room_waits_says_so_and_deletes_nothing() {
     let mut cluster = Cluster::new(8);

@@ -129,7 +129,13 @@ async fn explain_unmoved(client: &Client, host: HostId) -> Result<()> {
         let reason = match client.status(held.id).await {
             Ok(status) if status.state == State::Complete => {
                 let is_here = |risk: &&Risk| risk.holders.iter().any(|it| it.host == host);
-                match status.at_risk.iter().find(is_here) {
+                // Any other lot may be waiting for this host's sources.
+                match status
+                    .at_risk
+                    .iter()
+                    .find(is_here)
+                    .or(status.at_risk.first())
+                {
                     Some(risk) => describe::risk(risk),
                     None => continue,
                 }

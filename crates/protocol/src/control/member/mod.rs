@@ -182,13 +182,18 @@ impl Members {
             .count()
     }
 
-    /// The coflows that are undecided, have saved flows here, or are being repaired from here.
-    pub fn unmoved(&self) -> usize {
-        self.members.values().filter(|it| it.needs_host()).count()
+    /// The coflows that are undecided, have saved flows here, or may need the sources here.
+    pub fn unmoved(&self, cx: &Context) -> usize {
+        self.members.values().filter(|it| it.needs_host(cx)).count()
     }
 
     pub fn report_all(&mut self, cx: &mut Context, net: &mut Port) {
-        self.each(cx, net, |_, member| member.needs_host(), Member::report_now);
+        self.each(
+            cx,
+            net,
+            |cx, member| member.needs_host(cx),
+            Member::report_now,
+        );
     }
 
     pub fn account(&self, accounts: &mut crate::request::Accounts) {
@@ -287,6 +292,16 @@ impl Members {
             ToMember::Dropped => self.leave_for(cx, net, ticket, &moved_away(cx)),
             ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
             ToMember::Unsupply(to) => self.all.supplies.stop(cx, net, (to, ticket)),
+            ToMember::Vouch(departure, flows) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.vouch(cx, from, departure, flows)
+                });
+            }
+            ToMember::Excused(departure) => {
+                self.with(cx, net, ticket, |member, _, _, _| {
+                    member.on_excused(from, departure)
+                });
+            }
             ToMember::AskAgain(silent) => {
                 self.with(cx, net, ticket, |member, cx, _, _| {
                     member.ask_again(cx, silent)

@@ -23,6 +23,10 @@ impl Record {
 }
 
 impl Steward {
+    pub fn has_holders(&self) -> bool {
+        (self.term.chosen.value.as_ref()).is_some_and(|record| record.holdings.is_some())
+    }
+
     pub(super) fn tend_holdings(&mut self, cx: &mut Context) {
         let chosen = self.term.chosen.value.as_ref().filter(|it| !it.released);
         let (Some(record), Some(crew)) = (chosen, &mut self.crew) else {

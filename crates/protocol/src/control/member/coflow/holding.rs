@@ -2,9 +2,9 @@
 
 use super::Member;
 use crate::control::context::Context;
-use crate::control::message::Shortage;
+use crate::control::message::{Departure, Shortage, ToSteward};
 use crate::request::{Caller, Code, Error};
-use crate::{FlowId, FlowKey, FlowMeta, HostId, Stamp, Ticket};
+use crate::{FlowId, FlowKey, FlowMeta, HostId, Run, Stamp, Ticket};
 
 /// When a flow could be sent to another holder.
 pub enum Availability {
@@ -29,9 +29,32 @@ impl Member {
         }
     }
 
-    /// A source that is being sent again may be its flow's last copy.
-    pub fn needs_host(&self) -> bool {
-        !self.is_decided() || self.holds_flows() || (self.is_complete() && self.sources.is_busy())
+    /// A complete coflow's source may be its flow's last copy, until the steward says otherwise.
+    pub fn needs_host(&self, cx: &Context) -> bool {
+        let is_sender = self.copy_of.is_none() && !self.sources.is_empty();
+        let owes_sources =
+            self.sources.is_busy() || (is_sender && self.excused != Some(cx.departures));
+        !self.is_decided() || self.holds_flows() || (self.is_complete() && owes_sources)
+    }
+
+    pub fn on_excused(&mut self, steward: HostId, departure: Option<u32>) {
+        if self.term().is_some_and(|term| term.host == steward) {
+            self.excused = departure;
+        }
+    }
+
+    /// Tells the steward if each of these flows can be served from here, or has a source that is of no use.
+    pub fn vouch(&mut self, cx: &mut Context, steward: HostId, of: Departure, flows: Vec<Run>) {
+        if !self.is_complete() {
+            return;
+        }
+        for flow in flows.into_iter().flat_map(Run::flows) {
+            let is_here = matches!(self.availability(cx, flow), Availability::Now(..));
+            if !is_here && !self.has_spoilt_source(flow) {
+                return;
+            }
+        }
+        cx.tell_steward(steward, self.id, ToSteward::Vouched(self.ticket, of));
     }
 
     pub fn is_loan(&self) -> bool {

@@ -61,6 +61,8 @@ pub struct Member {
     pub loan: Option<u64>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
+    /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
+    excused: Option<u32>,
     /// The host's running time when it joined.
     pub since_ms: u64,
     pub tie: Tie,
@@ -120,6 +122,7 @@ impl Member {
             copy_of: None,
             loan: None,
             is_relieved: false,
+            excused: None,
             silent_holder: None,
             since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },
@@ -239,6 +242,7 @@ impl Member {
             Some(brief.ballot.host),
             Watch::Loose,
         );
+        self.excused = None;
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
         (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);
         if let Some(key) = self.admission.key().or(brief.key) {

@@ -321,6 +321,16 @@ impl Member {
         }
     }
 
+    /// Whether the flow's sender has answered that it lacks the verdict's bytes.
+    pub(super) fn has_spoilt_source(&self, flow: FlowId) -> bool {
+        let has_failed = self.terms.as_ref().is_some_and(|it| it.failure.is_some());
+        match self.answer(flow) {
+            Some(Err(error)) => error.code == Code::DataLost,
+            Some(&Ok(told)) => (self.right_term(flow)).map_or(has_failed, |right| right != told),
+            None => false,
+        }
+    }
+
     pub(super) fn forget_answers(&mut self) {
         if let Some(terms) = &mut self.terms {
             terms.answers.clear();

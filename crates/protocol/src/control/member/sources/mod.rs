@@ -77,6 +77,10 @@ impl Sources {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.own.sources.is_empty()
+    }
+
     pub fn notes(&mut self) -> &mut Notes {
         &mut self.own.notes
     }

@@ -99,7 +99,7 @@ impl Crew {
     }
 
     /// `senders` must be in order.
-    fn flows_of(&self, log: &Log, senders: &[HostId]) -> Option<Flows> {
+    pub(super) fn flows_of(&self, log: &Log, senders: &[HostId]) -> Option<Flows> {
         let (plans, mut flows) = (Plans::of(log, self.shared).ok()?, Flows::new());
         for position in 0..self.shared {
             let Some(batch) = log.get(position).batch_number() else {

@@ -23,7 +23,7 @@ use crate::{FlowId, HostId, Run, Ticket};
 
 impl Crew {
     /// The lot that a host holds under this ticket, and the serial of its last share.
-    fn holding(&self, host: HostId, ticket: Ticket) -> Option<(HostId, Option<u32>)> {
+    pub(super) fn holding(&self, host: HostId, ticket: Ticket) -> Option<(HostId, Option<u32>)> {
         if ticket == self.ticket() {
             let member = self.member(host).filter(|it| it.receives > 0)?;
             return Some((host, member.brief_serial));

@@ -4,6 +4,7 @@
 //! and shared afterwards, and so is its dropping. [`review`] decides both, and [`feeding`] finds each
 //! holder the flows that it lacks.
 
+mod departures;
 mod feeding;
 mod lending;
 mod placement;
@@ -13,6 +14,7 @@ mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::departures::Leaver;
 pub use self::review::too_few_hosts;
 use super::{Crew, Phase};
 use crate::control::context::Context;
@@ -53,6 +55,8 @@ pub struct Holders {
     /// Some source has been opened twice, so a copy's disk may have had another version.
     may_have_versions: bool,
     orders: u32,
+    /// The members of a complete coflow that ask to go.
+    leavers: BTreeMap<HostId, Leaver>,
 }
 
 #[derive(Default)]
@@ -229,7 +233,7 @@ impl Crew {
             for member in self
                 .members
                 .iter_mut()
-                .filter(|it| it.is_leaving && !it.knows_verdict)
+                .filter(|it| it.departure.is_some() && !it.knows_verdict)
             {
                 member.tell_verdict(cx, record);
             }
@@ -253,10 +257,15 @@ impl Crew {
         if holders.followed.replace(write) != Some(write) {
             self.follow_holdings(cx, log, record);
         }
+        if is_complete && self.has_leaver {
+            self.follow_departures(cx, log);
+        }
         while let Some(name) = self.holders_mut().stirred.pop_first() {
             self.brief_copies(cx, log, record, name);
+            self.seek_vouchers(cx, record, name);
             self.holders_mut().unreviewed.insert(name);
         }
+        self.excuse_leavers(cx);
     }
 
     fn holders_mut(&mut self) -> &mut Holders {

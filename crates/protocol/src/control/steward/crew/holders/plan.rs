@@ -90,7 +90,13 @@ pub struct Plan {
 }
 
 /// For a complete coflow. Of holders that are as good as each other, the last is kept.
-pub fn plan(holders: &[Holder], wanted: usize, are_apart: impl Fn(HostId, HostId) -> bool) -> Plan {
+/// A lot `is_exposed` while a sender waits to leave with its sources.
+pub fn plan(
+    holders: &[Holder],
+    wanted: usize,
+    is_exposed: bool,
+    are_apart: impl Fn(HostId, HostId) -> bool,
+) -> Plan {
     let mut counted = Vec::from_iter(holders.iter().rev().filter(|it| it.counts()));
     counted.sort_by_key(|it| (!it.is_home, !it.is_whole, it.stock == Stock::Some));
     let mut kept: Vec<&Holder> = Vec::new();
@@ -102,8 +108,8 @@ pub fn plan(holders: &[Holder], wanted: usize, are_apart: impl Fn(HostId, HostId
     let are_all_apart = kept.len() == wanted;
     kept.extend(counted.iter().take(wanted - kept.len()));
 
-    // With one copy it is for the owner to give up on a silent holder.
-    let is_moving = holders.iter().any(Holder::goes_away);
+    // With one copy it is for the owner to give up on a silent holder, as long as the sources stay.
+    let is_moving = is_exposed || holders.iter().any(Holder::goes_away);
     let need = match kept.len() < wanted {
         true if wanted > 1 || is_moving => Need::Holder,
         false if !are_all_apart => Need::OtherRack,
@@ -149,7 +155,7 @@ fn no_plan_drops_a_holder_that_is_not_replaced() {
                 condition,
             }
         }));
-        let Plan { dropped, .. } = plan(&holders, wanted, |a, b| a / 2 != b / 2);
+        let Plan { dropped, .. } = plan(&holders, wanted, rng.bool(), |a, b| a / 2 != b / 2);
         let (going, staying): (Vec<&Holder>, Vec<_>) =
             holders.iter().partition(|it| dropped.contains(&it.host));
         let sound = || staying.iter().filter(|it| it.has_all());

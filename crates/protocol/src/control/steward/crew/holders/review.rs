@@ -175,7 +175,8 @@ impl Review<'_> {
                 copy.is_whole |= copy.host == holder.host;
             }
         }
-        let plan = plan(&holders, self.record.wanted_copies(), |a, b| {
+        let is_exposed = self.crew.is_exposed(name);
+        let plan = plan(&holders, self.record.wanted_copies(), is_exposed, |a, b| {
             self.racks.are_apart(a, b)
         });
         for &host in &plan.dropped {
@@ -199,7 +200,8 @@ impl Review<'_> {
             }
         }
         let is_calm = |it: &Holder| matches!(it.condition, Condition::Sound | Condition::Leaving);
-        if plan.need != Need::Nothing || !holders.iter().all(is_calm) || !lot.cuts.is_empty() {
+        let is_calm = holders.iter().all(is_calm) && lot.cuts.is_empty() && !is_exposed;
+        if plan.need != Need::Nothing || !is_calm {
             Outlook::Unsettled
         } else if holders.iter().all(|it| it.stock >= Stock::All) {
             Outlook::Safe

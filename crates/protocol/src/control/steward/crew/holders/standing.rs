@@ -118,7 +118,7 @@ impl Crew {
                 saved: member.saved,
                 content: member.content,
                 holdup: member.holdup,
-                is_leaving: member.is_leaving,
+                is_leaving: member.departure.is_some(),
             });
             let is_whole = is_complete || member.is_saved();
             let mut holder = yardstick.judge(cx, (name, record.epoch), is_whole, word);
@@ -130,7 +130,7 @@ impl Crew {
                 saved: it.saved,
                 content: it.content,
                 holdup: it.holdup,
-                is_leaving: it.is_leaving,
+                is_leaving: it.departure.is_some(),
             });
             let copy = view.copy;
             let mut holder = yardstick.judge(cx, (copy.host, copy.epoch), copy.is_whole, word);
