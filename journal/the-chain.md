@@ -120,3 +120,11 @@ A reload's removals are granted only if the root's steward finds those hosts sil
 A steward that lacks a quorum at any look while such a removal waits now refuses it. One that hears a quorum can still remove a live host that is cut off and that the list lacks.
 
 Such a steward also drops the changes of address that it holds. One from a dead boot used to be chosen after the heal, and the live host, whose peers then wrote to the wrong address, did not always hear of that in order to claim its seat back.
+
+## Rival stewards
+
+The soak's seed 502467 ended with two coflows "stuck" that were only asleep between two repeats of old calls. We first took it for a fault of the checker. But the trace showed that all five hosts had refused every
+submission for 85 s after the last fault. They had lost power during the root's first write, and had then asked two different stewards.
+
+At the first epoch a term answers nobody before its second write, which took about 75 ms with syncs of 24. A steward that was beaten rested for at most 39 ms, and then beat the other, about 3,000 times.
+The rest now doubles with each defeat, up to 64 times, until that steward has answered a proposal. A chosen write would not do as the end, since first writes were often chosen.

@@ -579,6 +579,13 @@ mod tests {
         assert_eq!(run(&workload, &options, false).violations, []);
     }
 
+    /// Five founders with slow syncs lose power during the root's first write, and then each ask another steward.
+    #[test]
+    fn rival_stewards_of_the_root_let_one_finish() {
+        let (workload, options) = small_case(502_467);
+        assert_eq!(run(&workload, &options, false).violations, []);
+    }
+
     #[test]
     fn a_slow_disk_is_a_wait_though_no_link_is_busy() {
         let text = r#"{"hosts": 6, "link_gbps": 0.1}

@@ -16,6 +16,9 @@ use crate::{HostId, MILLISECOND, Nanos, SECOND};
 const MAX_CHANGES: usize = 2_048;
 /// Every host takes every epoch, so the time between two grows with the cluster, up to a second.
 const PAUSE_PER_HOST: Nanos = MILLISECOND;
+/// A term takes several syncs, and a rival that starts within them beats it. So the rest after a defeat
+/// doubles, at most so often, until one of them finishes: `journal/the-chain.md`.
+const MOST_DOUBLINGS: u32 = 6;
 
 /// A proposal's host and number.
 type Name = (HostId, u64);
@@ -51,6 +54,8 @@ pub struct RootSteward {
     term: Option<Term>,
     /// The highest ballot that has beaten one of this host's.
     beaten_by: Ballot,
+    /// Terms that were beaten since this host last answered a proposal.
+    defeats: u32,
     /// No term and no epoch begins before then.
     rests_until: Nanos,
     /// Work that has waited until then is dropped. Its hosts propose it again if they still want it.
@@ -115,8 +120,9 @@ impl RootSteward {
             }
             ToSteward::Refused { ballot, promised } if ballot == ours => {
                 (self.term, self.beaten_by) = (None, self.beaten_by.max(promised));
-                let longest = cx.link().patience() / 4;
+                let longest = (cx.link().patience() / 4) << self.defeats.min(MOST_DOUBLINGS);
                 self.rests_until = cx.now() + cx.rng().u64(..=longest);
+                self.defeats += 1;
             }
             _ => {}
         }
@@ -138,6 +144,7 @@ impl RootSteward {
             }
         };
         for (host, answers) in answers {
+            self.defeats = 0;
             cx.send(host, Message::Decided(tip, answers).into());
         }
         self.gives_up_at = cx.now() + patience(cx);
