@@ -68,6 +68,12 @@ It is small so that a neighbour which fills the disk still stops the host's writ
 While writing the removal of disks, a test showed that a move counted as about to be given back before it had taken anything. On a file system that overstated the room by up to a segment.
 Only what has been copied counts now.
 
+## Padding in a segment that cannot be moved
+
+The test of padding failed once in some dozens of runs: after 289 tiny flows on a full file system of 64 MiB, the other 412 got `no_space`. Listing the files showed why. The tiny flows were appended to the segment of
+57 MB that had filled the disk. No compaction has room to move that, so up to 1/64 of it was padding that came out of the reserve for good. In a passing run that took 572 of the 1,024 KiB.
+A segment of 128 MiB can take all of it. A larger reserve would have to grow with the number of open segments, so a segment is now closed at a quarter of the free space.
+
 ## Room after the verdict
 
 A complete coflow could overfill a disk in two ways. Its share brought its reservation back, unvetted, since a verdict cannot be refused. And a lost copy kept its room, although that had gone with the disk.

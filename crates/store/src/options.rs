@@ -10,7 +10,7 @@ const COMPACTION_SHARE: u64 = 64;
 
 /// Positions in a segment have 32 bits.
 const MOST_SEGMENT_BYTES: u64 = 1 << 30;
-const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
+pub(crate) const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
 
 /// A key and a value.
 pub type Record<T> = (T, T);

@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::buffer::BUFFER_BYTES;
+use crate::options::LEAST_SEGMENT_BYTES;
 use crate::storage::Storage;
 use crate::volume::{PADDING_RESERVE, UNSHARED, Volume, VolumeId};
 
@@ -64,6 +65,13 @@ impl Storage {
     fn squeezing_bytes(&self) -> u64 {
         let segment = u64::from(self.options.segment_bytes) + BUFFER_BYTES as u64;
         segment + self.writing_bytes()
+    }
+
+    /// The length at which a volume's segment is closed. It shrinks as the file system fills, so that
+    /// padding draws on the reserve only in segments that a compaction has the room to move.
+    pub fn segment_limit(&self, volume: VolumeId) -> u64 {
+        let movable = self.volumes[volume].available_bytes.load(Relaxed) / 4;
+        (movable.max(LEAST_SEGMENT_BYTES)).min(self.options.segment_bytes.into())
     }
 
     /// What compactions hold twice, and are about to give back.

@@ -89,8 +89,8 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     }
     let broken = outcome.is_err() && !full;
     // Only a closed segment is compacted.
-    let spent =
-        writer.take_if(|writer| broken || yields || writer.end >= storage.options.segment_bytes);
+    let limit = storage.segment_limit(volume);
+    let spent = writer.take_if(|writer| broken || yields || u64::from(writer.end) >= limit);
     if let Some(spent) = &spent {
         ledger.catalog.space.close(spent.id);
     }

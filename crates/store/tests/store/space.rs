@@ -327,6 +327,31 @@ fn padding_takes_no_room_that_was_promised() {
 }
 
 #[test]
+fn padding_on_a_full_file_system_stays_where_a_compaction_can_win_it_back() {
+    let disk = MemoryDisk::default();
+    disk.state().capacity = Some(136 << 20);
+    let options = Options {
+        keep_free_bytes: Some(0),
+        ..Options::default()
+    };
+    let mut host = Host::on(&disk, options);
+    let promised = 400 * (100 + 80);
+    for index in 0.. {
+        match host.store.free_bytes().saturating_sub(promised) {
+            ..16_384 => break,
+            free => host.save(Flow::new(1, index, free.min(1_000_000))),
+        }
+    }
+    for index in 0..400 {
+        host.save(Flow::new(2, index, 100));
+        eventually("the rest has room", || {
+            let stats = host.store.stats();
+            stats.free_bytes + stats.reserve_bytes >= promised
+        });
+    }
+}
+
+#[test]
 fn the_last_of_a_cap_is_left_to_compactions_and_an_older_segment_may_pass_it() {
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
