@@ -82,11 +82,19 @@ Deleting a line and reloading still removes a host. But a removal is now final, 
 
 ## Numbers
 
-Host numbers have 16 bits in the envelope, in tickets and in the store. Widening them would change all three. They are lent instead, and a coflow records its epoch.
-Plain rotation was the first draft, but its cursor can reach a number just after a long-lived host has given it up. So the number that has rested longest goes first.
-That protects every coflow. It does not protect a client that keeps a number for longer than it rests, which only a wider number in the API could.
-Such a client's request has the very bytes of one that means the new holder, so no rule in the daemon can tell them apart. An optional epoch in the submission would protect only clients that send it, and a required one would
-stop every older client at the 65,536th join. The mend is an API number of 32 bits, whose upper half counts the number's holders. It changes the API's type of a host, and is not built.
+Host numbers first kept their 16 bits, and were lent again: the number that had rested longest went first, and a coflow recorded its epoch. That protected every coflow, but not a client that kept a number.
+Its request has the very bytes of one that means the new holder. At 100 joins a minute the numbers go round in eleven hours.
+
+| Option | Why not |
+|---|---|
+| An optional epoch in the submission | It protects only clients that send it |
+| A required epoch | It stops every older client at the 65,536th join, and an engine learns its hosts' numbers at different epochs |
+| Wide numbers in the API alone | Every status, error and record would need translating, as of its own epoch |
+| **32 bits everywhere, and no number used twice** | Chosen. They last 80 years at that rate |
+
+The guess that this would change the store was wrong: disks and messages hold numbers as varints. Only the ballot that stands for expired promises needed a migration. A first version added the source's high half to the envelope, for 32 bytes in place of 30.
+On simulated links of 100 Mbit/s, five pinned means rose by 0, 2, 1, 0 and 5%. So only handshakes carry it, and a session knows its peer. A datagram of an unknown session has every host with that low half greeted.
+Four checks for a number's new holder went, with the resting order and the epoch in each brief.
 
 A front that was one epoch behind called a new host's number a bad manifest. It now holds such a call for a second. Asking the root would be exact, but would let any tenant cause writes there.
 

@@ -321,7 +321,7 @@ impl Client {
     pub async fn fleet(&self, hosts: &[HostId]) -> Result<Vec<FleetHost>, Error> {
         let path = match hosts
             .iter()
-            .map(u16::to_string)
+            .map(u32::to_string)
             .collect::<Vec<_>>()
             .join(",")
         {

@@ -13,7 +13,7 @@ pub struct Problem {
     pub message: String,
     /// The host at fault, if one is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<u16>)]
+    #[schema(value_type = Option<u32>)]
     pub host: Option<HostId>,
     /// When it is worth trying again.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -8,7 +8,7 @@ use crate::{Held, HostId};
 /// One listed host, as the asking host finds it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FleetHost {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     pub address: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -57,7 +57,7 @@ pub struct Vitals {
     pub received_bytes_per_s: u64,
     pub lost_bytes_per_s: u64,
     /// The hosts that are holding up coflows of which it is steward.
-    #[schema(value_type = Vec<u16>)]
+    #[schema(value_type = Vec<u32>)]
     pub slow_hosts: Vec<HostId>,
     /// Limits of the machine that it has met and is working around.
     pub warnings: Vec<String>,
@@ -97,6 +97,6 @@ pub struct Found {
     /// How many more there are, past the limits of one answer.
     pub omitted: u64,
     /// The hosts that did not answer. Their coflows show once other hosts have taken them over.
-    #[schema(value_type = Vec<u16>)]
+    #[schema(value_type = Vec<u32>)]
     pub silent: Vec<HostId>,
 }

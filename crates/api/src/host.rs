@@ -8,7 +8,7 @@ use crate::{CoflowId, HostId, Ticket};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct HostInfo {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     /// How far it has followed the membership. It is 0 until an empty disk has heard from its cluster.
     pub epoch: u64,
@@ -127,7 +127,7 @@ pub struct Held {
 /// An active host of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Peer {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     /// Its UDP address, as `ip:port`.
     pub address: String,

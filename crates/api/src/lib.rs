@@ -36,7 +36,7 @@ pub use status::*;
 pub type CoflowId = uuid::Uuid;
 
 /// A host's number in its cluster.
-pub type HostId = u16;
+pub type HostId = u32;
 
 /// The header that carries an application's secret.
 pub const KEY_HEADER: &str = "tagflow-key";

@@ -80,9 +80,9 @@ pub struct Batch {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Flow {
-    #[schema(value_type = u16, maximum = 65535)]
+    #[schema(value_type = u32)]
     pub from: HostId,
-    #[schema(value_type = u16, maximum = 65535)]
+    #[schema(value_type = u32)]
     pub to: HostId,
     /// An absolute path on the sender, under one of its roots.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -153,7 +153,7 @@ pub struct Shuffle {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Sender {
-    #[schema(value_type = u16, maximum = 65535)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     #[serde(default, skip_serializing_if = "is_default")]
     pub path: Option<String>,
@@ -176,7 +176,7 @@ pub struct Sender {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receiver {
-    #[schema(value_type = u16, maximum = 65535)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     /// The declared total of this receiver's flows.
     #[serde(default, skip_serializing_if = "is_default")]

@@ -10,13 +10,13 @@ pub struct Membership {
     /// It rises with each batch of changes.
     pub epoch: u64,
     /// The hosts that keep the membership. Only changes wait for them.
-    #[schema(value_type = Vec<u16>)]
+    #[schema(value_type = Vec<u32>)]
     pub root: Vec<HostId>,
     /// Groups that do not have the voters that they should.
     pub groups_to_move: u32,
     /// Silent hosts that may have records from before 0.5.0. No group moves until each has run or is declared destroyed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<u16>)]
+    #[schema(value_type = Vec<u32>)]
     pub upgrade_awaits: Vec<HostId>,
     /// In order, with those that are evicted or have lately left.
     pub hosts: Vec<Member>,
@@ -24,7 +24,7 @@ pub struct Membership {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Member {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     pub address: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]

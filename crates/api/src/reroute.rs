@@ -13,7 +13,7 @@ pub struct Inventory {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stock {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     pub flows: u64,
     /// If not, both lists are empty.
@@ -50,9 +50,9 @@ impl Reroute {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Move {
-    #[schema(value_type = u16, maximum = 65535)]
+    #[schema(value_type = u32)]
     pub from: HostId,
-    #[schema(value_type = u16, maximum = 65535)]
+    #[schema(value_type = u32)]
     pub to: HostId,
     /// Move only the manifest's entry that has this flow, and not all of the host's.
     #[serde(default, skip_serializing_if = "Option::is_none")]

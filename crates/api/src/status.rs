@@ -48,7 +48,7 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
     /// The host that received the flows.
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub receiver: HostId,
     pub flows: u32,
     pub holders: Vec<Holder>,
@@ -60,7 +60,7 @@ pub struct Risk {
 /// A host that has all the flows of one receiver, or is to get them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holder {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     pub state: HolderState,
 }
@@ -93,7 +93,7 @@ impl std::fmt::Display for Holder {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Trouble {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     pub kind: TroubleKind,
 }
@@ -143,13 +143,13 @@ pub struct Ticket {
     /// When it was admitted, in microseconds since the Unix epoch.
     pub micros: u64,
     /// The admitting host.
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holdup {
-    #[schema(value_type = u16)]
+    #[schema(value_type = u32)]
     pub host: HostId,
     pub cause: Cause,
     /// With the cause `behind`, the coflow that the host is serving instead.

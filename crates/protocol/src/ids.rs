@@ -2,11 +2,17 @@
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Stamp;
 
-/// A host's number in the cluster's host list.
-pub type HostId = u16;
+/// A host's number. No two machines of a cluster ever have the same one.
+pub type HostId = u32;
+
+/// Scatters hosts, in another order for each `salt`.
+pub(crate) fn hash_host(host: HostId, salt: u64) -> u64 {
+    xxh3_64_with_seed(&host.to_le_bytes()[..2], salt ^ u64::from(host >> 16) << 32)
+}
 
 /// A span of time, or an instant on one host's monotonic clock.
 pub type Nanos = u64;

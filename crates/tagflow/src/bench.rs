@@ -26,8 +26,8 @@ pub struct Args {
     #[arg(long, default_value_t = 1.0, value_parser = positive)]
     scale: f64,
     /// The daemons in fleet-costs and fleet-life
-    #[arg(long, default_value_t = 800, value_parser = value_parser!(u16).range(30..=3_000))]
-    fleet_hosts: u16,
+    #[arg(long, default_value_t = 800, value_parser = value_parser!(u32).range(30..=3_000))]
+    fleet_hosts: u32,
     /// For how long hosts join and leave in fleet-life
     #[arg(long, default_value_t = 900, value_parser = value_parser!(u64).range(1..=36_000))]
     fleet_seconds: u64,

@@ -74,8 +74,8 @@ pub struct FaultArgs {
 #[derive(clap::Args)]
 pub struct RackArgs {
     /// Put this many hosts in each rack
-    #[arg(long, value_name = "HOSTS", value_parser = value_parser!(u16).range(1..))]
-    rack_hosts: Option<u16>,
+    #[arg(long, value_name = "HOSTS", value_parser = value_parser!(u32).range(1..))]
+    rack_hosts: Option<u32>,
     /// The summed rate of a rack's hosts over that of its link to the core
     #[arg(
         long,

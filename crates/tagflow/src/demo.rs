@@ -55,7 +55,7 @@ pub fn run(args: Args) -> Result<()> {
             cluster: cluster::Options {
                 link_gbps: SHAPE.link_gbps,
                 policy,
-                ..cluster::Options::new(SHAPE.hosts as u16)
+                ..cluster::Options::new(SHAPE.hosts as u32)
             },
             name: format!("demo, seed {}", args.seed),
             scale: Scale::default(),

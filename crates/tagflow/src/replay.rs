@@ -52,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
         "--start-at takes one policy"
     );
     let workload = args.workload.load()?;
-    let hosts = u16::try_from(workload.hosts).context("a cluster has fewer hosts")?;
+    let hosts = u32::try_from(workload.hosts).context("a cluster has fewer hosts")?;
     let unscaled = args.cluster.options(hosts, workload.link_gbps);
     let scale = match args.workload.scale() {
         // Machines differ, and all must run the same workload.

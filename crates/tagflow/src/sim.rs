@@ -111,7 +111,7 @@ struct OutageArgs {
         value_delimiter = ',',
         conflicts_with = "chaos"
     )]
-    kill: Vec<u16>,
+    kill: Vec<u32>,
     /// Freeze these hosts
     #[arg(
         long,
@@ -119,7 +119,7 @@ struct OutageArgs {
         value_delimiter = ',',
         conflicts_with = "chaos"
     )]
-    pause: Vec<u16>,
+    pause: Vec<u32>,
     /// Slow these hosts' links to a tenth, without telling them
     #[arg(
         long,
@@ -127,7 +127,7 @@ struct OutageArgs {
         value_delimiter = ',',
         conflicts_with = "chaos"
     )]
-    slow_link: Vec<u16>,
+    slow_link: Vec<u32>,
     /// When they stop
     #[arg(long, value_name = "MS", default_value_t = 1000.0, value_parser = positive)]
     outage_at_ms: f64,

@@ -13,8 +13,8 @@ pub struct Args {
     #[arg(value_parser = Act::NAMED.map(|(name, _)| name))]
     acts: Vec<String>,
     /// One in fifty is stable, and one in fifty is dead
-    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u16).range(100..=20_000))]
-    hosts: u16,
+    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(100..=20_000))]
+    hosts: u32,
     /// How long hosts come and go, or vanish
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(1..=60))]
     minutes: u64,

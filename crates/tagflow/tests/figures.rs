@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 /// A stage of one flow.
-fn stage(arrival_ms: u64, from: u16, to: u16, bytes: u64) -> Value {
+fn stage(arrival_ms: u64, from: u32, to: u32, bytes: u64) -> Value {
     json!({
         "id": arrival_ms.to_string(),
         "arrival_ms": arrival_ms,
@@ -69,7 +69,7 @@ fn what_a_killed_host_had_sent_still_counts() {
 
 #[test]
 fn every_condition_of_a_simulation_changes_its_stages() {
-    let stages = [0, 150, 300].map(|ms| stage(ms, 0, 1 + ms as u16 / 150, 3_000_000 - 5_000 * ms));
+    let stages = [0, 150, 300].map(|ms| stage(ms, 0, 1 + ms as u32 / 150, 3_000_000 - 5_000 * ms));
     let times = |flags: &str| report(format!("sim {flags}").trim(), &stages)["stages"].take();
     let plain = times("");
     assert_eq!(times(""), plain);

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Six hosts run, and the newest has the last number. One more must be able to join, under any free one, and serve.
+"""Six hosts run, and the newest has the last number of 16 bits. More must be able to join, under unused numbers, and serve.
 
-The protocol's tests take the numbers all the way round."""
+The protocol's tests make 70,000 joins."""
 
 import socket
 
@@ -9,6 +9,7 @@ from pool import Pool
 from rig import bind_below_ephemeral, finish
 
 HOSTS = range(65529, 65535)
+NEW = [65535, 65536, 65537]
 with Pool(0) as c:
     with open(c.dir + "/addresses", "w") as out:
         for host in HOSTS:
@@ -21,6 +22,13 @@ with Pool(0) as c:
         text = open(path).read().replace("realtime = true", "realtime = false")
         open(path, "w").write(text)
         c.start(host)
-    number = c.join(0, HOSTS[0])
-    read = c.check(0, *c.save(HOSTS[-1], number, 10_000))
-finish(read == "ok", "the next host is %d, and a read there gives %s" % (number, read))
+    numbers = [c.join(name, HOSTS[0]) for name in NEW]
+    pairs = zip([HOSTS[-1], *numbers], [*numbers, HOSTS[0]])
+    reads = [c.check(to, *c.save(sender, to, 10_000)) for sender, to in pairs]
+    c.kill(NEW[2])
+    c.start(NEW[2])
+    reads.append(c.check(NEW[2], *c.save(NEW[1], NEW[2], 10_000)))
+finish(
+    reads == ["ok"] * 5 and numbers == NEW,
+    "the next hosts are %s, and reads give %s" % (numbers, reads),
+)

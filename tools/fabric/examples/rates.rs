@@ -34,10 +34,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [hosts, gbps, datagram_bytes, threads] = &args[..] else {
         return Err("expected HOSTS GBPS DATAGRAM_BYTES THREADS".into());
     };
-    let (count, rate): (u16, f64) = (hosts.parse()?, gbps.parse::<f64>()? * 1e9 / 8.0);
+    let (count, rate): (u32, f64) = (hosts.parse()?, gbps.parse::<f64>()? * 1e9 / 8.0);
     let size: usize = datagram_bytes.parse()?;
     // A ring fills every uplink, and pairs of senders fill every second downlink.
-    let ring: fn(u16) -> u16 = |host| host + 1;
+    let ring: fn(u32) -> u32 = |host| host + 1;
     for (links, peer, load) in [("uplinks", ring, 1.2), ("downlinks", |h| (h | 1) + 1, 0.7)] {
         let claim = Claim::loopback()?;
         let attachments: Vec<_> = (0..count).map(|h| attachment(claim.address, h)).collect();
@@ -51,7 +51,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         })?;
         let mut hosts = Vec::new();
         for (host, attachment) in (0..count).zip(attachments) {
-            let mut datagram = [host.to_le_bytes(), (peer(host) % count).to_le_bytes()].concat();
+            let mut datagram = [host, peer(host) % count]
+                .map(|it| (it as u16).to_le_bytes())
+                .concat();
             datagram.resize(size, 0);
             // About a millisecond of the link, as a daemon would send.
             let datagrams = ((rate / 1e3) as usize / size).clamp(1, 65_000 / size);
@@ -59,7 +61,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         let start = Instant::now();
         std::thread::scope(|scope| {
-            for group in hosts.chunks_mut(usize::from(count).div_ceil(HOST_THREADS)) {
+            for group in hosts.chunks_mut((count as usize).div_ceil(HOST_THREADS)) {
                 scope.spawn(move || drive(group, start, rate * load, size));
             }
         });

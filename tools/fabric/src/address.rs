@@ -39,7 +39,7 @@ impl Claim {
 /// Where `host` and its relay port listen on a claimed address.
 pub fn attachment(address: IpAddr, host: HostId) -> Attachment {
     Attachment {
-        host: SocketAddr::new(address, FIRST_PORT + 2 * host),
-        port: SocketAddr::new(address, FIRST_PORT + 2 * host + 1),
+        host: SocketAddr::new(address, FIRST_PORT + 2 * host as u16),
+        port: SocketAddr::new(address, FIRST_PORT + 2 * host as u16 + 1),
     }
 }

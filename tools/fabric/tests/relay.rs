@@ -9,7 +9,7 @@ use tagflow_fabric::address::{Claim, attachment};
 use tagflow_fabric::model::{Cut, Faults, Racks, Topology};
 use tagflow_fabric::relay::{Config, Counters, Relay};
 
-const HOSTS: u16 = 8;
+const HOSTS: u32 = 8;
 
 struct Network {
     relays: Vec<Relay>,
@@ -18,7 +18,7 @@ struct Network {
 }
 
 impl Network {
-    fn new(topology: Topology, parts: impl IntoIterator<Item = Range<u16>>) -> Self {
+    fn new(topology: Topology, parts: impl IntoIterator<Item = Range<u32>>) -> Self {
         let claim = Claim::loopback().unwrap();
         let hosts: Vec<_> = (0..HOSTS).map(|h| attachment(claim.address, h)).collect();
         let relays = parts.into_iter().map(|local| Config {
@@ -47,16 +47,16 @@ impl Network {
         Self::new(topology, Some(0..HOSTS))
     }
 
-    fn send(&self, from: u16, to: u16, mark: u8, length: usize) -> Vec<u8> {
-        let mut datagram = [from.to_le_bytes(), to.to_le_bytes()].concat();
+    fn send(&self, from: u32, to: u32, mark: u8, length: usize) -> Vec<u8> {
+        let mut datagram = [from, to].map(|it| (it as u16).to_le_bytes()).concat();
         datagram.resize(length, mark);
-        self.sockets[usize::from(from)].send(&datagram).unwrap();
+        self.sockets[from as usize].send(&datagram).unwrap();
         datagram
     }
 
-    fn receive(&self, host: u16) -> Vec<u8> {
+    fn receive(&self, host: u32) -> Vec<u8> {
         let mut datagram = vec![0; 9000];
-        let length = self.sockets[usize::from(host)].recv(&mut datagram).unwrap();
+        let length = self.sockets[host as usize].recv(&mut datagram).unwrap();
         datagram[..length].to_vec()
     }
 

@@ -33,7 +33,7 @@ pub struct Chaos {
 
 impl Chaos {
     /// Faults that begin within `duration_ms`.
-    pub fn draw(seed: u64, hosts: u16, duration_ms: u64) -> Self {
+    pub fn draw(seed: u64, hosts: u32, duration_ms: u64) -> Self {
         let mut kinds = FaultKind::ALL.to_vec();
         // All of a replay's flows are cut from one file, so a change would spoil every stage.
         // The clients of `replay::mischief` change files of their own instead.

@@ -20,7 +20,9 @@ pub struct Mix {
 impl Mix {
     /// A host's rate over the workload's.
     pub(crate) fn speed(&self, host: HostId) -> f64 {
-        let slow = self.slow_hosts.filter(|(every, _)| host % *every == 0);
+        let slow = self
+            .slow_hosts
+            .filter(|(every, _)| host.is_multiple_of(every.get().into()));
         slow.map_or(1.0, |(_, ratio)| ratio)
     }
 

@@ -99,7 +99,7 @@ impl Default for Options {
 impl Options {
     /// Names the first value that makes no sense.
     pub fn check(&self, workload: &Workload) -> Result<(), &'static str> {
-        if (self.outage.hosts()).any(|host| usize::from(host) >= workload.hosts) {
+        if (self.outage.hosts()).any(|host| host as usize >= workload.hosts) {
             return Err("a host to kill, pause or slow is not in the workload");
         }
         let times = [self.sync_ms, self.outage.at_ms, self.outage.for_ms];
@@ -131,7 +131,7 @@ impl Options {
         let hosts: Arc<[HostId]> = (0..workload.hosts).map(|host| host as HostId).collect();
         let machine = |&host: &HostId| {
             let rack = self.racks.map(|it| (host / it.hosts_per_rack).to_string());
-            (host, Machine::imagined(host.into(), rack))
+            (host, Machine::imagined(host, rack))
         };
         Setup {
             seed: self.seed,

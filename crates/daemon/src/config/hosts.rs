@@ -38,7 +38,7 @@ impl FromStr for HostEntry {
         let [host, address, key] = line.split_whitespace().collect::<Vec<_>>()[..] else {
             bail!("expected a host number, an address and a public key");
         };
-        let bad_host = |_| anyhow!("{host:?} is not a host number from 0 to 65534");
+        let bad_host = |_| anyhow!("{host:?} is not a host number from 0 to 4294967294");
         let bad_address = |_| anyhow!("{address:?} is not an IP address and port");
         Ok(Self {
             host: host.parse().map_err(bad_host)?,
@@ -154,7 +154,7 @@ impl FromStr for HostList {
                 *first_family.get_or_insert(family) == family,
                 "{address} mixes IPv4 and IPv6 in one host list: use the same for every host"
             );
-            ensure!(host < HostId::MAX, "host numbers end at 65534");
+            ensure!(host < HostId::MAX, "host numbers end at 4294967294");
             let repeated = entries.insert(host, entry).is_some();
             ensure!(!repeated, "host {host} is listed twice");
             ensure!(addresses.insert(address), "{address} is listed twice");

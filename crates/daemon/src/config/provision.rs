@@ -80,7 +80,12 @@ mod tests {
     #[test]
     fn hosts_can_be_added_but_not_replaced() {
         let dir = tempfile::tempdir().unwrap();
-        let host = |host: HostId| [(host, SocketAddr::from(([127, 0, 0, 1], 7_000 + host)))];
+        let host = |host: HostId| {
+            [(
+                host,
+                SocketAddr::from(([127, 0, 0, 1], 7_000 + host as u16)),
+            )]
+        };
         provision(dir.path(), &host(0), |_| {}).unwrap();
         let paths = provision(dir.path(), &host(1), |config| config.link.gbps = 0.1).unwrap();
         provision(dir.path(), &host(1), |_| {}).unwrap_err();

@@ -208,7 +208,7 @@ impl Node {
         let chain = self.plane.chain();
         if !self.plane.is_confirmed() || chain.active().iter().any(|&it| self.peers.has_session(it))
         {
-            lines.retain(|it| chain.has_lent(it.host));
+            lines.retain(|it| chain.has_used(it.host));
         }
         if lines.is_empty() {
             return;

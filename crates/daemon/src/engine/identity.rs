@@ -129,10 +129,10 @@ impl Identity {
         let is_added = |entry: &&HostEntry| self.list.get(entry.host).is_none();
         for added in new.list.entries().iter().filter(is_added) {
             let holder = chain.seat(added.host).map(|seat| seat.machine.key);
-            if chain.has_lent(added.host) && holder != Some(added.key.into()) {
+            if chain.has_used(added.host) && holder != Some(added.key.into()) {
                 let free = chain.free_number().unwrap_or(HostId::MAX);
                 bail!(
-                    "the host list adds host {}, but the cluster has lent that number to another \
+                    "the host list adds host {}, but the cluster has given that number to another \
                      machine. Delete its line, and add it again with a number well above {free}, or let it \
                      join with a token",
                     added.host

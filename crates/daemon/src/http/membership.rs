@@ -96,7 +96,7 @@ pub struct Removal {
 }
 
 /// Remove a host from the cluster for good (operators only)
-#[utoipa::path(delete, path = "/v1/hosts/{host}", params(("host" = u16, Path), Removal),
+#[utoipa::path(delete, path = "/v1/hosts/{host}", params(("host" = u32, Path), Removal),
     responses((status = 204, description = "It has left. Its groups may have yet to move")))]
 pub async fn remove(
     State(app): State<App>,
@@ -184,7 +184,7 @@ pub async fn set_retiring(app: &App, retiring: bool) -> Result<(), Error> {
 }
 
 /// Have groups give a host votes (operators only)
-#[utoipa::path(put, path = "/v1/hosts/{host}/stable", params(("host" = u16, Path)),
+#[utoipa::path(put, path = "/v1/hosts/{host}/stable", params(("host" = u32, Path)),
     responses((status = 204, description = "It is stable")))]
 pub async fn make_stable(
     State(app): State<App>,
@@ -196,7 +196,7 @@ pub async fn make_stable(
 }
 
 /// Have groups take their votes from a host (operators only)
-#[utoipa::path(delete, path = "/v1/hosts/{host}/stable", params(("host" = u16, Path)),
+#[utoipa::path(delete, path = "/v1/hosts/{host}/stable", params(("host" = u32, Path)),
     responses((status = 204, description = "It is transient")))]
 pub async fn make_transient(
     State(app): State<App>,

@@ -82,7 +82,7 @@ impl Model {
         }
     }
 
-    fn listener_for(&self, old: SocketAddr, host: u16, address: SocketAddr) -> Option<SocketAddr> {
+    fn listener_for(&self, old: SocketAddr, host: u32, address: SocketAddr) -> Option<SocketAddr> {
         let ip = match old.ip() {
             ip if ip == self.address.ip() => address.ip(),
             ip if ip.is_unspecified() || ip.is_loopback() => ip,
@@ -90,7 +90,9 @@ impl Model {
         };
         let same_machine = address.ip() == self.address.ip() || address.ip().is_loopback();
         let port = match same_machine && ip == old.ip() {
-            true => old.port().checked_add(host - self.host)?,
+            true => old
+                .port()
+                .checked_add((host - self.host).try_into().ok()?)?,
             false => old.port(),
         };
         Some((ip, port).into())

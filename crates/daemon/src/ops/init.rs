@@ -196,12 +196,12 @@ fn parse(text: &str, was_removed: impl Fn(HostId) -> bool) -> Result<(Addresses,
             [] if rack.is_none() => return Ok(()),
             [address] => {
                 let host = (next..HostId::MAX).find(|&host| !was_removed(host));
-                (host.context("host numbers end at 65534")?, address)
+                (host.context("host numbers end at 4294967294")?, address)
             }
             [host, address] => (
-                host.parse()
-                    .ok()
-                    .with_context(|| format!("{host:?} is not a host number from 0 to 65534"))?,
+                host.parse().ok().with_context(|| {
+                    format!("{host:?} is not a host number from 0 to 4294967294")
+                })?,
                 address,
             ),
             _ => bail!("expected an address, or a host number and an address"),

@@ -73,7 +73,7 @@ mod tests {
     #[test]
     fn steps_can_be_repeated_but_not_skipped() {
         let dir = tempfile::tempdir().unwrap();
-        let hosts = [0, 1].map(|host| (host, ([127, 0, 0, 1], 7_000 + host).into()));
+        let hosts = [0, 1].map(|host| (host, ([127, 0, 0, 1], 7_000 + host as u16).into()));
         config::provision(dir.path(), &hosts, |_| {}).unwrap();
         let take = |step| rekey(dir.path(), &[1], step).ok();
         let listed = || {

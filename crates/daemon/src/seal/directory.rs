@@ -16,7 +16,7 @@ pub struct Directory {
     pub chain: Arc<Chain>,
     /// The cluster's ID, or 0 until the root has confirmed that this host's chain is its own.
     pub cluster: u64,
-    /// Whom a host with no chain asks for one. A number in it that was never lent may also join.
+    /// Whom a host with no chain asks for one. A number in it that was never used may also join.
     pub list: HostList,
     /// Hosts that a seed has named since the chain last grew.
     pub contacts: BTreeMap<HostId, HostEntry>,
@@ -59,7 +59,14 @@ impl Directory {
     /// A host that the operator has added to the list, and that has yet to join.
     pub fn newcomer(&self, host: HostId) -> Option<HostEntry> {
         let listed = self.list.get(host).copied();
-        listed.filter(|_| !self.chain.has_lent(host))
+        listed.filter(|_| !self.chain.has_used(host))
+    }
+
+    /// The hosts whose numbers may have this low half.
+    pub fn ending_in(&self, low_half: u16) -> Vec<HostId> {
+        let first = HostId::from(low_half);
+        let all = (first..=self.chain.highest_number().max(first)).step_by(1 << 16);
+        Vec::from_iter(all.filter(|&it| it == first || self.chain.seat(it).is_some()))
     }
 
     fn seated(&self, host: HostId) -> Option<HostEntry> {
@@ -78,7 +85,7 @@ impl Directory {
                 self.chain.is_member(line.host)
                     && (known.key, known.address) != (line.key, line.address)
             }
-            None => !self.chain.has_lent(line.host),
+            None => !self.chain.has_used(line.host),
         };
         self.list
             .entries()

@@ -2,11 +2,11 @@
 //!
 //! | Bytes | Field, little-endian |
 //! |---|---|
-//! | 0-1, 2-3 | source and destination host |
+//! | 0-1, 2-3 | the low halves of the source's and the destination's number |
 //! | 4 | [`WIRE_VERSION`] |
 //! | 5 | [`Kind`] in the low four bits, and in the high four a burst's stripe or a message's [mark](super::way) |
 //! | 6-9 | the destination's number for the session |
-//! | 10-13 | the datagram's number in the session, which is the nonce |
+//! | 10-13 | the datagram's number in the session, which is the nonce. In a handshake, the high half of the source's number |
 //!
 //! The first five bytes keep their meaning in every version.
 
@@ -68,8 +68,10 @@ impl Kind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
+    /// A sealed datagram carries only the low half, since its session tells the rest.
     pub from: HostId,
-    pub to: HostId,
+    /// The low half of its number. Only the destination has the key, so this just spares work.
+    pub to: u16,
     pub kind: Kind,
     pub stripe: u8,
     pub session: u32,
@@ -85,12 +87,16 @@ pub enum Unreadable {
 impl Header {
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
-        bytes[0..2].copy_from_slice(&self.from.to_le_bytes());
+        bytes[0..2].copy_from_slice(&self.from.to_le_bytes()[..2]);
         bytes[2..4].copy_from_slice(&self.to.to_le_bytes());
         bytes[4] = WIRE_VERSION;
         bytes[KIND_AT] = self.stripe * STRIPES + self.kind as u8;
         bytes[6..10].copy_from_slice(&self.session.to_le_bytes());
-        bytes[10..].copy_from_slice(&self.counter.to_le_bytes()[..4]);
+        let last = match self.kind.is_sealed() {
+            true => self.counter as u32,
+            false => self.from >> 16,
+        };
+        bytes[10..].copy_from_slice(&last.to_le_bytes());
         bytes
     }
 
@@ -98,7 +104,10 @@ impl Header {
         let &[a, b, c, d, version, ..] = datagram else {
             return Err(Unreadable::Malformed);
         };
-        let (from, to) = (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]));
+        let (from, to) = (
+            HostId::from_le_bytes([a, b, 0, 0]),
+            u16::from_le_bytes([c, d]),
+        );
         if version != WIRE_VERSION {
             return Err(Unreadable::Version { from, version });
         }
@@ -107,13 +116,19 @@ impl Header {
         let bits = u128::from_le_bytes(*head.ok_or(Unreadable::Malformed)?);
         let (stripe, kind) = (datagram[KIND_AT] / STRIPES, datagram[KIND_AT] % STRIPES);
         let kind = Kind::ALL.into_iter().find(|&known| known as u8 == kind);
+        let (kind, last) = (kind.ok_or(Unreadable::Malformed)?, (bits >> 80) as u32);
+        let (from, counter) = match last {
+            _ if kind.is_sealed() => (from, last.into()),
+            ..=0xffff => (last << 16 | from, 0),
+            _ => return Err(Unreadable::Malformed),
+        };
         Ok(Self {
             from,
             to,
-            kind: kind.ok_or(Unreadable::Malformed)?,
+            kind,
             stripe,
             session: (bits >> 48) as u32,
-            counter: ((bits >> 80) as u32).into(),
+            counter,
         })
     }
 }
@@ -135,6 +150,15 @@ mod tests {
         assert_eq!(hex::encode(header.encode()), "0201040304931413121124232221");
         let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
+        let hello = Header {
+            from: 0x0506_0102,
+            kind: Kind::Hello,
+            counter: 0,
+            ..header
+        };
+        assert_eq!(hex::encode(hello.encode()), "0201040304911413121106050000");
+        let datagram = [&hello.encode()[..], &[0; TAG_BYTES]].concat();
+        assert_eq!(Header::decode(&datagram), Ok(hello));
         assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7, 8]);
     }
 }

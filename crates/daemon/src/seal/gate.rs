@@ -145,13 +145,13 @@ pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> 
     })
 }
 
-const FORGOTTEN: &str = "this host was gone for so long that the cluster has taken its number back. \
+const FORGOTTEN: &str = "this host was gone for so long that the cluster has forgotten it. \
                          To use its machine as a new host, delete its key and its data";
 
 /// The two hosts, and some stable ones that differ from one machine to the next.
 fn contacts(chain: &Chain, named: [HostEntry; 2]) -> String {
     let stable = chain.stable();
-    let (before, after) = stable.split_at(usize::from(named[0].host) % stable.len().max(1));
+    let (before, after) = stable.split_at(named[0].host as usize % stable.len().max(1));
     let others = after.iter().chain(before);
     let others = others.filter_map(|&host| Some(HostEntry::of(host, &chain.seat(host)?.machine)));
     let mut chosen = Vec::<HostEntry>::new();
@@ -176,7 +176,7 @@ pub fn is_its(datagram: &[u8]) -> bool {
 fn header(kind: Kind, token: u32) -> [u8; HEADER_BYTES] {
     let header = Header {
         from: HostId::MAX,
-        to: HostId::MAX,
+        to: u16::MAX,
         kind,
         stripe: 0,
         session: token,

@@ -185,7 +185,7 @@ impl Identity {
     fn header(&self, peer: &HostEntry, kind: Kind, session: u32) -> [u8; HEADER_BYTES] {
         let header = Header {
             from: self.host,
-            to: peer.host,
+            to: peer.host as u16,
             kind,
             stripe: 0,
             session,

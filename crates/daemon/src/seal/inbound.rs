@@ -67,7 +67,7 @@ pub enum Signal {
     /// The first authentic datagram of a session.
     Confirmed(Arc<Session>),
     /// The peer seems to use keys that this host has forgotten.
-    UnknownSession(HostId),
+    UnknownSession(u16),
     /// The keys for this peer are missing or worn.
     Wanted(HostId),
     /// A message that found none.
@@ -220,13 +220,13 @@ impl Keyring {
                     }
                     match current
                         .as_ref()
-                        .filter(|session| session.peer == header.from)
+                        .filter(|session| session.peer & 0xffff == header.from)
                     {
                         Some(session) if batch.decrypt(session, header, datagram.clone()) => {
                             continue;
                         }
                         Some(_) => refused(false),
-                        None => Item::Signal(Signal::UnknownSession(header.from)),
+                        None => Item::Signal(Signal::UnknownSession(header.from as u16)),
                     }
                 }
                 Err(item) => item,
@@ -241,14 +241,14 @@ impl Keyring {
     /// The error is the item to report for a datagram that is not sealed for this host.
     fn sealed_header(&self, datagram: &[u8]) -> Result<Header, Item> {
         let header = match Header::decode(datagram) {
-            Ok(header) if header.to == self.host || header.kind.is_of_gate() => header,
+            Ok(header) if header.to == self.host as u16 || header.kind.is_of_gate() => header,
             Err(Unreadable::Version { from, version }) => {
                 return Err(Item::WrongVersion { from, version });
             }
             _ => return Err(refused(false)),
         };
         if !header.kind.is_sealed() {
-            if header.counter != 0 || datagram.len() > handshake::MAX_MESSAGE_BYTES {
+            if datagram.len() > handshake::MAX_MESSAGE_BYTES {
                 return Err(refused(false));
             }
             return Err(Item::Signal(Signal::Handshake(header, datagram.into())));

@@ -305,15 +305,17 @@ impl Peers {
             Signal::Wanted(to) => drop(self.session(now, to)),
             Signal::Unsent(to, bytes) => self.send(now, to, bytes),
             Signal::Confirmed(session) => self.handle_confirmed(now, session),
-            Signal::UnknownSession(from) => {
+            Signal::UnknownSession(low_half) => {
                 self.counters.rejected += 1;
-                let calm = self.peers.get(&from).is_none_or(|peer| {
-                    let settled = peer.sessions.is_empty() || now >= peer.agreed_at + SETTLE;
-                    settled && now >= peer.next_hello
-                });
-                if calm && self.spend_budget(now) {
-                    self.greet(now, from);
-                    self.dismiss(now, from);
+                for from in self.directory.ending_in(low_half) {
+                    let calm = self.peers.get(&from).is_none_or(|peer| {
+                        let settled = peer.sessions.is_empty() || now >= peer.agreed_at + SETTLE;
+                        settled && now >= peer.next_hello
+                    });
+                    if calm && self.spend_budget(now) {
+                        self.greet(now, from);
+                        self.dismiss(now, from);
+                    }
                 }
             }
             Signal::Refused { replayed: true } => self.counters.replayed += 1,

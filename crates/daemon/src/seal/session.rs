@@ -94,7 +94,7 @@ impl Session {
     fn header(&self, kind: Kind, stripe: u8, counter: u64) -> Header {
         Header {
             from: self.host,
-            to: self.peer,
+            to: self.peer as u16,
             kind,
             stripe,
             session: self.peer_id,

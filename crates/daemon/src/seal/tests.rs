@@ -15,16 +15,16 @@ use crate::config::{HostEntry, HostList, JoinToken, PrivateKey, PrivateKeys};
 
 const DATAGRAM_BYTES: usize = 8_972;
 
-fn key(number: u16) -> PrivateKey {
+fn key(number: u32) -> PrivateKey {
     PrivateKey::from([8 * (number as u8 + 1); 32])
 }
 
 /// The wire delivers by the port alone.
 fn address(host: HostId) -> SocketAddr {
-    ([127, 0, 0, 1], 1 + host).into()
+    ([127, 0, 0, 1], 1 + host as u16).into()
 }
 
-fn chain(keys: [u16; 2]) -> Chain {
+fn chain(keys: [u32; 2]) -> Chain {
     Chain::found([0, 1].map(|host| (host, hosts(keys).machine(host).unwrap())))
 }
 
@@ -43,7 +43,7 @@ impl Peers {
         self.edit(|directory| directory.follow(Arc::new(chain), 0));
     }
 
-    fn reload(&mut self, keys: PrivateKeys, listed: [u16; 2]) {
+    fn reload(&mut self, keys: PrivateKeys, listed: [u32; 2]) {
         self.set_keys(keys);
         self.follow(chain(listed));
     }
@@ -53,7 +53,7 @@ impl Peers {
     }
 }
 
-fn hosts(keys: [u16; 2]) -> HostList {
+fn hosts(keys: [u32; 2]) -> HostList {
     let line = |host: HostId| HostEntry {
         host,
         address: address(host),
@@ -454,7 +454,7 @@ fn hosts_with_both_keys_meet_whichever_each_lists() {
 
 fn speaking(versions: [(u8, u8); 2]) -> Pair {
     let boot = |host: HostId| {
-        let (oldest, newest) = versions[usize::from(host)];
+        let (oldest, newest) = versions[host as usize];
         let settings = Settings {
             versions: Versions { oldest, newest },
             ..Settings::new((host, address(host)), DATAGRAM_BYTES, 1_000_000)

@@ -39,7 +39,7 @@ pub struct LotCopy {
     /// The time in its ticket, which is otherwise the coflow's.
     #[n(2)]
     pub micros: u64,
-    /// The chain's epoch when it was placed. `host` means whoever had that number next.
+    /// The chain's epoch when it was placed.
     #[n(3)]
     pub epoch: Epoch,
     /// Which flows the lot had then: see [`Finish::moved`](super::receipt::Finish::moved).

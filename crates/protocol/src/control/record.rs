@@ -147,7 +147,7 @@ pub struct Record {
     /// See [`Caller::awaits_senders`].
     #[n(25)]
     pub awaits_senders: bool,
-    /// The chain's epoch at its admission. A host number in it means whoever had that number next.
+    /// The chain's epoch at its admission.
     #[n(26)]
     pub epoch: Epoch,
     /// `None` while each flow is only on its receiver, and is meant to be.

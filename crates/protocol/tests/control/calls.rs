@@ -65,14 +65,12 @@ fn batches_join_from_many_hosts_and_are_read_before_the_seal() {
     cluster.ok(0, id, open());
     let add = |number: u32| Call::Add {
         number: number * 7,
-        batch: shuffle(&[1, 2], &[number as u16 % 8]),
+        batch: shuffle(&[1, 2], &[number % 8]),
     };
-    let adds: Vec<_> = (0..200)
-        .map(|n| cluster.start(n as u16 % 8, id, add(n)))
-        .collect();
+    let adds: Vec<_> = (0..200).map(|n| cluster.start(n % 8, id, add(n))).collect();
     for (n, call) in (0..).zip(adds) {
         assert!(matches!(cluster.finish(call), Response::Status(_)));
-        let read = cluster.call(n as u16 % 8, id, locate(n * 7, 1));
+        let read = cluster.call(n % 8, id, locate(n * 7, 1));
         assert!(matches!(read, Response::Located { .. }), "{read:?}");
     }
     assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);

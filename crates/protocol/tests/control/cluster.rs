@@ -215,7 +215,7 @@ impl Cluster {
 
     pub fn machine(&self, host: HostId) -> Machine {
         let rack = self.rack_size.map(|size| format!("r{}", host / size));
-        Machine::imagined(host.into(), rack)
+        Machine::imagined(host, rack)
     }
 
     /// Has an operator make these changes at once, at the last listed host that is up.

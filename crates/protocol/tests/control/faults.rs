@@ -303,8 +303,8 @@ fn malformed_datagrams_do_not_stop_a_host() {
             let at = rng.usize(6..bytes.len());
             bytes[at] = rng.choice([0, 1, 0x7f, 0xff, bytes[at] ^ 1]).unwrap();
         }
-        let from = rng.u16(..6);
-        cluster.on((from + rng.u16(1..6)) % 6, |host, now| {
+        let from = rng.u32(..6);
+        cluster.on((from + rng.u32(1..6)) % 6, |host, now| {
             host.handle_datagram(now, from, &bytes)
         });
         if round % 100 == 99 {

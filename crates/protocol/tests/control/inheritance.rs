@@ -418,7 +418,7 @@ fn groups_move_beside_a_dead_forebear_and_still_take_what_only_it_has() {
         (14..20).for_each(|host| old.cluster.join(host, true));
         (14..20).for_each(|host| old.cluster.boot(host));
         old.cluster.sleep(old.rng.u64(..60 * MILLISECOND));
-        match old.rng.u16(2..20) {
+        match old.rng.u32(2..20) {
             host if host == dead => {}
             host if old.rng.bool() => old.cluster.replace(host),
             host => old.cluster.boot(host),
@@ -434,7 +434,7 @@ fn groups_move_beside_a_dead_forebear_and_still_take_what_only_it_has() {
         assert_eq!(old.probe(0).len(), waiting);
         old.cluster.boot(dead);
         old.cluster.sleep(old.rng.u64(..40 * MILLISECOND));
-        old.cluster.boot(old.rng.u16(2..20));
+        old.cluster.boot(old.rng.u32(2..20));
         old.finish();
     }
 }
@@ -687,7 +687,7 @@ fn hosts_that_may_be_a_quorum_of_some_coflow_are_not_declared_destroyed() {
     for (rack_size, refused) in [(None, 4), (Some(5), 7)] {
         let machine = |host: HostId| {
             let rack = rack_size.map(|size: HostId| format!("{}", host / size));
-            (host, Machine::imagined(host.into(), rack))
+            (host, Machine::imagined(host, rack))
         };
         let (chain, hosts) = (Chain::found((0..200).map(machine)), Vec::from_iter(0..7));
         assert!(chain.check_destroyed(&hosts, 1).is_ok());

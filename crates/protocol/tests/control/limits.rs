@@ -258,7 +258,7 @@ fn what_manifests_expand_to_is_limited_for_a_batch_a_host_and_a_coflow() {
     cluster.ok(0, id, open());
     let add = |number: u32| {
         let mut batch = expanding(250);
-        batch.groups[0].senders[0].host = 3 + number as u16;
+        batch.groups[0].senders[0].host = 3 + number;
         Call::Add { number, batch }
     };
     (0..2).for_each(|number| drop(cluster.ok(0, id, add(number))));

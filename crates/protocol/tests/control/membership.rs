@@ -10,10 +10,10 @@ use crate::moves::ask;
 
 /// Open coflows with a saved flow, half of them then completed and released.
 pub fn load(cluster: &mut Cluster) -> Vec<CoflowId> {
-    let one = |number: u16| {
+    let one = |number: u32| {
         let (id, home) = (
             cluster.id(),
-            cluster.list[usize::from(number) % cluster.list.len()],
+            cluster.list[number as usize % cluster.list.len()],
         );
         cluster.ok(home, id, open());
         cluster.ok(

@@ -37,7 +37,7 @@ fn until_refused(cluster: &mut Cluster, start: impl Fn(&mut Cluster) -> u64) -> 
     (0..1_000).find(refused).expect("there is a limit")
 }
 
-fn submit(cluster: &mut Cluster, host: u16, call: Call) -> u64 {
+fn submit(cluster: &mut Cluster, host: u32, call: Call) -> u64 {
     let id = cluster.id();
     cluster.start(host, id, call)
 }
@@ -99,7 +99,7 @@ fn of_a_members_flows_and_coflows() {
     for limits in [flows, coflows] {
         let mut cluster = shared(limits);
         let anywhere = |cluster: &mut Cluster| {
-            let host = (cluster.now / (10 * MILLISECOND) % 16) as u16 + 4;
+            let host = (cluster.now / (10 * MILLISECOND) % 16) as u32 + 4;
             submit(cluster, host, whole(late()))
         };
         assert_eq!(until_refused(&mut cluster, anywhere), 27);

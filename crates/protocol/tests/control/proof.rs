@@ -78,7 +78,7 @@ fn name_racks(cluster: &mut Cluster) {
     let names = (cluster.list.iter().copied().rev()).zip(racks.map(String::from));
     let update = |(host, rack): (HostId, String)| Change::Update {
         host,
-        machine: Machine::imagined(host.into(), Some(rack)),
+        machine: Machine::imagined(host, Some(rack)),
     };
     let changes = Vec::from_iter(names.map(update));
     cluster.propose_all(changes);

@@ -163,7 +163,7 @@ fn the_longest_names_fit_in_frames_and_snapshots() {
     let mut host = Host::on(&disk, Options::default());
     let ticket = Ticket {
         micros: u64::MAX,
-        host: u16::MAX,
+        host: u32::MAX,
         salt: u32::MAX,
     };
     let meta = FlowMeta {

@@ -26,12 +26,12 @@ fn start(link_gbps: f64, settings: &[&str]) -> Cluster {
     .unwrap()
 }
 
-fn client(cluster: &Cluster, host: u16) -> Client {
+fn client(cluster: &Cluster, host: u32) -> Client {
     cluster.client(host).with_patience(HANG)
 }
 
 /// A flow of random bytes that depend on `seed`, and those bytes.
-fn flow(cluster: &Cluster, from: u16, to: u16, seed: u64, length: usize) -> (Flow, Vec<u8>) {
+fn flow(cluster: &Cluster, from: u32, to: u32, seed: u64, length: usize) -> (Flow, Vec<u8>) {
     let mut bytes = vec![0; length];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     let path = cluster.source_root().join(seed.to_string());

@@ -17,7 +17,7 @@ const FIRST: FlowId = FlowId { batch: 0, index: 0 };
 /// What the manual allows a busy daemon.
 const MEMORY_CAP: u64 = 256 << 20;
 
-fn segments(cluster: &Cluster, host: u16) -> Vec<PathBuf> {
+fn segments(cluster: &Cluster, host: u32) -> Vec<PathBuf> {
     let entries = fs::read_dir(cluster.disk_path(host)).unwrap().flatten();
     let is_segment = |entry: &fs::DirEntry| tagflow_store::is_segment(&entry.file_name());
     entries
@@ -26,7 +26,7 @@ fn segments(cluster: &Cluster, host: u16) -> Vec<PathBuf> {
         .collect()
 }
 
-fn disk_usage(cluster: &Cluster, host: u16) -> u64 {
+fn disk_usage(cluster: &Cluster, host: u32) -> u64 {
     let files = segments(cluster, host).into_iter().flat_map(fs::metadata);
     files.map(|file| file.blocks() * 512).sum()
 }
@@ -55,7 +55,7 @@ fn flip(path: &Path, offset: u64) {
     file.set_modified(modified).unwrap();
 }
 
-fn flip_saved(cluster: &Cluster, host: u16, sent: &[u8]) {
+fn flip_saved(cluster: &Cluster, host: u32, sent: &[u8]) {
     // Frames may cut the flow anywhere, but not within each of many short samples.
     for sample in sent[sent.len() / 2..].chunks(16).take(8) {
         for path in segments(cluster, host) {
@@ -71,7 +71,7 @@ fn flip_saved(cluster: &Cluster, host: u16, sent: &[u8]) {
     panic!("host {host} does not hold the flow");
 }
 
-fn truncate_saved(cluster: &Cluster, host: u16) {
+fn truncate_saved(cluster: &Cluster, host: u32) {
     for path in segments(cluster, host) {
         File::options()
             .write(true)
@@ -83,7 +83,7 @@ fn truncate_saved(cluster: &Cluster, host: u16) {
 }
 
 /// The kernel's figure, not the daemon's.
-fn peak_memory(cluster: &Cluster, host: u16) -> u64 {
+fn peak_memory(cluster: &Cluster, host: u32) -> u64 {
     let process = procfs::process::Process::new(cluster.pid(host).unwrap() as i32).unwrap();
     process.status().unwrap().vmhwm.unwrap() << 10
 }
@@ -104,7 +104,7 @@ pub async fn complete(driver: &Client, flow: Flow) -> CoflowId {
 }
 
 /// The code of a submission's refusal, and the host that it names.
-pub async fn refusal(driver: &Client, flow: Flow) -> Option<(Code, Option<u16>)> {
+pub async fn refusal(driver: &Client, flow: Flow) -> Option<(Code, Option<u32>)> {
     let submission = Submission {
         flows: vec![flow],
         ..Submission::default()
@@ -267,7 +267,7 @@ async fn a_flow_larger_than_memory_streams_and_one_over_the_quota_is_refused() {
 /// Flow control misjudged the memory in use, and the server ran out (Uniffle 1472).
 #[tokio::test]
 async fn many_senders_and_duplicates_do_not_fill_the_memory_of_a_slow_receiver() {
-    const SENDERS: u16 = 200;
+    const SENDERS: u32 = 200;
     let cluster = Cluster::start(Options {
         link_gbps: 10.0,
         disk_gbps: Some(0.4),
@@ -302,7 +302,7 @@ async fn many_senders_and_duplicates_do_not_fill_the_memory_of_a_slow_receiver()
         () = overdue => panic!("the hosts are ready, and the submission has no answer"),
     }
     assert_eq!(verdict(&receiver, id).await.state, State::Complete);
-    for index in 0..SENDERS.into() {
+    for index in 0..SENDERS {
         assert_saved(&receiver, id, index, &bytes).await;
     }
     assert!(u64::from(SENDERS) * bytes.len() as u64 > MEMORY_CAP);

@@ -22,7 +22,7 @@ impl Site {
             seeds: self.ports.values().map(address).collect(),
             token: Some(token.into()),
             transient,
-            address: address(&(7_400 + host)).parse().ok(),
+            address: address(&(7_400 + host as u16)).parse().ok(),
             ..Join::default()
         });
         (config.host, config.hosts_file) = (None, None);
@@ -34,7 +34,7 @@ impl Site {
     pub fn join(&mut self, host: HostId, transient: bool) {
         let token = self.run(self.live()[0], "token create --stable").unwrap();
         self.prepare(host, &token, transient);
-        self.ports.insert(host, 7_400 + host);
+        self.ports.insert(host, 7_400 + host as u16);
         self.start(host);
         assert_eq!(block_on(self.client(host).host()).unwrap().host, host);
         self.await_standing(host, Standing::Active);
@@ -190,7 +190,7 @@ fn a_cluster_whose_hosts_all_start_at_new_addresses_finds_itself_through_its_see
     let check = site.save(1, 2);
     for host in 0..3 {
         site.stop(host, Signal::KILL);
-        site.move_to(host, 7_900 + host);
+        site.move_to(host, 7_900 + host as u16);
     }
     let began = Instant::now();
     site.start_all();
@@ -301,5 +301,5 @@ fn a_reload_refuses_a_new_line_whose_number_a_joiner_has() {
     let line = format!("1 {}:9 {:064x}\n", site.claim.address, 9);
     fs::write(site.path("hosts.txt"), list + &line).unwrap();
     let refusal = site.run(0, "reload").unwrap_err();
-    assert!(refusal.contains("has lent that number"), "{refusal}");
+    assert!(refusal.contains("has given that number"), "{refusal}");
 }

@@ -104,7 +104,8 @@ fn an_added_host_offers_itself_to_no_application_until_the_cluster_accepts_it() 
 fn hosts_are_added() {
     let mut site = Site::running(4, GBPS);
     let load = Load::start(&site);
-    site.ports.extend((4..8).map(|host| (host, 7_400 + host)));
+    site.ports
+        .extend((4..8).map(|host| (host, 7_400 + host as u16)));
     site.init("");
     site.reload();
     (4..8).for_each(|host| site.start(host));

@@ -35,7 +35,7 @@ fn remove(site: &mut Site, rack: HostId) {
 
 fn add(site: &mut Site, racks: Range<HostId>) {
     let hosts = hosts_of(site, racks.start).start..hosts_of(site, racks.end).start;
-    (site.ports).extend(hosts.clone().map(|host| (host, 7_400 + host)));
+    (site.ports).extend(hosts.clone().map(|host| (host, 7_400 + host as u16)));
     site.init("");
     site.reload();
     hosts.clone().for_each(|host| site.start(host));

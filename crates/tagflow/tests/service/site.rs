@@ -35,7 +35,7 @@ impl Site {
             // A socket's path must be short.
             dir: tempfile::tempdir_in("/tmp").unwrap(),
             claim: Claim::loopback().unwrap(),
-            ports: (0..hosts).map(|host| (host, 7_400 + host)).collect(),
+            ports: (0..hosts).map(|host| (host, 7_400 + host as u16)).collect(),
             rack_hosts: None,
             gbps,
         };

@@ -13,7 +13,7 @@ pub use link::{Link, LinkCounters};
 pub use topology::{Hop, Racks, Topology, standard_queue_bytes};
 
 /// A host's number.
-pub type HostId = u16;
+pub type HostId = u32;
 
 /// A span of time, or an instant on the caller's clock.
 pub type Nanos = u64;

@@ -26,7 +26,7 @@ pub struct Topology {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Racks {
-    pub hosts_per_rack: u16,
+    pub hosts_per_rack: u32,
     /// The summed rate of a rack's hosts over the rate of its link.
     pub oversubscription: f64,
 }
@@ -35,8 +35,8 @@ pub struct Racks {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Hop {
     Uplink(HostId),
-    RackUplink(u16),
-    RackDownlink(u16),
+    RackUplink(u32),
+    RackDownlink(u32),
     Downlink(HostId),
 }
 
@@ -61,7 +61,7 @@ impl Topology {
         Link::new(rate, self.queue_bytes.unwrap_or(standard_queue_bytes(rate)))
     }
 
-    pub fn rack_of(&self, host: HostId) -> u16 {
+    pub fn rack_of(&self, host: HostId) -> u32 {
         self.racks.map_or(0, |racks| host / racks.hosts_per_rack)
     }
 

@@ -16,7 +16,7 @@ mod worker;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -95,7 +95,7 @@ struct Crossbar {
     started: Instant,
     stopping: AtomicBool,
     /// By host number.
-    ports: Vec<AtomicU16>,
+    ports: Vec<AtomicU32>,
     /// One of each for every thread.
     inboxes: Vec<Inbox>,
     switches: Vec<Mutex<Switch>>,
@@ -111,7 +111,7 @@ impl Relay {
         let crossbar = Arc::new(Crossbar {
             started: Instant::now(),
             stopping: AtomicBool::new(false),
-            ports: (0..=HostId::MAX).map(AtomicU16::new).collect(),
+            ports: (0..=u16::MAX.into()).map(AtomicU32::new).collect(),
             inboxes: (threads.clone().map(|_| Inbox::new())).collect::<io::Result<_>>()?,
             switches: (threads.clone())
                 .map(|thread| Mutex::new(Switch::new(&config, thread)))
@@ -170,13 +170,13 @@ impl Crossbar {
     /// The ports of a datagram's sender and receiver, given the port that it came in at.
     fn ports_of(&self, came_in: HostId, datagram: &[u8]) -> Option<(HostId, HostId)> {
         let &[a, b, c, d] = datagram.first_chunk()?;
-        let [from, to] = [[a, b], [c, d]].map(|bytes| usize::from(HostId::from_le_bytes(bytes)));
-        let first_spare = self.config.hosts.len() - usize::from(self.config.spares);
-        if from >= first_spare && usize::from(came_in) >= first_spare {
+        let [from, to] = [[a, b], [c, d]].map(|bytes| usize::from(u16::from_le_bytes(bytes)));
+        let first_spare = self.config.hosts.len() - self.config.spares as usize;
+        if from >= first_spare && came_in as usize >= first_spare {
             self.ports[from].store(came_in, Ordering::Relaxed);
         }
         let [from, to] = [from, to].map(|host| self.ports[host].load(Ordering::Relaxed));
-        (usize::from(from.max(to)) < self.config.hosts.len()).then_some((from, to))
+        ((from.max(to) as usize) < self.config.hosts.len()).then_some((from, to))
     }
 
     fn switch(&self, thread: usize) -> MutexGuard<'_, Switch> {
@@ -188,17 +188,17 @@ impl Config {
     /// The thread that holds a host's port and links, if this relay does.
     fn thread_of(&self, host: HostId) -> Option<usize> {
         let local = self.local.contains(&host);
-        local.then(|| usize::from(host - self.local.start) % self.threads)
+        local.then(|| (host - self.local.start) as usize % self.threads)
     }
 
     fn check(&self) -> Result<(), &'static str> {
         self.topology.check()?;
         let rack = self.topology.racks.map_or(1, |racks| racks.hosts_per_rack);
         let Range { start, end } = self.local;
-        let is_last = usize::from(end) == self.hosts.len();
-        if self.local.is_empty() || usize::from(end) > self.hosts.len() {
+        let is_last = end as usize == self.hosts.len();
+        if self.local.is_empty() || end as usize > self.hosts.len() {
             Err("the local hosts must be some of the listed hosts")
-        } else if usize::from(self.spares) > self.hosts.len() {
+        } else if self.spares as usize > self.hosts.len() {
             Err("there are more spare ports than ports")
         } else if !(1..=256).contains(&self.threads) {
             Err("a relay has from 1 to 256 threads")

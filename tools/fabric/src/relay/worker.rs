@@ -55,7 +55,7 @@ impl Worker {
         let config = &crossbar.config;
         let mut ports = Vec::new();
         for host in config.local.clone().skip(thread).step_by(config.threads) {
-            let port = Port::bind(config.hosts[usize::from(host)].port)?;
+            let port = Port::bind(config.hosts[host as usize].port)?;
             epoll::add(&epoll, &port, data(host.into()), readable)?;
             ports.push(port);
         }
@@ -147,7 +147,7 @@ impl Worker {
         // The sort is stable, so each host's datagrams stay in order.
         self.leaving.sort_by_key(|packet| packet.to);
         for run in self.leaving.chunk_by(|a, b| a.to == b.to) {
-            let attachment = config.hosts[usize::from(run[0].to)];
+            let attachment = config.hosts[run[0].to as usize];
             let (port, destination) = match run[0].hop {
                 None => (self.port_index(run[0].to), attachment.host),
                 Some(_) => (0, attachment.port),
@@ -165,6 +165,6 @@ impl Worker {
 
     fn port_index(&self, host: HostId) -> usize {
         let config = &self.crossbar.config;
-        usize::from(host - config.local.start) / config.threads
+        (host - config.local.start) as usize / config.threads
     }
 }

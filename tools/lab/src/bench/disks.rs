@@ -110,7 +110,7 @@ async fn keep_sending(
     while Instant::now() < until {
         let count = FLOWS[fastrand::usize(..FLOWS.len())];
         let length = || fastrand::u64(least..30 * least) / count;
-        let flows = (0..count).map(|_| (fastrand::u16(1..=3), RECEIVER, length()));
+        let flows = (0..count).map(|_| (fastrand::u32(1..=3), RECEIVER, length()));
         let stage = Stage::listed(rig, flows);
         stage.run(rig).await?;
         done.borrow_mut().push((Instant::now(), stage.bytes()));

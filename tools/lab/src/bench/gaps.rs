@@ -121,7 +121,7 @@ impl Watch<'_> {
             anyhow::Ok(Vec::from_iter(stalls.filter(|it| phase.contains(&it.end))))
         };
         let spans = |host: HostId, metric: &str| {
-            let pages = [&before, &after].map(|pages| &*pages[usize::from(host)]);
+            let pages = [&before, &after].map(|pages| &*pages[host as usize]);
             Spans::between(pages, metric)
         };
         let mut add = |key: &str, value| self.figures.add(format!("{name}_{key}"), value);

@@ -38,7 +38,7 @@ async fn hold(
     let run = |number| {
         let stage = Stage::listed(
             rig,
-            [(fastrand::u16(..hosts), receiver(number), FLOW_BYTES)],
+            [(fastrand::u32(..hosts), receiver(number), FLOW_BYTES)],
         );
         async move { stage.run(rig).await.map(|_| stage) }
     };

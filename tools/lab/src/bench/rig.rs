@@ -148,7 +148,7 @@ impl Expected {
 
 impl Rig {
     pub fn client(&self, host: HostId) -> &Client {
-        &self.clients[usize::from(host)]
+        &self.clients[host as usize]
     }
 
     fn processes(&self) -> Result<Vec<Process>> {

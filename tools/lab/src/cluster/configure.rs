@@ -41,7 +41,7 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
         let host = config.host.expect("it is listed");
         *config = template.clone();
         config.host = Some(host);
-        config.link.relay = (options.fabric).then(|| attachments[usize::from(host)].port);
+        config.link.relay = (options.fabric).then(|| attachments[host as usize].port);
         let directories = layout.directories(host, options.directories);
         config.storage.dir = directories
             .try_into()

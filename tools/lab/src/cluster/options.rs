@@ -173,16 +173,16 @@ impl Options {
 
     /// Racks are dealt out whole.
     fn hosts_per_unit(&self) -> usize {
-        self.racks.map_or(1, |racks| racks.hosts_per_rack.into())
+        self.racks.map_or(1, |racks| racks.hosts_per_rack as usize)
     }
 
     fn units(&self) -> usize {
-        usize::from(self.hosts).div_ceil(self.hosts_per_unit())
+        (self.hosts as usize).div_ceil(self.hosts_per_unit())
     }
 
     fn first_host(&self, machine: usize) -> HostId {
         let first = self.units() * machine / self.machines() * self.hosts_per_unit();
-        first.min(self.hosts.into()) as HostId
+        first.min(self.hosts as usize) as HostId
     }
 }
 

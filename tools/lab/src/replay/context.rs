@@ -63,7 +63,7 @@ impl Clients {
     }
 
     pub fn of(&self, host: HostId) -> &Client {
-        &self.clients[usize::from(host - self.first)]
+        &self.clients[(host - self.first) as usize]
     }
 }
 

@@ -145,7 +145,7 @@ impl Daemons {
         let mut calls = Vec::new();
         for stage in stages {
             let (submission, due) = (self.submission(stage), start + stage.arrival);
-            let client = self.clients[usize::from(stage.flows[0].from)].clone();
+            let client = self.clients[stage.flows[0].from as usize].clone();
             sleep_until(due);
             let id = new_id();
             let call = async move {
@@ -170,7 +170,7 @@ impl Daemons {
         self.read_flows(&stages, None).await?;
         let clients: Vec<_> = self.sockets.iter().map(Client::unix).collect();
         for (id, flows) in stages {
-            clients[usize::from(flows[0].from)].release(id).await?;
+            clients[flows[0].from as usize].release(id).await?;
         }
         Ok(())
     }
@@ -185,7 +185,7 @@ impl Daemons {
         let (mut reads, permits) = (JoinSet::new(), Arc::new(Semaphore::new(CHECKS_AT_ONCE)));
         for (id, flows) in stages {
             for (index, &flow) in (0..).zip(flows).filter(|(_, flow)| Some(flow.to) != dead) {
-                let client = clients[usize::from(flow.to)].clone();
+                let client = clients[flow.to as usize].clone();
                 let read = check_flow(client, *id, index, flow, self.pool);
                 let permit = Arc::clone(&permits).acquire_owned().await?;
                 reads.spawn(async move {
@@ -212,7 +212,7 @@ impl System for Daemons {
     }
 
     fn saved_bytes(&self, host: HostId) -> Result<u64> {
-        let info = self.caller.block_on(self.clients[usize::from(host)].host());
+        let info = self.caller.block_on(self.clients[host as usize].host());
         Ok(info?.counters.bytes_saved)
     }
 

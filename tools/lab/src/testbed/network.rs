@@ -170,11 +170,11 @@ impl Network {
     }
 
     pub fn address(host: HostId) -> Ipv4Addr {
-        Ipv4Addr::from_bits(Ipv4Addr::new(10, 80, 0, 1).to_bits() + u32::from(host))
+        Ipv4Addr::from_bits(Ipv4Addr::new(10, 80, 0, 1).to_bits() + host)
     }
 
     pub fn host(&self, host: HostId) -> &Namespace {
-        &self.hosts[usize::from(host)]
+        &self.hosts[host as usize]
     }
 
     /// Changes the rate from the switch to `host`.

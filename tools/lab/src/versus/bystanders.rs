@@ -223,7 +223,7 @@ impl Scene<'_> {
         daemons: &Daemons,
         start: SystemTime,
     ) -> Result<SystemTime> {
-        let pid = daemons.pids()[usize::from(self.host)];
+        let pid = daemons.pids()[self.host as usize];
         let pid = Pid::from_raw(pid as i32).context("no process")?;
         machine::hurry();
         for (at, on) in [(self.at, true), (self.at + Self::lasts(fault), false)] {

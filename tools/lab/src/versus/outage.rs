@@ -36,7 +36,7 @@ pub fn median_host(hosts: HostId, stages: &[Stage]) -> HostId {
     let mut bytes: Vec<_> = (0..hosts).map(|host| (0, host)).collect();
     for flow in stages.iter().flat_map(|stage| &stage.flows) {
         for host in [flow.from, flow.to] {
-            bytes[usize::from(host)].0 += flow.length;
+            bytes[host as usize].0 += flow.length;
         }
     }
     bytes.sort();
@@ -74,7 +74,7 @@ impl Outage {
 
     /// Begins and ends it on time. `pids` has each host's process.
     pub fn play(&self, network: &Network, pids: &[u32], start: SystemTime) -> Result<()> {
-        let pid = Pid::from_raw(pids[usize::from(self.host)] as i32).context("no process")?;
+        let pid = Pid::from_raw(pids[self.host as usize] as i32).context("no process")?;
         machine::hurry();
         for (at, on) in [(self.during.start, true), (self.during.end, false)] {
             sleep_until(start + at);

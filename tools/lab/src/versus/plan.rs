@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tagflow_api::HostId;
+use tagflow_measure::draw::Draw;
 use tagflow_measure::workload::Workload;
 
 use super::Conditions;
@@ -35,7 +36,7 @@ impl Plan {
     /// sources no two flows share a byte, so that none is cached by an earlier read.
     pub fn new(workload: &Workload, conditions: &Conditions, seed: u64) -> Result<Self> {
         ensure!(
-            workload.hosts <= Network::MAX_HOSTS.into() && workload.flows() <= MAX_FLOWS,
+            workload.hosts <= Network::MAX_HOSTS as usize && workload.flows() <= MAX_FLOWS,
             "one machine can compare at most {} hosts and {MAX_FLOWS} flows",
             Network::MAX_HOSTS
         );
@@ -105,10 +106,10 @@ fn other_traffic(workload: &Workload, share: f64, rng: &mut Rng) -> Vec<Stage> {
         if share == 0.0 || now >= workload.span_ms() / 1e3 {
             return transfers;
         }
-        let from = rng.u16(..hosts);
+        let from = rng.host(..hosts);
         let flow = Flow {
             from,
-            to: (from + rng.u16(1..hosts)) % hosts,
+            to: (from + rng.host(1..hosts)) % hosts,
             offset: 0,
             length,
         };

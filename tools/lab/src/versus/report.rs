@@ -55,7 +55,7 @@ pub type Ratios = BTreeMap<&'static str, f64>;
 #[derive(Clone, Debug, Serialize)]
 pub struct Comparison {
     pub seed: u64,
-    pub hosts: u16,
+    pub hosts: u32,
     pub link_gbps: f64,
     pub stages: usize,
     pub bytes: u64,

@@ -11,8 +11,8 @@ const FULL: f64 = 1e-3;
 /// A flow that asks for a rate.
 #[derive(Clone, Copy)]
 pub struct Claim {
-    pub from: u16,
-    pub to: u16,
+    pub from: u32,
+    pub to: u32,
     pub weight: f64,
     /// Its stage and its place there.
     pub owner: (u32, u32),

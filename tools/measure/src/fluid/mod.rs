@@ -24,8 +24,8 @@ const GRAIN_SHARE: f64 = 0.01;
 const AGE_SHARE: f64 = 0.001;
 
 struct Flow {
-    from: u16,
-    to: u16,
+    from: u32,
+    to: u32,
     ready: bool,
     /// Its sender's entry in the stage.
     sender: u32,

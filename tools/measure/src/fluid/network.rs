@@ -13,7 +13,7 @@ pub struct Network {
     pub hosts: usize,
     pub link_rate: f64,
     /// The hosts in each rack, and the rate of its link to the core in each direction.
-    pub racks: Option<(u16, f64)>,
+    pub racks: Option<(u32, f64)>,
     /// No host receives faster than this.
     pub disk_rate: f64,
     pub slump: Option<Slump>,
@@ -22,7 +22,7 @@ pub struct Network {
 /// For a while, one host's links have only a share of their rate.
 #[derive(Clone, Debug)]
 pub struct Slump {
-    pub host: u16,
+    pub host: u32,
     pub during: Range<f64>,
     pub share: f64,
 }
@@ -41,14 +41,14 @@ impl Network {
 
     /// `oversubscription` is the summed rate of a rack's hosts over that of its link to the core.
     #[must_use]
-    pub fn in_racks(self, hosts: u16, oversubscription: f64) -> Self {
+    pub fn in_racks(self, hosts: u32, oversubscription: f64) -> Self {
         let racks = Some((hosts, self.link_rate * f64::from(hosts) / oversubscription));
         Self { racks, ..self }
     }
 
     /// The uplink, the downlink, and between racks the two links to and from the core.
-    pub(super) fn path(&self, from: u16, to: u16) -> impl Iterator<Item = Link> + use<> {
-        let pair = |first: Link, near: u16, far: u16| {
+    pub(super) fn path(&self, from: u32, to: u32) -> impl Iterator<Item = Link> + use<> {
+        let pair = |first: Link, near: u32, far: u32| {
             [
                 first + 2 * Link::from(near),
                 first + 2 * Link::from(far) + 1,
@@ -68,13 +68,13 @@ impl Network {
     pub(super) fn rates(&self, now: f64) -> Vec<f64> {
         let slump = self.slump.as_ref().filter(|s| s.during.contains(&now));
         let of_host = |host: usize| {
-            let own = slump.filter(|slump| usize::from(slump.host) == host);
+            let own = slump.filter(|slump| slump.host as usize == host);
             let rate = self.link_rate * own.map_or(1.0, |slump| slump.share);
             [rate, rate.min(self.disk_rate)]
         };
         let mut rates: Vec<f64> = (0..self.hosts).flat_map(of_host).collect();
         if let Some((size, rate)) = self.racks {
-            rates.resize(2 * (self.hosts + self.hosts.div_ceil(size.into())), rate);
+            rates.resize(2 * (self.hosts + self.hosts.div_ceil(size as usize)), rate);
         }
         rates
     }

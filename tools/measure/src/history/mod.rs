@@ -15,7 +15,7 @@ pub use outages::Outages;
 pub use plan::{Budget, Disk, Fault, FaultKind, Plan, Step};
 
 /// A host's number in the host list.
-pub type Host = u16;
+pub type Host = u32;
 
 /// The run's own number for one coflow ID.
 pub type Coflow = u64;

@@ -4,6 +4,7 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Host;
+use crate::draw::Draw;
 
 /// What a restarted host finds on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,7 +166,7 @@ impl Draft<'_> {
         let start = self.rng.u64(..=self.budget.duration_ms);
         let end = start + (self.budget.longest_ms as f64).powf(self.rng.f64()) as u64;
         let span = (start, end);
-        let host = self.rng.u16(..self.budget.hosts);
+        let host = self.rng.host(..self.budget.hosts);
         match kind {
             FaultKind::Crash => self.crash(host, Disk::Intact, span),
             FaultKind::PowerCut => {
@@ -199,7 +200,7 @@ impl Draft<'_> {
                 self.hold(Target::Network, span, pair);
             }
             FaultKind::Partition => {
-                let count = self.rng.usize(1..usize::from(self.budget.hosts).max(2));
+                let count = self.rng.usize(1..(self.budget.hosts as usize).max(2));
                 let side = self.rng.choose_multiple(0..self.budget.hosts, count);
                 let one_way = self.rng.bool();
                 let pair = [Fault::Partition { side, one_way }, Fault::Reconnect];

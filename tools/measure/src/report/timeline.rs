@@ -12,7 +12,7 @@ const SHORTEST_STEP_MS: f64 = 10.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Timeline {
-    pub host: u16,
+    pub host: u32,
     pub step_ms: f64,
     /// For each step from time zero: bytes received, by the stage's position in the report.
     pub steps: Vec<BTreeMap<usize, u64>>,

@@ -110,18 +110,18 @@ struct Bookings<'a> {
 
 impl Bookings<'_> {
     /// A different host for each part, drawn by appeal. Those that are full come last.
-    fn place(&mut self, rng: &mut Rng, parts: &[f64]) -> Vec<u16> {
+    fn place(&mut self, rng: &mut Rng, parts: &[f64]) -> Vec<u32> {
         let largest = parts.iter().copied().fold(0.0, f64::max);
         let lot = |host: usize| {
             let wait = -(1.0 - rng.f64()).ln() / self.appeal[host];
-            (self.left[host] < largest, wait.abs().to_bits(), host as u16)
+            (self.left[host] < largest, wait.abs().to_bits(), host as u32)
         };
         let mut lots: Vec<_> = (0..self.left.len()).map(lot).collect();
         lots.select_nth_unstable(parts.len() - 1);
         lots.truncate(parts.len());
         lots.sort();
-        let book = |(&(.., host), bytes): (&(_, _, u16), &f64)| {
-            self.left[usize::from(host)] -= bytes;
+        let book = |(&(.., host), bytes): (&(_, _, u32), &f64)| {
+            self.left[host as usize] -= bytes;
             host
         };
         lots.iter().zip(parts).map(book).collect()

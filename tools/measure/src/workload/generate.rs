@@ -37,8 +37,8 @@ pub struct Shape {
 
 /// A stage before sizes have their unit. Each entry is a host and its part of the stage's volume.
 struct Sketch {
-    senders: Vec<(u16, f64)>,
-    receivers: Vec<(u16, f64)>,
+    senders: Vec<(u32, f64)>,
+    receivers: Vec<(u32, f64)>,
     volume: f64,
 }
 
@@ -157,7 +157,7 @@ fn place(
     volume: f64,
     skew: f64,
     booked: &mut [f64],
-) -> Vec<(u16, f64)> {
+) -> Vec<(u32, f64)> {
     let parts: Vec<f64> = (1..=entries)
         .map(|rank| (rank as f64).powf(-skew))
         .collect();
@@ -170,7 +170,7 @@ fn place(
             false => other,
         };
         booked[host] += volume * part / whole;
-        (host as u16, part / whole)
+        (host as u32, part / whole)
     };
     parts.into_iter().map(place_one).collect()
 }

@@ -46,7 +46,7 @@ pub struct Stage {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sender {
-    pub host: u16,
+    pub host: u32,
     /// This entry's part of each receiver's bytes, relative to the other senders'.
     pub weight: u64,
     /// How long after the stage's arrival this entry's data exists.
@@ -55,7 +55,7 @@ pub struct Sender {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Receiver {
-    pub host: u16,
+    pub host: u32,
     /// Before rounding: the flows can add up to a little less.
     pub bytes: u64,
 }
@@ -143,15 +143,15 @@ impl Workload {
     }
 
     /// The host that receives the most bytes.
-    pub fn busiest_receiver(&self) -> u16 {
+    pub fn busiest_receiver(&self) -> u32 {
         let mut received = vec![0u64; self.hosts];
         for receiver in self.stages.iter().flat_map(|stage| &stage.receivers) {
-            let total = &mut received[usize::from(receiver.host)];
+            let total = &mut received[receiver.host as usize];
             *total = total.saturating_add(receiver.bytes);
         }
         (0..self.hosts)
             .max_by_key(|&host| received[host])
-            .unwrap_or(0) as u16
+            .unwrap_or(0) as u32
     }
 
     #[must_use]
@@ -199,7 +199,7 @@ impl Workload {
 }
 
 impl Stage {
-    pub fn involves(&self, host: u16) -> bool {
+    pub fn involves(&self, host: u32) -> bool {
         self.senders.iter().any(|sender| sender.host == host)
             || self.receivers.iter().any(|receiver| receiver.host == host)
     }
@@ -269,7 +269,7 @@ impl Stage {
             .map(|(entry, receiver)| *first_entry.entry(receiver.host).or_insert(entry))
             .collect();
 
-        let mut uplinks: BTreeMap<u16, u64> = BTreeMap::new();
+        let mut uplinks: BTreeMap<u32, u64> = BTreeMap::new();
         let mut downlinks = vec![0u64; self.receivers.len()];
         let (mut fullest, mut alone_ms) = (0u64, 0f64);
         for entry in latest_first {

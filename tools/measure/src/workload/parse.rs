@@ -114,12 +114,12 @@ pub(super) fn write(workload: &Workload, out: &mut impl Write) -> io::Result<()>
             senders: stage
                 .senders
                 .iter()
-                .map(|s| (s.host.into(), s.weight, s.ready_ms))
+                .map(|s| (s.host as usize, s.weight, s.ready_ms))
                 .collect(),
             receivers: stage
                 .receivers
                 .iter()
-                .map(|r| (r.host.into(), r.bytes))
+                .map(|r| (r.host as usize, r.bytes))
                 .collect(),
             percents: (!stage.percents.is_empty()).then(|| stage.percents.clone()),
         };
@@ -225,7 +225,7 @@ fn check_header(header: &Header) -> Result<(), String> {
 
 fn check_row(row: Row, hosts: usize) -> Result<Stage, String> {
     let host = |host: usize| match host < hosts {
-        true => Ok(host as u16),
+        true => Ok(host as u32),
         false => Err(format!(
             "there is no host {host}: they run from 0 to {}",
             hosts - 1

@@ -4,6 +4,7 @@
 //! Such a run has two acts. Between them clocks stay wrong, a host stays down, and backups grow old.
 
 use fastrand::Rng;
+use tagflow_measure::draw::Draw;
 use tagflow_measure::history::{Budget, Fault, FaultKind, Plan, Step};
 use tagflow_protocol::{MILLISECOND, Nanos};
 
@@ -52,11 +53,11 @@ fn keep_a_host_down(rng: &mut Rng, plan: &mut Plan, until_ms: u64) {
 
 /// Sets one clock, several or all wrong by the same amount: from ten seconds to months, either way.
 fn keep_clocks_wrong(rng: &mut Rng, plan: &mut Plan, budget: &Budget, end_ms: u64) {
-    let several = rng.u16(1..=budget.hosts);
+    let several = rng.host(1..=budget.hosts);
     let count = [1, several, budget.hosts][rng.usize(..3)];
     let error_ms = 10f64.powf(4.0 + 6.0 * rng.f64()) as i64 * if rng.bool() { 1 } else { -1 };
     let start_ms = rng.u64(..=budget.duration_ms / 2);
-    for host in rng.choose_multiple(0..budget.hosts, count.into()) {
+    for host in rng.choose_multiple(0..budget.hosts, count as usize) {
         for (at_ms, offset_ms) in [(start_ms, error_ms), (end_ms, 0)] {
             let fault = Fault::Clock { host, offset_ms };
             plan.steps.push(Step { at_ms, fault });

@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 use tagflow_fabric::model::Cut;
+use tagflow_measure::draw::Draw;
 use tagflow_measure::history::{Coflow, Disk, Event, Fault};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND};
 
@@ -65,10 +66,10 @@ impl Chaos<'_> {
         if hosts < 3 || rng.u32(..4) > 0 {
             return;
         }
-        let (start, count) = (rng.u64(..=self.healed), rng.u16(1..=hosts));
+        let (start, count) = (rng.u64(..=self.healed), rng.host(1..=hosts));
         let link = |_| {
-            let from = rng.u16(..hosts);
-            (from, (from + rng.u16(1..hosts)) % hosts)
+            let from = rng.host(..hosts);
+            (from, (from + rng.host(1..hosts)) % hosts)
         };
         let links = (0..count).map(link).collect();
         let (start, end) = match rng.bool() {
@@ -98,7 +99,7 @@ impl Chaos<'_> {
     pub(super) fn plan_read_errors(&mut self, world: &mut World, rng: &mut Rng) {
         if rng.u32(..4) == 0 {
             let (host, start) = (
-                rng.u16(..self.operator.first_spare),
+                rng.host(..self.operator.first_spare),
                 rng.u64(..=self.healed / 2),
             );
             let end = start + 1 + spread(rng, 4 * self.limits.host_timeout).max(self.short);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tagflow_measure::draw::Draw;
 use tagflow_measure::history::Event;
 use tagflow_protocol::request::{Call, Code, Error, Request, RequestId, Status, Verdict};
 use tagflow_protocol::reroute::{Move, Reroute};
@@ -45,7 +46,7 @@ impl Job<'_> {
             }],
             ..Reroute::default()
         };
-        let number = 1_000_000 + u32::from(from) * 1_000 + u32::from(to);
+        let number = 1_000_000 + from * 1_000 + to;
         Call::Reroute { number, reroute }
     }
 }
@@ -60,7 +61,7 @@ impl Chaos<'_> {
             // A copy may cross any link of its receiver, so a cut there can rightly fail the coflow.
             for &from in job.receivers.iter().filter(|_| job.spare_copies > 0) {
                 for to in 0..world.nodes.len() as HostId {
-                    let (batch, index) = (u32::MAX, to.into());
+                    let (batch, index) = (u32::MAX, to);
                     let (flow, content) = (
                         recorder::flow(number, FlowId { batch, index }),
                         recorder::content(0, None),
@@ -82,7 +83,7 @@ impl Chaos<'_> {
     pub(super) fn plan_moves(&mut self, world: &mut World) {
         let hosts = self.operator.first_spare;
         for _ in 0..self.rng.u32(..4) {
-            let (host, start) = (self.rng.u16(..hosts), self.rng.u64(..=self.healed));
+            let (host, start) = (self.rng.host(..hosts), self.rng.u64(..=self.healed));
             let end =
                 start + 1 + spread(&mut self.rng, 2 * self.limits.host_timeout.min(4 * SECOND));
             self.recorder.record(0, Event::Rationed);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use fastrand::Rng;
+use tagflow_measure::draw::Draw;
 use tagflow_measure::history::Event;
 use tagflow_measure::workload::Stage;
 use tagflow_protocol::request::{Call, Estimate, Verdict};
@@ -344,8 +345,8 @@ impl<'a> Job<'a> {
                 if self.rehomes_among > 0 {
                     for _ in 0..3 {
                         let hosts = self.rehomes_among;
-                        let from = rng.u16(..hosts);
-                        let rehome = Ask::Rehome(from, (from + rng.u16(1..hosts)) % hosts);
+                        let from = rng.host(..hosts);
+                        let rehome = Ask::Rehome(from, (from + rng.host(1..hosts)) % hosts);
                         maybe(rng, 1, pauses.short, rehome);
                     }
                 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fastrand::Rng;
+use tagflow_measure::draw::Draw;
 use tagflow_measure::history::{Disk, Event, Fault};
 use tagflow_protocol::control::membership::{Chain, Change, Groups, Machine, Proposal, Standing};
 use tagflow_protocol::control::{self, Quota};
@@ -94,9 +95,13 @@ impl Operator {
             };
         }
         let first_spare = setup.hosts.len() as HostId;
-        let spares = if rng.u32(..4) == 0 { rng.u16(1..=3) } else { 0 };
+        let spares = if rng.u32(..4) == 0 {
+            rng.host(1..=3)
+        } else {
+            0
+        };
         let leaps = moves || (aged && habits.u32(..3) == 0);
-        let spares = if leaps { habits.u16(2..=16) } else { spares };
+        let spares = if leaps { habits.host(2..=16) } else { spares };
         setup.hosts = (0..first_spare.saturating_add(spares)).collect();
         let founders = match rng.bool() && !leaps {
             true => setup.hosts.len() as HostId,
@@ -106,7 +111,7 @@ impl Operator {
         let machine = |host: HostId| {
             let rack = if host < first_spare { host % 3 } else { 3 };
             let rack = racked.then(|| rack.to_string());
-            (host, Machine::imagined(host.into(), rack))
+            (host, Machine::imagined(host, rack))
         };
         // With few groups, each has many of the run's coflows when it moves.
         let groups = match Rng::with_seed(setup.seed.rotate_left(8)).u16(..256) {
@@ -199,7 +204,7 @@ impl Chaos<'_> {
         self.later(world, start, Alarm::Operator(Task::Replace));
         if self.operator.rationed {
             self.recorder.record(0, Event::Rationed);
-            let host = self.rng.u16(..self.operator.first_spare);
+            let host = self.rng.host(..self.operator.first_spare);
             self.later(world, start / 2, Alarm::Operator(Task::Drain(host, true)));
             self.later(world, start, Alarm::Operator(Task::Drain(host, false)));
         }
@@ -268,13 +273,13 @@ impl Chaos<'_> {
         ));
         // Host 0 stays stable, or the chain would refuse to let the last of the others go.
         let voter = (operator.shrinks && operator.first_spare > 1)
-            .then(|| rng.u16(1..operator.first_spare));
+            .then(|| rng.host(1..operator.first_spare));
         let machine = |host: HostId, rng: &mut Rng| {
             // Lopsided racks move the most groups.
             let rack = rng
                 .bool()
                 .then(|| rng.u32(..6).saturating_sub(3).to_string());
-            Machine::imagined(host.into(), rack)
+            Machine::imagined(host, rack)
         };
         let change = match (rng.u32(..8), spare, voter.or(spare)) {
             (0..4, ..) if let Some(host) = operator.waiting.pop() => {
@@ -299,7 +304,7 @@ impl Chaos<'_> {
                 stable: rng.u32(..3) == 0,
             },
             _ => {
-                let host = rng.u16(..operator.first_spare);
+                let host = rng.host(..operator.first_spare);
                 Change::Update {
                     host,
                     machine: machine(host, rng),
@@ -336,7 +341,7 @@ impl Chaos<'_> {
 
     /// Has any running host propose each host's next change. It goes on until all groups have moved.
     fn repeat_changes(&mut self, world: &mut World) {
-        let at = self.rng.u16(..self.operator.first_spare);
+        let at = self.rng.host(..self.operator.first_spare);
         let (mut changes, mut free) = (Vec::new(), Vec::new());
         if let Some(host) = world.node(at).running() {
             self.operator.unseen.retain(|_, unseen| {

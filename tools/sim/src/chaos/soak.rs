@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use fastrand::Rng;
+use tagflow_measure::draw::Draw;
 use tagflow_measure::history::{Event, Violation};
 use tagflow_measure::report::Outcome;
 use tagflow_measure::workload::{Receiver, Sender, Stage, Workload};
@@ -79,7 +80,7 @@ impl Totals {
 /// A cluster of 1 to 12 hosts, and a dozen or so stages that overlap.
 pub fn small_case(seed: u64) -> (Workload, Options) {
     let mut rng = Rng::with_seed(seed ^ 0x5eed);
-    let hosts = rng.u16(1..=12);
+    let hosts = rng.host(1..=12);
     let link_gbps = 0.02 * 50f64.powf(rng.f64());
     let span_ms = 30.0 * 200f64.powf(rng.f64());
     let mut arrivals: Vec<f64> = (0..rng.usize(2..=20))
@@ -88,7 +89,7 @@ pub fn small_case(seed: u64) -> (Workload, Options) {
     arrivals.sort_by(f64::total_cmp);
     let stage = |(number, arrival_ms)| {
         let sender = |rng: &mut Rng| Sender {
-            host: rng.u16(..hosts),
+            host: rng.host(..hosts),
             weight: rng.u64(1..100),
             ready_ms: if rng.u32(..5) == 0 {
                 span_ms * rng.f64() / 2.0
@@ -97,7 +98,7 @@ pub fn small_case(seed: u64) -> (Workload, Options) {
             },
         };
         let receiver = |rng: &mut Rng| Receiver {
-            host: rng.u16(..hosts),
+            host: rng.host(..hosts),
             bytes: (2e6 * rng.f64().powi(6)) as u64,
         };
         Stage {
@@ -124,7 +125,7 @@ pub fn small_case(seed: u64) -> (Workload, Options) {
     };
     (
         Workload {
-            hosts: hosts.into(),
+            hosts: hosts as usize,
             link_gbps,
             stages,
         },

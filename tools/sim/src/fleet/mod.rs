@@ -117,7 +117,7 @@ impl Fleet {
     pub fn play(&self, act: Act) -> Figures {
         let mut script = Script::new(self, act);
         let workload = Workload {
-            hosts: script.hosts.into(),
+            hosts: script.hosts as usize,
             link_gbps: 25.0,
             stages: std::mem::take(&mut script.stages),
         };

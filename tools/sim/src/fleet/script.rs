@@ -15,9 +15,9 @@ use crate::world::millis;
 
 const MINUTE: Nanos = 60 * SECOND;
 /// One host in so many is stable, and one in so many of each kind is dead.
-const STABLE_EVERY: u16 = 50;
+const STABLE_EVERY: u32 = 50;
 const DEAD_EVERY: usize = 50;
-const FEWEST_STABLE: u16 = 12;
+const FEWEST_STABLE: u32 = 12;
 /// That makes 400,000 stages an hour among 10,000 hosts.
 const HOST_TIME_PER_STAGE: Nanos = 90 * SECOND;
 /// A host that starts is given a stage so much later.
@@ -53,7 +53,7 @@ pub struct Script {
 }
 
 fn join(host: HostId, stable: bool) -> Change {
-    let machine = Machine::imagined(host.into(), None);
+    let machine = Machine::imagined(host, None);
     Change::Join {
         host,
         machine,
@@ -82,8 +82,7 @@ impl Script {
     fn at_rest(fleet: &Fleet, act: Act) -> Self {
         let mut rng = Rng::with_seed(fleet.seed);
         let founders = (fleet.hosts / STABLE_EVERY).max(FEWEST_STABLE);
-        let mut first =
-            Chain::found((0..founders).map(|it| (it, Machine::imagined(it.into(), None))));
+        let mut first = Chain::found((0..founders).map(|it| (it, Machine::imagined(it, None))));
         if act != Act::ColdStart {
             let changes = (founders..fleet.hosts).map(|it| join(it, false)).collect();
             first.apply(&Entry {

@@ -33,7 +33,7 @@ pub fn schedule(workload: &Workload, wire: &Wire) -> Vec<(Nanos, HostId, u32)> {
         let until = arrival + 2 * alone + 4 * chunk_time;
         let senders = stage.senders.iter().map(|sender| sender.host);
         for host in senders.chain(stage.receivers.iter().map(|receiver| receiver.host)) {
-            let spans = &mut spans[usize::from(host)];
+            let spans = &mut spans[host as usize];
             match spans.last_mut() {
                 Some(last) if last.1 >= from => last.1 = last.1.max(until),
                 _ => spans.push((from, until)),

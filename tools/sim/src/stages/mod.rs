@@ -91,8 +91,8 @@ fn last_ready(workload: &Workload) -> Nanos {
 pub(crate) fn even_mesh(
     id: String,
     arrival_ms: f64,
-    senders: impl IntoIterator<Item = u16>,
-    receivers: impl IntoIterator<Item = u16>,
+    senders: impl IntoIterator<Item = u32>,
+    receivers: impl IntoIterator<Item = u32>,
     bytes: u64,
 ) -> tagflow_measure::workload::Stage {
     use tagflow_measure::workload::{Receiver, Sender, Stage};

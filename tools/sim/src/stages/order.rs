@@ -13,7 +13,7 @@ use crate::{Grain, Mix, Options};
 const LINK_BYTES_PER_MS: u64 = 12_500;
 
 /// A mesh from the first `width` of hosts 0 to 7 to as many from 8 on, which takes `alone_ms`.
-fn mesh(width: u16, arrival_ms: f64, alone_ms: u64) -> Stage {
+fn mesh(width: u32, arrival_ms: f64, alone_ms: u64) -> Stage {
     let (id, bytes) = (
         format!("{width} wide for {alone_ms} ms"),
         alone_ms * LINK_BYTES_PER_MS,
@@ -216,7 +216,7 @@ fn the_senders_that_hold_its_receivers_credit_make_way_for_an_urgent_flow() {
 
 #[test]
 fn a_stream_of_tiny_urgent_stages_does_not_idle_the_links() {
-    let load_ms = |count: u16| {
+    let load_ms = |count: u32| {
         let urgent = Vec::from_iter((0..count).map(|nth| mesh(8, f64::from(nth) * 8.0, 0)));
         beside_a_load(&urgent, 2_000).1
     };
@@ -226,7 +226,7 @@ fn a_stream_of_tiny_urgent_stages_does_not_idle_the_links() {
 
 #[test]
 fn small_stages_on_other_hosts_cannot_keep_a_large_one_off_a_shared_core() {
-    let small = |number: u16| {
+    let small = |number: u32| {
         let mut stage = mesh(1, f64::from(number) * 600.0, 600);
         let host = 1 + number % 7;
         (stage.senders[0].host, stage.receivers[0].host) = (host, 8 + host);

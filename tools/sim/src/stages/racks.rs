@@ -14,7 +14,7 @@ use crate::{Grain, Mix, Options, Outage};
 const CORE_BYTES_PER_MS: u64 = 250_000;
 
 /// A mesh between two runs of four hosts, which fills a rack's link for `alone_ms`.
-fn mesh(from: u16, to: u16, arrival_ms: f64, alone_ms: u64) -> Stage {
+fn mesh(from: u32, to: u32, arrival_ms: f64, alone_ms: u64) -> Stage {
     let (id, bytes) = (format!("from {from}"), alone_ms * CORE_BYTES_PER_MS / 4);
     even_mesh(id, arrival_ms, from..from + 4, to..to + 4, bytes)
 }
@@ -156,7 +156,7 @@ fn an_urgent_flow_is_not_slowed_by_the_queue_that_others_keep_in_a_slow_core() {
         stage
     };
     // Small ones fill the core. The first stage, which is empty, and the large one are urgent.
-    let small = |nth: u16| flow(1 + nth % 2, f64::from(nth.max(1) - 1) * 190.0, 200);
+    let small = |nth: u32| flow(1 + nth % 2, f64::from(nth.max(1) - 1) * 190.0, 200);
     let mut stages = Vec::from_iter([flow(3, 0.0, 0)].into_iter().chain((0..13).map(small)));
     stages.insert(8, flow(0, 1_000.0, 2_000));
     stages.push(flow(1, 2_200.0, 2_500));

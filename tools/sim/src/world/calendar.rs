@@ -14,7 +14,7 @@ use super::NEVER;
 const BUCKETS: usize = 2048;
 
 /// A group, a time, a number that breaks ties, and where the event is kept.
-type Key = (u16, Nanos, u64, u32);
+type Key = (u32, Nanos, u64, u32);
 
 pub struct Calendar<T> {
     /// The length of a window, and the number of the open one.
@@ -49,7 +49,7 @@ impl<T> Calendar<T> {
         }
     }
 
-    pub fn push(&mut self, group: u16, at: Nanos, order: u64, event: T) {
+    pub fn push(&mut self, group: u32, at: Nanos, order: u64, event: T) {
         let slot = self.spare_slots.pop().unwrap_or_else(|| {
             self.events.push(None);
             self.events.len() as u32 - 1

@@ -90,7 +90,7 @@ impl Setup {
         config
     }
 
-    fn rack_size(&self) -> u16 {
+    fn rack_size(&self) -> u32 {
         self.wire
             .topology
             .racks
@@ -99,19 +99,19 @@ impl Setup {
 
     /// Racks are dealt out to shards in turn, since neighbours tend to be busy together.
     fn shard_of(&self, host: HostId) -> usize {
-        usize::from(host / self.rack_size() % self.shards)
+        (host / self.rack_size() % u32::from(self.shards)) as usize
     }
 }
 
 /// A [`Setup`], and each host's place within its shard.
 struct Layout {
     setup: Setup,
-    indices: Vec<u16>,
+    indices: Vec<u32>,
 }
 
 impl Layout {
     fn index_of(&self, host: HostId) -> usize {
-        usize::from(self.indices[usize::from(host)])
+        (self.indices[host as usize]) as usize
     }
 }
 
@@ -202,7 +202,7 @@ impl World {
         let (mut nodes, mut indices) = (Vec::new(), Vec::new());
         for &host in setup.hosts.iter() {
             let (rng, mine) = (rng.fork(), setup.shard_of(host) == shard);
-            indices.push(if mine { nodes.len() as u16 } else { u16::MAX });
+            indices.push(if mine { nodes.len() as u32 } else { u32::MAX });
             if mine {
                 let mut switch = setup.wire.topology;
                 switch.queue_bytes = setup.switch_queue_bytes.or(switch.queue_bytes);
@@ -302,7 +302,7 @@ impl World {
             host,
             action,
         };
-        if self.setup.indices[usize::from(host)] != u16::MAX {
+        if self.setup.indices[host as usize] != u32::MAX {
             self.accept(event);
         } else {
             self.outbox.push((self.setup.shard_of(host), event));

@@ -43,7 +43,7 @@ pub enum Standing {
     Destroyed,
 }
 
-/// A number, and the host that it is lent to.
+/// What the chain has on one host.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Seat {
     #[n(0)]
@@ -53,17 +53,14 @@ pub struct Seat {
     pub stable: bool,
     #[n(2)]
     pub standing: Standing,
-    /// The number and this epoch name the host for ever.
+    /// The epoch in which it got its number.
     #[n(3)]
     pub joined: Epoch,
     /// The epoch of the last entry about it.
     #[n(4)]
     pub changed: Epoch,
-    /// The epoch in which the number was taken back from its last holder, or 0 if it had none.
-    #[n(5)]
-    pub vacated: Epoch,
     /// An operator has drained it for removal, so it is given no votes though it may be stable.
-    #[n(6)]
+    #[n(5)]
     pub retiring: bool,
 }
 

@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Chain, Epoch};
+use super::Epoch;
 use crate::control::register::Keepers;
 use crate::{CoflowId, HostId};
 
@@ -83,11 +83,6 @@ pub struct Voters {
 }
 
 impl Voters {
-    /// Whether the machine that now holds this number is one of them.
-    pub fn names(&self, chain: &Chain, host: HostId) -> bool {
-        self.hosts.contains(&host) && chain.joined(host).is_some_and(|epoch| epoch <= self.epoch)
-    }
-
     pub(in crate::control) fn keepers(&self) -> Keepers {
         Keepers {
             hosts: self.hosts.clone(),

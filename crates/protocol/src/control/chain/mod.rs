@@ -20,6 +20,6 @@ pub use self::entry::{
 };
 pub use self::group::{GroupId, Groups, Voters};
 pub use self::list::HostList;
-pub use self::rules::{Proposal, has_left, lent_anew};
+pub use self::rules::{Proposal, has_left};
 pub use self::shared::SharedChains;
 pub use self::state::{Chain, Snapshot};

@@ -150,11 +150,9 @@ impl Chain {
         match self.seat(host) {
             Some(seat) if seat.machine.key == machine.key && seat.has_left() => Err(has_left(host)),
             Some(seat) if seat.machine.key == machine.key => Ok(false),
-            _ if host == HostId::MAX || self.has_lent(host) && self.free_number() != Some(host) => {
-                Err(conflict(format!(
-                    "number {host} has been lent to another machine. Give this one a new number"
-                )))
-            }
+            _ if host == HostId::MAX || self.has_used(host) => Err(conflict(format!(
+                "number {host} has been given to another machine. Give this one a new number"
+            ))),
             _ => self.check_machine(host, machine).map(|()| true),
         }
     }
@@ -287,11 +285,6 @@ pub fn has_left(host: HostId) -> Error {
          as a new host, delete its key and its data, and join with a token"
     );
     Error::new(Code::Forbidden, message).at(host)
-}
-
-pub fn lent_anew(host: HostId) -> Error {
-    let message = format!("host {host} has left, and its number is another machine's now");
-    Error::new(Code::HostLost, message).at(host)
 }
 
 fn conflict(message: String) -> Error {

@@ -4,10 +4,8 @@
 //! same epoch. [`Chain::check`] checks these invariants:
 //!
 //! 1. **One key, one number.** No two seats have the same key.
-//! 2. **A number has one holder at a time.** It is lent again only after its seat is dropped, and the
-//!    new seat records when that was.
-//! 3. **Every voter has a seat.** So its key stays accepted, and its number its own, until no group
-//!    names it.
+//! 2. **A number has one holder ever.** It stays used after its seat is dropped.
+//! 3. **Every voter has a seat.** So its key stays accepted until no group names it.
 //! 4. **Every group has voters**: one to four, or six, all different.
 //! 5. **Some stable host has not left**, so every group has somewhere to go.
 //! 6. **No quorum is destroyed.** Destroyed hosts count as having lost their state.
@@ -16,9 +14,11 @@
 //! generation only rises. [`super::rules`] refuses any change that would break one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
+use rangemap::RangeSet;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::entry::{Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId};
@@ -29,8 +29,8 @@ use crate::control::register::Keepers;
 /// Past this many seats of hosts that are not active, some are dropped.
 const MAX_ABSENT: usize = 16_384;
 /// No list says which higher numbers were removed before the upgrade, and old coflows may still name them.
-/// So this many are lent only after all the others.
-const SKIPPED_AT_UPGRADE: HostId = 10_000;
+/// So new hosts get numbers that no host list could have.
+const FIRST_AFTER_UPGRADE: HostId = 1 << 16;
 const DROPPED_AT_ONCE: usize = 1_024;
 pub(super) const MAX_TOKENS: usize = 256;
 
@@ -40,9 +40,9 @@ pub struct Chain {
     cluster: u64,
     tip: Tip,
     seats: BTreeMap<HostId, Arc<Seat>>,
-    /// Numbers whose seats were dropped, and in which epoch.
-    vacated: BTreeMap<HostId, Epoch>,
-    /// Where the search for a number that was never lent begins.
+    /// Every number that has had a seat.
+    used: RangeSet<HostId>,
+    /// Where the search for an unused number begins.
     next_number: HostId,
     /// By group. It is empty at epoch 0.
     groups: Arc<Vec<Voters>>,
@@ -60,8 +60,6 @@ struct Index {
     /// Active hosts, and those of them that may vote, in ascending order.
     active: Vec<HostId>,
     stable: Vec<HostId>,
-    /// The vacated numbers, oldest first.
-    resting: BTreeSet<(Epoch, HostId)>,
     /// How many groups name each voter.
     votes: BTreeMap<HostId, u16>,
 }
@@ -76,7 +74,7 @@ pub struct Snapshot {
     #[n(2)]
     seats: Vec<(HostId, Seat)>,
     #[n(3)]
-    vacated: Vec<(HostId, Epoch)>,
+    used: Vec<Range<HostId>>,
     #[n(4)]
     next_number: HostId,
     #[n(5)]
@@ -129,7 +127,7 @@ impl Chain {
         for (group, voters) in self.groups().all().zip(Arc::make_mut(&mut self.groups)) {
             (voters.generation, voters.inherits) = (HostList::HEIR, group != GroupId::ROOT);
         }
-        self.next_number = self.next_number.saturating_add(SKIPPED_AT_UPGRADE);
+        self.next_number = self.next_number.max(FIRST_AFTER_UPGRADE);
         self.tip = self.tip.upgraded();
         self.cluster = self.tip.id;
         self
@@ -213,25 +211,19 @@ impl Chain {
         }
     }
 
-    /// Whether the number has passed from one machine to another since `epoch`, so that what was made
-    /// then may mean the earlier one.
-    pub fn was_lent_anew(&self, host: HostId, epoch: Epoch) -> bool {
-        self.seat(host).is_some_and(|seat| seat.vacated > epoch)
+    /// Whether any host has had the number.
+    pub fn has_used(&self, host: HostId) -> bool {
+        self.used.contains(&host)
     }
 
-    /// Whether the number is lent, or ever was.
-    pub fn has_lent(&self, host: HostId) -> bool {
-        self.seats.contains_key(&host) || self.vacated.contains_key(&host)
+    pub fn highest_number(&self) -> HostId {
+        self.seats.last_key_value().map_or(0, |(&host, _)| host)
     }
 
-    /// The number for the next host to join: one that was never lent, or else the one that has
-    /// rested longest.
+    /// The number for the next host to join.
     pub fn free_number(&self) -> Option<HostId> {
-        if self.seats.len() + self.vacated.len() >= usize::from(HostId::MAX) {
-            return self.index.resting.first().map(|&(_, host)| host);
-        }
-        let mut numbers = (self.next_number..HostId::MAX).chain(0..self.next_number);
-        numbers.find(|&host| !self.has_lent(host))
+        let first = |from| self.used.gaps(&(from..HostId::MAX)).next();
+        Some(first(self.next_number).or_else(|| first(0))?.start)
     }
 
     /// A chain at epoch 0 has none.
@@ -346,10 +338,9 @@ impl Chain {
             standing: Standing::Active,
             joined: self.epoch(),
             changed: self.epoch(),
-            vacated: self.vacated.remove(&host).unwrap_or(0),
             retiring: false,
         };
-        self.index.resting.remove(&(seat.vacated, host));
+        self.used.insert(host..host + 1);
         self.index.note(host, &seat);
         self.seats.insert(host, Arc::new(seat));
     }
@@ -377,8 +368,6 @@ impl Chain {
         droppable.sort_unstable();
         for (.., dropped) in droppable.into_iter().take(DROPPED_AT_ONCE) {
             self.seats.remove(&dropped);
-            self.vacated.insert(dropped, self.epoch());
-            self.index.resting.insert((self.epoch(), dropped));
         }
     }
 
@@ -405,7 +394,6 @@ impl Chain {
         for (host, seat) in self.seats() {
             index.note(host, seat);
         }
-        (index.resting).extend(self.vacated.iter().map(|(&host, &epoch)| (epoch, host)));
         for &host in self.groups.iter().flat_map(|voters| &voters.hosts) {
             *index.votes.entry(host).or_default() += 1;
         }
@@ -417,7 +405,7 @@ impl Chain {
             cluster: self.cluster,
             tip: self.tip,
             seats: self.seats().map(|(n, seat)| (n, seat.clone())).collect(),
-            vacated: self.vacated.clone().into_iter().collect(),
+            used: self.used.iter().cloned().collect(),
             next_number: self.next_number,
             groups: self.groups.to_vec(),
             nominees: (*self.nominees).clone(),
@@ -430,8 +418,7 @@ impl Chain {
     pub fn check(&self) -> Result<(), &'static str> {
         let keys = BTreeSet::from_iter(self.seats().map(|(_, seat)| seat.machine.key));
         let is_ordered = |(host, seat): (HostId, &Seat)| {
-            !self.vacated.contains_key(&host)
-                && [seat.vacated, seat.joined, seat.changed, self.epoch()].is_sorted()
+            self.has_used(host) && [seat.joined, seat.changed, self.epoch()].is_sorted()
         };
         let is_sized = |Voters { hosts, .. }: &Voters| {
             let count = BTreeSet::from_iter(hosts).len();
@@ -443,7 +430,10 @@ impl Chain {
         };
         let checks = [
             (keys.len() == self.seats.len(), "two seats have one key"),
-            (self.seats().all(is_ordered), "a number has two holders"),
+            (
+                self.seats().all(is_ordered),
+                "a seat's number is not recorded as used",
+            ),
             (
                 self.all_voters().all(|host| self.seat(host).is_some()),
                 "a voter has no seat",
@@ -473,7 +463,7 @@ impl From<Snapshot> for Chain {
             cluster: snapshot.cluster,
             tip: snapshot.tip,
             seats: seats.map(|(host, seat)| (host, Arc::new(seat))).collect(),
-            vacated: snapshot.vacated.into_iter().collect(),
+            used: (snapshot.used.into_iter().filter(|it| !it.is_empty())).collect(),
             next_number: snapshot.next_number,
             groups: Arc::new(snapshot.groups),
             nominees: Arc::new(snapshot.nominees),

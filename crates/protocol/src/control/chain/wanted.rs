@@ -3,7 +3,7 @@
 //! A group takes the hosts that score highest for it, and passes over those whose racks have their
 //! share. So one host that joins or leaves changes at most one voter of a group of six.
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Chain, GroupId, Standing};
 use crate::HostId;
@@ -84,5 +84,6 @@ impl Chain {
 }
 
 fn score(group: GroupId, host: HostId) -> u64 {
-    xxh3_64(&(u32::from(group.0) << 16 | u32::from(host)).to_le_bytes())
+    let pair = u32::from(group.0) << 16 | host & 0xffff;
+    xxh3_64_with_seed(&pair.to_le_bytes(), (host >> 16).into())
 }

@@ -55,7 +55,7 @@ pub struct Fetch {
 
 impl Tenure {
     pub fn new(cx: &Context, stored: StoredTenure) -> Self {
-        let is_voter = stored.voters.names(cx.chain(), cx.host());
+        let is_voter = stored.voters.hosts.contains(&cx.host());
         let mut tenure = Self {
             stored,
             is_voter,
@@ -133,7 +133,7 @@ impl Keeper {
             // A first epoch that was never confirmed may have given way to another cluster's.
             Some(tenure) => tenure.voters() != voters,
             None => {
-                voters.names(cx.chain(), cx.host()) || self.copies.first_of(group, None).is_some()
+                voters.hosts.contains(&cx.host()) || self.copies.first_of(group, None).is_some()
             }
         };
         if is_new {

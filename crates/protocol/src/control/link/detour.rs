@@ -20,7 +20,7 @@ use crate::{HostId, Nanos};
 /// Stands where other datagrams have the wire version.
 const MARK: u8 = 0;
 /// The most that a hop adds to a datagram.
-pub const HOP_BYTES: u64 = 7;
+pub const HOP_BYTES: u64 = 9;
 /// Datagrams past this many are lost, as at any full queue.
 const MAX_QUEUED: usize = 1_024;
 /// A detour is tried after this many repeats, and then once a tick. For a peer that seems to be gone,
@@ -223,7 +223,7 @@ fn a_detour_that_leads_nowhere_is_left_though_strain_puts_off_every_tick() {
     use crate::control::clock::Clock;
     use crate::{MILLISECOND, SECOND};
     let mut links = [0, 1].map(|host| {
-        let mut link = Link::new(0, host.into(), 1 << 30, 1_200, 60 * SECOND);
+        let mut link = Link::new(0, host, 1 << 30, 1_200, 60 * SECOND);
         link.set_hosts(host, [0, 1, 2].into());
         link
     });
@@ -235,7 +235,7 @@ fn a_detour_that_leads_nowhere_is_left_though_strain_puts_off_every_tick() {
         links[0].schedule(now, 1);
         for from in [0, 1] {
             while let Some((to, bytes)) = links[from].poll_transmit(now, &Clock::new(0, 0)) {
-                let to = links.get_mut(usize::from(to));
+                let to = links.get_mut(to as usize);
                 to.and_then(|link| link.receive(now, from as HostId, &bytes));
             }
         }

@@ -51,7 +51,6 @@ use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key, StoredCharge};
 use super::footprint::Weights;
-use super::membership::lent_anew;
 use super::message::{Brief, Readings, Report, Role, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
@@ -374,16 +373,11 @@ impl Members {
                 let admit = |this: &Self, cx: &Context| {
                     (this.all.ledger).admit(cx, &brief.tenant, None, demand)
                 };
-                let refusal = if cx.chain().was_lent_anew(cx.host(), brief.epoch) {
-                    Some(lent_anew(cx.host()))
-                } else {
-                    let admitted = admit(self, cx).or_else(|_| {
-                        self.drop_refused_drafts(cx, net, brief.id);
-                        admit(self, cx)
-                    });
-                    admitted.err().filter(|_| !brief.again)
-                };
-                if let Some(error) = refusal {
+                let admitted = admit(self, cx).or_else(|_| {
+                    self.drop_refused_drafts(cx, net, brief.id);
+                    admit(self, cx)
+                });
+                if let Some(error) = admitted.err().filter(|_| !brief.again) {
                     let fault = Some(Box::new(error));
                     let refusal = ToSteward::Report(
                         ticket,

@@ -6,10 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use super::{Chain, Change};
 use crate::HostId;
+use crate::ids::hash_host;
 
 const RINGS: u64 = 2;
 /// A host is proposed for eviction when it has left so many beats in a row unanswered.
@@ -43,7 +42,7 @@ impl Neighbours {
         let others = || candidates.iter().copied().filter(|&host| host != own);
         let before = std::mem::take(&mut self.unanswered);
         for ring in 0..RINGS {
-            let place = |host: HostId| xxh3_64_with_seed(&host.to_le_bytes(), ring);
+            let place = |host: HostId| hash_host(host, ring);
             let ahead = |host: &HostId| place(*host).wrapping_sub(place(own));
             let beside = [others().min_by_key(ahead), others().max_by_key(ahead)];
             for host in beside.into_iter().flatten() {

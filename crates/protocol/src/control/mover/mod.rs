@@ -70,8 +70,7 @@ impl Movers {
         }
     }
 
-    /// A declaration counts only in the generation that it was made for, so no late one meets a number
-    /// that has been lent again.
+    /// A declaration counts only in the generation that it was made for.
     pub fn on_destroyed(
         &mut self,
         cx: &mut Context,

@@ -42,13 +42,11 @@ impl Plan {
         }
         let old = tenure.voters().clone();
         let is_declared = |host: &HostId| group == GroupId::ROOT && declared.contains(host);
-        // A number that has been lent again says nothing of the machine that voted under it.
-        let is_destroyed = |&host: &HostId| chain.is_destroyed(host) && old.names(chain, host);
         let mut counted = old.keepers();
         let quorum = counted.quorum();
         counted
             .hosts
-            .retain(|host| !is_declared(host) && !is_destroyed(host));
+            .retain(|host| !is_declared(host) && !chain.is_destroyed(*host));
         if old.hosts.len() - counted.hosts.len() >= quorum || !counted.hosts.contains(&cx.host()) {
             return None;
         }

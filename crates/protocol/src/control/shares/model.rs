@@ -106,10 +106,10 @@ fn reroutes() -> Vec<Reroute> {
 
 /// Each host's views so far, the latest last. `None` if the last reroute is refused or does nothing.
 fn views(sequence: &[&Reroute]) -> Option<(Batch, Vec<Vec<View>>)> {
-    let mut views = vec![vec![View::default()]; HOSTS.into()];
+    let mut views = vec![vec![View::default()]; HOSTS as usize];
     let mut hear = |parts: BTreeMap<HostId, Part>| {
         for (host, part) in &parts {
-            let views = &mut views[usize::from(*host)];
+            let views = &mut views[*host as usize];
             views.push(views.last().unwrap().after(part));
         }
         (!parts.is_empty()).then_some(())
@@ -128,7 +128,7 @@ fn views(sequence: &[&Reroute]) -> Option<(Batch, Vec<Vec<View>>)> {
 }
 
 fn check(batch: &Batch, views: &[Vec<View>]) {
-    let latest = |host: HostId| views[usize::from(host)].last().unwrap();
+    let latest = |host: HostId| views[host as usize].last().unwrap();
     for (index, sender, receiver) in ends(batch, 0..FLOWS) {
         for host in 0..HOSTS {
             let target = (host == sender).then_some(&receiver);
@@ -144,7 +144,7 @@ fn check(batch: &Batch, views: &[Vec<View>]) {
             );
             let aims = |view: &View| view.sends.get(&index) == Some(&receiver);
             let barred = latest(receiver).barred.contains(&(index, host));
-            let may_interfere = host != sender && views[usize::from(host)].iter().any(aims);
+            let may_interfere = host != sender && views[host as usize].iter().any(aims);
             assert!(
                 barred || !may_interfere,
                 "a former sender is fenced, however far behind"

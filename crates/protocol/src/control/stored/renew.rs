@@ -121,11 +121,15 @@ fn roster(old: v3::Roster) -> HostList {
 }
 
 fn slot(old: v3::Slot<v3::Record>) -> Option<Slot<Option<SharedRecord>>> {
-    let ballot = |(round, host, nonce)| Ballot {
-        generation: 0,
-        round,
-        host,
-        nonce,
+    let ballot = |(round, host, nonce)| match (host, nonce) {
+        // Host numbers had 16 bits.
+        (0xffff, u32::MAX) => Ballot::floor(0, round),
+        _ => Ballot {
+            generation: 0,
+            round,
+            host,
+            nonce,
+        },
     };
     let accepted = match old.accepted {
         None => None,
@@ -233,4 +237,14 @@ fn entry(old: v3::Entry) -> Option<Entry> {
         Body::TalliesOrReceipts => codec::encode(&Vec::<()>::new()),
     };
     Some(Entry::renewed(old.key, old.digest, Packed::new(&page)))
+}
+
+#[test]
+fn a_promise_that_stood_for_expired_ones_still_outranks_every_host() {
+    let old = v3::Slot {
+        promised: (7, 0xffff, u32::MAX),
+        accepted: None,
+        blank: true,
+    };
+    assert_eq!(slot(old).unwrap().promised, Ballot::floor(0, 7));
 }

@@ -124,7 +124,7 @@ mod tests {
         let mut pings = vec![0; 4000];
         while let Some(now) = paths.deadline().filter(|&due| due < end) {
             let (peer, step) = paths.poll_silence(now, |_, _| true).unwrap();
-            pings[usize::from(peer)] += u32::from(step == Step::Ping);
+            pings[peer as usize] += u32::from(step == Step::Ping);
         }
         pings
     }

@@ -16,9 +16,9 @@ impl Net {
     }
 }
 
-fn assert_within_budget(policy: Policy, senders: u16, length: u64) {
+fn assert_within_budget(policy: Policy, senders: HostId, length: u64) {
     let mut net = Net::new(policy, senders + 1, 1);
-    let flows = 40_000 / usize::from(senders);
+    let flows = 40_000 / senders as usize;
     net.start(&Vec::from_iter(1..=senders), &vec![0; flows], length);
     for _ in 0..6 {
         let percent = net.control_percent();
@@ -262,7 +262,7 @@ fn the_long_flow_of_a_chatty_stage_does_not_wait_for_the_budget() {
         (long.key.flow.index, long.meta.length) = (net.flows.len() as u32, RATE);
         long.source.part = long.key.flow.index;
         net.flows.push(long);
-        net.hosts[usize::from(sender)].send(net.now, long);
+        net.hosts[sender as usize].send(net.now, long);
         run(&mut net, &|net| {
             net.hosts[0].saved(skewed).0 as usize > tiny
         });

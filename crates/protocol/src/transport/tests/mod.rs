@@ -62,11 +62,11 @@ fn save(host: &mut Transport, now: Nanos, piece: Piece, has_digest: bool) {
 }
 
 impl Net {
-    fn new(policy: Policy, hosts: u16, seed: u64) -> Self {
+    fn new(policy: Policy, hosts: HostId, seed: u64) -> Self {
         Self::with(Config::new(policy, RATE, 8972), hosts, seed)
     }
 
-    fn with(config: Config, hosts: u16, seed: u64) -> Self {
+    fn with(config: Config, hosts: HostId, seed: u64) -> Self {
         let mut network = Network::new(50 * MICROSECOND, seed);
         network.link = Some(config.clone());
         Self {
@@ -128,7 +128,7 @@ impl Net {
                 load(senders, receivers, sends),
                 load(receivers, senders, receives),
             ];
-            let transport = &mut self.hosts[usize::from(host)];
+            let transport = &mut self.hosts[host as usize];
             transport.open(self.now, profile);
             transport.extend(
                 ticket,
@@ -163,7 +163,7 @@ impl Net {
                     receiver_load: None,
                 };
                 self.flows.push(flow);
-                self.hosts[usize::from(from)].send(self.now, flow);
+                self.hosts[from as usize].send(self.now, flow);
             }
         }
         profile
@@ -177,7 +177,7 @@ impl Net {
             live.iter().for_each(|&host| self.poll(host));
             let wakes = live
                 .iter()
-                .filter_map(|&host| self.hosts[usize::from(host)].next_wake());
+                .filter_map(|&host| self.hosts[host as usize].next_wake());
             let next = wakes.chain(self.network.next_at()).min();
             self.now = next.unwrap_or(end).clamp(self.now, end);
             if self.now == end {
@@ -190,7 +190,7 @@ impl Net {
     }
 
     fn poll(&mut self, from: HostId) {
-        let host = usize::from(from);
+        let host = from as usize;
         self.hosts[host].handle_timeout(self.now);
         // In place of the control plane, which hears at once from any peer that lives.
         let silent = self.hosts[host].take_silent();
@@ -228,7 +228,7 @@ impl Net {
         if let Some(socket) = self.stopped.get_mut(&to) {
             return socket.push((from, packet));
         }
-        let host = &mut self.hosts[usize::from(to)];
+        let host = &mut self.hosts[to as usize];
         match packet {
             _ if self.dead.contains(&to) => {}
             Packet::Datagram(bytes) => assert!(host.handle_datagram(self.now, from, &bytes)),
@@ -360,7 +360,7 @@ fn a_starved_coflow_gets_turns_whichever_link_it_waits_for() {
         let mut before = 0;
         for _ in 0..10 {
             net.run_until(net.now + PATIENCE + 50 * MILLISECOND);
-            let saved = net.hosts[usize::from(receivers[0])].saved(starved.ticket).1;
+            let saved = net.hosts[receivers[0] as usize].saved(starved.ticket).1;
             assert!(saved > before && saved < RATE / 10, "{before} then {saved}");
             before = saved;
         }

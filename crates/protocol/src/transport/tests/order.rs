@@ -7,7 +7,7 @@ use super::*;
 impl Net {
     fn set_rate(&mut self, host: HostId, rate: u64) {
         let config = Config::new(self.config.policy, rate, 8972);
-        self.hosts[usize::from(host)] = Transport::new(host, config, host.into());
+        self.hosts[host as usize] = Transport::new(host, config, host.into());
     }
 
     fn act_as(&mut self, tenant: u32, weight: u16) {
@@ -129,7 +129,7 @@ fn a_tenant_gets_its_share_however_another_splits_its_work() {
 fn a_tenant_that_cannot_use_its_share_leaves_it_to_the_others_by_weight() {
     let mut net = Net::new(Policy::FifoTiers, 5, 1);
     let tenants = [(0, 1, 10), (2, 2, 20), (3, 5, 40)].map(|(from, weight, seconds)| {
-        net.act_as(from.into(), weight);
+        net.act_as(from, weight);
         net.tenant += 1;
         net.start(&[from], &[1], seconds * RATE)
     });

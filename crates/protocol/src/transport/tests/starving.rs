@@ -4,7 +4,7 @@ use super::*;
 
 const HALF_GIGABIT: u64 = 62_500_000;
 
-fn net(policy: Policy, hosts: u16) -> Net {
+fn net(policy: Policy, hosts: HostId) -> Net {
     let mut net = Net::with(Config::new(policy, HALF_GIGABIT, 8972), hosts, 1);
     net.basis.rate = Basis::rate_of(HALF_GIGABIT);
     net
@@ -49,7 +49,7 @@ impl Net {
 
 /// Runs a case under each policy, and checks the healthy stage's share.
 #[track_caller]
-fn assert_shares(least: u64, hosts: u16, case: impl Fn(&mut Net) -> u64) {
+fn assert_shares(least: u64, hosts: HostId, case: impl Fn(&mut Net) -> u64) {
     let shares = Policy::ALL.map(|policy| case(&mut net(policy, hosts)));
     assert!(shares.iter().all(|&share| share >= least), "{shares:?}");
 }
@@ -234,7 +234,7 @@ fn senders_with_slower_links_leave_the_rest_of_a_downlink() {
     assert_shares(55, 10, |net| {
         let slower = Config::new(net.config.policy, HALF_GIGABIT / 25, 8972);
         for host in 2..10 {
-            net.hosts[usize::from(host)] = Transport::new(host, slower.clone(), host.into());
+            net.hosts[host as usize] = Transport::new(host, slower.clone(), host.into());
         }
         net.start(&Vec::from_iter(2..10), &[0; 4], 8 << 20);
         net.healthy_share(&[])

@@ -25,7 +25,7 @@ pub async fn life(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
     let (calm_ms, ()) = fleet.under_load("calm", figures, rest).await?;
 
     let vanishing = async {
-        let count = (fleet.size - usize::from(fleet.stable)).div_ceil(10);
+        let count = (fleet.size - fleet.stable as usize).div_ceil(10);
         for _ in 0..count {
             fleet.kill(1, false)?;
             sleep(span / 5 / count as u32).await;

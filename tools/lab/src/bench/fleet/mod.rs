@@ -50,7 +50,7 @@ impl Fleet {
         let fleet = Self {
             load: Load::new(&rig),
             rig,
-            size: size.into(),
+            size: size as usize,
             stable,
             held: Vec::new(),
         };
@@ -104,7 +104,7 @@ impl Fleet {
 
     /// Kills 2% of each kind of host, and at least one.
     fn kill_some(&self) -> Result<()> {
-        let stable = usize::from(self.stable);
+        let stable = self.stable as usize;
         self.kill(stable.div_ceil(50), true)?;
         self.kill((self.size - stable).div_ceil(50), false)
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tagflow_api::{Client, CoflowId, Error, Flow, HostId, Problem, State, Status, Submission};
+use tagflow_measure::draw::Draw;
 use tagflow_measure::history::{self, Content, Event};
 use tokio::time::Instant;
 
@@ -44,7 +45,7 @@ impl<'a> Job<'a> {
         let (context, number) = (all.context, all.next_number.get());
         all.next_number.set(number + 1);
         Self {
-            host: rng.u16(context.local.clone()),
+            host: rng.host(context.local.clone()),
             id: context.id(number),
             flows: Vec::new(),
             limited: false,
@@ -61,7 +62,7 @@ impl<'a> Job<'a> {
     }
 
     pub fn any_host(&mut self) -> HostId {
-        self.rng.u16(self.context.local.clone())
+        self.rng.host(self.context.local.clone())
     }
 
     pub fn client(&self, host: HostId) -> &'a Client {
@@ -71,7 +72,7 @@ impl<'a> Job<'a> {
         } else {
             &all.plain
         };
-        &clients[usize::from(host - self.context.local.start)]
+        &clients[(host - self.context.local.start) as usize]
     }
 
     /// Notes that something happened, so that a run shows what it has covered.

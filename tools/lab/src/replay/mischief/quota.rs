@@ -21,7 +21,7 @@ pub async fn fill(job: &mut Job<'_>, seed: u64) -> Result<()> {
     }]);
     // Every job of a run sends to one host, since quotas are for each host.
     let hosts = &job.context.local;
-    let to = hosts.start + (seed % hosts.len() as u64) as u16;
+    let to = hosts.start + (seed % hosts.len() as u64) as u32;
     let (flows, honesty) = (job.rng.usize(1..=4), job.rng.u8(..3));
     for index in 0..flows {
         let length = job.rng.usize(1..QUOTA_BYTES * 5 / 4 / flows);

@@ -41,7 +41,7 @@ impl Daemons {
             let mut calls = Vec::new();
             for (stage, &stand_in) in stages.iter().zip(stand_ins) {
                 let ends = stage.flows.iter().flat_map(|flow| [flow.from, flow.to]);
-                let fronts = Vec::from_iter(ends.map(|h| self.clients[usize::from(h)].clone()));
+                let fronts = Vec::from_iter(ends.map(|h| self.clients[h as usize].clone()));
                 let (submission, due) = (self.submission(stage), start + stage.arrival);
                 sleep_until(due);
                 let call = see_through(fronts, submission, stage.flows.clone(), stand_in, due);
@@ -87,9 +87,7 @@ async fn see_through(
         let front = fronts.peek().context("a stage has no hosts")?;
         let answer = match silent {
             _ if !admitted => front.submit(id, &submission).await,
-            Some(host) => {
-                (front.reroute(id, u32::from(host), &Reroute::host(host, stand_in))).await
-            }
+            Some(host) => (front.reroute(id, host, &Reroute::host(host, stand_in))).await,
             None => front.watch(id, WATCH, &known).await,
         };
         let status = match answer {

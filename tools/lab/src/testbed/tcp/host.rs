@@ -72,7 +72,7 @@ impl Host {
             Request::Connect => {
                 for peer in (0..self.setup.hosts).filter(|&peer| peer != self.setup.host) {
                     if let Design::Pooled { gbps } = self.setup.design {
-                        self.peers[usize::from(peer)]
+                        self.peers[peer as usize]
                             .open(gbps, &self.source, || self.connect(peer))?;
                         continue;
                     }
@@ -139,7 +139,7 @@ impl Host {
             ) in due.iter().zip(&mut numbers)
             {
                 let saved = saved.clone();
-                arrived[usize::from(to)].extend((length > 0).then_some(Frame {
+                arrived[to as usize].extend((length > 0).then_some(Frame {
                     flow,
                     offset,
                     length,
@@ -177,7 +177,7 @@ impl Host {
     }
 
     fn try_to_send(&self, name: u64, flow: Flow) -> Result<()> {
-        let idle = &self.idle[usize::from(flow.to)];
+        let idle = &self.idle[flow.to as usize];
         let ready = idle.lock().expect("no holder panics").pop();
         let mut stream = ready.map_or_else(|| self.connect(flow.to), Ok)?;
         stream.write_all(
@@ -209,7 +209,7 @@ impl Host {
     }
 
     fn keep(&self, peer: HostId, stream: TcpStream) {
-        let idle = &self.idle[usize::from(peer)];
+        let idle = &self.idle[peer as usize];
         idle.lock().expect("no holder panics").push(stream);
     }
 

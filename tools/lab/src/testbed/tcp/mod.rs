@@ -149,7 +149,7 @@ impl System for Hosts {
     }
 
     fn saved_bytes(&self, host: HostId) -> Result<u64> {
-        let Some(dir) = &self.setups[usize::from(host)].data else {
+        let Some(dir) = &self.setups[host as usize].data else {
             return Ok(0);
         };
         dir.read_dir()?.map(|log| Ok(log?.metadata()?.len())).sum()

@@ -1,7 +1,7 @@
 use super::network::{EVICT_AFTER, Network};
 use super::*;
 use crate::manifest::{Batch, Group, Receiver, Sender, Source};
-use crate::request::{Call, Code, Response, Verdict};
+use crate::request::{Call, Code, Response};
 use crate::{MILLISECOND, SECOND};
 
 fn one_flow(host: HostId) -> Batch {
@@ -175,62 +175,27 @@ fn an_epoch_reaches_hundreds_of_hosts_at_once_beside_dead_ones_and_costs_each_li
 }
 
 #[test]
-fn a_coflow_reaches_a_host_that_has_lost_its_disk_and_never_the_next_holder_of_its_number() {
-    for is_lent_anew in [false, true] {
-        let mut network = Network::new(0, 1);
-        let (witness, host) = (network.join(0, 100), network.join(0, 101));
-        network.crash(host);
-        let submit = Call::Submit {
-            whole: Some(one_flow(host)),
-            estimate: None,
-            lease_ms: None,
-        };
-        network.call(0, submit);
-        network.run(3 * SECOND);
-        if is_lent_anew {
-            // The root would take long to judge a whole round of numbers, so they come from a peer.
-            let mut chain = network.chain(0).clone();
-            let mut leaving = host;
-            for serial in 1_000.. {
-                let (next, stable) = (chain.free_number().unwrap(), false);
-                let machine = Machine::imagined(serial, None);
-                let join = Change::Join {
-                    host: next,
-                    machine,
-                    stable,
-                };
-                let (parent, changes) = (chain.tip(), vec![Change::Leave(leaving), join]);
-                chain.apply(&Entry {
-                    parent,
-                    id: 0,
-                    changes,
-                });
-                leaving = next;
-                if next == host {
-                    break;
-                }
-            }
-            network.nodes.get_mut(&witness).unwrap().disk.clear();
-            network.start_from(witness, Some(chain.into()));
-            network.run(3 * SECOND);
-        }
-        network.nodes.get_mut(&host).unwrap().disk.clear();
-        network.start(host);
-        network.run(5 * SECOND);
-        let joined = network.plane(host).stats().coflows_joined;
-        let status = network.call(0, Call::Status);
-        network.run(SECOND);
-        let Response::Status(status) = &network.answers[&status] else {
-            panic!("{:?}", network.answers);
-        };
-        let failure = Some(Verdict::Failed(lent_anew(host).into()));
-        let expected = if is_lent_anew {
-            (0, failure)
-        } else {
-            (1, None)
-        };
-        assert_eq!((joined, status.verdict.clone()), expected);
-    }
+fn a_coflow_reaches_a_host_that_has_lost_its_disk() {
+    let mut network = Network::new(0, 1);
+    let host = network.join(0, 101);
+    network.crash(host);
+    let submit = Call::Submit {
+        whole: Some(one_flow(host)),
+        estimate: None,
+        lease_ms: None,
+    };
+    network.call(0, submit);
+    network.run(3 * SECOND);
+    network.nodes.get_mut(&host).unwrap().disk.clear();
+    network.start(host);
+    network.run(5 * SECOND);
+    let joined = network.plane(host).stats().coflows_joined;
+    let status = network.call(0, Call::Status);
+    network.run(SECOND);
+    let Response::Status(status) = &network.answers[&status] else {
+        panic!("{:?}", network.answers);
+    };
+    assert_eq!((joined, status.verdict.clone()), (1, None));
 }
 
 /// The network itself checks that no two hosts ever have different entries for one epoch.
@@ -240,15 +205,15 @@ fn there_is_one_chain_and_it_has_every_granted_change_whatever_fails() {
         let founders = [3, 4, 6][seed as usize % 3];
         let mut network = Network::new(seed, founders);
         // Any voter may crash, and this one may also go back to an old disk or an empty one.
-        let (forgetful, mut backup) = (network.rng.u16(..founders), Default::default());
+        let (forgetful, mut backup) = (network.rng.u32(..founders), Default::default());
         network.loss = 0.05;
         let mut asked = Vec::new();
         for serial in 100..200 {
-            let host = network.rng.u16(..founders);
+            let host = network.rng.u32(..founders);
             asked.push((serial, network.ask(host, admit(serial, false))));
             let pause = network.rng.u64(..20 * MILLISECOND) << network.rng.u32(..8);
             network.run(pause);
-            let host = network.rng.u16(..founders);
+            let host = network.rng.u32(..founders);
             match network.rng.u8(..12) {
                 0 => network.crash(host),
                 1..4 => network.start(host),
@@ -282,7 +247,7 @@ fn ten_thousand_hosts_follow_joins_and_leaves_beside_dead_ones() {
     network.evict_after = 300 * SECOND;
     let join = |host: HostId| Change::Join {
         host,
-        machine: Machine::imagined(host.into(), None),
+        machine: Machine::imagined(host, None),
         stable: false,
     };
     let mut chain = Chain::clone(&network.first);
@@ -306,7 +271,7 @@ fn ten_thousand_hosts_follow_joins_and_leaves_beside_dead_ones() {
     let mut waiting = Vec::new();
     for turn in 0..1_200 {
         if turn % 6 == 0 && turn < 600 {
-            let (serial, leaving) = (20_000 + u32::from(turn), 1_000 + turn);
+            let (serial, leaving) = (20_000 + turn, 1_000 + turn);
             waiting.push((
                 network.now,
                 serial,

@@ -94,7 +94,7 @@ fn the_chain_keeps_its_bytes() {
         ("propose", Message::Propose(proposals.map(numbered).into())),
         (
             "decided",
-            Message::Decided(tip, vec![(1, None), (2, Some(lent_anew(1)))]),
+            Message::Decided(tip, vec![(1, None), (2, Some(has_left(1)))]),
         ),
         ("prepare", Message::Voter(ToVoter::Prepare { ballot, poll })),
         ("accept", Message::Voter(ToVoter::Accept { version, head })),

@@ -17,12 +17,12 @@ const TOKEN: Token = Token {
 };
 
 /// The first epoch of so many hosts in each rack.
-fn found(racks: &[u16]) -> Chain {
+fn found(racks: &[u32]) -> Chain {
     let names = racks.iter().enumerate();
-    let names = names.flat_map(|(rack, &size)| std::iter::repeat_n(rack, size.into()));
+    let names = names.flat_map(|(rack, &size)| std::iter::repeat_n(rack, size as usize));
     let machine = |(host, rack): (HostId, usize)| {
         let rack = Some(format!("r{rack}"));
-        (host, Machine::imagined(host.into(), rack))
+        (host, Machine::imagined(host, rack))
     };
     Chain::found((0..).zip(names).map(machine))
 }

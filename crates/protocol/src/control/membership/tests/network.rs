@@ -49,7 +49,7 @@ pub struct Network {
 
 impl Network {
     /// Founds a cluster on empty disks, and gives it a token.
-    pub fn new(seed: u64, hosts: u16) -> Self {
+    pub fn new(seed: u64, hosts: u32) -> Self {
         let mut network = Self::unstarted(seed, hosts);
         for host in 0..hosts {
             network.start_from(host, Some(network.first.clone()));
@@ -59,7 +59,7 @@ impl Network {
         network
     }
 
-    pub fn unstarted(seed: u64, hosts: u16) -> Self {
+    pub fn unstarted(seed: u64, hosts: u32) -> Self {
         Self {
             now: 0,
             nodes: BTreeMap::new(),
@@ -68,7 +68,7 @@ impl Network {
             evict_after: EVICT_AFTER,
             cut_off: BTreeSet::new(),
             datagrams: 0,
-            first: Arc::new(found(&vec![1; hosts.into()])),
+            first: Arc::new(found(&vec![1; hosts as usize])),
             events: BTreeMap::new(),
             serial: 0,
             answers: BTreeMap::new(),

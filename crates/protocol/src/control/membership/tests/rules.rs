@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::codec;
 
-fn with_token(racks: &[u16]) -> Chain {
+fn with_token(racks: &[u32]) -> Chain {
     let mut chain = found(racks);
     decide(&mut chain, Change::AddToken(TOKEN)).unwrap();
     chain
@@ -108,21 +108,15 @@ fn a_host_that_has_left_is_heard_until_no_group_names_it() {
     assert!(!chain.is_peer(6));
 }
 
-/// It takes 65,536 joins, so the entries are made without being judged.
+/// It takes 70,000 joins, so the entries are made without being judged.
 #[test]
-fn numbers_go_round_and_a_new_holder_is_never_taken_for_the_old() {
+fn no_number_is_given_twice_and_the_chain_stays_small() {
     let mut chain = with_token(&[1; 2]);
     // Host 1 leaves and still votes, and host 2 is only evicted.
     decide(&mut chain, Change::Leave(1)).unwrap();
     let evicted = join(&mut chain, 2);
     decide(&mut chain, Change::Evict(evicted)).unwrap();
-    // This one leaves just before the numbers run out.
-    let late = join(&mut chain, 80_000);
-    let (began, mut lent) = (chain.epoch(), Vec::new());
-    for serial in 4..u32::from(HostId::MAX) + 1 {
-        if serial == 64_000 {
-            decide(&mut chain, Change::Leave(late)).unwrap();
-        }
+    for serial in 3..70_000 {
         let (host, machine) = (
             chain.free_number().unwrap(),
             Machine::imagined(serial, None),
@@ -142,19 +136,23 @@ fn numbers_go_round_and_a_new_holder_is_never_taken_for_the_old() {
             id,
             changes,
         });
-        lent.push(host);
+        assert_eq!(host, serial);
     }
+    let mut chain = Chain::from(chain.snapshot());
     chain.check().unwrap();
-    assert!(lent.iter().copied().eq((4..HostId::MAX).chain([4])));
     assert!(chain.is_member(evicted) && chain.seats().count() < 20_000);
-    assert_eq!(join(&mut chain, 70_000), 5);
-    assert!(chain.was_lent_anew(5, began + 2) && !chain.was_lent_anew(5, chain.epoch()));
-    assert!(!chain.was_lent_anew(evicted, 1));
-    assert!(decide_as_of(&mut chain, &Proposal::Change(Change::Leave(5)), began + 2).is_err());
+    assert_eq!(join(&mut chain, 70_000), 70_000);
+    assert!(chain.seat(5).is_none() && chain.has_used(5));
+    let again = Change::Join {
+        host: 5,
+        machine: Machine::imagined(80_000, None),
+        stable: false,
+    };
+    assert!(decide(&mut chain, again).is_err());
     let voters = Voters {
         inherits: false,
         generation: 1,
-        epoch: began + 2,
+        epoch: chain.epoch(),
         hosts: vec![0, 5],
     };
     let group = GroupId(0);
@@ -165,10 +163,10 @@ fn numbers_go_round_and_a_new_holder_is_never_taken_for_the_old() {
 fn whatever_is_proposed_and_however_late_every_epoch_is_sound() {
     for seed in 0..20 {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let mut chain = with_token(&[rng.u16(1..4), rng.u16(1..4), 1]);
+        let mut chain = with_token(&[rng.u32(1..4), rng.u32(1..4), 1]);
         let (mut made, mut gone) = (Vec::<(Proposal, Epoch)>::new(), BTreeMap::new());
         for _ in 0..150 {
-            let (host, machine) = (rng.u16(..16), Machine::imagined(rng.u32(..24), None));
+            let (host, machine) = (rng.u32(..16), Machine::imagined(rng.u32(..24), None));
             let (stable, group) = (rng.bool(), GroupId(rng.u16(..3)));
             let voters = Voters {
                 inherits: false,

@@ -261,7 +261,7 @@ impl Rules {
         let taken = (node.disk.contents.slot).accept(Version { ballot, write }, value);
         assert!(taken.is_ok());
         for (host, boot) in state.steward.on_accepted(k as HostId, write, memory) {
-            let node = &mut state.nodes[usize::from(host)];
+            let node = &mut state.nodes[host as usize];
             node.known[0] |= node.boot == boot && node.disk.generation == 0;
         }
         for (write, value) in (1..).zip(WRITES) {
@@ -370,7 +370,7 @@ impl Rules {
         }
         let next = &mut mover.census.next;
         for (host, boot) in next.on_accepted(k as HostId, write, node.memory(node.known[1])) {
-            let node = &mut state.nodes[usize::from(host)];
+            let node = &mut state.nodes[host as usize];
             node.known[1] |= node.boot == boot;
         }
         if next.is_chosen(write) {

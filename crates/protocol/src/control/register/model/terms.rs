@@ -8,7 +8,7 @@ use super::*;
 
 #[derive(Clone, Copy, Default)]
 struct Rules {
-    keepers: u16,
+    keepers: u32,
     terms: usize,
     writes: u32,
     /// These keepers, as bits, can go back to an empty disk, or with `backups` to any earlier state.
@@ -165,7 +165,7 @@ impl Rules {
             return;
         }
         for (host, boot) in term.proposer.on_accepted(k as HostId, write, node.memory()) {
-            let node = &mut state.nodes[usize::from(host)];
+            let node = &mut state.nodes[host as usize];
             node.sure |= node.boot == boot;
         }
         for (write, &value) in (1..).zip(&term.writes) {
@@ -189,7 +189,7 @@ impl Rules {
         if prepared && (term.writes.len() as u32) < self.writes {
             step(&|next| self.write(next, t));
         }
-        for k in term.proposer.keepers().map(usize::from) {
+        for k in term.proposer.keepers().map(|it| it as usize) {
             for request in [Request::Unanswered, Request::Old, Request::New] {
                 step(&|next| self.prepare(next, t, k, request));
             }
@@ -239,11 +239,11 @@ impl Rules {
         let (host, keepers) = (k as HostId, self.voters());
         let asks = |&peer: &HostId| peer != host && state.nodes[k].recall.lacks_answer(peer);
         for peer in (0..self.keepers).filter(|_| self.recall).filter(asks) {
-            let answer = &state.nodes[usize::from(peer)];
+            let answer = &state.nodes[peer as usize];
             let vouches =
                 answer.recall.vouches_to(host) || self.without == Some(Safeguard::Vouching);
             step(&|next| {
-                next.nodes[usize::from(peer)].boots[k] = state.nodes[k].boot as u8;
+                next.nodes[peer as usize].boots[k] = state.nodes[k].boot as u8;
                 let node = &mut next.nodes[k];
                 node.unseen &= answer.slot == Slot::new(None);
                 node.slot.merge(answer.slot.clone());
@@ -316,7 +316,7 @@ impl Rules {
 }
 
 /// Two terms of one write, and as many restarts as there are forgetful keepers.
-fn rules(keepers: u16, forgetful: u8) -> Rules {
+fn rules(keepers: u32, forgetful: u8) -> Rules {
     Rules {
         keepers,
         forgetful,

@@ -211,7 +211,7 @@ mod tests {
         };
         for at in (0..9).map(|look| look * SECOND / 4) {
             for host in 0..6 {
-                let (left, percent) = match receivers.get(usize::from(host)) {
+                let (left, percent) = match receivers.get(host as usize) {
                     Some(&(left, percent)) => ([0, left], [0, percent]),
                     None => ([if host == 2 { 400 } else { 200 }, 0], [3, 0]),
                 };

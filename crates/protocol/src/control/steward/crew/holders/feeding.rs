@@ -259,7 +259,7 @@ impl Crew {
             (self.holders_mut()).order(cx, sender, ticket, Order::Add(share));
         } else {
             let mut brief = self.brief_of(record, &copy);
-            (brief.again, brief.epoch, brief.key) = (true, record.epoch, None);
+            (brief.again, brief.key) = (true, None);
             cx.tell_member(sender, ticket, ToMember::Join(brief, share));
         }
         self.holders_mut().order(cx, sender, ticket, order);

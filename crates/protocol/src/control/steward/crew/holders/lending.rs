@@ -69,8 +69,7 @@ impl Crew {
                 content: None,
                 revised: record.revised.map(|_| false),
             };
-            let mut brief = self.brief(record, profile, Some(decision), Role::Loan(record.ticket));
-            brief.epoch = cx.chain().epoch();
+            let brief = self.brief(record, profile, Some(decision), Role::Loan(record.ticket));
             stake_out(&mut parts, &mut None);
             (brief, Share { upto: 0, parts })
         });

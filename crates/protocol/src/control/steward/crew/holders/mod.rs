@@ -418,7 +418,7 @@ impl Crew {
             self.decision_for(record, copy),
         );
         let mut brief = self.brief(record, profile, decision, Role::Copy(record.ticket));
-        (brief.again, brief.epoch) = (copy.is_whole, copy.epoch);
+        brief.again = copy.is_whole;
         brief.serial = self.holders_mut().next_serial();
         brief
     }
@@ -448,7 +448,6 @@ impl Crew {
             sealed: true,
             is_in_debt: false,
             sums: Vec::new(),
-            epoch: record.epoch,
             role: Some(role),
         })
     }

@@ -5,9 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use crate::control::membership::Chain;
+use crate::ids::hash_host;
 use crate::{HostId, Nanos};
 
 /// Which hosts can hold two copies of a lot between them.
@@ -37,7 +36,7 @@ impl<'a> Racks<'a> {
 pub type Weight = (u64, u64);
 
 pub fn weight(host: HostId, bytes: u64, salt: u32) -> Weight {
-    (bytes, xxh3_64_with_seed(&host.to_le_bytes(), salt.into()))
+    (bytes, hash_host(host, salt.into()))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

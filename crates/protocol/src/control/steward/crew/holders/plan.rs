@@ -138,8 +138,8 @@ fn no_plan_drops_a_holder_that_is_not_replaced() {
     use Condition::*;
     let (mut rng, mut replaced) = (fastrand::Rng::with_seed(1), 0);
     for _ in 0..50_000 {
-        let (count, wanted) = (rng.u16(1..6), rng.usize(1..=2));
-        let home = rng.u16(..count);
+        let (count, wanted) = (rng.u32(1..6), rng.usize(1..=2));
+        let home = rng.u32(..count);
         let holders = Vec::from_iter((0..count).map(|host| {
             let condition = [Sound, Sound, Silent, Absent, Stuck, Leaving, Gone][rng.usize(..7)];
             let stock = match condition {

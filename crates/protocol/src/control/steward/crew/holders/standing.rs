@@ -53,7 +53,7 @@ impl Yardstick {
             Some(_) => Stock::Some,
         };
         let condition = match word {
-            _ if !chain.is_member(host) || chain.was_lent_anew(host, epoch) => Condition::Gone,
+            _ if !chain.is_member(host) => Condition::Gone,
             _ if link.is_suspect(host) && link.silence(host) > grace(cx, is_whole) => {
                 Condition::Absent
             }
