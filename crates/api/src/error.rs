@@ -58,6 +58,8 @@ pub enum Code {
     LeaseExpired,
     Released,
     Decided,
+    Withdrawn,
+    Superseded,
     /// A code from a later version.
     #[serde(other)]
     Unknown,
@@ -73,7 +75,7 @@ impl Code {
             NotFound => 404,
             Conflict | Sealed | WrongHost | SourceMissing | SourceChanged | HostLost
             | Cancelled | Decided => 409,
-            Expired | DataLost | LeaseExpired | Released => 410,
+            Expired | DataLost | LeaseExpired | Released | Withdrawn | Superseded => 410,
             TooLarge => 413,
             Overloaded | NoSpace | OverQuota => 429,
             Unknown => 500,

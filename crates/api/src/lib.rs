@@ -2,6 +2,7 @@
 //! description is generated from the same types. `docs/api.md` is the manual.
 
 mod awaited;
+mod batches;
 mod client;
 mod digest;
 mod disk;
@@ -19,6 +20,7 @@ mod status;
 
 use std::fmt::{self, Write};
 
+pub use batches::*;
 pub use client::Client;
 pub use digest::Digest;
 pub use disk::{Disk, DiskState};

@@ -20,6 +20,10 @@ pub struct Submission {
     /// Flows come later, and the coflow cannot complete until it is sealed.
     #[serde(skip_serializing_if = "is_default")]
     pub open: bool,
+    /// With `open`, each batch is saved, fails or is withdrawn on its own, and the coflow completes with those
+    /// that are saved.
+    #[serde(skip_serializing_if = "is_default")]
+    pub independent: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub estimate: Option<Estimate>,
     /// Text by which operators can tell what the coflow is for.

@@ -92,6 +92,13 @@ pub struct FlowId {
     pub index: u32,
 }
 
+impl FlowId {
+    pub fn all_of(batch: u32) -> std::ops::RangeInclusive<Self> {
+        let flow = |index| Self { batch, index };
+        flow(0)..=flow(u32::MAX)
+    }
+}
+
 /// A flow within the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FlowKey {

@@ -59,6 +59,10 @@ subcommands! {
         Submit => client::submit,
         /// Add a batch of flows to an open coflow
         Add => client::add,
+        /// Delete a batch of an independent coflow, which goes on without it
+        Withdraw => client::withdraw,
+        /// Print each batch of an independent coflow as it is saved, fails or is withdrawn
+        Follow => client::follow,
         /// Say that an open coflow has all of its batches
         Seal => client::simple::seal,
         /// Wait for a coflow's verdict, and fail if it did

@@ -35,6 +35,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "{} seeds, {} fault steps; {} coflows complete, {} failed, {} refused; {} flows read back",
         tally.seeds, tally.fault_steps, tally.complete, tally.failed, tally.refused, tally.reads
     );
+    if tally.batches_saved > 0 {
+        println!(
+            "{} independent batches saved, {} dropped",
+            tally.batches_saved, tally.batches_dropped
+        );
+    }
     let broken = tally.broken_seeds;
     ensure!(
         broken == 0,

@@ -8,10 +8,7 @@ pub fn batch(number: usize, stage: &Stage, groups: Vec<workload::Group>) -> Batc
     let declared = |bytes| stage.declared.then_some(bytes);
     let sender = |(entry, bytes): (usize, u64)| Sender {
         host: stage.senders[entry].host,
-        source: Source::Partitioned {
-            path: format!("/var/lib/shuffle/{number}/{entry}.data"),
-            index: format!("/var/lib/shuffle/{number}/{entry}.index"),
-        },
+        source: source(number, entry),
         late: stage.senders[entry].ready_ms > 0.0,
         bytes: declared(bytes),
     };
@@ -25,6 +22,13 @@ pub fn batch(number: usize, stage: &Stage, groups: Vec<workload::Group>) -> Batc
     };
     Batch {
         groups: groups.into_iter().map(group).collect(),
+    }
+}
+
+pub fn source(number: usize, entry: usize) -> Source {
+    Source::Partitioned {
+        path: format!("/var/lib/shuffle/{number}/{entry}.data"),
+        index: format!("/var/lib/shuffle/{number}/{entry}.index"),
     }
 }
 

@@ -19,6 +19,7 @@ from ._errors import CoflowFailedError, RefusedError
 from ._http import coflow_path
 from ._read import B, CallersBuffer, LastChunk, Read, WholeBytes
 from ._types import (
+    BatchEvent,
     Estimate,
     Flow,
     FlowRange,
@@ -29,6 +30,7 @@ from ._types import (
     Status,
     Stock,
     Trouble,
+    event_from_json,
     from_json,
     status_from_json,
     stock_from_json,
@@ -151,6 +153,7 @@ class Client:
         self,
         coflow: str,
         *,
+        independent: bool = False,
         estimate: Estimate | None = None,
         label: str | None = None,
         lease_ms: int | None = None,
@@ -159,9 +162,13 @@ class Client:
         copies: int | None = None,
         timeout: float = math.inf,
     ) -> Status:
-        """Admits a coflow whose flows come later, through `add` and then `seal`."""
+        """Admits a coflow whose flows come later, through `add` and then `seal`.
+
+        If it is `independent`, each batch is saved, fails or is withdrawn on its own.
+        """
         body = {
             "open": True,
+            "independent": independent,
             "estimate": estimate,
             "label": label,
             "lease_ms": lease_ms,
@@ -178,12 +185,42 @@ class Client:
         flows: Sequence[Flow] = (),
         shuffles: Sequence[Shuffle] = (),
         *,
+        task: int | None = None,
         timeout: float = math.inf,
     ) -> Status:
-        """Adds flows to an open coflow, under a batch number of your choice."""
-        return self._status(
-            "PUT", coflow, f"/batches/{batch}", timeout, _batch(flows, shuffles)
-        )
+        """Adds flows to an open coflow, under a batch number of your choice.
+
+        Of an independent coflow's batches with the same `task`, the first to be saved supersedes the others.
+        """
+        rest = f"/batches/{batch}{_attempt(task)}"
+        return self._status("PUT", coflow, rest, timeout, _batch(flows, shuffles))
+
+    def withdraw(self, coflow: str, batch: int, *, timeout: float = math.inf) -> Status:
+        """Deletes a batch of an independent coflow, which goes on without it."""
+        return self._status("DELETE", coflow, f"/batches/{batch}", timeout)
+
+    def follow(
+        self, coflow: str, *, timeout: float = math.inf
+    ) -> Generator[BatchEvent, None, None]:
+        """Gives what becomes of an independent coflow's batches, from the first, until its verdict.
+
+        It raises `CoflowFailedError` at the end of a failed coflow, and `TimeoutError` as `wait` does
+        after `timeout` seconds with no event.
+        """
+        after, deadline = 0, Deadline(timeout)
+        while True:
+            left = deadline.left
+            rest = f"/batches{_query(min(left, _POLL_SECONDS))}&after={after}"
+            news = self._call("GET", coflow_path(coflow, rest), left + _GRACE_SECONDS)
+            yield from map(event_from_json, news["events"])
+            if news["over"] and news["status"]["state"] == "failed":
+                raise CoflowFailedError(status_from_json(news["status"]))
+            if news["over"]:
+                return
+            if news["events"]:
+                after, deadline = news["next"], Deadline(timeout)
+            elif left <= _POLL_SECONDS:
+                raise TimeoutError(f"coflow {coflow} has no event after {timeout} s")
 
     def reroute(
         self,
@@ -396,6 +433,10 @@ class Client:
 
 def _query(wait: float) -> str:
     return f"?wait_ms={round(min(float(wait), _LONGEST_WAIT_SECONDS) * 1000)}"
+
+
+def _attempt(task: int | None) -> str:
+    return "" if task is None else f"?task={operator.index(task)}"
 
 
 def _batch(flows: Sequence[Flow], shuffles: Sequence[Shuffle]) -> dict[str, Any]:

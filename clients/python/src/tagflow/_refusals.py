@@ -148,6 +148,18 @@ class ReleasedError(RefusedError):
     code = "released"
 
 
+class WithdrawnError(RefusedError):
+    """The batch was withdrawn."""
+
+    code = "withdrawn"
+
+
+class SupersededError(RefusedError):
+    """Another attempt at the batch's task was saved first."""
+
+    code = "superseded"
+
+
 _CLASSES = {kind.code: kind for kind in RefusedError.__subclasses__()}
 
 

@@ -202,6 +202,16 @@ class Status:
 
 
 @dataclass(frozen=True)
+class BatchEvent:
+    """What has become of an independent batch. Any state but `saved` has a `cause`."""
+
+    batch: int
+    state: Literal["saved", "lost", "failed", "withdrawn", "superseded"]
+    task: int | None = None
+    cause: Problem | None = None
+
+
+@dataclass(frozen=True)
 class Held:
     """An unreleased coflow on one host. `bytes` is what it has or is promised there."""
 
@@ -255,6 +265,13 @@ def status_from_json(fields: dict[str, Any]) -> Status:
         "at_risk": [_risk_from_json(it) for it in fields.get("at_risk", ())],
     }
     return from_json(Status, fields | nested)
+
+
+def event_from_json(fields: dict[str, Any]) -> BatchEvent:
+    cause = fields.get("cause")
+    return from_json(
+        BatchEvent, fields | {"cause": cause and from_json(Problem, cause)}
+    )
 
 
 def stock_from_json(fields: dict[str, Any]) -> Stock:

@@ -24,8 +24,14 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
         label,
         priority: _,
         await_senders: _,
-        copies: _,
+        copies,
+        independent,
     } = submission;
+    if independent && !open {
+        return Err(bad("independent needs open"));
+    } else if independent && copies > Some(1) {
+        return Err(bad("independent cannot go with two copies"));
+    }
     let (label, most) = (label.unwrap_or_default(), api::limits::LABEL_BYTES);
     if label.len() > most || label.contains(char::is_control) {
         return Err(bad(format!(

@@ -1,5 +1,7 @@
 //! The query by which a call waits: for how long, and for what.
 
+use std::time::Duration;
+
 use serde::Deserialize;
 use tagflow_api::{Code, limits};
 use tagflow_protocol::request::{Call, Trouble, Troubles};
@@ -13,18 +15,18 @@ use super::Refusal;
 pub struct Patience {
     /// How long to wait for a verdict before answering with the progress so far.
     #[param(required = false)]
-    wait_ms: u64,
+    pub wait_ms: u64,
     /// With `trouble`, the wait also ends as soon as a host is silent or far slower than the rest.
     #[param(required = false, inline)]
-    until: Until,
+    pub until: Until,
     /// Troubles that do not end the wait, such as `silent:3,slow:4`.
     #[param(required = false)]
-    known: String,
+    pub known: String,
 }
 
 #[derive(Default, Deserialize, PartialEq, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum Until {
+pub enum Until {
     #[default]
     Verdict,
     Trouble,
@@ -60,6 +62,27 @@ impl Patience {
             Until::Trouble => Call::Watch(known),
         };
         Ok((self.wait_ms.min(limits::WAIT_MS), call))
+    }
+}
+
+/// Gives the answer to `wait`, or after `wait_ms` that to `now`.
+pub async fn wait_or_else<T>(
+    wait_ms: u64,
+    wait: impl Future<Output = T>,
+    now: impl Future<Output = T>,
+) -> T {
+    if wait_ms == 0 {
+        return now.await;
+    }
+    let progress = async {
+        tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+        now.await
+    };
+    // The wait goes on beside the other call. On a slow cluster its answer may be nearly here.
+    tokio::select! {
+        biased;
+        awaited = wait => awaited,
+        progress = progress => progress,
     }
 }
 

@@ -36,5 +36,7 @@ pub fn code(code: Code) -> api::Code {
         Code::LeaseExpired => api::Code::LeaseExpired,
         Code::Released => api::Code::Released,
         Code::Decided => api::Code::Decided,
+        Code::Withdrawn => api::Code::Withdrawn,
+        Code::Superseded => api::Code::Superseded,
     }
 }

@@ -96,6 +96,14 @@ impl Call {
                 cut: Box::new(Cut::of(batch, estimate)),
             }),
             Self::Add { number, batch } => PackedCall::of(number, batch, |_| Purpose::Add),
+            Self::Attempt {
+                number,
+                task,
+                batch,
+            } => PackedCall::of(number, batch, |_| Purpose::Add).map(|call| PackedCall {
+                entry: call.entry.of_task(task),
+                ..call
+            }),
             call => return Ok(call),
         };
         Ok(Self::Packed(Box::new(packed?)))

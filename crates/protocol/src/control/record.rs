@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::config::MAX_BATCH_BYTES;
+use super::fates::Deductions;
 use super::holdings::Holdings;
 use super::membership::Epoch;
 use super::packed::Packed;
@@ -19,7 +20,7 @@ use super::receipt::{Receipt, Reopening};
 use super::sums::{ContentSum, SourceSum, SourceSums};
 use crate::codec::{self, LaterFields, Owned};
 use crate::manifest::Batch;
-use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
+use crate::request::{Caller, Code, Error, Estimate, Fate, Status, Verdict};
 use crate::reroute::Reroute;
 use crate::sparse::Sparse;
 use crate::transport::Basis;
@@ -29,7 +30,7 @@ use crate::{Digest, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 28;
+const RECORD_FIELDS: usize = 29;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -153,6 +154,9 @@ pub struct Record {
     /// `None` while each flow is only on its receiver, and is meant to be.
     #[n(27)]
     pub holdings: Option<Box<Holdings>>,
+    /// Set if its batches have [fates](super::fates) of their own.
+    #[n(28)]
+    pub independent: Option<Box<Deductions>>,
     #[cbor(skip)]
     pub later: LaterFields,
 }
@@ -243,15 +247,16 @@ impl Record {
     }
 
     pub fn status(&self) -> Status {
+        let dropped = self.independent.as_deref().copied().unwrap_or_default();
         Status {
             ticket: self.ticket,
             label: self.label.clone(),
             sealed: self.sealed,
             verdict: self.verdict.clone(),
             released: self.released,
-            flows: self.flows,
+            flows: self.flows - dropped.flows,
             flows_saved: self.saved.flows,
-            bytes: self.bytes,
+            bytes: self.bytes.map(|all| all.saturating_sub(dropped.bytes)),
             bytes_saved: self.saved.bytes,
             duration_micros: self.duration_micros,
             holdups: Vec::new(),
@@ -316,6 +321,10 @@ const SUMS: u64 = 2 << 32;
 const READINGS: u64 = 3 << 32;
 const REOPENINGS: u64 = 4 << 32;
 const RECEIPTS: u64 = 5 << 32;
+/// The same for the kinds of [fates](super::fates), which have their batch's number.
+const SAVED: u64 = 6 << 32;
+const LOST: u64 = 7 << 32;
+const DROPPED: u64 = 8 << 32;
 
 /// A flow that was read before the verdict, with its [`content_term`](super::sums::content_term).
 /// The coflow cannot complete with other bytes in it.
@@ -332,6 +341,9 @@ pub struct Entry {
     pub digest: u64,
     #[cbor(n(2), with = "codec::arc")]
     body: Arc<Packed>,
+    /// The task that its batch is an attempt at.
+    #[n(3)]
+    pub task: Option<u32>,
 }
 
 impl Entry {
@@ -359,6 +371,59 @@ impl Entry {
         Self::of_page(RECEIPTS, number, &receipts)
     }
 
+    pub fn pack_saved(batch: u32, sums: &[SourceSum]) -> Self {
+        Self::of_page(SAVED, batch, &sums)
+    }
+
+    pub fn pack_lost(batch: u32, cause: &Error) -> Self {
+        Self::of_page(LOST, batch, cause)
+    }
+
+    pub fn pack_dropped(batch: u32, cause: &Error) -> Self {
+        Self::of_page(DROPPED, batch, cause)
+    }
+
+    /// The digest covers the task, so a repeat must name the same one.
+    pub fn of_task(self, task: u32) -> Self {
+        Self {
+            digest: xxh3_64_with_seed(&task.to_le_bytes(), self.digest),
+            task: Some(task),
+            ..self
+        }
+    }
+
+    pub fn fate(&self) -> Option<Fate> {
+        match self.kind() {
+            SAVED => Some(Fate::Saved),
+            LOST => Some(Fate::Lost(self.cause())),
+            DROPPED => Some(Fate::Dropped(self.cause())),
+            _ => None,
+        }
+    }
+
+    /// Why its batch was lost or dropped.
+    pub fn cause(&self) -> Error {
+        let unknown = || Error::new(Code::Cancelled, "a later release has recorded the cause");
+        self.page(self.kind()).unwrap_or_else(unknown)
+    }
+
+    pub fn is_fate(&self) -> bool {
+        matches!(self.kind(), SAVED | LOST | DROPPED)
+    }
+
+    pub fn is_drop(&self) -> bool {
+        self.kind() == DROPPED
+    }
+
+    fn kind(&self) -> u64 {
+        self.key >> 32 << 32
+    }
+
+    /// The sums of a saved batch's sources.
+    pub fn unpack_saved(&self) -> Option<Vec<SourceSum>> {
+        self.page(SAVED)
+    }
+
     pub fn unpack_readings(&self) -> Option<Vec<Reading>> {
         self.page(READINGS)
     }
@@ -374,7 +439,12 @@ impl Entry {
     /// An entry of an earlier disk format, with its body as that is encoded now.
     pub fn renewed(key: u64, digest: u64, body: Packed) -> Self {
         let body = Arc::new(body);
-        Self { key, digest, body }
+        Self {
+            key,
+            digest,
+            body,
+            task: None,
+        }
     }
 
     fn of_page(kind: u64, number: u32, page: &impl Encode<()>) -> Self {
@@ -382,7 +452,7 @@ impl Entry {
     }
 
     fn page<T: Owned>(&self, kind: u64) -> Option<T> {
-        (self.key >> 32 == kind >> 32).then(|| codec::decode(&self.body.unpack()?))?
+        (self.kind() == kind).then(|| codec::decode(&self.body.unpack()?))?
     }
 
     fn of(key: u64, plain: Vec<u8>) -> Result<Self, Error> {
@@ -398,6 +468,7 @@ impl Entry {
             key,
             digest: xxh3_64(&plain),
             body: Arc::new(Packed::new(&plain)),
+            task: None,
         })
     }
 
@@ -433,7 +504,7 @@ impl Entry {
         (READINGS..REOPENINGS).contains(&self.key)
     }
 
-    /// Whether it only records something, and gives no member work.
+    /// Whether it only records something, and gives no member flows.
     pub fn is_note(&self) -> bool {
         self.key >= READINGS
     }
@@ -487,6 +558,18 @@ impl Log {
 
     pub fn position_of(&self, number: u32) -> Option<u32> {
         self.find(number.into())
+    }
+
+    pub fn saved_at(&self, batch: u32) -> Option<u32> {
+        self.find(SAVED + u64::from(batch))
+    }
+
+    pub fn lost_at(&self, batch: u32) -> Option<u32> {
+        self.find(LOST + u64::from(batch))
+    }
+
+    pub fn dropped_at(&self, batch: u32) -> Option<u32> {
+        self.find(DROPPED + u64::from(batch))
     }
 
     /// The position of the entry that has this one's kind and number.

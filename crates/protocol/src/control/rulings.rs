@@ -1,7 +1,8 @@
 //! What a record says to a call, and to a member.
 
+use super::fates::not_independent;
 use super::message::{Decision, Op};
-use super::record::{Record, not_found, permit_owner, released};
+use super::record::{Entry, Record, not_found, permit_owner, released};
 use crate::HostId;
 use crate::request::{Caller, Code, Error};
 
@@ -31,7 +32,18 @@ impl Record {
                 let message = "this ID is in use with another number of copies";
                 Err(Error::new(Code::Conflict, message))
             }
+            Op::Submit { .. } if caller.is_independent != self.independent.is_some() => {
+                let message = "this ID is in use with another choice of `independent`";
+                Err(Error::new(Code::Conflict, message))
+            }
+            Op::Add(Entry { task: Some(_), .. }) | Op::Withdraw(_) | Op::Follow(_)
+                if self.independent.is_none() =>
+            {
+                Err(not_independent())
+            }
             Op::Add(_)
+            | Op::Withdraw(_)
+            | Op::Follow(_)
             | Op::Reroute(_)
             | Op::Locate(..)
             | Op::Rejoin(_)

@@ -12,6 +12,9 @@ pub struct Args {
     id: CoflowId,
     /// A number of your choice for the batch. Repeating it with the same flows changes nothing
     batch: u32,
+    /// The task that it is an attempt at. The first of a task's batches to be saved supersedes the others
+    #[arg(long, value_name = "N")]
+    task: Option<u32>,
     #[command(flatten)]
     manifest: ManifestArgs,
     #[command(flatten)]
@@ -22,6 +25,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut manifest = args.manifest.load()?;
     ensure!(
         !manifest.open
+            && !manifest.independent
             && manifest.copies.is_none()
             && !manifest.await_senders
             && manifest.estimate.is_none()
@@ -29,17 +33,18 @@ pub fn run(args: Args) -> Result<()> {
             && manifest.priority.is_none()
             && manifest.label.is_none(),
         "a batch has only flows and shuffles: open, estimate, label, priority, lease_ms, \
-         copies and await_senders belong to `submit`"
+         independent, copies and await_senders belong to `submit`"
     );
     args.connect.run(async |session| {
         sizes::declare(&session.client, &mut manifest).await?;
         let Submission {
             flows, shuffles, ..
         } = manifest;
-        let status = session
-            .client
-            .add(args.id, args.batch, &Batch { flows, shuffles })
-            .await?;
+        let (client, batch) = (&session.client, &Batch { flows, shuffles });
+        let status = match args.task {
+            Some(task) => client.add_attempt(args.id, args.batch, task, batch).await?,
+            None => client.add(args.id, args.batch, batch).await?,
+        };
         println!("{}", describe::status(&status));
         Ok(())
     })

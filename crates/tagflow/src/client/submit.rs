@@ -16,6 +16,9 @@ pub struct Args {
     /// Admit it with no flows yet, to `add` batches and then `seal` it
     #[arg(long)]
     open: bool,
+    /// Open it so that each batch is saved, fails or is withdrawn on its own
+    #[arg(long, conflicts_with = "wait")]
+    independent: bool,
     /// The coflow's ID, from `new-id`. With it, the command is safe to repeat
     #[arg(long)]
     id: Option<CoflowId>,
@@ -40,7 +43,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let mut manifest = args.manifest.load()?;
-    manifest.open |= args.open;
+    manifest.open |= args.open || args.independent;
+    manifest.independent |= args.independent;
     manifest.label = args.label.or(manifest.label);
     manifest.copies = args.copies.or(manifest.copies);
     manifest.priority = args.priority.or(manifest.priority);

@@ -255,7 +255,7 @@ impl Chaos<'_> {
             self.admitted.insert(status.ticket);
         }
         let Some(call) = self.calls.remove(&id) else {
-            return;
+            return self.reply_to_stream(world, id, response);
         };
         if call.ask == Ask::Reroute
             && let Err(answer) = self.note_reroute(world.now, call.job, &response)
@@ -575,6 +575,9 @@ impl Chaos<'_> {
             let what = "handovers that hold up the operator".into();
             self.recorder.record(now, Event::Leftover { host: 0, what });
         }
+        for event in self.streams.stuck() {
+            self.recorder.record(now, event);
+        }
         for (number, job) in self.jobs.iter().enumerate() {
             if job.phase != Phase::Gone {
                 let calls = self.calls.values().filter(|call| call.job == number);
@@ -593,7 +596,7 @@ impl Chaos<'_> {
     }
 }
 
-fn cause(error: &Error) -> Cause {
+pub(super) fn cause(error: &Error) -> Cause {
     match error.code {
         Code::HostLost => Cause::HostLost(error.host),
         Code::SourceMissing | Code::SourceChanged => Cause::Source,

@@ -36,6 +36,15 @@ pub struct Holders {
     loans: BTreeMap<RequestId, RequestId>,
 }
 
+impl Holders {
+    /// How many hosts have ever had the flow synced.
+    pub fn synced_by(&self, Ticket { host, salt, .. }: Ticket, flow: FlowId) -> usize {
+        self.synced
+            .get(&(host, salt, flow))
+            .map_or(0, BTreeSet::len)
+    }
+}
+
 impl Job<'_> {
     pub fn rehome(&self, from: HostId, to: HostId) -> Call {
         let reroute = Reroute {

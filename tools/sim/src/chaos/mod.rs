@@ -14,6 +14,7 @@ mod operator;
 mod recorder;
 mod reroutes;
 mod soak;
+mod streams;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +42,8 @@ use job::{Ask, Job, Phase};
 use operator::{Operator, Task};
 use recorder::Recorder;
 pub use soak::{Totals, small_case, soak};
+pub use streams::FIRST_SEED_WITH_STREAMS;
+use streams::{FIRST_STREAM, Streams};
 
 /// A run is stuck once it is healed and nothing has been saved for this many host timeouts.
 const STALL_TIMEOUTS: u64 = 30;
@@ -58,6 +61,8 @@ pub struct Run {
     pub trace: Vec<(f64, String)>,
     stages: Vec<StageResult>,
     shares: (f64, f64),
+    /// How many independent batches were saved, and how many dropped.
+    fates: [u64; 2],
     longest_wait_ms: f64,
     queue_wait: Nanos,
 }
@@ -74,6 +79,7 @@ enum Alarm {
     /// The host's reads begin to fail, or succeed again.
     FailReads(HostId, bool),
     Operator(Task),
+    Stream(streams::Task),
     Audit,
     Sweep,
     End,
@@ -107,6 +113,7 @@ struct Chaos<'a> {
     /// Some clock has been wrong by a day or more.
     wild_clocks: bool,
     holders: Option<Holders>,
+    streams: Streams<'a>,
     ids: Ids,
     ended: bool,
 }
@@ -165,6 +172,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         has_freed_drafts: false,
         wild_clocks: false,
         holders: None,
+        streams: Streams::default(),
         ids,
         ended: false,
     };
@@ -179,6 +187,9 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     chaos.hire(&mut world, workload, second_act);
     if has_holders {
         chaos.plan_holders(&world);
+        if options.seed >= FIRST_SEED_WITH_STREAMS {
+            chaos.hire_streams(&mut world, workload);
+        }
     }
     // Reroutes fail or finish many coflows that would otherwise wait for a fault to end.
     let reroutes = Rng::with_seed(options.seed.rotate_left(24)).bool();
@@ -303,6 +314,7 @@ impl<'a> Chaos<'a> {
             Alarm::CutLinks(cuts) => self.cut_links(world, cuts),
             Alarm::FailReads(host, failing) => self.fail_reads(world, host, failing),
             Alarm::Operator(task) => self.operate(world, task),
+            Alarm::Stream(task) => self.run_stream(world, task),
             Alarm::Audit => self.audit(world),
             Alarm::Sweep => self.sweep(world),
             Alarm::End if !self.has_freed_drafts && !self.kept_drafts(world).is_empty() => {
@@ -337,7 +349,10 @@ impl<'a> Chaos<'a> {
         }
         self.accept_copies(world);
         let limits = &self.limits;
-        if self.jobs.iter().all(|job| job.phase == Phase::Gone) && !self.operator.is_busy() {
+        if self.jobs.iter().all(|job| job.phase == Phase::Gone)
+            && self.streams.have_ended()
+            && !self.operator.is_busy()
+        {
             // A record whose ID is ahead of the clock is held for up to one retention time more.
             let made = self.jobs.iter().map(|job| job.id.created_ms()).max();
             let clock = world.node(0).unix_nanos(world.now);
@@ -382,6 +397,9 @@ impl<'a> Chaos<'a> {
 
     fn open_source(&mut self, world: &mut World, host: HostId, request: Box<SourceRequest>) {
         let (number, entry) = shuffle::entry_of(&request.source);
+        if number >= FIRST_STREAM {
+            return self.open_stream_source(world, host, &request);
+        }
         let job = &self.jobs[number];
         let ready = nanos(job.stage.arrival_ms + job.stage.senders[entry].ready_ms);
         if request.late && ready > world.now {
@@ -448,6 +466,7 @@ impl<'a> Chaos<'a> {
                 .map(result)
                 .collect(),
             shares: crate::world::worst_shares(&world.nodes, world.now, link),
+            fates: self.streams.fates(),
             longest_wait_ms,
             queue_wait: crate::world::longest_queue_wait(&world.nodes),
         }
@@ -482,8 +501,9 @@ impl Scenario for Chaos<'_> {
                     0
                 };
                 self.latest_progress = self.latest_progress.max(progress);
-                if let Some(origin) = written.append.origin {
-                    let job = &mut self.jobs[origin.coflow as usize];
+                if let Some(origin) = written.append.origin
+                    && let Some(job) = self.jobs.get_mut(origin.coflow as usize)
+                {
                     job.advanced = job.advanced.max(progress);
                     let ended = written.whole.then_some(origin.flow);
                     (job.waits).advance(world.now, ended, job.stage, &self.recorder.outages);
@@ -496,6 +516,7 @@ impl Scenario for Chaos<'_> {
             }
             Notice::Booted(found) => self.recorder.booted(world.now, host, found),
             Notice::Crashed => {
+                self.break_stream_calls(world, host);
                 let broken = self.calls.iter().filter(|(_, call)| call.host == host);
                 for id in broken.map(|(&id, _)| id).collect::<Vec<_>>() {
                     self.give_up(world, id);
@@ -557,6 +578,18 @@ mod tests {
         });
         assert!(
             tally.complete > tally.failed && tally.reads > 0,
+            "{tally:?}"
+        );
+    }
+
+    #[test]
+    fn faults_break_no_promise_of_independent_batches() {
+        let first = FIRST_SEED_WITH_STREAMS;
+        let tally = soak(first..first + 60, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(
+            tally.batches_saved > 0 && tally.batches_dropped > 0,
             "{tally:?}"
         );
     }

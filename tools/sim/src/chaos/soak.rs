@@ -24,6 +24,8 @@ pub struct Totals {
     pub failed: u64,
     pub refused: u64,
     pub reads: u64,
+    pub batches_saved: u64,
+    pub batches_dropped: u64,
 }
 
 /// Runs each seed's [`small_case`], and tells `broken` of those that break a promise.
@@ -59,6 +61,8 @@ pub fn soak(
 impl Totals {
     fn add(&mut self, run: &Run) {
         self.seeds += 1;
+        self.batches_saved += run.fates[0];
+        self.batches_dropped += run.fates[1];
         self.broken_seeds += u64::from(!run.violations.is_empty());
         for stage in &run.stages {
             match stage.outcome {

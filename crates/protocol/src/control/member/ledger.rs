@@ -286,7 +286,7 @@ impl Ledger {
             self.check_size(cx, None, new.bytes().saturating_add(new.tables()))?;
         }
         if is_new && cx.is_draining() {
-            return refuse(Code::Draining, "is draining".into(), Lasts::ForNow);
+            return Err(draining(cx));
         }
         let others = self.coflows as u64 - tenant_coflows;
         if is_new && tenant_coflows >= config.portion(config.max_coflows as u64, others) {
@@ -461,6 +461,10 @@ impl Ledger {
         };
         refusal(cx, Code::NoSpace, reason, Lasts::ForNow)
     }
+}
+
+pub fn draining(cx: &Context) -> Error {
+    refusal(cx, Code::Draining, "is draining".into(), Lasts::ForNow)
 }
 
 fn refusal(cx: &Context, code: Code, reason: String, lasts: Lasts) -> Error {

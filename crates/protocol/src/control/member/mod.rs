@@ -261,6 +261,7 @@ impl Members {
         member.sources.store_notes(cx);
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);
+        member.tell_batches(cx);
         member.tell_digesting(cx);
         member.tell_debt(cx);
         member.tell_sums(cx);

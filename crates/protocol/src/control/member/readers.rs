@@ -50,6 +50,16 @@ impl Readers {
         Vec::from_iter(self.of(&flows_of(ticket)).map(|reader| reader.0.flow))
     }
 
+    /// The same for one batch.
+    pub fn flows_in(&self, ticket: Ticket, batch: u32) -> Vec<FlowId> {
+        let (first, last) = FlowId::all_of(batch).into_inner();
+        let key = |flow| FlowKey { ticket, flow };
+        Vec::from_iter(
+            self.of(&(key(first)..=key(last)))
+                .map(|reader| reader.0.flow),
+        )
+    }
+
     fn of(&self, keys: &RangeInclusive<FlowKey>) -> impl Iterator<Item = &(FlowKey, RequestId)> {
         (self.by_flow).range((*keys.start(), 0)..=(*keys.end(), RequestId::MAX))
     }

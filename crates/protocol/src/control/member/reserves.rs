@@ -240,6 +240,10 @@ impl Reserves {
         (self.open.iter_mut()).for_each(|open| open.are_lapsed = are_lapsed);
     }
 
+    pub fn remove(&mut self, batch: u32) {
+        self.edit(batch, |it| it.unsaved = 0);
+    }
+
     pub fn give_up(&mut self) {
         self.open = None;
     }

@@ -111,6 +111,15 @@ impl SharedFiles {
         }
     }
 
+    /// For a source whose batch has its fate.
+    pub fn forget(&mut self, first: FlowId, paths: impl Iterator<Item = u64>) {
+        self.due.remove(&first);
+        for path in paths {
+            self.seen.remove(&path);
+            self.stale.remove(&path);
+        }
+    }
+
     /// `starts` are where the source's bytes start in each file.
     pub fn note(
         &mut self,

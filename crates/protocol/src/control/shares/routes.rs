@@ -123,6 +123,8 @@ pub struct Routed {
     formers: FxHashSet<(usize, usize, usize, HostId)>,
     /// Groups with a source of another name, whose receivers' sizes are no longer promises.
     resized: FxHashSet<usize>,
+    /// For each side, the position in the log from which no reroute moves its entries.
+    fixed_from: [u32; 2],
 }
 
 impl Routed {
@@ -135,13 +137,27 @@ impl Routed {
             batch,
             formers: FxHashSet::default(),
             resized: FxHashSet::default(),
+            fixed_from: [u32::MAX; 2],
+        }
+    }
+
+    /// The batch at this position. Once it is saved it needs no sender, and once it is dropped no host at all.
+    pub fn in_log(log: &Log, position: u32, batch: Batch) -> Self {
+        let number = log.get(position).number();
+        let fixed_from = [log.settled_at(number), log.dropped_at(number)];
+        Self {
+            fixed_from: fixed_from.map(|at| at.unwrap_or(u32::MAX)),
+            ..Self::new(number, position, batch)
         }
     }
 
     /// The batch with this number, as the first `len` entries of the log have it. `plans` are theirs.
     pub fn of(log: &Log, len: u32, plans: &Plans, number: u32) -> Option<Batch> {
         let position = log.position_of(number).filter(|&at| at < len)?;
-        let mut routed = Self::new(number, position, log.get(position).unpack()?);
+        if log.dropped_at(number).is_some_and(|at| at < len) {
+            return None;
+        }
+        let mut routed = Self::in_log(log, position, log.get(position).unpack()?);
         for plan in plans.concerning(number) {
             routed.apply(plan, |_| false).ok()?;
         }
@@ -174,6 +190,10 @@ impl Routed {
         let moving = self.moving(plan)?;
         for side in [SENDS, RECEIVES] {
             for (&flow, &one) in plan.named(side, self.number) {
+                if plan.position > self.fixed_from[side] {
+                    let message = format!("batch {} has been saved or dropped", self.number);
+                    return Err(Error::new(Code::Conflict, message));
+                }
                 let (at, entry) = self.find(flow, side).ok_or_else(|| no_flow(flow))?;
                 let (group, wanted) = (&self.batch.groups[at], plan.hosts(side, one));
                 let taken = moving.get(&at).and_then(|sides| sides[side].get(&entry));
@@ -221,6 +241,9 @@ impl Routed {
     fn moving(&self, plan: &Plan) -> Result<BTreeMap<usize, Moving>, Error> {
         let mut moving: BTreeMap<usize, Moving> = BTreeMap::new();
         for side in [SENDS, RECEIVES] {
+            if plan.position > self.fixed_from[side] {
+                continue;
+            }
             let by_host = &plan.by_host[side];
             let groups = self.batch.groups.iter().take_while(|_| !by_host.is_empty());
             for (at, group) in groups.enumerate() {
@@ -531,7 +554,7 @@ pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
     for position in 0..log.len() {
         let entry = log.get(position);
         if let Some(number) = entry.batch_number() {
-            let mut routed = Routed::new(number, position, entry.unpack().ok_or_else(undecodable)?);
+            let mut routed = Routed::in_log(log, position, entry.unpack().ok_or_else(undecodable)?);
             plans
                 .concerning(number)
                 .try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;

@@ -47,7 +47,7 @@ impl Steward {
     }
 
     pub(super) fn blame_if_proved(&mut self, cx: &mut Context) {
-        let (Some(vigil), Some(crew)) = (&mut self.vigil, &self.crew) else {
+        let (Some(vigil), Some(crew)) = (&mut self.vigil, &mut self.crew) else {
             return;
         };
         if crew.silent_for(cx, nearly_lost(cx)).is_none() || !self.term.hears_quorum(cx) {
@@ -58,7 +58,12 @@ impl Steward {
         let write = *vigil.last_write.get_or_insert_with(|| self.term.touch());
         let lost = crew.silent_for(cx, cx.config().host_timeout);
         if let Some(host) = lost.filter(|_| write <= self.term.chosen.number) {
-            self.fail(cx, cx.host_lost(host));
+            if crew.fail_batches_of(host, &cx.host_lost(host)) {
+                self.vigil = None;
+                self.settle_batches(cx);
+            } else {
+                self.fail(cx, cx.host_lost(host));
+            }
         }
     }
 }

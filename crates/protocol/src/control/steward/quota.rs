@@ -88,7 +88,7 @@ impl Steward {
             return Ok(());
         };
         let first = earlier.map_or(now, |it| it.first);
-        if first + longest <= now {
+        if first + longest <= now && record.independent.is_none() {
             error.retry_after_ms = None;
             self.fail(cx, error.clone());
         } else if self.holding.manifest_bytes > SMALL_LOG_BYTES {

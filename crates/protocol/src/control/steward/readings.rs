@@ -119,7 +119,7 @@ impl Steward {
     }
 
     /// Returns how many the write carries.
-    fn write_readings(&mut self, mut flows: Vec<Reading>) -> usize {
+    pub(super) fn write_readings(&mut self, mut flows: Vec<Reading>) -> usize {
         let unpaged = (self.term.value.as_ref()).map_or(Vec::new(), |it| it.unpaged.clone());
         flows.extend(unpaged);
         let (count, log) = (flows.len(), &mut self.term.log);

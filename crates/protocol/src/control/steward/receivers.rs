@@ -64,6 +64,9 @@ impl Receivers {
 
     /// As the first `len` entries of the log have it. That length never falls.
     pub fn find(&mut self, log: &Log, len: u32, flow: FlowId) -> Option<HostId> {
+        if log.dropped_at(flow.batch).is_some_and(|at| at < len) {
+            return None;
+        }
         let reroutes = log.reroutes().partition_point(|&at| at < len);
         if self.plans.len() != reroutes {
             self.plans = Plans::of(log, len).ok()?;

@@ -73,6 +73,7 @@ pub fn record() -> SharedRecord {
         debtors: Vec::new(),
         awaits_senders: false,
         holdings: None,
+        independent: None,
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],

@@ -182,6 +182,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         sealed: old.sealed,
         debtors: Vec::new(),
         awaits_senders: false,
+        independent: None,
         holdings: None,
         verdict: match old.verdict {
             None => None,

@@ -92,7 +92,7 @@ impl Records {
                 break;
             };
             chain = before;
-            if !entry.is_note() || entry.is_readings() {
+            if !entry.is_note() || entry.is_readings() || entry.is_fate() {
                 told.push(entry);
             }
         }

@@ -25,7 +25,9 @@ impl Member {
     ) {
         let key = self.key_of(flow);
         let saved = self.count(flow, None).or_else(|| net.take_saved(key));
-        self.incoming.remove(&flow);
+        if let (Some(_), Some(batches)) = (self.incoming.remove(&flow), &mut self.batches) {
+            batches.count(flow, true, false);
+        }
         let aside = self.content.doubts.as_mut().and_then(|doubts| {
             doubts.forget(flow);
             doubts.aside.remove(&flow)
@@ -67,6 +69,9 @@ impl Member {
                 (self.content.first_hand, self.content.replayed_draft) = (false, false);
                 self.rerouted.get_or_insert_default().revived.insert(flow);
                 self.incoming.insert(flow, None);
+                if let Some(batches) = &mut self.batches {
+                    batches.count(flow, false, true);
+                }
                 let sender = None;
                 self.receive(flow, FlowCopy { sender, ..copy });
                 for other in copies {

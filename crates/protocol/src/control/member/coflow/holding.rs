@@ -34,7 +34,11 @@ impl Member {
         let is_sender = self.copy_of.is_none() && !self.sources.is_empty();
         let owes_sources =
             self.sources.is_busy() || (is_sender && self.excused != Some(cx.departures));
-        !self.is_decided() || self.holds_flows() || (self.is_complete() && owes_sources)
+        let is_moving =
+            (self.batches.as_ref()).is_none_or(|it| it.is_moving() || self.sources.is_busy());
+        self.holds_flows()
+            || (!self.is_decided() && is_moving)
+            || (self.is_complete() && owes_sources)
     }
 
     pub fn on_excused(&mut self, steward: HostId, departure: Option<u32>) {

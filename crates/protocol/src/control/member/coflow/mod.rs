@@ -1,5 +1,6 @@
 //! This host's part in one coflow.
 
+mod batches;
 mod former;
 mod given_up;
 mod holding;
@@ -20,6 +21,7 @@ mod undigested;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::batches::Batches;
 use self::given_up::GivenUp;
 pub use self::holding::Availability;
 use self::lease::Lease;
@@ -30,7 +32,7 @@ use self::repair::refetch_interval;
 use self::reroute::Rerouted;
 use self::terms::Terms;
 use super::content::Content;
-use super::ledger::Charge;
+use super::ledger::{Charge, draining};
 use super::resources::Resources;
 use super::room::Room;
 use super::source::too_short;
@@ -85,6 +87,8 @@ pub struct Member {
     pub sources: Sources,
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
+    /// If the coflow is independent.
+    batches: Option<Box<Batches>>,
     read: Option<Box<Read>>,
     proofs: Option<Box<Proofs>>,
     terms: Option<Box<Terms>>,
@@ -141,6 +145,7 @@ impl Member {
             sources: Sources::new(ticket),
             room: Room::default(),
             rerouted: None,
+            batches: None,
             read: None,
             proofs: None,
             terms: None,
@@ -229,6 +234,8 @@ impl Member {
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
             self.tenant = all.ledger.name(&brief.tenant);
+            self.batches = brief.fates.is_some().then(Box::default);
+            self.sources.are_independent = brief.fates.is_some();
             net.open(brief.profile);
             self.restore(cx, all, net);
             self.keep_room(all, net);
@@ -251,12 +258,20 @@ impl Member {
         self.check_at = cx.now() + check_interval(cx);
         let undecided = brief.decision.is_none() && !self.is_decided();
         let restarted = all.rejoining.remove(&self.ticket);
+        if let Some(batches) = &mut self.batches {
+            batches.start_again();
+        }
+        if let Some(fates) = &brief.fates {
+            self.hear_fates(cx, all, net, fates);
+        }
         // Any other share has just been admitted, though against the known tenants' bytes only.
         let unproven = brief.again || restarted || !all.unowned.is_empty();
         let refusal = (undecided && !fresh)
             .then(|| self.vet_reroutes(cx, (all, net), &share))
             .flatten();
-        refusal.into_iter().for_each(|error| self.fail(error));
+        if let Some(error) = refusal {
+            self.doom(error);
+        }
         let excess = (undecided && unproven)
             .then(|| self.vet(cx, (all, net), &share, restored))
             .flatten();
@@ -273,6 +288,9 @@ impl Member {
             self.sources.seal(cx, (net, &mut all.tokens));
         }
         self.take_readings(cx, brief.read);
+        if let Some(fates) = brief.fates {
+            self.follow_fates(cx, all, net, *fates);
+        }
         self.retell();
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {
             self.fail(error);
@@ -322,7 +340,13 @@ impl Member {
         match order {
             Order::Add(share) => {
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
-                match all.ledger.admit(cx, &self.tenant, Some(had), demand) {
+                // An operator may have been told that this host can go.
+                let admitted =
+                    match self.batches.is_some() && cx.is_draining() && !self.needs_host(cx) {
+                        true => Err(draining(cx)),
+                        false => all.ledger.admit(cx, &self.tenant, Some(had), demand),
+                    };
+                match admitted {
                     Ok(()) => {
                         let grows = demand.charge.bytes() > had.bytes();
                         self.room.in_doubt |= grows && !all.unowned.is_empty();
@@ -332,8 +356,24 @@ impl Member {
                         self.settle(cx, all, net);
                         self.fetch_unsaved(cx, doubted);
                     }
+                    Err(error) if let Some(batches) = &mut self.batches => {
+                        for part in share.parts {
+                            batches.fail(part.batch, error.clone());
+                        }
+                        self.upto = share.upto;
+                    }
                     Err(error) => self.fail(error),
                 }
+            }
+            Order::Fates(mut fates) => {
+                if self.orders != Orders::Whole {
+                    // A lost reroute may have taken flows from it, whose copies it must not serve.
+                    fates.saved.clear();
+                }
+                self.hear_fates(cx, all, net, &fates);
+                self.follow_fates(cx, all, net, *fates);
+                self.settle(cx, all, net);
+                self.check_room(cx, all, net);
             }
             Order::Resend(flows, sums, terms) if self.failure().is_none() => {
                 self.sources.set_recorded(sums, terms);
@@ -392,6 +432,9 @@ impl Member {
                 continue;
             }
             self.reserve(all, net, &part);
+            if let Some(batches) = &mut self.batches {
+                batches.take_on(&part, part.footprint(self.room.charge.weights));
+            }
             if let Some(change) = &part.change {
                 self.change(cx, all, net, (part.batch, change), send.is_some());
                 // A reader may have begun with the former receiver's copies.
@@ -403,7 +446,7 @@ impl Member {
             let declared = part
                 .receives
                 .iter()
-                .filter(|run| send.is_some() && run.bytes.is_some());
+                .filter(|run| send.is_some() && run.bytes.is_some() && self.batches.is_none());
             (self.declared).edit(|all| all.extend(declared.map(|run| (part.batch, *run))));
             self.incoming.reserve(part.flows_in() as usize);
             for index in part.incoming() {
@@ -424,7 +467,7 @@ impl Member {
                 }
             }
             let again = send != Some(false);
-            let start = send.map(|_| self.upto);
+            let start = (send.is_some() && !self.is_saved_batch(part.batch)).then_some(self.upto);
             let from = (again, self.term().map(|term| term.host));
             (self.sources).add(cx, (net, &mut all.tokens), part, start, from);
         }
@@ -434,7 +477,6 @@ impl Member {
         self.check_declared(cx);
     }
 
-    /// No sender can tell that a receiver got too little, as from an index of zeros.
     fn check_declared(&mut self, cx: &Context) {
         if self.lacks_flows() {
             return;
@@ -443,22 +485,35 @@ impl Member {
             let last = self.declared.iter().rposition(|it| it.0 != batch);
             let start = last.map_or(0, |other| other + 1);
             let runs = Vec::from_iter(self.declared[start..].iter().map(|it| it.1));
-            let mut sums = vec![0; runs.len()];
-            for (at, index) in Receives::woven(&runs) {
-                let saved = self.incoming[&FlowId { batch, index }];
-                sums[at] += saved.map_or(0, |copy| copy.meta.length);
+            if let Err(error) = self.check_sizes(cx, batch, &runs) {
+                return self.blame(batch, error);
             }
-            for (run, bytes) in runs.into_iter().zip(sums).rev() {
-                if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
-                    let (host, first) = (cx.host(), run.indexes().next().unwrap_or(0));
-                    let what =
-                        format!("host {host}, the receiver of flow {first} in batch {batch},");
-                    return self.blame(too_short(&what, bytes, declared).at(host));
-                }
-                self.met
-                    .edit(|all| all.extend(self.declared.edit(Vec::pop)));
+            self.met.edit(|all| {
+                all.extend(
+                    self.declared
+                        .edit(|all| all.split_off(start))
+                        .into_iter()
+                        .rev(),
+                )
+            });
+        }
+    }
+
+    /// No sender can tell that a receiver got too little, as from an index of zeros.
+    fn check_sizes(&self, cx: &Context, batch: u32, runs: &[Receives]) -> Result<(), Error> {
+        let mut sums = vec![0; runs.len()];
+        for (at, index) in Receives::woven(runs) {
+            let saved = self.incoming[&FlowId { batch, index }];
+            sums[at] += saved.map_or(0, |copy| copy.meta.length);
+        }
+        for (run, bytes) in runs.iter().zip(sums).rev() {
+            if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
+                let (host, first) = (cx.host(), run.indexes().next().unwrap_or(0));
+                let what = format!("host {host}, the receiver of flow {first} in batch {batch},");
+                return Err(too_short(&what, bytes, declared).at(host));
             }
         }
+        Ok(())
     }
 
     fn learn(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, decision: Decision) {
@@ -482,7 +537,10 @@ impl Member {
         self.outcome = verdict.into();
         self.source_faults.clear();
         self.met.clear();
-        let unrecorded = self.take_unrecorded();
+        let mut unrecorded = self.take_unrecorded();
+        if self.batches.is_some() {
+            unrecorded.extend(all.readers.flows(self.ticket));
+        }
         if self.is_complete() {
             let read = self.read.take().map(|read| read.recorded());
             self.take_proofs(read.unwrap_or_default());
@@ -498,16 +556,26 @@ impl Member {
         self.recharge(cx, all, net);
     }
 
-    /// Tells the steward that the coflow cannot complete.
+    /// This host lacks room for the coflow, or for one of its independent batches.
     pub fn fail(&mut self, error: Error) {
+        match &mut self.batches {
+            Some(batches) => batches.fail_largest(error),
+            None => self.doom(error),
+        }
+    }
+
+    /// Tells the steward that the coflow cannot complete.
+    fn doom(&mut self, error: Error) {
         if matches!(self.outcome, Outcome::Open | Outcome::Blaming(_)) {
             (self.outcome, self.report_at) = (Outcome::Doomed(Box::new(error)), Some(0));
         }
     }
 
-    /// The same, for what a peer has sent or failed to answer.
-    fn blame(&mut self, error: Error) {
-        if matches!(self.outcome, Outcome::Open) {
+    /// The same, for what a peer has sent or failed to answer in this batch.
+    fn blame(&mut self, batch: u32, error: Error) {
+        if let Some(batches) = &mut self.batches {
+            batches.fail(batch, error);
+        } else if matches!(self.outcome, Outcome::Open) {
             (self.outcome, self.report_at) = (Outcome::Blaming(Box::new(error)), Some(0));
         }
     }
@@ -572,7 +640,10 @@ impl Member {
             Ok(()) if self.sources.opened() != before && self.sources.is_vouched_for() => {
                 self.report_at = Some(cx.now())
             }
-            Err(error) if !self.is_decided() => {
+            Err(error) if !self.is_decided() && !self.is_saved_batch(first.batch) => {
+                if let Some(batches) = &mut self.batches {
+                    batches.fail(first.batch, error.clone());
+                }
                 self.source_faults.edit(|all| all.insert(first, error));
                 self.report_at = Some(0);
             }
@@ -647,6 +718,7 @@ impl Member {
             self.report_at = Some(cx.now());
         }
         self.retry_if_due(cx, all);
+        self.repair_batches(cx, all, net);
         if self.review_deadline().is_some_and(|at| at <= cx.now()) {
             self.settle(cx, all, net);
         }
@@ -672,6 +744,7 @@ impl Member {
         let times = [
             self.term().and(self.report_at),
             self.fetch_at,
+            self.batches.as_ref().and_then(|it| it.repair_at),
             self.sources.deadline(),
             self.content.deadline(),
             self.proofs_deadline(),

@@ -42,6 +42,10 @@ impl Member {
                 cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
             }
         }
+        self.add_readings(recorded);
+    }
+
+    pub(super) fn add_readings(&mut self, recorded: Vec<Reading>) {
         for (flow, term) in recorded {
             self.read
                 .get_or_insert_default()
@@ -74,11 +78,21 @@ impl Member {
     }
 
     pub(super) fn may_be_read(&self, flow: FlowId) -> bool {
-        self.is_decided() || self.reading(flow).is_some_and(|(_, recorded)| recorded)
+        match &self.batches {
+            Some(batches) => self.is_complete() || batches.is_saved(flow.batch),
+            None => self.is_decided() || self.reading(flow).is_some_and(|(_, recorded)| recorded),
+        }
     }
 
     /// A saved flow has readers. Those of one moment share a call.
-    pub(super) fn want_recorded(&mut self, cx: &mut Context, flow: FlowId) {
+    pub(super) fn want_recorded(&mut self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
+        if self.batches.is_some() {
+            // The saving of its batch records it, unless a failure has come first.
+            if let Some(error) = self.failure() {
+                all.readers.refuse(cx, self.key_of(flow), error);
+            }
+            return;
+        }
         self.read.get_or_insert_default().waiting.insert(flow);
         cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
     }

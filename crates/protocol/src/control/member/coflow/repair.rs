@@ -27,8 +27,12 @@ impl Member {
         resized: Option<HostId>,
     ) {
         let flow = key.with_copy(0).flow;
-        if resized.is_some() && !self.is_decided() && !self.disinherit(flow) {
-            return self.blame(source_changed(flow, resized));
+        if resized.is_some()
+            && !self.is_decided()
+            && !self.is_saved_batch(flow.batch)
+            && !self.disinherit(flow)
+        {
+            return self.blame(flow.batch, source_changed(flow, resized));
         }
         net.forget(key);
         cx.output(Output::DiscardFlow(key));
@@ -69,6 +73,8 @@ impl Member {
         for flow in flows {
             if self.is_loan() {
                 all.readers.refuse(cx, self.key_of(flow), cause);
+            } else if self.is_saved_batch(flow.batch) && !self.is_decided() {
+                self.on_saved_flow_lost(cx, all, flow, cause);
             } else if self.awaits_stand_in(flow) && is_silent {
                 let message = format!(
                     "host {host} serves the flow before the verdict only once its stand-in has confirmed it, and {cause}"
@@ -159,6 +165,9 @@ impl Member {
 
     /// A reader wants a flow that was lost after the verdict, so ask for it soon.
     pub fn hurry(&mut self, cx: &Context) {
+        if let Some(batches) = &mut self.batches {
+            batches.hurry(cx.now() + cx.link().patience() / 10);
+        }
         // A copy that is being fed is told when to ask again, and each request lists all that it lacks.
         if self.copy_of.is_some()
             && self.fetching
@@ -243,10 +252,13 @@ impl Member {
     /// After the verdict only the receiver's readers wait, and a detour may still reach them. One
     /// that answers on no path would hear of it only when it is back, and it is no longer true.
     fn lose_receiver(&mut self, cx: &mut Context, receiver: HostId, error: Error) {
-        if !self.is_complete() {
-            self.blame(error);
-        } else if !cx.link().is_suspect(receiver) {
-            let lost = ToMember::Lost(self.sources.offered_to(receiver), error.at(cx.host()));
+        let (repairs, firsts): (Vec<_>, Vec<_>) = (self.sources.offered_to(receiver).into_iter())
+            .partition(|flow| self.is_complete() || self.is_saved_batch(flow.batch));
+        for flows in firsts.chunk_by(|a, b| a.batch == b.batch) {
+            self.blame(flows[0].batch, error.clone());
+        }
+        if !repairs.is_empty() && !cx.link().is_suspect(receiver) {
+            let lost = ToMember::Lost(repairs, error.at(cx.host()));
             cx.tell_member(receiver, self.ticket, lost);
         }
     }

@@ -306,8 +306,8 @@ impl Member {
             self.try_spares(cx, all, net, flow);
         } else if !self.is_decided() && self.disinherit(flow) {
             self.fetch_at = Some(cx.now());
-        } else if !self.is_decided() {
-            self.blame(source_changed(flow, sender));
+        } else if !self.is_decided() && !self.is_saved_batch(flow.batch) {
+            self.blame(flow.batch, source_changed(flow, sender));
         } else {
             // The sender checks again only if it has had the acknowledgement by then.
             self.fetch_at = Some(cx.now() + FIRST_RETRY);

@@ -50,7 +50,9 @@ impl Member {
     /// Whether it has taken this part on before.
     pub fn has(&self, part: &Part) -> bool {
         let batch = part.batch;
-        if let Some(change) = &part.change {
+        if self.batches.as_ref().is_some_and(|it| it.is_dropped(batch)) {
+            return true;
+        } else if let Some(change) = &part.change {
             return change.position < self.routed();
         }
         let known = |index| self.incoming.contains_key(&FlowId { batch, index });

@@ -80,6 +80,9 @@ impl Member {
         for offered in net.take_offered(self.ticket) {
             let known = self.incoming.contains_key(&offered.flow);
             self.room.reserves.note(offered, known);
+            if let Some(batches) = &mut self.batches {
+                batches.note_offer(offered);
+            }
             if self.is_complete() {
                 (self.room.waiting).edit(|all| match u64::try_from(offered.bytes) {
                     Ok(length) => all.insert(offered.flow, length),
@@ -141,7 +144,9 @@ impl Member {
             charge.allowed = charge.allowed.max(charge.written).min(uncovered);
         }
         // A stand-in's flow has the room of the copy that it replaces, until it is saved.
-        if self.has_given_up_flows() || (self.has_inherited() && !self.lacks_flows()) {
+        let has_dropped = self.batches.as_ref().is_some_and(|it| it.has_dropped);
+        if has_dropped || self.has_given_up_flows() || (self.has_inherited() && !self.lacks_flows())
+        {
             charge.allowed = charge.allowed.min(uncovered);
         }
         if doomed || !self.lacks_flows() {
@@ -273,7 +278,8 @@ impl Member {
             self.room.retry_at = Some(cx.now() + SECOND);
         } else {
             self.fail(error);
-            self.room.retry_at = None;
+            // The other batches have waited as long.
+            self.room.retry_at = self.batches.is_some().then(|| cx.now() + RETRY);
         }
     }
 
@@ -299,7 +305,7 @@ impl Member {
         }
     }
 
-    fn set_charge(&mut self, all: &mut Resources, charge: Charge) {
+    pub(super) fn set_charge(&mut self, all: &mut Resources, charge: Charge) {
         let old = std::mem::replace(&mut self.room.charge, charge);
         if old != charge {
             all.ledger

@@ -14,9 +14,12 @@ impl Sources {
         cx: &mut Context,
         tokens: &mut Tokens,
         first: FlowId,
-        files: Vec<FileState>,
+        mut files: Vec<FileState>,
         is_free: bool,
     ) {
+        for file in &mut files {
+            file.path ^= self.salt(first);
+        }
         let own = &mut *self.own;
         if let Some(source) = own.sources.get_mut(&first) {
             let look = source.look(tokens, &files, is_free);

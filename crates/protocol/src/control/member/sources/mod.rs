@@ -2,6 +2,7 @@
 
 mod calls;
 mod checks;
+mod fates;
 mod offers;
 mod opening;
 
@@ -29,6 +30,7 @@ pub struct Sources {
     ticket: Ticket,
     phase: Phase,
     is_sealed: bool,
+    pub are_independent: bool,
     /// What the steward has yet to hear, of these sources and of the flows that this host receives.
     pub untold: Untold,
     /// Apart, because a host only receives in many of its coflows.
@@ -72,6 +74,7 @@ impl Sources {
             ticket,
             phase: Phase::Undecided,
             is_sealed: false,
+            are_independent: false,
             untold: Untold::default(),
             own: OnDemand::default(),
         }

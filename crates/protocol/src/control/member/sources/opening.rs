@@ -57,7 +57,9 @@ impl Sources {
                 if let Some(before) = start {
                     if again || stored.is_some() {
                         source.looked_at = Some(0);
-                        self.own.shared.recall(flow, source.paths());
+                        let paths =
+                            Vec::from_iter(source.paths().iter().map(|it| it ^ self.salt(flow)));
+                        self.own.shared.recall(flow, paths);
                     }
                     if source.late {
                         self.own.absent.edit(|all| all.insert(flow));

@@ -105,11 +105,10 @@ impl Crew {
             let Some(batch) = log.get(position).batch_number() else {
                 continue;
             };
-            let mut routed = Routed::new(batch, position, log.get(position).unpack()?);
-            plans
-                .concerning(batch)
-                .try_for_each(|plan| routed.apply(plan, |_| false).ok().map(drop))?;
-            for (first, group) in sizes::groups(&routed.batch) {
+            if log.dropped_at(batch).is_some_and(|at| at < self.shared) {
+                continue;
+            }
+            for (first, group) in sizes::groups(&Routed::of(log, self.shared, &plans, batch)?) {
                 let rows = group
                     .senders
                     .iter()

@@ -100,6 +100,9 @@ impl Crew {
         while page.len() < PAGE_REOPENINGS
             && let Some(reopening) = unwritten.next()
         {
+            if (self.batches.as_ref()).is_some_and(|it| !it.allows(reopening.sum)) {
+                continue;
+            }
             let (sender, (first, sum)) = (reopening.sender, reopening.sum);
             if !(all.noted.get(&first)).is_some_and(|it| (it.sender, it.sum) == (sender, sum)) {
                 all.note(position, reopening);

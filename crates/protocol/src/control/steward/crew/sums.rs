@@ -28,6 +28,8 @@ pub struct Gathering {
     /// From a comparison that gave no verdict, until anything that it rested on changes.
     impasse: Option<Box<Impasse>>,
     pub receipts: Receipts,
+    /// The batches that have been dropped.
+    left_out: Sparse<BTreeSet<u32>>,
 }
 
 enum Comparison {
@@ -52,6 +54,13 @@ impl Gathering {
             return;
         }
         self.fans.edit(|all| drop(all.splice(at..at, fans)));
+    }
+
+    pub fn leave_out(&mut self, batch: u32) {
+        if self.left_out.edit(|all| all.insert(batch)) {
+            self.fans
+                .edit(|all| all.retain(|fan| fan.first.batch != batch));
+        }
     }
 
     /// The first flow of a flow's source, and how many flows that has.
@@ -84,7 +93,9 @@ impl Gathering {
             list.sort_unstable_by_key(|it| it.0);
             let flows = list.chunk_by(|a, b| a.0 == b.0);
             let flows = flows.map(|parts| (parts[0].0, total(parts)));
-            terms.extend(flows.filter(|it| it.1 != Digest::default()));
+            let counts =
+                |it: &Summand| it.1 != Digest::default() && !self.left_out.contains(&it.0.batch);
+            terms.extend(flows.filter(counts));
         }
         terms.sort_by_key(|it| it.0);
         // A receipt may have a flow that has moved since.
@@ -218,6 +229,10 @@ impl Crew {
         // Only the total can show that the receivers have these senders' versions.
         let (mut unproved, mut wide, mut lacks) = (BTreeSet::new(), Vec::new(), false);
         for first in (gathering.wide_sources()).filter(|&it| sum_of(&sums, it).is_none()) {
+            if let Some(sum) = self.saved_sum(first) {
+                wide.push((first, sum));
+                continue;
+            }
             match (self.noted(first), gathering.firsts.get(&first)) {
                 (Some(noted), _) => {
                     unproved.insert(noted.sender);

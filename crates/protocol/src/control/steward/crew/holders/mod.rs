@@ -449,6 +449,7 @@ impl Crew {
             is_in_debt: false,
             sums: Vec::new(),
             role: Some(role),
+            fates: None,
         })
     }
 

@@ -1,5 +1,7 @@
 //! An async client for one daemon.
 
+mod batches;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,42 @@
+//! The calls about single batches of an independent coflow.
+
+use std::time::Duration;
+
+use reqwest::Method;
+
+use super::{Client, json, wait_ms};
+use crate::{Batch, BatchNews, CoflowId, Error, Status};
+
+impl Client {
+    /// Adds a batch as an attempt at a task. The first of a task's batches to be saved supersedes the others.
+    pub async fn add_attempt(
+        &self,
+        id: CoflowId,
+        number: u32,
+        task: u32,
+        batch: &Batch,
+    ) -> Result<Status, Error> {
+        let path = format!("/v1/coflows/{id}/batches/{number}?task={task}");
+        self.call(Method::PUT, &path, json(batch)).await
+    }
+
+    /// Deletes a batch's flows, and has the coflow go on without it.
+    pub async fn withdraw(&self, id: CoflowId, number: u32) -> Result<Status, Error> {
+        let path = format!("/v1/coflows/{id}/batches/{number}");
+        self.call(Method::DELETE, &path, None).await
+    }
+
+    /// The events `after` an earlier answer's `next`, or 0, as soon as there are any or `limit` has passed.
+    pub async fn follow(
+        &self,
+        id: CoflowId,
+        after: u32,
+        limit: Duration,
+    ) -> Result<BatchNews, Error> {
+        let path = format!(
+            "/v1/coflows/{id}/batches?after={after}&wait_ms={}",
+            wait_ms(limit)
+        );
+        self.call(Method::GET, &path, None).await
+    }
+}

@@ -1,0 +1,412 @@
+//! This host's part in each batch of an independent coflow. It tells the steward when it has a batch's
+//! flows or cannot get them, and acts on the [fate](crate::control::fates) that is chosen.
+//!
+//! Before the coflow is complete, a flow is served only once its batch is saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Member;
+use super::repair::refetch_interval;
+use crate::control::context::{Context, Flows};
+use crate::control::fates::{BatchWord, Dropped, Fates};
+use crate::control::member::content::term;
+use crate::control::member::resources::Resources;
+use crate::control::message::ToSteward;
+use crate::control::shares::{Part, Receives};
+use crate::io::Output;
+use crate::request::{Code, Error};
+use crate::transport::{Offered, Port};
+use crate::{Digest, FlowId, MILLISECOND, Nanos, Run};
+
+#[derive(Default)]
+pub struct Batches {
+    all: BTreeMap<u32, Batch>,
+    /// Those of which the steward may have yet to hear something.
+    stirred: BTreeSet<u32>,
+    /// The saved ones that lack flows here, and when to ask for those.
+    wanting: BTreeSet<u32>,
+    pub repair_at: Option<Nanos>,
+    pub has_dropped: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Moving,
+    Saved,
+    Dropped,
+}
+
+/// The last word to the steward, since the last share or fate.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Told {
+    #[default]
+    Nothing,
+    /// With the sum of the terms.
+    Whole(Digest),
+    Fault,
+}
+
+#[derive(Default)]
+struct Batch {
+    state: State,
+    receives: Vec<Receives>,
+    /// How many of those flows are not saved here.
+    lacking: u32,
+    /// What it counts for in the coflow's charge.
+    flows: u64,
+    source_bytes: u64,
+    declared_bytes: u64,
+    offered_bytes: u64,
+    fault: Option<Box<Error>>,
+    told: Told,
+}
+
+impl Batch {
+    fn incoming(&self, batch: u32) -> impl Iterator<Item = FlowId> {
+        Receives::woven(&self.receives).map(move |(_, index)| FlowId { batch, index })
+    }
+}
+
+impl Batches {
+    fn edit(&mut self, number: u32) -> &mut Batch {
+        self.stirred.insert(number);
+        self.all.entry(number).or_default()
+    }
+
+    pub fn stir(&mut self, number: u32) {
+        self.stirred.insert(number);
+    }
+
+    pub fn is_saved(&self, number: u32) -> bool {
+        self.all
+            .get(&number)
+            .is_some_and(|it| it.state == State::Saved)
+    }
+
+    pub fn is_dropped(&self, number: u32) -> bool {
+        self.all
+            .get(&number)
+            .is_some_and(|it| it.state == State::Dropped)
+    }
+
+    /// Whether it has a part in a batch with no fate.
+    pub fn is_moving(&self) -> bool {
+        self.all
+            .values()
+            .any(|it| it.state == State::Moving && it.flows > 0)
+    }
+
+    /// The part adds and frees so much [memory](Part::footprint).
+    pub fn take_on(&mut self, part: &Part, (added, freed): (u64, u64)) {
+        let batch = self.edit(part.batch);
+        batch.receives.extend(&part.receives);
+        batch.lacking += part.flows_in() as u32;
+        batch.flows += part.flows_in() + part.flows_out();
+        batch.source_bytes = batch.source_bytes + added - freed;
+        batch.declared_bytes = batch.declared_bytes.saturating_add(part.reserve);
+        if let Some(change) = &part.change {
+            batch.flows -= change.flows_in() + change.flows_out;
+            let left = BTreeSet::from_iter(change.leaving.iter().map(|it| it.0.first));
+            let resized = BTreeSet::from_iter(&change.resized);
+            batch.receives.retain_mut(|run| {
+                run.bytes.take_if(|_| resized.contains(&run.first));
+                !left.contains(&run.first)
+            });
+        }
+    }
+
+    /// A flow has come to be missing here, or has ceased to be.
+    pub fn count(&mut self, flow: FlowId, was_missing: bool, is_missing: bool) {
+        let batch = self.edit(flow.batch);
+        batch.lacking = batch.lacking + u32::from(is_missing) - u32::from(was_missing);
+    }
+
+    pub fn note_offer(&mut self, Offered { flow, bytes, .. }: Offered) {
+        let batch = self.all.entry(flow.batch).or_default();
+        batch.offered_bytes = batch.offered_bytes.saturating_add_signed(bytes);
+    }
+
+    pub fn fail(&mut self, number: u32, cause: Error) {
+        self.edit(number).fault.get_or_insert(Box::new(cause));
+    }
+
+    /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays
+    /// the same one until it is dropped.
+    pub fn fail_largest(&mut self, cause: Error) {
+        // A batch's offers can come before its part.
+        let is_unfinished = |it: &Batch| {
+            it.lacking > 0 || (it.state == State::Moving && it.flows == 0 && it.offered_bytes > 0)
+        };
+        let need = |it: &Batch| {
+            (
+                it.state == State::Moving,
+                it.declared_bytes.max(it.offered_bytes),
+            )
+        };
+        let largest = self
+            .all
+            .iter()
+            .filter(|it| is_unfinished(it.1))
+            .max_by_key(|it| need(it.1));
+        if let Some((&number, _)) = largest {
+            self.fail(number, cause);
+        }
+    }
+
+    /// For a whole share. Its steward has heard nothing yet.
+    pub fn start_again(&mut self) {
+        self.wanting.clear();
+        for (&number, batch) in &mut self.all {
+            batch.told = Told::Nothing;
+            self.stirred.insert(number);
+        }
+    }
+
+    /// A reader waits for a flow.
+    pub fn hurry(&mut self, by: Nanos) {
+        self.repair_at = self.repair_at.map(|at| at.min(by));
+    }
+}
+
+impl Member {
+    pub(super) fn is_saved_batch(&self, number: u32) -> bool {
+        self.batches.as_ref().is_some_and(|it| it.is_saved(number))
+    }
+
+    /// Takes fates that are chosen. With a share, this comes before its parts are taken on, and
+    /// [`Self::follow_fates`] after.
+    pub(super) fn hear_fates(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        fates: &Fates,
+    ) {
+        let batches = self.batches.get_or_insert_default();
+        for &number in &fates.saved {
+            let batch = batches.edit(number);
+            if batch.state == State::Moving {
+                (batch.state, batch.fault, batch.told) = (State::Saved, None, Told::Nothing);
+            }
+        }
+        for dropped in &fates.dropped {
+            self.drop_batch(cx, all, net, dropped);
+        }
+    }
+
+    /// [`Member::settle`] must follow.
+    pub(super) fn follow_fates(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        fates: Fates,
+    ) {
+        for (first, sum) in fates.sums {
+            self.sources.let_go(cx, (net, &mut all.tokens), first, sum);
+            self.source_faults.edit(|all| all.remove(&first));
+        }
+        self.add_readings(fates.read);
+        if fates.routed > 0 {
+            self.rerouted.get_or_insert_default();
+            self.set_routed(fates.routed);
+        }
+        for number in fates.saved {
+            for flow in all.readers.flows_in(self.ticket, number) {
+                self.serve(cx, all, flow);
+            }
+        }
+        if !fates.dropped.is_empty() {
+            self.report_at = Some(cx.now());
+        }
+    }
+
+    fn drop_batch(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        dropped: &Dropped,
+    ) {
+        let batches = self.batches.get_or_insert_default();
+        let gone = Batch {
+            state: State::Dropped,
+            ..Batch::default()
+        };
+        let batch = std::mem::replace(batches.edit(dropped.batch), gone);
+        if batch.state == State::Dropped {
+            return;
+        }
+        batches.has_dropped = true;
+        self.sources
+            .remove_batch(cx, (net, &mut all.tokens), dropped.batch);
+        self.source_faults
+            .edit(|all| all.retain(|first, _| first.batch != dropped.batch));
+        for flow in dropped.flows.iter().copied().flat_map(Run::flows) {
+            self.delete(cx, net, flow);
+            all.readers.refuse(cx, self.key_of(flow), &dropped.cause);
+        }
+        self.room.reserves.remove(dropped.batch);
+        let mut charge = self.room.charge;
+        charge.flows -= batch.flows;
+        charge.source_bytes -= batch.source_bytes;
+        self.set_charge(all, charge);
+    }
+
+    /// Deletes every copy of a flow, and takes no more of it.
+    fn delete(&mut self, cx: &mut Context, net: &mut Port, flow: FlowId) {
+        let key = self.key_of(flow);
+        let saved = self.count(flow, None).or_else(|| net.take_saved(key));
+        self.incoming.remove(&flow);
+        let mut numbers = BTreeSet::from_iter(saved.map(|it| it.number).into_iter().chain([0]));
+        if let Some(doubts) = &mut self.content.doubts {
+            doubts.forget(flow);
+            let shelf = doubts.shelf.remove(&flow).unwrap_or_default();
+            for other in doubts.aside.remove(&flow).into_iter().chain(shelf) {
+                numbers.extend(other.next.into_iter().chain([other.copy.number]));
+            }
+        }
+        net.bar(key, None);
+        net.forget(key);
+        for number in numbers {
+            cx.output(Output::DiscardFlow(key.with_copy(number)));
+        }
+    }
+
+    /// Tells the steward what has changed. This goes before any report, and before the word that a debt is paid.
+    pub fn tell_batches(&mut self, cx: &mut Context) {
+        let (Some(term), Some(batches)) = (self.term(), &mut self.batches) else {
+            return;
+        };
+        let mut stirred = std::mem::take(&mut batches.stirred);
+        if self.is_decided() {
+            stirred.clear();
+        }
+        let words = stirred
+            .into_iter()
+            .filter_map(|number| Some((number, self.next_word(cx, number)?)));
+        let words = Vec::from_iter(words);
+        if !words.is_empty() {
+            let message = ToSteward::Batches(self.ticket, (term, self.brief_serial), words);
+            cx.tell_steward(term.host, self.id, message);
+        }
+    }
+
+    fn next_word(&mut self, cx: &Context, number: u32) -> Option<BatchWord> {
+        let terms = self.terms_of(cx, number);
+        let batches = self.batches.as_mut()?;
+        let batch = batches.all.get_mut(&number)?;
+        if batch.state != State::Saved || batch.lacking == 0 {
+            batches.wanting.remove(&number);
+            batch.fault.take_if(|_| batch.state != State::Moving);
+        } else if batches.wanting.insert(number) {
+            batches.repair_at = Some(cx.now());
+        }
+        let outcome = batch.fault.as_deref().cloned().map(Err).or(terms);
+        let (told, word) = match outcome {
+            Some(Err(cause)) if batch.state == State::Saved => {
+                (Told::Fault, BatchWord::Lost(cause))
+            }
+            Some(Err(cause)) => (Told::Fault, BatchWord::Fault(cause)),
+            Some(Ok(terms)) => {
+                let sum = terms
+                    .iter()
+                    .fold(Digest::default(), |sum, it| sum.plus(it.1));
+                (Told::Whole(sum), BatchWord::Whole(terms))
+            }
+            None => (Told::Nothing, BatchWord::TakenBack),
+        };
+        (std::mem::replace(&mut batch.told, told) != told).then_some(word)
+    }
+
+    /// The terms of a moving batch's flows, once this host has them all and doubts none.
+    fn terms_of(&self, cx: &Context, number: u32) -> Option<Result<Vec<(FlowId, Digest)>, Error>> {
+        let batch = self.batches.as_ref()?.all.get(&number)?;
+        let mut unjudged = self
+            .content
+            .doubts
+            .iter()
+            .flat_map(|it| it.unjudged.range(FlowId::all_of(number)));
+        if batch.state != State::Moving
+            || batch.lacking > 0
+            || batch.receives.is_empty()
+            || unjudged.next().is_some()
+        {
+            return None;
+        }
+        let terms = batch
+            .incoming(number)
+            .map(|flow| Some((flow, term(flow, self.copy_of(flow)?)?)));
+        let terms = terms.collect::<Option<_>>()?;
+        Some(
+            self.check_sizes(cx, number, &batch.receives)
+                .map(|()| terms),
+        )
+    }
+
+    /// Asks for the flows of saved batches that this host lacks, when it is time.
+    pub(super) fn repair_batches(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
+        let is_decided = self.is_decided();
+        let Some(batches) = &mut self.batches else {
+            return;
+        };
+        if batches.repair_at.take_if(|at| *at <= cx.now()).is_none()
+            || is_decided
+            || batches.wanting.is_empty()
+        {
+            return;
+        } else if net.reopens() {
+            // Until the transport has dropped a flow, it would tell the sender that it is saved.
+            return batches.repair_at = Some(cx.now() + MILLISECOND);
+        }
+        let wanting = || {
+            batches
+                .wanting
+                .iter()
+                .map(|number| (*number, &batches.all[number]))
+        };
+        let flows = Vec::from_iter(wanting().flat_map(|(number, batch)| batch.incoming(number)));
+        let is_hopeless =
+            wanting().all(|it| it.1.fault.is_some()) && !all.readers.any_of(self.ticket);
+        let pause = if is_hopeless {
+            cx.config().host_timeout
+        } else {
+            refetch_interval(cx)
+        };
+        batches.repair_at = Some(cx.now() + pause);
+        self.fetch_unsaved(cx, flows);
+    }
+
+    /// The sender cannot send a flow of a saved batch again.
+    pub(super) fn on_saved_flow_lost(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        flow: FlowId,
+        cause: &Error,
+    ) {
+        let (Some(None), Some(batches)) = (self.incoming.get(&flow), &mut self.batches) else {
+            return;
+        };
+        let (FlowId { batch, index }, host) = (flow, cx.host());
+        let message = format!(
+            "host {host} lacks flow {index} of batch {batch}, which was saved, and {cause}"
+        );
+        // A silent sender may yet come back with its source.
+        let code = if cause.code == Code::HostLost {
+            cause.code
+        } else {
+            Code::DataLost
+        };
+        let error = Error {
+            host: cause.host,
+            ..Error::new(code, message)
+        };
+        batches.fail(batch, error.clone());
+        match self.content.aside(flow) {
+            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
+            None => all.readers.refuse(cx, self.key_of(flow), &error),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The sources of an independent coflow's batches, once those are saved or dropped.
+
+use super::{Links, Sources};
+use crate::control::context::Context;
+use crate::control::member::source::Fingerprint;
+use crate::{Digest, FlowId};
+
+impl Sources {
+    /// What is mixed into the keys of a source's files. Independent batches may have other versions of one path.
+    pub(super) fn salt(&self, first: FlowId) -> u64 {
+        if self.are_independent {
+            first.batch.into()
+        } else {
+            0
+        }
+    }
+
+    /// The source's batch is saved with this sum, so it is opened again only for a receiver that asks.
+    pub fn let_go(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId, sum: Digest) {
+        self.stop_checking(first);
+        self.with(first, |source| {
+            source.close(cx, tokens, net);
+            source.fingerprint = Some(Fingerprint { content: Some(sum) });
+            (source.again, source.call, source.looked_at) = (true, None, None);
+        });
+    }
+
+    pub fn remove_batch(&mut self, cx: &mut Context, (net, tokens): Links, batch: u32) {
+        for first in Vec::from_iter(
+            self.own
+                .sources
+                .range(FlowId::all_of(batch))
+                .map(|it| *it.0),
+        ) {
+            self.stop_checking(first);
+            self.remove(cx, (net, tokens), first);
+        }
+    }
+
+    fn stop_checking(&mut self, first: FlowId) {
+        let salt = self.salt(first);
+        let Some(own) = self.own.made() else { return };
+        let Some(source) = own.sources.get(&first) else {
+            return;
+        };
+        if let Some((call, witness)) = source.races().zip(own.witness.as_mut()) {
+            witness.end(call, first, None);
+        }
+        own.checking.edit(|all| all.remove(&(source.before, first)));
+        own.absent.edit(|all| all.remove(&first));
+        own.shared
+            .forget(first, source.paths().into_iter().map(|path| path ^ salt));
+        if let Some(shaken) = &mut own.shaken {
+            shaken.0.retain(|&it| it != first);
+        }
+    }
+}

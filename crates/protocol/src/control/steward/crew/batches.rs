@@ -1,0 +1,449 @@
+//! A steward's view of an independent coflow's batches: what the members say of those that have no
+//! [fate](crate::control::fates) yet, and what they are told once a fate is chosen.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::dealing::{of_flows, parts_of, sources_of};
+use super::{Crew, MemberView};
+use crate::control::context::Context;
+use crate::control::fates::{BatchWord, Dropped, Fates};
+use crate::control::message::Order;
+use crate::control::record::{Log, Reading};
+use crate::control::register::Ballot;
+use crate::control::shares::Part;
+use crate::control::shares::routes::{Plans, Routed, undecodable};
+use crate::control::sizes;
+use crate::control::sums::SourceSum;
+use crate::control::survey::Survey;
+use crate::manifest::Batch;
+use crate::request::{Code, Error};
+use crate::{Digest, FlowId, HostId, Nanos, Ticket};
+
+#[derive(Default)]
+pub struct Batches {
+    /// Those that have been shared out, while their fates have not.
+    pending: BTreeMap<u32, Tally>,
+    /// Their senders, each with a batch.
+    senders: BTreeSet<(HostId, u32)>,
+    /// The batches that may be due a ruling.
+    due: BTreeSet<u32>,
+    /// The sums of the saved batches' sources. No opening with another sum is noted, so none is offered.
+    sums: BTreeMap<FlowId, Digest>,
+    /// By saved batch, the receivers whose last word is that they cannot get a flow of it.
+    losses: BTreeMap<(u32, HostId), Error>,
+    /// The hosts that have refused their first shares, and so take no orders.
+    refusals: BTreeMap<HostId, Error>,
+}
+
+#[derive(Default)]
+struct Tally {
+    senders: BTreeSet<HostId>,
+    /// Each receiver is in one of these.
+    awaited: BTreeSet<HostId>,
+    whole: BTreeMap<HostId, Vec<Reading>>,
+    fault: Option<Error>,
+    /// Its receivers have other bytes than a sender's last opening. It fails then, unless they take those.
+    fails_at: Option<Nanos>,
+    /// The terms that its saving has put in the log.
+    read: BTreeMap<FlowId, Digest>,
+}
+
+/// The fate that the log should give a batch.
+pub enum Ruling {
+    Save {
+        sums: Vec<SourceSum>,
+        read: Vec<Reading>,
+    },
+    Fail(Error),
+    Lose(Error),
+}
+
+impl Batches {
+    /// Takes a batch that is new, or that a reroute may have changed.
+    pub(super) fn track(&mut self, number: u32, batch: &Batch) {
+        let mut old = self.untrack(number);
+        let mut tally = Tally {
+            fault: old.fault,
+            read: old.read,
+            ..Tally::default()
+        };
+        for (_, group) in sizes::groups(batch) {
+            tally.senders.extend(group.senders.iter().map(|it| it.host));
+            tally
+                .awaited
+                .extend(group.receivers.iter().map(|it| it.host));
+        }
+        old.whole.retain(|host, _| tally.awaited.remove(host));
+        tally.whole = old.whole;
+        self.senders
+            .extend(tally.senders.iter().map(|&host| (host, number)));
+        self.pending.insert(number, tally);
+        self.due.insert(number);
+    }
+
+    fn untrack(&mut self, number: u32) -> Tally {
+        let tally = self.pending.remove(&number).unwrap_or_default();
+        for &host in &tally.senders {
+            self.senders.remove(&(host, number));
+        }
+        tally
+    }
+
+    pub(super) fn needs_sender(&self, host: HostId) -> bool {
+        self.senders
+            .range((host, 0)..=(host, u32::MAX))
+            .next()
+            .is_some()
+    }
+
+    /// Whether the log may note an opening with this sum.
+    pub(super) fn allows(&self, (first, sum): SourceSum) -> bool {
+        match self.sums.get(&first) {
+            Some(&saved) => saved == sum,
+            None => self.pending.contains_key(&first.batch),
+        }
+    }
+
+    /// The host will say it all again.
+    pub(super) fn forget_words_of(&mut self, host: HostId) {
+        for tally in self.pending.values_mut() {
+            tally.take_back(host);
+        }
+        self.losses.retain(|it, _| it.1 != host);
+        self.refusals.remove(&host);
+    }
+
+    /// Returns whether any batch `fails`.
+    fn fail(&mut self, cause: &Error, fails: impl Fn(&Tally) -> bool) -> bool {
+        let mut any = false;
+        for (&number, tally) in self.pending.iter_mut().filter(|it| fails(it.1)) {
+            tally.fault.get_or_insert_with(|| cause.clone());
+            self.due.insert(number);
+            any = true;
+        }
+        any
+    }
+
+    /// Takes a host's answer to its share.
+    pub(super) fn set_refusal(&mut self, host: HostId, refusal: Option<Error>) {
+        let Some(cause) = refusal else {
+            self.refusals.remove(&host);
+            return;
+        };
+        self.fail(&cause, |it| {
+            it.senders.contains(&host) || it.awaited.contains(&host)
+        });
+        self.refusals.insert(host, cause);
+    }
+
+    pub(super) fn refusal(&self, host: HostId) -> Option<&Error> {
+        self.refusals.get(&host)
+    }
+
+    /// Adds to what a host is told the fate that the first `len` entries give the batch of these parts of its.
+    pub(super) fn tell(&self, (log, len): (&Log, u32), parts: &[Part], fates: &mut Fates) {
+        let batch = parts[0].batch;
+        if let Some(cause) = log.drop_cause(batch, len) {
+            let flows = parts.iter().flat_map(Part::runs).collect();
+            fates.dropped.push(Dropped {
+                batch,
+                cause,
+                flows,
+            });
+        } else if log.saved_at(batch).is_some_and(|at| at < len) {
+            let sum = |first| Some((first, *self.sums.get(&first)?));
+            fates.saved.push(batch);
+            fates
+                .sums
+                .extend(parts.iter().flat_map(sources_of).filter_map(sum));
+        }
+    }
+}
+
+impl Tally {
+    fn take_back(&mut self, host: HostId) {
+        if self.whole.remove(&host).is_some() {
+            self.awaited.insert(host);
+            self.fails_at = None;
+        }
+    }
+}
+
+impl MemberView {
+    /// Takes away its parts of the batch that the entry at this position drops.
+    fn give_up(&mut self, parts: &[Part], position: u32) {
+        let changes = || parts.iter().filter_map(|part| part.change.as_ref());
+        let receives = parts.iter().map(Part::flows_in).sum::<u64>();
+        let sends = parts.iter().map(Part::flows_out).sum::<u64>();
+        self.receives -= (receives - changes().map(|it| it.flows_in()).sum::<u64>()) as u32;
+        self.sends -= (sends - changes().map(|it| it.flows_out).sum::<u64>()) as u32;
+        (self.drop_serial, self.opened) = (self.serial + 1, 0);
+        if receives > 0 {
+            (self.saved, self.content, self.moved) = (0, None, position + 1);
+        }
+        if self.receives == 0 {
+            self.progress = Default::default();
+        }
+        if self.is_replaced() {
+            self.checked = self.shared;
+        }
+    }
+}
+
+impl Crew {
+    /// Finds the batches that are shared out, and what has become of them.
+    pub(super) fn survey_batches(&mut self, log: &Log) {
+        let Some(batches) = &mut self.batches else {
+            return;
+        };
+        let plans = Plans::of(log, self.shared).unwrap_or_default();
+        for entry in (0..self.shared).map(|position| log.get(position)) {
+            batches
+                .sums
+                .extend(entry.unpack_saved().unwrap_or_default());
+            if let Some(number) = entry.batch_number()
+                && log.settled_at(number).is_none_or(|at| at >= self.shared)
+                && let Some(batch) = Routed::of(log, self.shared, &plans, number)
+            {
+                batches.track(number, &batch);
+            }
+        }
+    }
+
+    pub fn on_batches(
+        &mut self,
+        from: HostId,
+        (ticket, brief): (Ticket, (Ballot, u32)),
+        words: Vec<(u32, BatchWord)>,
+    ) {
+        let Some(at) = self.find(from).filter(|_| ticket == self.ticket()) else {
+            return;
+        };
+        self.members[at].hear_from();
+        let is_current = self.has_briefed(from, brief);
+        let Some(batches) = self.batches.as_mut().filter(|_| is_current) else {
+            return;
+        };
+        for (number, word) in words {
+            let is_saved = batches.sums.range(FlowId::all_of(number)).next().is_some();
+            match (word, batches.pending.get_mut(&number)) {
+                (BatchWord::Whole(terms), Some(tally)) => {
+                    tally.take_back(from);
+                    if tally.awaited.remove(&from) {
+                        tally.whole.insert(from, terms);
+                    }
+                }
+                (BatchWord::TakenBack, Some(tally)) => tally.take_back(from),
+                (BatchWord::Fault(cause), Some(tally)) => _ = tally.fault.get_or_insert(cause),
+                (BatchWord::Lost(cause), None) if is_saved => {
+                    _ = batches.losses.insert((number, from), cause)
+                }
+                (BatchWord::TakenBack, None) => _ = batches.losses.remove(&(number, from)),
+                // It has crossed the batch's fate.
+                _ => continue,
+            }
+            batches.due.insert(number);
+        }
+    }
+
+    /// The log must have each ruling before the next is asked for.
+    pub fn next_ruling(&mut self, cx: &Context, log: &Log) -> Option<(u32, Ruling)> {
+        let mut from = 0;
+        loop {
+            let number = *self.batches.as_ref()?.due.range(from..).next()?;
+            if let Some(ruling) = self.rule_on(cx, log, number) {
+                return Some((number, ruling));
+            }
+            from = number.checked_add(1)?;
+        }
+    }
+
+    fn rule_on(&mut self, cx: &Context, log: &Log, number: u32) -> Option<Ruling> {
+        let batches = self.batches.as_mut()?;
+        batches.due.remove(&number);
+        if log.settled_at(number).is_some() {
+            let (_, cause) = batches
+                .losses
+                .range((number, 0)..=(number, HostId::MAX))
+                .next()?;
+            let is_news = log.keeps(number) && log.lost_at(number).is_none();
+            return is_news.then(|| Ruling::Lose(cause.clone()));
+        }
+        let tally = batches.pending.get(&number)?;
+        if let Some(cause) = &tally.fault {
+            return Some(Ruling::Fail(cause.clone()));
+        } else if !tally.awaited.is_empty() {
+            return None;
+        }
+        // It stays due for as long as it waits for its senders.
+        batches.due.insert(number);
+        self.prove(cx, log, number)
+    }
+
+    /// Shows that the receivers of a batch have one version of each source, as a verdict does of a coflow.
+    fn prove(&mut self, cx: &Context, log: &Log, number: u32) -> Option<Ruling> {
+        let tally = self.batches.as_ref()?.pending.get(&number)?;
+        let has_more_to_say = |it: &MemberView| {
+            it.owes_check() || it.unnoted.range(FlowId::all_of(number)).next().is_some()
+        };
+        let mut senders = tally.senders.iter().filter_map(|&host| self.member(host));
+        if senders.any(has_more_to_say) || self.is_behind_on_reroutes(log) {
+            return None;
+        }
+        let sums = self
+            .gathering
+            .as_ref()?
+            .received(tally.whole.values().map(Vec::as_slice));
+        let reopened = Vec::from_iter(sums.iter().filter_map(|it| Some((it.1, self.noted(it.0)?))));
+        let batches = self.batches.as_mut()?;
+        let tally = batches.pending.get_mut(&number)?;
+        if let Some((_, noted)) = reopened.iter().find(|(sum, noted)| *sum != noted.sum) {
+            let fails_at = *tally
+                .fails_at
+                .get_or_insert(cx.now() + cx.config().host_timeout);
+            let message = format!(
+                "a source of batch {number} changed on host {} after it was sent",
+                noted.sender
+            );
+            let cause = Error::new(Code::SourceChanged, message).at(noted.sender);
+            return (fails_at <= cx.now()).then_some(Ruling::Fail(cause));
+        } else if !reopened.is_empty() {
+            // Some disk may have another version, and the source may go.
+            tally.read = tally.whole.values().flatten().copied().collect();
+        }
+        batches.sums.extend(sums.iter().copied());
+        let read = tally.read.clone().into_iter().collect();
+        Some(Ruling::Save { sums, read })
+    }
+
+    pub fn batches_deadline(&self) -> Option<Nanos> {
+        let batches = self.batches.as_ref()?;
+        batches
+            .due
+            .iter()
+            .filter_map(|it| batches.pending.get(it)?.fails_at)
+            .min()
+    }
+
+    /// Shares out the fate that comes next in the log, to every host that has had a part in its batch.
+    pub fn share_fate(&mut self, cx: &mut Context, log: &Log) {
+        let (position, ticket) = (self.shared, self.ticket());
+        let (number, is_drop) = (log.get(position).number(), log.get(position).is_drop());
+        self.shared += 1;
+        let Some(added) = log
+            .position_of(number)
+            .filter(|_| log.lost_at(number) != Some(position))
+        else {
+            return;
+        };
+        let parts = Plans::of(log, position).and_then(|plans| {
+            let batch = log.get(added).unpack().ok_or_else(undecodable)?;
+            parts_of(
+                &mut Survey::new(None, None),
+                (log, &plans),
+                (added, batch),
+                |_| true,
+            )
+        });
+        let parts = match parts {
+            Ok(parts) => parts,
+            Err(error) => return self.note_fault(None, error),
+        };
+        let Some(batches) = &mut self.batches else {
+            return;
+        };
+        let tally = batches.untrack(number);
+        for (host, parts) in parts {
+            let Ok(at) = self.members.binary_search_by_key(&host, |it| it.host) else {
+                continue;
+            };
+            let (member, mut fates) = (&mut self.members[at], Box::<Fates>::default());
+            batches.tell((log, self.shared), &parts, &mut fates);
+            if is_drop {
+                member.rouse(cx);
+                member.give_up(&parts, position);
+            } else {
+                fates.read = of_flows(&parts, &tally.read);
+            }
+            member.is_settled = !batches.needs_sender(host);
+            member
+                .unnoted
+                .edit(|all| all.retain(|first| first.batch != number));
+            member.order(cx, ticket, Order::Fates(fates));
+            self.rounds.edit(|all| all.remove(&host));
+        }
+        if is_drop {
+            self.forget_batch(number);
+        }
+    }
+
+    /// Leaves a dropped batch out of the sums.
+    pub(super) fn forget_batch(&mut self, number: u32) {
+        if let Some(batches) = &mut self.batches {
+            batches
+                .sums
+                .extract_if(FlowId::all_of(number), |_, _| true)
+                .count();
+            batches.losses.retain(|it, _| it.0 != number);
+        }
+        if let Some(reopenings) = &mut self.reopenings {
+            reopenings
+                .noted
+                .extract_if(FlowId::all_of(number), |_, _| true)
+                .count();
+        }
+        if let Some(gathering) = &mut self.gathering {
+            gathering.leave_out(number);
+        }
+        self.compare_again();
+    }
+
+    /// What a saved batch's source summed to.
+    pub(super) fn saved_sum(&self, first: FlowId) -> Option<Digest> {
+        self.batches.as_ref()?.sums.get(&first).copied()
+    }
+
+    /// Whether the log has a fate for each batch that needs one.
+    pub fn has_settled_all(&self, log: &Log) -> bool {
+        let mut pending = self.batches.iter().flat_map(|it| it.pending.keys());
+        pending.all(|&number| log.settled_at(number).is_some())
+    }
+
+    /// Why a saved batch keeps the coflow from completing, if one does.
+    pub fn standing_loss(&self) -> Option<&Error> {
+        self.batches.as_ref()?.losses.values().next()
+    }
+
+    /// Whether the member's silence holds up a batch or the verdict.
+    pub(super) fn waits_for(&self, member: &MemberView) -> bool {
+        match &self.batches {
+            Some(batches) if !(self.has_told_seal && batches.pending.is_empty()) => batches
+                .pending
+                .values()
+                .any(|tally| is_held_up_by(tally, member)),
+            _ => !member.is_done(),
+        }
+    }
+
+    /// Fails the batches that a lost host holds up. Returns whether there are any.
+    pub fn fail_batches_of(&mut self, host: HostId, cause: &Error) -> bool {
+        let (Some(at), Some(batches)) = (self.find(host), &mut self.batches) else {
+            return false;
+        };
+        batches.fail(cause, |tally| is_held_up_by(tally, &self.members[at]))
+    }
+
+    /// Whether every member that answers has acted on the drops that it was told of.
+    pub fn has_heard_drops(&self, cx: &Context) -> bool {
+        self.members.iter().all(|it| {
+            let has_refused =
+                (self.batches.as_ref()).is_some_and(|all| all.refusal(it.host).is_some());
+            it.heard_serial >= it.drop_serial || has_refused || cx.link().is_silent(it.host)
+        })
+    }
+}
+
+fn is_held_up_by(tally: &Tally, member: &MemberView) -> bool {
+    tally.awaited.contains(&member.host)
+        || (tally.senders.contains(&member.host) && !member.has_sent())
+}

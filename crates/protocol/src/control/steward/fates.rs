@@ -1,0 +1,160 @@
+//! Decides the [fates](crate::control::fates) of an independent coflow's batches, and tells clients of them.
+
+use std::collections::BTreeSet;
+
+use super::Steward;
+use super::crew::Ruling;
+use crate::control::context::Context;
+use crate::control::fates::{superseded, withdrawn};
+use crate::control::message::Answer;
+use crate::control::record::{Entry, Log, Record};
+use crate::control::{shares, sizes};
+use crate::request::{BatchNews, Code, Error};
+
+/// No limit on manifests counts the drop of a batch that was never added.
+const MAX_DROPPED: u32 = 1_000_000;
+
+/// The log's batches by task.
+#[derive(Default)]
+pub struct Attempts {
+    /// How much of the log has been read for them.
+    read: u32,
+    all: BTreeSet<(u32, u32)>,
+}
+
+impl Attempts {
+    fn at(&mut self, log: &Log, task: u32) -> Vec<u32> {
+        for position in std::mem::replace(&mut self.read, log.len())..log.len() {
+            let entry = log.get(position);
+            self.all.extend(entry.task.zip(entry.batch_number()));
+        }
+        Vec::from_iter(self.all.range((task, 0)..=(task, u32::MAX)).map(|it| it.1))
+    }
+}
+
+impl Steward {
+    /// Writes the fates that the members' words call for.
+    pub(super) fn settle_batches(&mut self, cx: &mut Context) {
+        while (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none())
+            && let Some(crew) = &mut self.crew
+            && let Some((batch, ruling)) = crew.next_ruling(cx, &self.term.log)
+        {
+            match ruling {
+                Ruling::Fail(cause) => self.drop_batch(batch, cause),
+                Ruling::Lose(cause) => self.note(|_| Entry::pack_lost(batch, &cause)),
+                Ruling::Save { sums, read } => {
+                    if !read.is_empty() {
+                        self.write_readings(read);
+                    }
+                    self.note(|_| Entry::pack_saved(batch, &sums));
+                    self.drop_rivals(batch);
+                }
+            }
+        }
+    }
+
+    /// They go in the winner's write, so the log never keeps two attempts at one task.
+    fn drop_rivals(&mut self, winner: u32) {
+        let Some(task) = self.term.log.task_of(winner) else {
+            return;
+        };
+        for rival in self
+            .attempts
+            .get_or_insert_default()
+            .at(&self.term.log, task)
+        {
+            if self.term.log.settled_at(rival).is_none() {
+                self.drop_batch(rival, superseded(rival, task, winner));
+            }
+        }
+    }
+
+    fn drop_batch(&mut self, number: u32, mut cause: Error) {
+        // A member's refusal may pass, but the drop that it causes does not.
+        cause.retry_after_ms = None;
+        self.write_drop(Entry::pack_dropped(number, &cause));
+    }
+
+    fn write_drop(&mut self, entry: Entry) {
+        let log = &self.term.log;
+        let batch = log
+            .position_of(entry.number())
+            .and_then(|at| log.get(at).unpack());
+        self.note(|_| entry);
+        self.change(|record| {
+            let dropped = record
+                .independent
+                .as_mut()
+                .expect("only its batches are dropped");
+            dropped.batches += 1;
+            dropped.flows += batch.as_ref().map_or(0, shares::flows);
+            let bytes = batch.as_ref().and_then(sizes::bytes);
+            dropped.bytes = dropped.bytes.saturating_add(bytes.unwrap_or(0));
+        });
+    }
+
+    pub(super) fn withdraw(&mut self, record: &Record, number: u32) -> Result<(), Error> {
+        if self.term.log.dropped_at(number).is_none() {
+            check_may_drop(record)?;
+            self.drop_batch(number, withdrawn(number));
+        }
+        Ok(())
+    }
+
+    /// Refuses a new batch that was withdrawn before it came, or whose task has been won. The latter is
+    /// dropped too, so that no late repeat of its call adds it.
+    pub(super) fn check_is_wanted(&mut self, record: &Record, entry: &Entry) -> Result<(), Error> {
+        let (log, number) = (&self.term.log, entry.number());
+        if let Some(cause) = log.drop_cause(number, log.len()) {
+            return Err(cause);
+        }
+        let Some(task) = entry.task.filter(|_| !record.sealed) else {
+            return Ok(());
+        };
+        let attempts = self.attempts.get_or_insert_default().at(log, task);
+        let Some(winner) = attempts.into_iter().find(|&it| log.keeps(it)) else {
+            return Ok(());
+        };
+        check_may_drop(record)?;
+        let cause = superseded(number, task, winner);
+        self.write_drop(Entry::pack_dropped(number, &cause).of_task(task));
+        Err(cause)
+    }
+
+    /// `record` must have been chosen.
+    pub(super) fn news(&self, cx: &Context, record: &Record, after: u32) -> Answer {
+        let (events, next) = self.term.log.events(after, record.tip.len);
+        Answer::Batches(Box::new(BatchNews {
+            events,
+            next,
+            is_over: record.verdict.is_some() && next >= record.tip.len,
+            status: self.status(cx, record),
+        }))
+    }
+
+    /// Moves a follower's place up to the next fate that is chosen. Returns whether there is one.
+    pub(super) fn has_news(&self, record: &Record, after: &mut u32) -> bool {
+        while *after < record.tip.len && !self.term.log.get(*after).is_fate() {
+            *after += 1;
+        }
+        *after < record.tip.len
+    }
+}
+
+fn check_may_drop(record: &Record) -> Result<(), Error> {
+    if let Some(error) = record.failure() {
+        Err(error.clone())
+    } else if record.verdict.is_some() {
+        Err(Error::new(
+            Code::Decided,
+            "the coflow is complete, so its batches go only with its release",
+        ))
+    } else if (record.independent.as_ref()).is_some_and(|it| it.batches >= MAX_DROPPED) {
+        Err(Error::new(
+            Code::TooLarge,
+            format!("a coflow may drop {MAX_DROPPED} batches"),
+        ))
+    } else {
+        Ok(())
+    }
+}

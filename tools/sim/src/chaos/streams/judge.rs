@@ -1,0 +1,276 @@
+//! Checks what streams are told against the invariants of `docs/batches.md`.
+
+use tagflow_measure::history::Event;
+use tagflow_protocol::request::{
+    BatchEvent, BatchNews, Code, Error, Fate, Location, Response, Status, Verdict,
+};
+use tagflow_protocol::{FlowId, Nanos};
+
+use super::{Ask, Attempt, Pending, Phase, coflow};
+use crate::chaos::Chaos;
+use crate::chaos::calls::cause;
+use crate::world::{Input, World};
+
+/// Whether an answer is final, or why it is wrong.
+type Ruling = Result<bool, String>;
+
+fn ensure(holds: bool, otherwise: &str) -> Result<(), String> {
+    holds.then_some(()).ok_or_else(|| otherwise.into())
+}
+
+impl Chaos<'_> {
+    pub(super) fn judge_for_stream(
+        &mut self,
+        world: &mut World,
+        call: &Pending,
+        response: Response,
+    ) -> Ruling {
+        let stream = &mut self.streams.all[call.stream];
+        match (response, &call.ask) {
+            (Response::Status(status), ask) => {
+                if let Ask::Add(batch) = *ask {
+                    stream.attempts[batch as usize].is_added = true;
+                }
+                ensure(
+                    *stream.ticket.get_or_insert(status.ticket) == status.ticket,
+                    "another ticket",
+                )
+                .map(|()| true)
+            }
+            (Response::Batches(news), Ask::Follow) => self.take_news(world, call.stream, *news),
+            (Response::Batches(news), _) => {
+                let agrees = news.events.iter().zip(&stream.events).all(|(a, b)| a == b);
+                ensure(
+                    agrees && news.events.len() >= call.heard,
+                    "other events than before",
+                )
+                .map(|()| true)
+            }
+            (Response::Located(location), &Ask::Read(flow)) => {
+                self.read_for_stream(world, call, flow, location)
+            }
+            (Response::Error(error), _) => self
+                .judge_refusal(world.now, call, &error)
+                .map_err(|why| format!("{error:?}: {why}")),
+            (other, _) => Err(format!("{other:?}")),
+        }
+    }
+
+    fn take_news(&mut self, world: &mut World, number: usize, news: BatchNews) -> Ruling {
+        for event in news.events {
+            self.take_event(world, number, &event)
+                .map_err(|why| format!("{event:?}: {why}"))?;
+            self.streams.all[number].events.push(event);
+            self.latest_progress = self.latest_progress.max(world.now);
+        }
+        self.streams.all[number].next = news.next;
+        if news.is_over {
+            self.take_verdict(world.now, number, news.status)?;
+        }
+        Ok(news.is_over)
+    }
+
+    fn take_event(
+        &mut self,
+        world: &mut World,
+        number: usize,
+        event: &BatchEvent,
+    ) -> Result<(), String> {
+        let (stream, batch) = (&self.streams.all[number], event.batch);
+        let attempt = &stream.attempts[batch as usize];
+        let has_won = |it: &Attempt| it.task == attempt.task && it.is_kept();
+        let is_won = stream.attempts.iter().any(has_won);
+        ensure(!attempt.is_dropped, "the batch was dropped")?;
+        match &event.fate {
+            Fate::Saved => {
+                ensure(!is_won, "its task was won")?;
+                let (holders, ticket) = self
+                    .holders
+                    .as_ref()
+                    .zip(stream.ticket)
+                    .expect("both come before any batch");
+                let is_synced = |index| holders.synced_by(ticket, FlowId { batch, index }) > 0;
+                ensure(
+                    (0..stream.receivers.len() as u32).all(is_synced),
+                    "a flow was never synced",
+                )?;
+            }
+            Fate::Lost(cause) => {
+                ensure(attempt.is_saved, "it was not saved")?;
+                self.explain(world.now, number, Some(batch), cause)?;
+            }
+            Fate::Dropped(cause) if cause.code == Code::Withdrawn => {
+                ensure(attempt.is_withdrawing, "nobody asked")?
+            }
+            Fate::Dropped(_) if attempt.is_saved => return Err("it was saved".into()),
+            Fate::Dropped(cause) if cause.code == Code::Superseded => {
+                ensure(is_won, "its task was not won")?
+            }
+            Fate::Dropped(cause) => self.explain(world.now, number, Some(batch), cause)?,
+        }
+        let attempt = &mut self.streams.all[number].attempts[batch as usize];
+        match event.fate {
+            Fate::Saved => {
+                attempt.is_saved = true;
+                match self.rng.u32(..4) {
+                    0 => return Ok(()),
+                    1 => attempt.version += 1,
+                    _ => attempt.is_removed = true,
+                }
+                self.touch_file(world, number, batch);
+            }
+            Fate::Lost(_) if self.rng.bool() => {
+                attempt.is_withdrawing = true;
+                self.ask_for_stream(world, number, Ask::Withdraw(batch));
+            }
+            Fate::Lost(_) => {}
+            Fate::Dropped(_) => {
+                attempt.is_dropped = true;
+                ensure(
+                    attempt.is_saved || attempt.read.is_none(),
+                    "it was read, and never saved",
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take_verdict(&mut self, now: Nanos, number: usize, status: Status) -> Result<(), String> {
+        let stream = &mut self.streams.all[number];
+        stream.verdict = status.verdict.clone();
+        ensure(
+            stream
+                .attempts
+                .iter()
+                .all(|it| it.is_saved || it.read.is_none()),
+            "a batch was read, and never saved",
+        )?;
+        match status.verdict {
+            Some(Verdict::Complete) => {
+                let flows = stream.batches(Attempt::is_kept).count() * stream.receivers.len();
+                let is_open = |it: &Attempt| it.is_added && !it.is_saved && !it.is_dropped;
+                ensure(
+                    !stream.attempts.iter().any(is_open),
+                    "complete, with a batch that has no fate",
+                )?;
+                ensure(
+                    [status.flows, status.flows_saved] == [flows as u64; 2],
+                    "complete, with other flows than were saved",
+                )
+            }
+            Some(Verdict::Failed(error)) => {
+                // Only the refusal of a reroute, or the loss of a saved batch at the end, fails the whole.
+                let is_lost =
+                    stream.phase >= Phase::Sealed && stream.attempts.iter().any(Attempt::is_kept);
+                let is_source = matches!(error.code, Code::SourceMissing | Code::SourceChanged);
+                ensure(
+                    (is_lost || !stream.formers.is_empty()) && !is_source,
+                    &error.message,
+                )?;
+                self.explain(now, number, None, &error)
+            }
+            None => Err("no verdict at the end".into()),
+        }
+    }
+
+    /// Checks that the cause of a failure, of this batch or any, has occurred.
+    fn explain(
+        &mut self,
+        now: Nanos,
+        number: usize,
+        batch: Option<u32>,
+        error: &Error,
+    ) -> Result<(), String> {
+        let stream = &self.streams.all[number];
+        let is_spoiled = |it: &Attempt| {
+            it.is_removed || it.version > 0 || (it.differs_elsewhere && !stream.formers.is_empty())
+        };
+        let is_spoiled = stream
+            .batches(is_spoiled)
+            .any(|it| batch.is_none_or(|batch| batch == it));
+        let has_forgotten = self
+            .holders
+            .as_ref()
+            .is_some_and(|it| !it.forgetful.is_empty());
+        let may_lack = has_forgotten || !self.misreading.is_empty() || stream.has_moved_receivers;
+        match error.code {
+            Code::SourceMissing | Code::SourceChanged => ensure(is_spoiled, "the source is sound"),
+            Code::DataLost => ensure(is_spoiled && may_lack, "a copy or the source is sound"),
+            _ => {
+                let event = Event::TurnedAway {
+                    coflow: coflow(number),
+                    cause: cause(error),
+                };
+                self.recorder.record(now, event);
+                Ok(())
+            }
+        }
+    }
+
+    fn read_for_stream(
+        &mut self,
+        world: &mut World,
+        call: &Pending,
+        flow: FlowId,
+        Location { key, length, .. }: Location,
+    ) -> Ruling {
+        let node = world.node(call.host);
+        let Some(replica) = node.disk.image.replica(key) else {
+            // It has just been dropped or moved.
+            return Ok(false);
+        };
+        if node.reads_fail || replica.damaged {
+            world.input(call.host, Input::Damage(key));
+            return Ok(false);
+        }
+        let stream = &mut self.streams.all[call.stream];
+        let attempt = &mut stream.attempts[flow.batch as usize];
+        let is_whole = stream.stage.sent_by(attempt.task).nth(flow.index as usize) == Some(length)
+            && replica.held.prefix() == length;
+        ensure(
+            is_whole && key.with_copy(0).flow == flow,
+            "other bytes than the flow's",
+        )?;
+        ensure(
+            attempt.is_saved || !attempt.is_dropped,
+            "a flow of a batch that was never saved",
+        )?;
+        if length > 0 {
+            let version = replica.version.ok_or("a mixture")?;
+            ensure(
+                *attempt.read.get_or_insert(version) == version,
+                "another version than its batch has had",
+            )?;
+        }
+        Ok(true)
+    }
+
+    fn judge_refusal(&mut self, now: Nanos, call: &Pending, error: &Error) -> Ruling {
+        let stream = &mut self.streams.all[call.stream];
+        match (error.code, &call.ask) {
+            (Code::Released | Code::Expired, _) if stream.phase >= Phase::Releasing => {}
+            (Code::NotFound, Ask::Release) if stream.ticket.is_none() => {}
+            // Jobs check the refusals of submissions.
+            (_, Ask::Open) => {}
+            (Code::Overloaded, _) if error.retry_after_ms.is_some() => return Ok(false),
+            (Code::WrongHost, &Ask::Read(flow)) => {
+                stream.hints.extend(error.host.map(|host| (flow, host)));
+                return Ok(false);
+            }
+            (Code::Withdrawn, &Ask::Add(batch) | &Ask::Read(FlowId { batch, .. })) => ensure(
+                stream.attempts[batch as usize].is_withdrawing,
+                "nobody asked",
+            )?,
+            (Code::Superseded, &Ask::Add(batch) | &Ask::Read(FlowId { batch, .. })) => {
+                ensure(!stream.attempts[batch as usize].is_saved, "it was saved")?
+            }
+            (Code::Decided, Ask::Withdraw(_)) if stream.phase >= Phase::Sealed => {}
+            // A failed coflow's cause may be another batch's.
+            (_, Ask::Add(_) | Ask::Read(_) | Ask::Withdraw(_) | Ask::Reroute(_)) => {
+                self.explain(now, call.stream, None, error)?
+            }
+            _ => return Err("no such answer is due".into()),
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,298 @@
+//! Runs in which some clients keep independent coflows open. Such a *stream* has a task for each of its
+//! stage's senders. It makes attempts at each until one is saved, deletes most sources then, withdraws batches,
+//! reroutes hosts, reads, and at last seals.
+
+mod judge;
+mod steps;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagflow_measure::history::{Coflow, Event};
+use tagflow_measure::workload::{Stage, Workload};
+use tagflow_protocol::request::{
+    BatchEvent, Call, Caller, Code, Error, Request, RequestId, Response, Verdict,
+};
+use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
+
+use super::job::spread;
+use super::{Alarm, Chaos};
+use crate::world::{Input, World, nanos};
+
+/// Runs with seeds from this one on have streams.
+pub const FIRST_SEED_WITH_STREAMS: u64 = 3_000_000_000;
+/// Streams are numbered from here, apart from jobs.
+pub const FIRST_STREAM: usize = 1 << 20;
+
+pub enum Task {
+    Step(usize),
+    Ask(usize, Ask),
+    GiveUp(RequestId),
+}
+
+/// A call that is repeated, at any host, until it has a final answer.
+#[derive(Clone, Debug)]
+pub enum Ask {
+    Open,
+    /// By batch, which is also a place in [`Stream::attempts`].
+    Add(u32),
+    Withdraw(u32),
+    Follow,
+    /// For all the events again.
+    Replay,
+    Reroute(Box<Call>),
+    Read(FlowId),
+    Seal,
+    Release,
+}
+
+pub struct Pending {
+    stream: usize,
+    ask: Ask,
+    host: HostId,
+    /// How many events the stream had heard when it made the call.
+    heard: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Unborn,
+    Opening,
+    Adding,
+    Sealed,
+    /// It reads all that was saved, once the cluster is healed.
+    Reading,
+    Releasing,
+    Gone,
+}
+
+#[derive(Default)]
+struct Attempt {
+    task: usize,
+    sender: HostId,
+    receivers: Vec<HostId>,
+    is_added: bool,
+    /// Its file: every host has one under the same name.
+    version: u32,
+    is_removed: bool,
+    differs_elsewhere: bool,
+    is_saved: bool,
+    is_dropped: bool,
+    is_withdrawing: bool,
+    /// The version that readers have had of any of its flows.
+    read: Option<u32>,
+}
+
+struct Stream<'a> {
+    stage: &'a Stage,
+    id: CoflowId,
+    ticket: Option<Ticket>,
+    phase: Phase,
+    /// It makes no needless call after this.
+    busy_until: Nanos,
+    attempts: Vec<Attempt>,
+    receivers: Vec<HostId>,
+    formers: BTreeSet<HostId>,
+    senders: BTreeSet<HostId>,
+    has_moved_receivers: bool,
+    events: Vec<BatchEvent>,
+    next: u32,
+    verdict: Option<Verdict>,
+    /// Its calls that have no final answer yet, apart from the one that follows the events.
+    unanswered: usize,
+    /// Where it was last told to read each flow.
+    hints: BTreeMap<FlowId, HostId>,
+}
+
+#[derive(Default)]
+pub struct Streams<'a> {
+    all: Vec<Stream<'a>>,
+    calls: BTreeMap<RequestId, Pending>,
+}
+
+impl Streams<'_> {
+    pub fn have_ended(&self) -> bool {
+        self.all.iter().all(|it| it.phase == Phase::Gone)
+    }
+
+    pub fn stuck(&self) -> impl Iterator<Item = Event> {
+        let stuck = self
+            .all
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.phase != Phase::Gone);
+        stuck.map(|(number, stream)| {
+            let calls = self.calls.values().filter(|call| call.stream == number);
+            let calls = Vec::from_iter(calls.take(3).map(|call| (&call.ask, call.host)));
+            let open = Vec::from_iter(stream.batches(|it| !it.is_saved && !it.is_dropped));
+            let what = format!(
+                "{:?}, with batches {open:?} and calls {calls:?}",
+                stream.phase
+            );
+            Event::Stuck {
+                coflow: coflow(number),
+                what,
+            }
+        })
+    }
+
+    /// How many batches were saved, and how many dropped.
+    pub fn fates(&self) -> [u64; 2] {
+        let count = |has: fn(&Attempt) -> bool| {
+            self.all.iter().flat_map(|it| it.batches(has)).count() as u64
+        };
+        [count(|it| it.is_saved), count(|it| it.is_dropped)]
+    }
+}
+
+impl Stream<'_> {
+    fn batches(&self, wanted: impl Fn(&Attempt) -> bool) -> impl Iterator<Item = u32> {
+        (0..)
+            .zip(&self.attempts)
+            .filter(move |it| wanted(it.1))
+            .map(|it| it.0)
+    }
+}
+
+impl Attempt {
+    fn is_kept(&self) -> bool {
+        self.is_saved && !self.is_dropped
+    }
+}
+
+fn coflow(stream: usize) -> Coflow {
+    (FIRST_STREAM + stream) as Coflow
+}
+
+impl<'a> Chaos<'a> {
+    pub(super) fn hire_streams(&mut self, world: &mut World, workload: &'a Workload) {
+        for (number, stage) in workload.stages.iter().take(4).enumerate() {
+            let start = nanos(stage.arrival_ms);
+            self.streams.all.push(Stream {
+                stage,
+                id: CoflowId([0; 16]),
+                ticket: None,
+                phase: Phase::Unborn,
+                busy_until: start + self.rng.u64(..=self.healed.min(self.limits.lease)),
+                attempts: Vec::new(),
+                receivers: stage.receivers.iter().map(|it| it.host).collect(),
+                formers: BTreeSet::new(),
+                senders: BTreeSet::new(),
+                has_moved_receivers: false,
+                events: Vec::new(),
+                next: 0,
+                verdict: None,
+                unanswered: 0,
+                hints: BTreeMap::new(),
+            });
+            self.later(world, start, Alarm::Stream(Task::Step(number)));
+        }
+    }
+
+    pub(super) fn run_stream(&mut self, world: &mut World, task: Task) {
+        match task {
+            Task::Step(number) => self.step_stream(world, number),
+            Task::Ask(number, ask) => self.call_for_stream(world, number, ask),
+            Task::GiveUp(id) => {
+                if let Some(call) = self.streams.calls.remove(&id) {
+                    world.input(call.host, Input::Abandon(id));
+                    self.repeat_for_stream(world, call.stream, call.ask);
+                }
+            }
+        }
+    }
+
+    pub(super) fn break_stream_calls(&mut self, world: &mut World, host: HostId) {
+        let broken = self.streams.calls.iter().filter(|it| it.1.host == host);
+        for id in Vec::from_iter(broken.map(|it| *it.0)) {
+            self.run_stream(world, Task::GiveUp(id));
+        }
+    }
+
+    fn ask_for_stream(&mut self, world: &mut World, number: usize, ask: Ask) {
+        self.streams.all[number].unanswered += usize::from(!matches!(ask, Ask::Follow));
+        self.call_for_stream(world, number, ask);
+    }
+
+    fn repeat_for_stream(&mut self, world: &mut World, number: usize, ask: Ask) {
+        let pause = self.rng.u64(..200 * MILLISECOND);
+        self.later(world, pause, Alarm::Stream(Task::Ask(number, ask)));
+    }
+
+    fn call_for_stream(&mut self, world: &mut World, number: usize, ask: Ask) {
+        let any_host = self.any_host(world.now);
+        let stream = &mut self.streams.all[number];
+        let host = match ask {
+            Ask::Read(flow) => stream
+                .hints
+                .remove(&flow)
+                .unwrap_or(stream.receivers[flow.index as usize]),
+            _ => any_host,
+        };
+        if stream.phase == Phase::Gone {
+            return;
+        } else if world.node(host).process.is_none() {
+            return self.repeat_for_stream(world, number, ask);
+        }
+        let request = Request {
+            coflow: stream.id,
+            caller: Caller {
+                is_independent: true,
+                ..Caller::default()
+            },
+            call: stream.call(number, &ask),
+        };
+        let heard = stream.events.len();
+        self.calls_made += 1;
+        let id = self.calls_made;
+        self.trace(
+            world,
+            host,
+            format_args!("call {id} of stream {number}: {ask:?}"),
+        );
+        self.streams.calls.insert(
+            id,
+            Pending {
+                stream: number,
+                ask,
+                host,
+                heard,
+            },
+        );
+        world.input(host, Input::Request(id, Box::new(request)));
+        // Once all is healed, a host that cannot leave must answer.
+        if world.now <= self.healed || host >= self.operator.first_spare {
+            let patience = 4 * spread(&mut self.rng, self.limits.host_timeout).max(MILLISECOND);
+            self.later(world, patience, Alarm::Stream(Task::GiveUp(id)));
+        }
+    }
+
+    pub(super) fn reply_to_stream(&mut self, world: &mut World, id: RequestId, response: Response) {
+        let Some(call) = self.streams.calls.remove(&id) else {
+            return;
+        };
+        let is_final = match response {
+            Response::Error(Error {
+                code: Code::Unavailable,
+                ..
+            }) => Ok(false),
+            response => self.judge_for_stream(world, &call, response),
+        };
+        let is_final = is_final.unwrap_or_else(|answer| {
+            let what = format!("host {} answered {:?} with {answer}", call.host, call.ask);
+            self.recorder.record(
+                world.now,
+                Event::Wrong {
+                    coflow: coflow(call.stream),
+                    what,
+                },
+            );
+            self.streams.all[call.stream].phase = Phase::Gone;
+            true
+        });
+        if !is_final {
+            self.repeat_for_stream(world, call.stream, call.ask);
+        } else if !matches!(call.ask, Ask::Follow) {
+            self.streams.all[call.stream].unanswered -= 1;
+        }
+    }
+}
