@@ -3,7 +3,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{FlowId, FlowKey, HostId, Ticket};
+use crate::{FlowId, FlowKey, HostId, Stamp, Ticket};
 
 /// For each flow, the barred senders. `None` is every sender.
 #[derive(Default)]
@@ -14,9 +14,11 @@ impl Bars {
         (self.0.entry(key.ticket).or_default()).insert((key.flow, sender));
     }
 
-    pub fn has(&self, key: FlowKey, sender: HostId) -> bool {
+    /// A former sender may since have become a holder of the flow, so its proven bytes are let in.
+    pub fn has(&self, key: FlowKey, sender: HostId, stamp: Stamp) -> bool {
         let barred = |bars: &FxHashSet<_>| {
-            bars.contains(&(key.flow, None)) || bars.contains(&(key.flow, Some(sender)))
+            bars.contains(&(key.flow, None))
+                || (bars.contains(&(key.flow, Some(sender))) && !stamp.is_vouched_for())
         };
         self.0.get(&key.ticket).is_some_and(barred)
     }

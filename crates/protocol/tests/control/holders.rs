@@ -263,6 +263,24 @@ fn either_holder_is_refilled_from_the_other() {
 }
 
 #[test]
+fn a_former_sender_refills_its_receiver_from_its_copy() {
+    let mut cluster = Cluster::new(4);
+    set_capacities(&mut cluster, [0, 3], FLOW_BYTES / 2);
+    cluster.caller.spare_copies = 1;
+    let (id, batch) = (cluster.id(), shuffle(&[1], &[2]));
+    let (add, moves) = (Call::Add { number: 0, batch }, reroute(0, &[(1, 0)], &[]));
+    for call in [open(), add, moves, Call::Seal] {
+        cluster.ok(3, id, call);
+    }
+    cluster.ok(3, id, Call::Wait);
+    assert_eq!(holders(&cluster, 0), [1, 2]);
+    delete_sources(&mut cluster);
+    cluster.replace(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(holders(&cluster, 0), [1, 2]);
+}
+
+#[test]
 fn a_damaged_flow_comes_from_the_other_holder_or_else_from_its_source() {
     for (damaged, has_source) in [(1, false), (2, true), (2, false)] {
         for first in 0..2 {

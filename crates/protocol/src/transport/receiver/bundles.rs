@@ -77,7 +77,7 @@ impl Receiver {
                 && !coflow.incoming.contains_key(&row.flow)
                 && !coflow.saved.contains_key(&row.flow)
                 && !self.copies.contains_key(&key)
-                && !bars.has(key, from)
+                && !bars.has(key, from, row.meta.stamp)
         };
         let same_offer = |row: &Row| {
             let handle = *coflow.incoming.get(&row.flow)?;
