@@ -11,12 +11,16 @@ use crate::control::sums::SourceSums;
 use crate::request::{Code, Error, Verdict};
 
 impl Record {
-    /// A verdict has just been set. `complete` has counted every copy, and a failure promises nothing of any.
+    /// A verdict has just been set. `complete` has counted every copy of its lots, and a failure promises nothing of any.
     pub(super) fn settle_copies(&mut self) {
         if let Some(holdings) = &mut self.holdings {
             holdings.copies.retain_mut(|copy| {
                 copy.is_whole = true;
-                self.verdict == Some(Verdict::Complete)
+                let has_flows = self
+                    .contents
+                    .binary_search_by_key(&copy.lot, |it| it.0)
+                    .is_ok();
+                has_flows && self.verdict == Some(Verdict::Complete)
             });
         }
     }

@@ -282,6 +282,10 @@ impl Crew {
             return;
         };
         let (coflow, mut dropped) = (record.ticket, Vec::new());
+        // Under an earlier term, a reroute may have emptied a lot that has a copy.
+        for copy in &holdings.copies {
+            holders.lots.entry(copy.lot).or_default();
+        }
         for (&name, lot) in &mut holders.lots {
             let listed = holdings.of(name);
             if lot.copies.iter().map(|it| &it.copy).eq(listed) {
