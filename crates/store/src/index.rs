@@ -242,6 +242,10 @@ impl Index {
         self.flows_after(None)
     }
 
+    pub fn last_key(&self) -> Option<FlowKey> {
+        self.flows.keys().next_back().copied()
+    }
+
     /// In key order, from the start or after a key.
     pub fn flows_after(&self, key: Option<FlowKey>) -> impl Iterator<Item = (FlowKey, &Flow)> {
         let after =

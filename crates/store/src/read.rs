@@ -65,7 +65,7 @@ impl AsMut<[u8]> for Room {
 /// Reads saved bytes on any thread. It does not keep the directory locked.
 #[derive(Clone)]
 pub struct Reader {
-    storage: Arc<Storage>,
+    pub(crate) storage: Arc<Storage>,
 }
 
 impl Reader {

@@ -129,6 +129,8 @@ pub struct Storage {
     pub keep_free_bytes: Option<u64>,
     /// Whether to bypass the page cache, where the file system allows it.
     pub direct_io: bool,
+    /// How fast saved flows are read in the background, to find damage. 0 is not at all.
+    pub scan_bytes_per_s: u64,
 }
 
 impl Default for Storage {
@@ -138,6 +140,7 @@ impl Default for Storage {
             max_bytes: None,
             keep_free_bytes: None,
             direct_io: true,
+            scan_bytes_per_s: 8_000_000,
         }
     }
 }
