@@ -1,24 +1,35 @@
 #!/usr/bin/env python3
 """Times second copies, remote reads, repairs and moves on real daemons, and checks every byte. It is no test.
 
-Arguments: the link in Gbps, the megabytes of one lot, and a seed. TMPDIR chooses the disk."""
+Arguments: the link in Gbps, the megabytes of one lot, a seed, and the gigabytes of a host that leaves, or 0. TMPDIR chooses the
+hosts' disk. Since they all share that, OWN_DISK may name a directory on another for host 2 alone, whose flows are read, repaired and moved."""
 
 import os
 import random
 import struct
+import subprocess
 import sys
+import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from rig import Cluster, new_id
+from rig import BINARY, Cluster, new_id
 
 GBPS, MEGABYTES, SEED = float(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
+LEAVING_BYTES = int(float(sys.argv[4]) * 1e9)
 HOSTS, BYTES = range(6), MEGABYTES * 1_000_000
+OWN_DISK = "OWN_DISK" in os.environ and tempfile.TemporaryDirectory(
+    dir=os.environ["OWN_DISK"]
+)
 random.seed(SEED)
 DATA = memoryview(random.randbytes(128 << 20))
 
 
 def cluster():
     def edit(host, text):
+        if host == 2 and OWN_DISK:
+            os.symlink(tempfile.mkdtemp(dir=OWN_DISK.name), c.home(2) + "/data")
         text = text.replace("realtime = false", "realtime = true")
         return text.replace("gbps = 1.0", "gbps = %f" % GBPS).replace(
             "gbps = 1\n", "gbps = %f\n" % GBPS
@@ -121,6 +132,12 @@ def shares_of_link(c, size):
     times["repair"] = seconds_until(lambda: "at_risk" not in c.call(0, "GET", url)[1])
     read(c, 2, url, flows)
 
+    c.call(0, "DELETE", url)
+    c.path = c.file("again", DATA)
+    url, _ = complete(c, flows)
+    os.unlink(c.path)
+    # Until then the store may have some of the bytes in memory.
+    time.sleep(1)
     c.call(2, "PUT", "/v1/host/drain?move=true")
     times["move"] = seconds_until(
         lambda: not c.call(2, "GET", "/v1/host")[1]["unmoved_coflows"]
@@ -132,7 +149,65 @@ def shares_of_link(c, size):
     }
 
 
-for size in 16_000_000, 64_000:
+def keep_loading(c, hosts, ended):
+    """Stages among these hosts that take half of each link, if they keep up. Returns their times, and the last of them."""
+    stages, times, start = [], [], time.time()
+    share = int(GBPS * 1e9 / 8 * 0.25)
+    while not ended.is_set():
+        flows = []
+        for host in hosts:
+            flows += flows_to(
+                host, [it for it in hosts if it != host], share, 4_000_000
+            )
+        url, took = complete(c, flows)
+        stages.append((url, flows))
+        times.append(took)
+        if len(stages) > 1:
+            c.call(0, "DELETE", stages.pop(0)[0])
+        ended.wait(start + len(times) / 2 - time.time())
+    return times, stages[0]
+
+
+def leave_under_load(c):
+    """Host 5 has uneven lots in 40 coflows, of which half have two copies, and a quarter small flows. It has sent in five more."""
+    others, stages = HOSTS[:5], []
+    weights = [1 / rank for rank in range(4, 44)]
+    for at, weight in enumerate(weights):
+        share = int(LEAVING_BYTES * weight / sum(weights))
+        flows = flows_to(5, others, share, 64_000 if at % 4 == 3 else 4_000_000)
+        stages.append((complete(c, flows, 1 + at % 2)[0], flows))
+    for host in others:
+        flows = flows_to(host, [5], 20_000_000, 64_000)
+        stages.append((complete(c, flows)[0], flows))
+    with ThreadPoolExecutor(5) as pool:
+        ended = threading.Event()
+        load = pool.submit(keep_loading, c, others, ended)
+        start, line = (
+            time.time(),
+            [BINARY, "leave", "--socket", c.home(5) + "/api.sock"],
+        )
+        left = subprocess.run(line, capture_output=True, check=False)
+        took = time.time() - start
+        ended.set()
+        times, last = load.result()
+        assert left.returncode == 0, left
+        c.kill(5)
+        os.unlink(c.path)
+
+        def check(stage):
+            read(c, next(iter(holders(c, stage[0]))), *stage)
+
+        list(pool.map(check, [*stages, last]))
+    return (
+        "%.0f GB left in %.1f s, beside %d stages of ideally 0.25 s that took %.2f s on average and %.2f s at most"
+        % (LEAVING_BYTES / 1e9, took, len(times), sum(times) / len(times), max(times))
+    )
+
+
+if LEAVING_BYTES:
+    with cluster() as c:
+        print(leave_under_load(c), flush=True)
+for size in [16_000_000, 64_000] * (BYTES > 0):
     with cluster() as c:
         ratio = second_copies(c, size)
         print(

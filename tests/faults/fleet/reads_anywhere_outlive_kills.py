@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Readers on two hosts keep reading coflows that have two copies and no sources, while new ones are made. Round after
-round, another host or a whole rack is destroyed, in half of the rounds during a move, and comes back empty. Every read
-must be right, and none may stall for over 3 s.
+round, another host or a whole rack is destroyed, in half of the rounds during a move, and comes back empty. In a third it is
+destroyed again while it is being refilled. Every read must be right, and none may stall for over 3 s.
 
 Arguments: the rounds (3), and a seed (1)."""
 
@@ -19,7 +19,7 @@ from rig import finish
 
 ROUNDS, SEED = (*map(int, sys.argv[1:]), *(3, 1)[len(sys.argv) - 1 :])
 READERS, OTHERS, RACKS = (0, 3), [1, 2, 4, 5], ([1, 4], [2, 5])
-faults = random.Random(SEED)
+faults, relapses = random.Random(SEED), random.Random(SEED)
 
 
 def keep_reading(host):
@@ -50,6 +50,13 @@ def destroy_and_replace():
     for host in victims:
         shutil.rmtree(c.home(host) + "/data")
         c.start(host)
+    if relapses.random() < 1 / 3:
+        for host in victims:
+            until(lambda h=host: c.segments("data", h), 1)
+            time.sleep(relapses.random() / 20)
+            c.kill(host)
+            shutil.rmtree(c.home(host) + "/data")
+            c.start(host)
     if mover:
         c.call(mover, "DELETE", "/v1/host/drain")
     # A steward hears of a restart within this time.

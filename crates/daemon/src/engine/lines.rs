@@ -100,6 +100,8 @@ impl<J> Line<J> {
     fn openings(&self, now: Nanos, obstacle: Obstacle, depth: usize) -> usize {
         let depth = match obstacle {
             Obstacle::Shreds => 1,
+            // A source of small saved flows is read ahead whole, so only many at once keep a disk busy.
+            Obstacle::Store => MOST_IN_HAND / 2,
             _ => depth,
         };
         let depth = MOST_IN_HAND.min(depth + self.stuck(now).count());

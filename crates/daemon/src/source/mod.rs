@@ -1,5 +1,6 @@
 //! The files that flows are read from.
 
+mod ahead;
 mod backlog;
 mod confined;
 mod cursor;

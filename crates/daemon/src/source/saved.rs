@@ -2,17 +2,20 @@
 
 use std::fmt;
 use std::io::IoSliceMut;
+use std::ops::Range;
 
 use tagflow_protocol::FlowKey;
 use tagflow_protocol::request::{Code, Error};
 use tagflow_store::{ReadError, Reader, Span};
 
+use super::ahead::Ahead;
 use super::{Opened, Stretch, Wait};
 
 pub struct Saved {
     reader: Reader,
     /// Each part's copy, and its length.
     flows: Vec<(FlowKey, u64)>,
+    ahead: Ahead,
 }
 
 impl fmt::Debug for Saved {
@@ -23,14 +26,39 @@ impl fmt::Debug for Saved {
 
 impl Opened {
     pub fn of_saved(reader: Reader, flows: Vec<(FlowKey, u64)>) -> Self {
+        let whole = |&(key, length)| Span {
+            key,
+            offset: 0,
+            length,
+        };
+        let ahead = Ahead::new(reader.clone(), flows.iter().map(whole).collect());
         Self {
-            saved: Some(Box::new(Saved { reader, flows })),
+            saved: Some(Box::new(Saved {
+                reader,
+                flows,
+                ahead,
+            })),
             ..Self::default()
         }
     }
 }
 
 impl Saved {
+    /// Where the stretches lie among all the parts' bytes, if that is in one run.
+    fn run_of(&self, stretches: &[Stretch]) -> Option<Range<u64>> {
+        let mut places = stretches
+            .iter()
+            .filter(|it| !it.bytes.is_empty())
+            .map(|it| {
+                let before: u64 = self.flows[..it.part as usize].iter().map(|it| it.1).sum();
+                before + it.bytes.start..before + it.bytes.end
+            });
+        let first = places.next()?;
+        places.try_fold(first, |run, it| {
+            (run.end == it.start).then_some(run.start..it.end)
+        })
+    }
+
     /// As [`Cursor::read`](super::Cursor::read).
     pub(super) fn read(
         &self,
@@ -50,8 +78,14 @@ impl Saved {
         let Some(spans) = wanted.map(span).collect::<Option<Vec<_>>>() else {
             return Ok(false);
         };
-        let chunks = match self.reader.read_promptly(&spans) {
-            Some((chunks, _)) => chunks,
+        let run = self.run_of(stretches);
+        let take = || self.ahead.take(run.as_ref()?, wait);
+        let found = (take().or_else(|| Some(self.reader.read_promptly(&spans)?.0))).or_else(|| {
+            self.ahead.begin(run.as_ref()?);
+            take()
+        });
+        let chunks = match found {
+            Some(chunks) => chunks,
             None if wait == Wait::Never => return Ok(false),
             None => match self.reader.read(&spans) {
                 Ok(chunks) => chunks,
