@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::Control;
 use super::context::{Clients, Stewardship, Timer};
+use super::member::Borrowed;
 use super::message::{Borrowing, Brief, Share};
 use crate::request::{Caller, Code, Error, RequestId, Response};
 use crate::transport::{Port, Profile};
@@ -36,6 +37,7 @@ struct Loan {
     caller: Caller,
     /// All that its read wants. It begins only once one of those proves to be elsewhere.
     flows: Vec<Run>,
+    in_order: bool,
     profile: Option<Profile>,
     /// Readers that wait for a steward to say which of the flows it must have.
     parked: Vec<(RequestId, FlowId)>,
@@ -52,12 +54,14 @@ impl Control {
         id: CoflowId,
         caller: Caller,
         flows: Vec<Run>,
+        in_order: bool,
     ) {
         let Some(number) = caller.loan else { return };
         let loan = Loan {
             id,
             caller,
             flows,
+            in_order,
             profile: None,
             parked: Vec::new(),
             is_calling: false,
@@ -75,6 +79,16 @@ impl Control {
             if let Some(profile) = self.loans.all.remove(&number).and_then(|it| it.profile) {
                 self.members.leave(&mut self.cx, net, profile.ticket);
             }
+        }
+    }
+
+    pub(super) fn spend_loan(&mut self, caller: &Caller, flows: Vec<FlowId>) {
+        if let Some(number) = caller.loan
+            && let Some(profile) = self.loans.all.get(&number).and_then(|it| it.profile)
+            && self.members.spend(profile.ticket, flows)
+        {
+            let soon = self.cx.now() + self.cx.link().patience() / 100;
+            self.cx.hasten_timer(Timer::Loan(number), soon);
         }
     }
 
@@ -118,6 +132,7 @@ impl Control {
             micros: self.cx.issue_ticket().micros,
             profile: loan.profile,
             needs_share,
+            priority: loan.caller.priority,
             flows,
         };
         loan.is_calling = true;
@@ -144,9 +159,11 @@ impl Control {
         self.cx.set_timer(Timer::Loan(number), next_at);
         let Some((brief, share)) = share else { return };
         loan.profile = Some(brief.profile);
+        let order = loan.flows.iter().copied().filter(|_| loan.in_order);
+        let borrowed = Borrowed::new(number, order.collect());
         if let Err(error) = self
             .members
-            .borrow(&mut self.cx, net, number, *brief, share)
+            .borrow(&mut self.cx, net, borrowed, *brief, share)
         {
             return self.on_loan_refused(net, number, &error);
         }

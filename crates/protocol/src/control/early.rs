@@ -22,7 +22,8 @@ fn needs_chain(call: &Call) -> bool {
     !matches!(
         call,
         Call::Hold
-            | Call::Borrow(_)
+            | Call::Borrow { .. }
+            | Call::Spend(_)
             | Call::Announce
             | Call::Look(_)
             | Call::List(_)

@@ -15,11 +15,14 @@ fn borrow(cluster: &mut Cluster, host: HostId, id: CoflowId, count: u32) -> u64 
     cluster.start(
         host,
         id,
-        Call::Borrow(vec![Run {
-            first,
-            count,
-            stride,
-        }]),
+        Call::Borrow {
+            flows: vec![Run {
+                first,
+                count,
+                stride,
+            }],
+            in_order: true,
+        },
     )
 }
 
@@ -187,6 +190,36 @@ fn a_restart_deletes_a_loan_and_its_holders_stop_offering() {
     let before = offers(&cluster);
     cluster.sleep(100 * SECOND);
     assert_eq!(offers(&cluster), before);
+}
+
+/// In one case the later flows fill the room before the first can come.
+#[test]
+fn a_loan_passes_through_less_room_than_it_takes() {
+    for is_first_late in [false, true] {
+        let mut cluster = Cluster::new(8);
+        let id = cluster.submit(5, shuffle(&[0, 1, 4, 5], &[2, 6, 7]));
+        cluster.ok(5, id, Call::Wait);
+        let mut limits = cluster.limits.clone();
+        limits.default_quota.bytes = Some(5 * FLOW_BYTES / 2);
+        cluster.on(3, |host, _| host.set_limits(limits));
+        cluster.network.cuts.extend(is_first_late.then_some((2, 3)));
+        let start = cluster.now;
+        borrow(&mut cluster, 3, id, 12);
+        for index in 0..12 {
+            cluster.start(3, id, locate(0, index));
+        }
+        cluster.sleep(SECOND);
+        cluster.network.cuts.clear();
+        for index in 0..12 {
+            let Response::Located(found) = cluster.call(3, id, locate(0, index)) else {
+                panic!("flow {index} is refused");
+            };
+            assert!(cluster.disks[&3].flows.contains_key(&found.key));
+            assert!(cluster.stored_bytes(3) <= 2 * FLOW_BYTES);
+            cluster.start(3, id, Call::Spend(vec![FlowId { batch: 0, index }]));
+        }
+        assert!(cluster.now - start < 5 * SECOND);
+    }
 }
 
 #[test]

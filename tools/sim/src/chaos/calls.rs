@@ -2,7 +2,8 @@
 
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
-    Caller, Code, Error, Holdup, Location, Request, RequestId, Response, Status, Verdict,
+    Caller, Code, Error, HolderState, Holdup, Location, Request, RequestId, Response, Status,
+    Verdict,
 };
 use tagflow_protocol::{CoflowId, FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
 
@@ -220,18 +221,10 @@ impl Chaos<'_> {
         self.perhaps_borrow(world, (host, id), &mut request);
         world.input(host, Input::Request(id, Box::new(request)));
         // Once all is healed a host must answer, so that a lost call cannot hide behind a retry.
-        if !self.operator.is_member(host) {
-            self.give_up_on_leaver(world, id);
-        } else if made <= self.healed {
+        if made <= self.healed {
             let patience = 4 * spread(&mut self.rng, self.limits.host_timeout).max(MILLISECOND);
             self.later(world, patience, Alarm::GiveUp(id));
         }
-    }
-
-    /// Nobody hears a host that has left once its groups have moved, so its callers must go elsewhere.
-    pub(super) fn give_up_on_leaver(&mut self, world: &mut World, id: RequestId) {
-        let patience = spread(&mut self.rng, self.limits.host_timeout.min(4 * SECOND));
-        self.later(world, patience.max(MILLISECOND), Alarm::GiveUp(id));
     }
 
     /// Ends a call that will get no answer.
@@ -349,7 +342,9 @@ impl Chaos<'_> {
         self.recorder.admitted(now, coflow, host, status.ticket);
         job.admitted = true;
         job.renewed = job.renewed.max(call.made);
-        job.lacks_room = (status.holdups.iter()).any(|holdup| holdup.1 == Holdup::NoRoom);
+        let mut holders = status.risks.iter().flat_map(|risk| &risk.holders);
+        job.lacks_room = (status.holdups.iter()).any(|holdup| holdup.1 == Holdup::NoRoom)
+            || holders.any(|it| it.state == HolderState::Blocked);
         let part = match call.ask {
             Ask::Submit if job.whole => job.batches.first_mut(),
             Ask::Add(part) => job.batches.get_mut(part),
@@ -419,7 +414,9 @@ impl Chaos<'_> {
             return false;
         }
         let job = &self.jobs[call.job];
-        let may_have_moved = self.holders.is_some() || job.may_be_rerouted();
+        let may_have_moved =
+            self.may_have_dropped(call.job, &world.node(call.host).disk.image, key.ticket)
+                || job.may_be_rerouted();
         if replica.is_none() && (may_have_moved || call.host != job.receiver_of(id)) {
             // A former receiver has just deleted it.
             return false;
@@ -536,20 +533,22 @@ impl Chaos<'_> {
     pub(super) fn record_long_wait(&mut self, now: Nanos) -> bool {
         let calm = self.healed.max(self.operator.calm_since());
         let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
-        let limit = |call: &Pending| match self.jobs[call.job].lacks_room {
+        let limit = |id, call: &Pending| match &self.jobs[call.job] {
+            // Nobody hears a host that has left, so its calls end only when their time is up.
+            _ if !self.operator.is_member(call.host) => LONGEST_WAIT + self.limits.host_timeout,
             // Hosts may refuse a second copy for the host timeout.
-            _ if self.operator.rationed && self.jobs[call.job].spare_copies > 0 => {
+            job if job.lacks_room && job.spare_copies > 0 && job.verdict.is_none() => {
                 LONGEST_WAIT_FOR_ROOM + self.limits.host_timeout
             }
+            job if job.lacks_room => LONGEST_WAIT_FOR_ROOM,
             // No status shows that a loan lacks room.
-            _ if self.operator.rationed && self.holders.is_some() => LONGEST_WAIT_FOR_ROOM,
-            true => LONGEST_WAIT_FOR_ROOM,
-            false => LONGEST_WAIT,
+            _ if self.operator.rationed && self.has_loan(id) => LONGEST_WAIT_FOR_ROOM,
+            _ => LONGEST_WAIT,
         };
-        let Some(call) = self
+        let Some((_, call)) = self
             .calls
-            .values()
-            .find(|call| now > since(call) + limit(call))
+            .iter()
+            .find(|&(&id, call)| now > since(call) + limit(id, call))
         else {
             return false;
         };

@@ -11,10 +11,10 @@ use tagflow_protocol::request::{Call, Code, Error, Request, RequestId, Status, V
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::{FlowId, HostId, Nanos, Run, SECOND, Ticket};
 
-use super::job::{Job, spread};
+use super::job::{Ask, Job, Phase, spread};
 use super::operator::Task;
 use super::{Alarm, Chaos, recorder};
-use crate::world::{Input, World, Written};
+use crate::world::{Image, Input, World, Written};
 
 /// Runs with seeds from this one on have holders.
 pub const FIRST_SEED_WITH_HOLDERS: u64 = 1_000_000_000;
@@ -130,6 +130,28 @@ impl Chaos<'_> {
         }
     }
 
+    /// Whether a host may have given up a flow that it has just located: with its whole lot, or from a loan.
+    pub(super) fn may_have_dropped(&self, number: usize, image: &Image, ticket: Ticket) -> bool {
+        self.holders.as_ref().is_some_and(|holders| {
+            let is_loan = holders
+                .tickets
+                .get(&number)
+                .is_some_and(|&it| ticket.is_loan_of(it));
+            is_loan || !image.flows.contains_key(&ticket)
+        })
+    }
+
+    /// A second copy may wait long for room only if its status says so.
+    pub(super) fn ask_after_room(&mut self, world: &mut World) {
+        for number in 0..self.jobs.len() {
+            let job = &self.jobs[number];
+            let is_running = job.admitted && job.verdict.is_none() && job.phase < Phase::Away;
+            if self.operator.rationed && job.spare_copies > 0 && is_running {
+                self.ask(world, number, Ask::Renew);
+            }
+        }
+    }
+
     /// Where a job reads a flow next.
     pub(super) fn reading_host(&mut self, now: Nanos, number: usize, flow: FlowId) -> HostId {
         let receiver = self.jobs[number].receiver_of(flow);
@@ -157,11 +179,14 @@ impl Chaos<'_> {
             holders.loans.insert(read, self.calls_made);
             request.caller.loan = Some(read);
             let (count, stride) = (self.rng.u32(1..=3), 1);
-            let call = Call::Borrow(vec![Run {
-                first,
-                count,
-                stride,
-            }]);
+            let call = Call::Borrow {
+                flows: vec![Run {
+                    first,
+                    count,
+                    stride,
+                }],
+                in_order: true,
+            };
             let borrow = Box::new(Request {
                 call,
                 ..request.clone()

@@ -348,6 +348,7 @@ impl<'a> Chaos<'a> {
             return;
         }
         self.accept_copies(world);
+        self.ask_after_room(world);
         let limits = &self.limits;
         if self.jobs.iter().all(|job| job.phase == Phase::Gone)
             && self.streams.have_ended()

@@ -331,11 +331,6 @@ impl Chaos<'_> {
         } else if let Change::Destroyed(_) = change {
             self.operator.list.retain(|&other| other != host);
             world.crash(host);
-        } else if let Change::Leave(_) = change {
-            let calls = self.calls.iter().filter(|(_, call)| call.host == host);
-            for id in Vec::from_iter(calls.map(|(&id, _)| id)) {
-                self.give_up_on_leaver(world, id);
-            }
         }
     }
 

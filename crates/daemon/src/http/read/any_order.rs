@@ -21,7 +21,7 @@ const FLOWS_A_QUESTION: usize = 1_024;
 const FOUND_SHARE: usize = 8;
 
 struct Wanted {
-    ranges: Vec<FlowRange>,
+    ranges: Arc<[FlowRange]>,
     /// A bit for each flow, by its place in the request.
     claimed: Vec<AtomicU64>,
 }
@@ -49,7 +49,7 @@ pub fn bytes_for(count: usize) -> usize {
 /// `ranges` has `count` flows.
 pub fn located(
     reading: Arc<Reading>,
-    ranges: Vec<FlowRange>,
+    ranges: Arc<[FlowRange]>,
     count: usize,
     window: usize,
 ) -> impl Stream<Item = Located> {

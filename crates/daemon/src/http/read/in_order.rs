@@ -13,10 +13,12 @@ use super::reading::Reading;
 /// Each item has the flows that were located together.
 pub fn located(
     reading: Arc<Reading>,
-    ranges: Vec<FlowRange>,
+    ranges: Arc<[FlowRange]>,
     window: usize,
 ) -> impl Stream<Item = Vec<Located>> {
-    let flows = ranges.into_iter().filter_map(FlowRange::flows).flatten();
+    let flows = (0..ranges.len())
+        .filter_map(move |at| ranges[at].flows())
+        .flatten();
     let windows = stream::iter(flows).chunks(window).then(move |flows| {
         let reading = reading.clone();
         async move {

@@ -1,12 +1,12 @@
 //! The members that hold flows for one read. See [`crate::control::borrower`].
 
-use super::Members;
 use super::room::Room;
+use super::{Borrowed, Members};
 use crate::control::context::Context;
 use crate::control::message::{Brief, Share};
 use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{Run, Ticket};
+use crate::{FlowId, Run, Ticket};
 
 impl Members {
     /// A draining host may borrow too, since the loan ends with its read.
@@ -14,7 +14,7 @@ impl Members {
         &mut self,
         cx: &mut Context,
         net: &mut Port,
-        loan: u64,
+        loan: Borrowed,
         brief: Brief,
         share: Share,
     ) -> Result<(), Error> {
@@ -26,7 +26,8 @@ impl Members {
             }
             _ => {
                 self.join(cx, net, ticket, brief, share);
-                (self.members.entry(ticket)).and_modify(|member| member.loan = Some(loan));
+                (self.members.entry(ticket))
+                    .and_modify(|member| _ = member.loan.get_or_insert(Box::new(loan)));
                 Ok(())
             }
         }
@@ -35,14 +36,32 @@ impl Members {
     /// The flows that a loan has yet to get: all of them, or else those that a reader waits for.
     pub fn lacking(&self, ticket: Ticket, all: bool) -> Option<Vec<Run>> {
         let member = self.members.get(&ticket).filter(|it| it.lacks_flows())?;
-        let mut flows = match all {
-            true => Vec::from_iter(member.incoming.iter().map(|it| *it.0)),
-            false => self.all.readers.flows(ticket),
-        };
+        let (loan, mut flows) = (member.loan.as_ref()?, self.all.readers.flows(ticket));
+        if all && !loan.is_short {
+            flows.extend(
+                member
+                    .incoming
+                    .iter()
+                    .map(|it| it.0)
+                    .filter(|it| !loan.spent.contains(it)),
+            );
+        }
         flows.retain(|flow| member.incoming.get(flow) == Some(&None));
         flows.sort_unstable();
         flows.dedup();
         Some(Run::cover(flows))
+    }
+
+    /// A loan's read has had these flows. Returns whether others wait for their room.
+    pub fn spend(&mut self, ticket: Ticket, flows: Vec<FlowId>) -> bool {
+        let loan = self
+            .members
+            .get_mut(&ticket)
+            .and_then(|it| it.loan.as_mut());
+        loan.is_some_and(|loan| {
+            loan.spend(flows);
+            loan.is_short
+        })
     }
 
     pub fn refuse_readers(&mut self, cx: &mut Context, ticket: Ticket, error: &Error) {

@@ -38,7 +38,7 @@ use std::ops::RangeBounds;
 use smallvec::SmallVec;
 
 use self::coflow::Member;
-pub use self::coflow::ProofPage;
+pub use self::coflow::{Borrowed, ProofPage};
 #[cfg(test)]
 pub use self::notes::Note;
 pub use self::notes::NotePage;

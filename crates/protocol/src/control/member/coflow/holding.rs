@@ -66,7 +66,7 @@ impl Member {
     }
 
     pub fn is_seen_by(&self, caller: &Caller) -> bool {
-        self.loan.is_none() || self.loan == caller.loan
+        (self.loan.as_ref()).is_none_or(|it| Some(it.number) == caller.loan)
     }
 
     pub fn report_now(&mut self, cx: &Context) {

@@ -1,6 +1,7 @@
 //! This host's part in one coflow.
 
 mod batches;
+mod borrowed;
 mod former;
 mod given_up;
 mod holding;
@@ -22,6 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::batches::Batches;
+pub use self::borrowed::Borrowed;
 use self::given_up::GivenUp;
 pub use self::holding::Availability;
 use self::lease::Lease;
@@ -59,8 +61,7 @@ pub struct Member {
     pub copy_of: Option<Box<Ticket>>,
     /// See [`ToMember::AskAgain`](crate::control::message::ToMember::AskAgain).
     silent_holder: Option<HostId>,
-    /// If it is a loan, the [read](crate::request::Caller::loan) that it is for.
-    pub loan: Option<u64>,
+    pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
@@ -355,6 +356,10 @@ impl Member {
                         self.take_on(cx, all, net, share, (!self.is_decided()).then_some(again));
                         self.settle(cx, all, net);
                         self.fetch_unsaved(cx, doubted);
+                        if self.copy_of.is_some() {
+                            // Its flows may have come first, and it has no check of sources to report.
+                            self.report_sum(cx);
+                        }
                     }
                     Err(error) if let Some(batches) = &mut self.batches => {
                         for part in share.parts {

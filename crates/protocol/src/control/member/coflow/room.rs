@@ -143,6 +143,11 @@ impl Member {
             // A lost copy's room may have gone with its disk. One that can be read again needs none.
             charge.allowed = charge.allowed.max(charge.written).min(uncovered);
         }
+        if self.loan.as_ref().is_some_and(|it| it.is_short) {
+            // The room of deleted flows is given back, so that some of those that wait can have it.
+            let waiting = self.room.waiting.values().sum();
+            charge.allowed = charge.allowed.min(uncovered.saturating_sub(waiting));
+        }
         // A stand-in's flow has the room of the copy that it replaces, until it is saved.
         let has_dropped = self.batches.as_ref().is_some_and(|it| it.has_dropped);
         if has_dropped || self.has_given_up_flows() || (self.has_inherited() && !self.lacks_flows())
@@ -153,7 +158,7 @@ impl Member {
             charge.forecast = 0;
         }
         let wants_more = uncovered > charge.allowed;
-        if wants_more && !doomed {
+        if wants_more && !doomed && !self.is_loan() {
             let to_come = (self.incoming.len() as u64).saturating_sub(flows);
             charge.forecast =
                 offered.saturating_add(to_come.saturating_mul(offered / flows.max(1)));
@@ -166,8 +171,10 @@ impl Member {
             self.room.waiting.clear();
         } else if let Err(error) = self.find_room(cx, all, uncovered) {
             // Flows that the transport has yet to drop still count as offered.
+            let is_thinned = self.thin_loan(cx, net);
             let some_fit = self.keep_those_that_fit(cx, all, net);
-            let may_pass = some_fit || error.retry_after_ms.is_some() || net.reopens();
+            let may_pass =
+                is_thinned || some_fit || error.retry_after_ms.is_some() || net.reopens();
             self.wait_for_room(cx, all, error, may_pass);
         }
         self.store_promise(cx);
@@ -192,7 +199,8 @@ impl Member {
             (self.room.waiting.iter()).filter(|it| self.incoming.get(it.0) == Some(&None));
         let mut order =
             Vec::from_iter(waiting.map(|(&flow, &length)| (!is_wanted(flow), length, flow)));
-        order.sort_unstable();
+        let place_of = |flow| self.loan.as_ref()?.place_of(flow);
+        order.sort_unstable_by_key(|&it| (it.0, place_of(it.2), it));
         let (room, tenant) = (all.ledger.unpromised(), self.limiting_tenant());
         let is_allowed = |bytes| {
             tenant.is_none()

@@ -12,7 +12,7 @@ use crate::control::message::{
 use crate::control::record::{Log, Record};
 use crate::control::shares::{Part, Receives};
 use crate::request::{Code, Error, Verdict};
-use crate::transport::{Load, Profile, Size, Stake};
+use crate::transport::{Basis, Load, Profile, Size, Stake};
 use crate::{FlowId, HostId, Run};
 
 impl Crew {
@@ -30,6 +30,7 @@ impl Crew {
         // The flows are taken to be of the coflow's usual size.
         let usual_bytes = record.saved.bytes / record.flows.max(1);
         let total = usual_bytes * lots.values().map(Vec::len).sum::<usize>() as u64;
+        let basis = self.survey.profile.basis;
         let profile = asked.profile.unwrap_or(Profile {
             ticket: record.ticket.of_loan(to, asked.micros),
             size: Some(Size {
@@ -40,6 +41,11 @@ impl Crew {
             senders: 1,
             receivers: 1,
             mesh: false,
+            // A reader waits, however little hurry the coflow was in.
+            basis: Basis {
+                priority: basis.priority.max(asked.priority),
+                ..basis
+            },
             ..self.survey.profile
         });
         let mut parts = Vec::new();
