@@ -53,3 +53,19 @@ has become sure, or some founder has missed two repeats, or 2 s have passed.
 The mark was first called `host.founder`, so that the released command, which installs `host.*`, would go on working. A tester then reinstalled the one founder of a grown cluster by that command.
 It founded a second cluster, which denied a complete coflow and gave its ID another verdict. That start has the very files and disk of a first one, so no daemon can tell them apart, and an expiry would only shorten the window.
 The mark is now `founder`, which the manual moves once. An operator who forgets it gets a cluster that waits.
+
+That left a file that must not be kept, and a tester kept it. Two founders of three took 20 new IDs while the third was paused, and nine of those were later `not_found`.
+
+| Option | |
+|---|---|
+| Only a command on the host founds a cluster | `tagflow init`, a copy of its output and `tagflow daemon` must go on making one. A tool that reinstalls a machine would also repeat the command |
+| Wait for the neighbours' beats | They are 30 s apart, and stop at the eviction |
+| Stop at a stranger's handshake | Anyone could stop a new cluster, and hosts that were added to the list before its first start would |
+| **A copy expires, and until then the cluster calls** | Chosen |
+
+The file has the time of `init`. The one that `init` wrote is known by its time of change, which no copy can have. The daemon empties that very file, so it never expires and needs no listening.
+A copy is good for an hour. A daemon that has run for an hour knows that all copies have expired, so it calls only before then, and the chain needs no date.
+Three hosts that are not among the root's first voters call those twice a second, which is at most 36 small datagrams a second in the whole cluster.
+
+What is left is a quorum of the first voters that are reinstalled within that hour, while no caller reaches them for the first 1.2 s. Their files, their disks, their clocks and all that they receive are then those of a first start,
+and a first start must found the cluster. The same goes for a block snapshot from before the first start.

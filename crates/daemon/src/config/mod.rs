@@ -2,7 +2,7 @@
 
 mod directories;
 pub(crate) mod files;
-pub(crate) mod founder;
+pub mod founder;
 mod hosts;
 mod join;
 mod keys;

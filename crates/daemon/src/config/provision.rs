@@ -96,7 +96,8 @@ mod tests {
         assert_eq!(config.link.bytes_per_s(), 12_500_000);
         assert_eq!(*list.ids(), [0, 1]);
         let first_key = dir.path().join("host-0/host.key");
-        let founders = [&first_key, &config.key_file].map(|key| founder::read(key).unwrap());
+        let founders =
+            [&first_key, &config.key_file].map(|key| founder::read(key).unwrap().map(|it| it.last));
         assert_eq!(founders, [Some(0), None]);
         assert!(keys.has(list.get(1).unwrap().key));
     }

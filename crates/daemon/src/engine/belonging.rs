@@ -8,11 +8,12 @@ use tagflow_protocol::control::membership::{Chain, Change, Epoch, Proposal, Toke
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::Mail;
+use super::calling::Calling;
 use super::identity::Identity;
 use super::node::Node;
 use crate::config::{HostEntry, HostList, JoinToken, founder};
-use crate::seal::Event;
 use crate::seal::gate::{self, Answer, Knock, Purpose, Visit};
+use crate::seal::{Event, call};
 
 /// The pause between two searches for the cluster doubles from the first to the longest.
 const FIRST_PAUSE: Nanos = SECOND;
@@ -37,7 +38,8 @@ pub struct View {
 }
 
 pub struct Belonging {
-    is_founder: bool,
+    grant: Option<founder::Grant>,
+    calling: Calling,
     visits: Vec<(TokenId, Visit)>,
     reclaimed_in: Epoch,
     search_at: Nanos,
@@ -45,9 +47,10 @@ pub struct Belonging {
 }
 
 impl Belonging {
-    pub fn new(now: Nanos, is_founder: bool) -> Self {
+    pub fn new(now: Nanos, grant: Option<founder::Grant>) -> Self {
         Self {
-            is_founder,
+            grant,
+            calling: Calling::new(now),
             visits: Vec::new(),
             reclaimed_in: 0,
             search_at: now + FIRST_PAUSE,
@@ -56,7 +59,7 @@ impl Belonging {
     }
 
     pub fn deadline(&self) -> Nanos {
-        self.search_at
+        (self.calling.deadline()).map_or(self.search_at, |at| at.min(self.search_at))
     }
 }
 
@@ -73,8 +76,9 @@ impl Node {
         if (known.chain.tip(), known.cluster) != (chain.tip(), cluster) {
             self.peers.edit(|it| it.follow(chain.clone(), cluster));
             self.environment.view.write().unwrap().chain = chain.clone();
+            self.belonging.calling.review();
         }
-        if chain.epoch() > 1 && std::mem::take(&mut self.belonging.is_founder) {
+        if chain.epoch() > 1 && self.belonging.grant.take().is_some() {
             self.stop_founding();
         }
         if chain.seat(host).is_some() && !chain.is_peer(host) {
@@ -149,13 +153,29 @@ impl Node {
                 }
                 Event::Dismissed => self.depart(has_left(self.environment.host).message),
                 Event::Twinned => self.yield_to_twin(),
+                Event::Overlapped(peer) => self.dismiss(format!(
+                    "host {peer} has met another machine with this host's key since this one started. \
+                     Stop one of the two, and restart the other"
+                )),
+                Event::Call(_) => {}
                 Event::Knock(datagram) => self.answer_knock(now, &datagram),
                 Event::Answer(datagram) => self.take_answer(now, &datagram),
             }
         }
         self.reclaim_seat(now);
+        self.call_if_due(now);
         if now >= self.belonging.search_at {
             self.search_if_lost(now);
+        }
+    }
+
+    fn call_if_due(&mut self, now: Nanos) {
+        let (chain, own) = (self.plane.chain(), self.environment.host);
+        for host in self.belonging.calling.due(now, chain, own) {
+            if let Some((from, to)) = chain.seat(own).zip(chain.seat(host)) {
+                let call = call::write((own, from.machine.address), (host, to.machine.key));
+                self.peers.send_raw(to.machine.address, call);
+            }
         }
     }
 
@@ -275,10 +295,15 @@ impl Node {
         };
         let waiting =
             (!self.plane.is_confirmed()).then(|| self.plane.awaited().unwrap_or_else(no_answer));
+        let is_stale =
+            |it: &founder::Grant| it.kind == founder::Kind::Expired && view.chain.epoch() == 0;
+        let stale = self.belonging.grant.filter(is_stale);
         let identity = self.environment.identity.read().unwrap();
         let all = [
+            stale.map(|it| founder::advice(&self.environment.config().key_file, it.last)),
             view.dismissal.or(waiting),
             view.may_found_again,
+            self.plane.while_bare().map(String::from),
             self.plane.is_copy().then(|| AS_COPY.into()),
             (identity.check_keys(&view.chain).err()).map(|error| error.to_string()),
         ];

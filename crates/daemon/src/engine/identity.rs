@@ -1,6 +1,7 @@
 //! Who this host is: a line of a host list, or a machine that has made its own key and joined.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use tagflow_protocol::HostId;
 use tagflow_protocol::control::Past;
 use tagflow_protocol::control::membership::{Chain, Machine, lacks_hosts};
 
+use super::calling;
 use crate::config::{Config, HostEntry, HostList, Join, PrivateKey, PrivateKeys, files, founder};
 use crate::ops::rekey::BOTH_KEYS_FILE;
 use crate::random::random;
@@ -94,7 +96,12 @@ impl Identity {
     }
 
     /// The first epoch for a disk that has no chain, if this host may found its cluster.
-    pub fn first_epoch(&self, config: &Config, past: Past) -> Result<Option<Arc<Chain>>> {
+    pub fn first_epoch(
+        &self,
+        config: &Config,
+        past: Past,
+        socket: BorrowedFd,
+    ) -> Result<Option<Arc<Chain>>> {
         let ids = self.list.ids();
         let last = match past {
             Past::Chained => None,
@@ -111,13 +118,29 @@ impl Identity {
                 }
                 Some(HostId::MAX)
             }
-            Past::Unknown => founder::read(&config.key_file)?.filter(|&last| self.host <= last),
+            Past::Unknown => {
+                let grant = founder::read(&config.key_file)?;
+                grant
+                    .filter(|&it| self.may_found(it, socket))
+                    .map(|it| it.last)
+            }
         };
         let founders = |last| {
             let hosts = ids.iter().copied().filter(move |&host| host <= last);
             hosts.filter_map(|host| Some((host, self.list.machine(host)?)))
         };
         Ok(last.map(|last| Arc::new(Chain::found(founders(last)))))
+    }
+
+    fn may_found(&self, grant: founder::Grant, socket: BorrowedFd) -> bool {
+        match grant.kind {
+            _ if self.host > grant.last => false,
+            founder::Kind::Original => true,
+            founder::Kind::Recent => calling::listen(socket, self.machine.key)
+                .inspect(|caller| tracing::warn!(%caller, "this host's cluster runs already, so its `founder` file is ignored"))
+                .is_none(),
+            founder::Kind::Expired => false,
+        }
     }
 
     /// Refuses files that a running host cannot take up.

@@ -42,10 +42,12 @@ pub enum Kind {
     /// The two messages of the [gate](super::gate).
     Knock,
     Answer,
+    /// See [`call`](super::call).
+    Call,
 }
 
 impl Kind {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Hello,
         Self::Welcome,
         Self::Data,
@@ -54,6 +56,7 @@ impl Kind {
         Self::Dismissal,
         Self::Knock,
         Self::Answer,
+        Self::Call,
     ];
 
     /// Whether it goes between a seed and a machine that may have no number.
@@ -159,6 +162,9 @@ mod tests {
         assert_eq!(hex::encode(hello.encode()), "0201040304911413121106050000");
         let datagram = [&hello.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(hello));
-        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7, 8]);
+        assert_eq!(
+            Kind::ALL.map(|kind| kind as u8),
+            [1, 2, 3, 4, 5, 6, 7, 8, 9]
+        );
     }
 }

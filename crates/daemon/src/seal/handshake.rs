@@ -4,8 +4,9 @@
 use std::fmt;
 use std::net::SocketAddr;
 
+use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
-use tagflow_protocol::HostId;
+use tagflow_protocol::{HostId, Nanos};
 
 use super::curve::Resolver;
 use super::envelope::{HEADER_BYTES, Header, Kind, WIRE_VERSION};
@@ -15,7 +16,7 @@ const PATTERN: &str = "Noise_KK_25519_AESGCM_SHA256";
 pub const MAX_MESSAGE_BYTES: usize = 1_200;
 
 /// Either message: the header, an ephemeral key, and sealed, the sender's number for the session,
-/// its [`Versions`], its cluster and its address. A later version may add to those.
+/// its [`Versions`], its cluster, its [run](super::runs) and its address. A later version may add to those.
 pub type Message = Vec<u8>;
 
 /// The wire versions that a host speaks.
@@ -58,6 +59,7 @@ impl fmt::Display for Versions {
 pub struct Agreed {
     pub peer_id: u32,
     pub version: u8,
+    pub run: u32,
     /// Where the peer listens, by its own word.
     pub address: SocketAddr,
     pub sealing: [u8; 32],
@@ -79,6 +81,17 @@ pub enum Refusal {
     OwnTwin,
 }
 
+/// Why a peer is turned away. The message may be replayed, so it says which machine or run it means.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dismissal {
+    Left,
+    /// Another machine than the one at this address answers with its key.
+    Twin(SocketAddr),
+    /// Another has run with its key since this run began.
+    Overlapped(u32),
+}
+
 pub struct Identity {
     pub host: HostId,
     /// Peers may list any of them. The one that the chain has is the likeliest, and is first.
@@ -87,6 +100,7 @@ pub struct Identity {
     pub address: SocketAddr,
     /// 0 if it is not known.
     pub cluster: u64,
+    pub run: u32,
 }
 
 /// What a peer says in its message.
@@ -94,19 +108,25 @@ struct Payload {
     id: u32,
     versions: Versions,
     cluster: u64,
+    run: u32,
     address: SocketAddr,
 }
 
 /// A handshake that this host has begun, once under each key that it has tried.
 pub struct Initiation {
     pub id: u32,
+    pub begun_at: Nanos,
     tries: Vec<(Message, HandshakeState)>,
 }
 
 impl Initiation {
-    pub fn new(id: u32) -> Self {
+    pub fn new(id: u32, begun_at: Nanos) -> Self {
         let tries = Vec::with_capacity(1);
-        Self { id, tries }
+        Self {
+            id,
+            begun_at,
+            tries,
+        }
     }
 
     pub fn hellos(&self) -> impl Iterator<Item = &Message> {
@@ -148,11 +168,10 @@ impl Identity {
         })
     }
 
-    /// Turns away the peer's machine at the `address`, or with none says that the peer has left.
-    pub fn dismissal(&self, peer: &HostEntry, address: &[u8]) -> Option<Message> {
+    pub fn dismissal(&self, peer: &HostEntry, cause: Dismissal) -> Option<Message> {
         let header = self.header(peer, Kind::Dismissal, 0);
         let mut state = begin(self.keys.iter().next()?, peer, &header, true)?;
-        write_message(&mut state, &header, address)
+        write_message(&mut state, &header, &serde_json::to_vec(&cause).ok()?)
     }
 
     /// Takes a `Welcome`. After a forged one the real one is still accepted.
@@ -175,6 +194,7 @@ impl Identity {
         }
         Ok(Agreed {
             peer_id: said.id,
+            run: said.run,
             address: said.address,
             version: self.versions.agree(said.versions)?,
             sealing,
@@ -213,6 +233,7 @@ impl Identity {
             &start[..],
             &[oldest, newest],
             &cluster,
+            &self.run.to_le_bytes(),
             &length,
             address.as_bytes(),
             added,
@@ -261,11 +282,13 @@ fn read(state: &mut HandshakeState, message: &[u8]) -> Option<Payload> {
     let (&id, rest) = payload.split_first_chunk()?;
     let (&[oldest, newest], rest) = rest.split_first_chunk()?;
     let (&cluster, rest) = rest.split_first_chunk()?;
+    let (&run, rest) = rest.split_first_chunk()?;
     let (&length, rest) = rest.split_first()?;
     Some(Payload {
         id: u32::from_le_bytes(id),
         versions: Versions { oldest, newest },
         cluster: u64::from_le_bytes(cluster),
+        run: u32::from_le_bytes(run),
         address: str::from_utf8(rest.get(..length.into())?)
             .ok()?
             .parse()

@@ -1,6 +1,7 @@
 //! Authenticates and encrypts datagrams between hosts. It opens no socket and reads no clock.
 //! `docs/security.md` describes the design.
 
+pub mod call;
 mod cipher;
 mod contest;
 mod curve;
@@ -13,6 +14,7 @@ mod keyring;
 mod peers;
 mod refusals;
 mod replay;
+mod runs;
 mod session;
 mod settings;
 #[cfg(test)]

@@ -17,10 +17,11 @@ use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 use super::contest::{Contest, Ruling};
 use super::directory::Directory;
 use super::envelope::Kind;
-use super::handshake::{Agreed, Identity, Initiation, Message, Refusal};
+use super::handshake::{Agreed, Dismissal, Identity, Initiation, Message, Refusal};
 use super::inbound::Signal;
 use super::keyring::Keyring;
 use super::refusals::{Refusals, describe};
+use super::runs::{Finding, Runs};
 use super::session::Session;
 use super::settings::Settings;
 use super::way::Way;
@@ -55,6 +56,10 @@ pub enum Event {
     Dismissed,
     /// A peer says that another machine answers it as this host.
     Twinned,
+    /// This peer has met another daemon with this host's key since this one started.
+    Overlapped(HostId),
+    /// A [call](super::call), not yet read.
+    Call(Message),
     /// Datagrams of the [gate](super::gate), not yet opened.
     Knock(Message),
     Answer(Message),
@@ -101,6 +106,7 @@ pub struct Peers {
     identity: Identity,
     directory: Directory,
     peers: FxHashMap<HostId, Peer>,
+    runs: FxHashMap<HostId, Runs>,
     keyring: Keyring,
     next_id: u32,
     ready: VecDeque<(SocketAddr, Vec<u8>)>,
@@ -116,16 +122,17 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// `seed` is random, so that session numbers from before a restart are not reused.
+    /// `seed` is random, so that session numbers from before a restart are not reused. It also names this run.
     pub fn new(settings: Settings, keys: PrivateKeys, hosts: HostList, seed: u32) -> Self {
         let (host, directory) = (settings.host, Directory::new(hosts));
         Self {
             settings,
             events: VecDeque::new(),
             is_unheard: false,
-            identity: settings.identity(keys, &directory),
+            identity: settings.identity(keys, &directory, seed),
             directory,
             peers: FxHashMap::default(),
+            runs: FxHashMap::default(),
             keyring: Keyring {
                 host,
                 sessions: Arc::default(),
@@ -175,7 +182,9 @@ impl Peers {
     }
 
     pub fn set_keys(&mut self, keys: PrivateKeys) {
-        self.identity = self.settings.identity(keys, &self.directory);
+        self.identity = self
+            .settings
+            .identity(keys, &self.directory, self.identity.run);
         for peer in self.peers.values_mut() {
             peer.initiation = None;
         }
@@ -297,6 +306,7 @@ impl Peers {
                     }
                     _ if !self.spend_budget(now) => None,
                     Kind::Knock => self.note(Event::Knock(message)),
+                    Kind::Call => self.note(Event::Call(message)),
                     Kind::Answer => self.note(Event::Answer(message)),
                     _ => self.handle_dismissal(now, header.from, &message),
                 };
@@ -356,7 +366,7 @@ impl Peers {
         }
         peer.next_hello = now + HELLO_INTERVAL;
         peer.used_at = now;
-        let begun = (peer.initiation).get_or_insert_with(|| Box::new(Initiation::new(id)));
+        let begun = (peer.initiation).get_or_insert_with(|| Box::new(Initiation::new(id, now)));
         self.identity.try_next_key(&entry, begun);
         let hint = self.directory.hints.get(&to).copied();
         for address in [entry.address].into_iter().chain(hint) {
@@ -426,7 +436,7 @@ impl Peers {
         let ruling = peer.contest.get_or_insert_default().claim(now);
         if ruling == Ruling::Twin {
             self.refuse::<()>(now, entry.host, Refusal::Twin(address));
-            let notice = (self.identity).dismissal(entry, address.to_string().as_bytes());
+            let notice = (self.identity).dismissal(entry, Dismissal::Twin(address));
             self.ready.extend(notice.map(|it| (address, it)));
         }
         if ruling != Ruling::Moved {
@@ -453,21 +463,25 @@ impl Peers {
             && now >= self.next_dismissal
         {
             self.next_dismissal = now + HELLO_INTERVAL;
-            let dismissal = self.identity.dismissal(&entry, &[]);
+            let dismissal = self.identity.dismissal(&entry, Dismissal::Left);
             self.ready.extend(dismissal.map(|it| (entry.address, it)));
         }
     }
 
     fn handle_dismissal(&mut self, now: Nanos, from: HostId, message: &[u8]) -> Option<()> {
         let entry = self.directory.get(from)?;
-        let address = self.identity.open_first(&entry, message)?;
-        if address.is_empty() {
-            return self.note(Event::Dismissed);
+        match serde_json::from_slice(&self.identity.open_first(&entry, message)?).ok()? {
+            Dismissal::Left => self.note(Event::Dismissed),
+            Dismissal::Overlapped(run) if run == self.identity.run => {
+                self.note(Event::Overlapped(from))
+            }
+            // It may be a replay, so by itself it only warns.
+            Dismissal::Twin(address) if address == self.identity.address => {
+                self.note(Event::Twinned);
+                self.refuse(now, from, Refusal::OwnTwin)
+            }
+            _ => None,
         }
-        // It may be a replay, so by itself it only warns.
-        (address == self.identity.address.to_string().as_bytes()).then_some(())?;
-        self.note(Event::Twinned);
-        self.refuse(now, from, Refusal::OwnTwin)
     }
 
     fn note(&mut self, event: Event) -> Option<()> {
@@ -479,6 +493,7 @@ impl Peers {
         let peer = self.peers.get_mut(&from)?;
         let initiation = peer.initiation.as_mut().filter(|begun| begun.id == id)?;
         let outcome = self.identity.finish(initiation, welcome);
+        let asked_at = initiation.begun_at;
         if let Err(Refusal::Keys) = outcome {
             return None;
         }
@@ -495,6 +510,9 @@ impl Peers {
         }
         let session = self.begin_session(now, &entry, id, agreed);
         session.confirmed.store(true, Relaxed);
+        if !self.is_of_current_run(now, &session, asked_at) {
+            return Some(());
+        }
         self.adopt(now, session.clone());
         // The peer does not use the keys until something arrives under them.
         if session.datagrams_sealed() == 0 {
@@ -523,8 +541,31 @@ impl Peers {
         {
             peer.offers.remove(at);
             peer.offers.shrink_to_fit();
-            self.adopt(now, session);
+            if self.is_of_current_run(now, &session, session.begun_at) {
+                self.adopt(now, session);
+            }
         }
+    }
+
+    /// Ends the sessions of the peer's runs that have been replaced. Returns whether this new one is left.
+    fn is_of_current_run(&mut self, now: Nanos, session: &Session, asked_at: Nanos) -> bool {
+        let runs = self.runs.entry(session.peer).or_default();
+        let finding = runs.meet(now, session.run, asked_at);
+        let held = &mut self.peers.entry(session.peer).or_default().sessions;
+        for ended in held.extract_if(.., |it| runs.is_replaced(it.run)) {
+            self.keyring.sessions.lock().opening.remove(&ended.id);
+        }
+        if finding == Finding::Current {
+            return true;
+        }
+        self.keyring.sessions.lock().opening.remove(&session.id);
+        if finding == Finding::Overlapped
+            && let Some(entry) = self.directory.get(session.peer)
+        {
+            let notice = (self.identity).dismissal(&entry, Dismissal::Overlapped(session.run));
+            self.ready.extend(notice.map(|it| (session.address, it)));
+        }
+        false
     }
 
     /// Seals with `session` from now on, starting with what was held.

@@ -33,6 +33,8 @@ pub struct Session {
     peer_id: u32,
     /// The wire version that both hosts speak.
     pub(super) version: u8,
+    /// The peer's [run](super::runs).
+    pub(super) run: u32,
     sealing: Cipher,
     opening: Cipher,
     /// Datagrams sealed so far, and the most that the key may seal.
@@ -64,6 +66,7 @@ impl Session {
             id,
             peer_id: agreed.peer_id,
             version: agreed.version,
+            run: agreed.run,
             sealing: key(agreed.sealing),
             opening: key(agreed.opening),
             sealed: AtomicU64::new(0),

@@ -38,13 +38,19 @@ impl Settings {
         }
     }
 
-    pub(super) fn identity(&self, mut keys: PrivateKeys, directory: &Directory) -> Identity {
+    pub(super) fn identity(
+        &self,
+        mut keys: PrivateKeys,
+        directory: &Directory,
+        run: u32,
+    ) -> Identity {
         if let Some(own) = directory.get(self.host) {
             keys.put_first(own.key);
         }
         Identity {
             host: self.host,
             keys,
+            run,
             address: self.address,
             cluster: directory.cluster,
             versions: self.versions,

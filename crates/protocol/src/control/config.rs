@@ -60,6 +60,8 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct HostConfig {
     pub host: HostId,
+    /// Where peers reach this machine. `None` stands for wherever the chain has it.
+    pub address: Option<std::net::SocketAddr>,
     /// The cluster's first epoch, for a disk that has no chain. Give it only to a founder at its first
     /// start, or with a disk from before there were chains. Any other empty disk must ask its `contacts`.
     pub first: Option<Arc<Chain>>,

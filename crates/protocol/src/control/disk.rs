@@ -62,6 +62,8 @@ pub enum Key {
     Finals(PageNumber),
     /// The host has asked for its saved flows to be moved to others.
     Moving,
+    /// The disk is that of a [bare](super::register::Substitute::Bare) substitute.
+    Bare,
 }
 
 impl Key {

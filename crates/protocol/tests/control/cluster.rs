@@ -66,6 +66,8 @@ pub struct Cluster {
     pub moved_journal: Option<String>,
     /// The hosts that boot from copies of their directories.
     pub copies: Vec<HostId>,
+    /// The hosts that boot at a second address.
+    pub elsewhere: Vec<HostId>,
     pub limits: control::Config,
     pub transport: transport::Config,
     pub caller: Caller,
@@ -163,6 +165,7 @@ impl Cluster {
             missing_disk: None,
             moved_journal: None,
             copies: Vec::new(),
+            elsewhere: Vec::new(),
             limits,
             transport,
             caller: Caller::default(),
@@ -215,7 +218,11 @@ impl Cluster {
 
     pub fn machine(&self, host: HostId) -> Machine {
         let rack = self.rack_size.map(|size| format!("r{}", host / size));
-        Machine::imagined(host, rack)
+        let mut machine = Machine::imagined(host, rack);
+        if self.elsewhere.contains(&host) {
+            machine.address.set_port(1);
+        }
+        machine
     }
 
     /// Has an operator make these changes at once, at the last listed host that is up.
@@ -251,6 +258,7 @@ impl Cluster {
         self.kill(host);
         let mut config = control::HostConfig {
             host,
+            address: Some(self.machine(host).address),
             first: self.unstarted.remove(&host).then(|| self.first.clone()),
             contacts: self.list.iter().copied().filter(|&it| it != host).collect(),
             groups: self.groups,

@@ -84,7 +84,7 @@ pub fn run(args: Args) -> Result<()> {
         ),
         false => println!(
             "Every host needs {}, and its own tagflow.toml and host.* files. If it has a \
-             `founder` file, move that beside its key, and keep no copy.",
+             `founder` file, move that beside its key, and start it within an hour.",
             dir.join(HOSTS_FILE).display()
         ),
     }

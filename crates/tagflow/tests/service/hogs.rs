@@ -125,7 +125,7 @@ fn long_answers_that_are_never_read_count_against_their_client() {
         (1..10_000).map(|n| format!("{n} {}:{} {n:064x}\n", site.claim.address, 10_000 + n)),
     );
     std::fs::write(site.path("hosts.txt"), list).unwrap();
-    std::fs::write(site.path("host-0/founder"), "9999").unwrap();
+    tagflow_daemon::config::founder::grant(&site.path("host-0/host.key"), 9999).unwrap();
     site.start(0);
     let mut unread = Vec::new();
     let refused = (0..400).any(|_| {

@@ -193,6 +193,7 @@ impl World {
         transport.progress_delay =
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
         let mut config = HostConfig {
+            address: None,
             host: id,
             first: node.is_founder.then(|| setup.first.clone()),
             contacts: setup

@@ -62,6 +62,9 @@ pub struct Seat {
     /// An operator has drained it for removal, so it is given no votes though it may be stable.
     #[n(5)]
     pub retiring: bool,
+    /// The epoch in which it last took another address, or 0 if it never has.
+    #[n(7)]
+    pub relocated: Epoch,
 }
 
 impl Seat {

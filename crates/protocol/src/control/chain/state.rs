@@ -112,6 +112,7 @@ impl Chain {
             epoch: 1,
             hosts: chain.wanted(group),
             inherits: false,
+            addresses: 0,
         };
         chain.groups = Arc::new(groups.all().map(first).collect());
         chain.index = chain.make_index();
@@ -173,6 +174,12 @@ impl Chain {
 
     pub fn joined(&self, host: HostId) -> Option<Epoch> {
         Some(self.seat(host)?.joined)
+    }
+
+    /// The last epoch in which any of these hosts took another address, or 0.
+    pub fn last_relocation(&self, hosts: &[HostId]) -> Epoch {
+        let seats = hosts.iter().filter_map(|&host| self.seat(host));
+        seats.map(|seat| seat.relocated).max().unwrap_or(0)
     }
 
     pub fn holder_of(&self, key: PublicKey) -> Option<(HostId, &Seat)> {
@@ -286,6 +293,7 @@ impl Chain {
     }
 
     pub(in crate::control) fn change(&mut self, change: &Change) {
+        let epoch = self.epoch();
         match change.clone() {
             Change::Join {
                 host,
@@ -298,6 +306,9 @@ impl Chain {
                 self.seat_host(host, machine, stable);
             }
             Change::Update { host, machine } => self.edit(host, |seat| {
+                if seat.machine.address != machine.address {
+                    seat.relocated = epoch;
+                }
                 seat.machine = machine;
                 if seat.standing == Standing::Evicted {
                     seat.standing = Standing::Active;
@@ -339,6 +350,7 @@ impl Chain {
             joined: self.epoch(),
             changed: self.epoch(),
             retiring: false,
+            relocated: 0,
         };
         self.used.insert(host..host + 1);
         self.index.note(host, &seat);

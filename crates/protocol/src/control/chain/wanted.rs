@@ -28,16 +28,23 @@ impl Chain {
         if count == 0 {
             return present.to_vec();
         }
-        let mut hosts = self.best(group, count.min(active));
+        let mut hosts = self.best(group, self.stable(), count.min(active));
         hosts.extend(evicted);
         hosts.truncate(count);
         hosts
     }
 
+    /// The root's voters in a first epoch of the founders that still have seats.
+    pub fn first_root_voters(&self) -> Vec<HostId> {
+        let founders = self.seats().filter(|(_, seat)| seat.joined == 1);
+        let founders = Vec::from_iter(founders.map(|(host, _)| host));
+        self.best(GroupId::ROOT, &founders, Keepers::size_for(founders.len()))
+    }
+
     /// If there are too few racks for each to keep to its share, the share rises.
-    fn best(&self, group: GroupId, count: usize) -> Vec<HostId> {
+    fn best(&self, group: GroupId, among: &[HostId], count: usize) -> Vec<HostId> {
         let rank = |&host: &HostId| (!score(group, host), host);
-        let mut ranked = Vec::from_iter(self.stable().iter().map(rank));
+        let mut ranked = Vec::from_iter(among.iter().map(rank));
         let (mut chosen, mut share) = (Vec::with_capacity(count), (count / 3).max(1));
         if ranked.len() > SHORTLIST {
             let (shortlist, ..) = ranked.select_nth_unstable(SHORTLIST);

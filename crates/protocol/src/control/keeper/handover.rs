@@ -83,6 +83,7 @@ impl Keeper {
     fn is_sure_of_group(&mut self, cx: &mut Context, group: GroupId) -> bool {
         let is_sure = |it: &Tenure| it.recall.is_whole() && it.is_sure_of_next();
         self.office(group).is_some_and(is_sure)
+            && cx.substitute(group).is_none()
             && (self.holdings(cx, group).registers.values()).all(|it| it.is_sure)
     }
 
@@ -155,7 +156,7 @@ impl Keeper {
             poll,
             number,
             next: tenure.stored.next.clone(),
-            memory: self.boot.memory(tenure.knows_next),
+            memory: cx.memory(group, self.boot.name, tenure.knows_next),
             view: self.boot.view(cx, &tenure.voters().hosts),
             holdings,
             // With a copy it has taken no more pieces, whoever has answered since.
@@ -329,7 +330,10 @@ impl Keeper {
         let tenure = self.tenures.get_mut(&group).expect("it has promised");
         let accepted = tenure.stored.next.accept(version, successor);
         assert!(accepted.is_ok(), "it has promised this ballot");
-        let vote = ToMover::Accepted(version.write, self.boot.memory(tenure.knows_next));
+        let vote = ToMover::Accepted(
+            version.write,
+            cx.memory(group, self.boot.name, tenure.knows_next),
+        );
         self.store_tenure(cx, group);
         self.tell_mover(cx, group, version.ballot, vote);
     }

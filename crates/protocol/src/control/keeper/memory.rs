@@ -10,7 +10,7 @@ use super::returned::lacks_witness;
 use crate::control::chain::GroupId;
 use crate::control::context::Context;
 use crate::control::message::Message;
-use crate::control::register::{self, Memory};
+use crate::control::register;
 use crate::{CoflowId, HostId, Nanos};
 
 /// Issued IDs that a keeper holds in mind while it has need to. An older one is like a client's own.
@@ -48,13 +48,6 @@ impl Boot {
         Self {
             name: if founding { FOUNDING } else { name },
             ..Self::default()
-        }
-    }
-
-    pub fn memory(&self, is_sure: bool) -> Memory {
-        match is_sure {
-            true => Memory::Sure,
-            false => Memory::Unsure { boot: self.name },
         }
     }
 

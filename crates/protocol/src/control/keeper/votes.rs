@@ -161,7 +161,11 @@ impl Keeper {
             poll,
             slot: copy.slot.clone(),
             entries: (copy.log.tip() != have).then(|| copy.log.since(0)),
-            memory: self.boot.memory(is_cleared || copy.past == Past::Known),
+            memory: cx.memory(
+                cx.group_of(id),
+                self.boot.name,
+                is_cleared || copy.past == Past::Known,
+            ),
             view: self.boot.view(cx, &tenure.voters().hosts),
             full: self.usage.check(cx.config(), payer),
             age: age_of(cx, id),
@@ -215,7 +219,7 @@ impl Keeper {
             !copy.slot.is_behind(version),
             "a keeper holds what it votes for, or later"
         );
-        let memory = self.boot.memory(copy.past == Past::Known);
+        let memory = cx.memory(cx.group_of(id), self.boot.name, copy.past == Past::Known);
         ToSteward::Accepted { version, memory }
     }
 

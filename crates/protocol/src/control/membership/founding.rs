@@ -119,10 +119,16 @@ impl Founding {
         (cx.chain().active().iter()).any(|&host| cx.link().is_doubtful(host) && !is_heard(host))
     }
 
+    fn ask(&self, cx: &mut Context, voter: HostId) {
+        if let Some(address) = cx.chain().seat(cx.host()).map(|it| it.machine.address) {
+            cx.send(voter, Message::IsNew(self.number, address).into());
+        }
+    }
+
     /// The question or its answer may have been lost.
     pub fn on_reset(&self, cx: &mut Context, peer: HostId) {
         if first_voters(cx).is_some_and(|it| it.hosts.contains(&peer)) && !cx.is_young() {
-            cx.send(peer, Message::IsNew(self.number).into());
+            self.ask(cx, peer);
         }
     }
 
@@ -134,7 +140,7 @@ impl Founding {
             for host in voters.hosts {
                 // What a silent host has been sent is still on its way.
                 if !cx.link().is_suspect(host) {
-                    cx.send(host, Message::IsNew(self.number).into());
+                    self.ask(cx, host);
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! What hosts say to each other about the chain. Every handler can run twice.
 
+use std::net::SocketAddr;
+
 use minicbor::{Decode, Encode};
 
 use super::founding::Testimony;
@@ -35,9 +37,9 @@ pub enum Message {
     Voter(#[n(0)] ToVoter),
     #[n(8)]
     Steward(#[n(0)] ToSteward),
-    /// Asks one of the root's first voters whether the cluster is new.
+    /// Asks one of the root's first voters whether the cluster is new. The asker's chain has it at this address.
     #[n(9)]
-    IsNew(#[n(0)] u64),
+    IsNew(#[n(0)] u64, #[n(1)] SocketAddr),
     #[n(10)]
     Testimony(#[n(0)] Testimony),
 }

@@ -46,7 +46,10 @@ impl Pull {
         }
         let is_due = now >= self.next_at;
         if let Some(peer) = self.claimant.take_if(|_| is_due || self.asked.is_none()) {
-            cx.send(peer, Message::Pull(tip).into());
+            // A first epoch from a host list may have other addresses than the one that the entries follow.
+            let is_from_list = tip.epoch == 1 && !cx.is_confirmed();
+            let from = if is_from_list { Tip::default() } else { tip };
+            cx.send(peer, Message::Pull(from).into());
             self.asked = Some(peer);
         } else if is_due {
             self.asked = None;

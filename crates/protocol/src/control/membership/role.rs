@@ -13,7 +13,9 @@ use super::replica;
 use super::root::{self, Head};
 use super::steward::RootSteward;
 use super::upgrade::{Seconders, lacks_hosts};
-use super::{Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Snapshot, Standing, Tip};
+use super::{
+    Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Seat, Snapshot, Standing, Tip,
+};
 use crate::control::context::{Clients, Context, Epochs, Records, Timer};
 use crate::control::disk::{Key, StoredLists};
 use crate::control::mover::Movers;
@@ -207,11 +209,15 @@ impl Membership {
         (!changes.is_empty()).then_some(News::Changes(changes))
     }
 
-    /// A first epoch that the root has yet to confirm may be of a cluster that was never founded.
+    /// A first epoch that the root has yet to confirm may have other addresses than its peers' copies, or
+    /// be of a cluster that was never founded.
     fn replace(&mut self, cx: &mut Context, snapshot: Snapshot) -> Option<News> {
         let (chain, own) = (Chain::from(snapshot), cx.chain());
         let is_bound = cx.is_confirmed() || own.epoch() > 1;
-        let fits = chain.epoch() > own.epoch() && (chain.cluster() == own.cluster() || !is_bound);
+        let fits = match is_bound {
+            true => chain.epoch() > own.epoch() && chain.cluster() == own.cluster(),
+            false => chain.epoch() > own.epoch() || chain.tip() == own.tip() && chain != **own,
+        };
         (fits && chain.groups() == cx.groups() && chain.check().is_ok()).then(|| {
             self.replica.replace(cx, Arc::new(chain));
             News::Anything
@@ -315,9 +321,17 @@ impl Control {
                     this.proposals.on_decided(tip.epoch, answers);
                 }
             }
-            Message::IsNew(number) => {
+            Message::IsNew(number, address) => {
+                // A first epoch has its addresses from a host list, and that of a second machine names itself.
+                let is_elsewhere = |seat: &Seat| seat.machine.address != address;
+                if cx.is_confirmed() && cx.chain().seat(from).is_some_and(is_elsewhere) {
+                    let whole = this.replica.since(cx.chain(), Tip::default());
+                    cx.send(from, whole.into());
+                }
                 let tenure = self.keeper.office(GroupId::ROOT);
-                let is_open = tenure.is_some_and(|it| !it.is_sealed()) && !cx.is_copy;
+                let is_open = tenure.is_some_and(|it| !it.is_sealed())
+                    && !cx.is_copy
+                    && cx.substitute(GroupId::ROOT).is_none();
                 let answer = match &this.founding {
                     Some(founding) => Message::Testimony(founding.testify(cx, number, is_open)),
                     None => Message::At(cx.chain().tip()),
@@ -385,6 +399,7 @@ impl Control {
         let (cx, this) = (&mut self.cx, &mut self.membership);
         let (own, chain) = (cx.host(), cx.chain().clone());
         cx.publish_chain();
+        cx.review_bareness();
         for steward in std::mem::take(&mut this.put_off) {
             cx.ask_again(steward);
         }

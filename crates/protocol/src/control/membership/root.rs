@@ -15,7 +15,7 @@ use super::{Chain, Entry, GroupId, Tip};
 use crate::HostId;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
-use crate::control::register::{Memory, Slot, Version};
+use crate::control::register::{Slot, Version};
 use crate::control::stored::Found;
 
 /// Tells the root's disk tokens from those of keepers and members.
@@ -132,10 +132,7 @@ pub fn skip_first_write(cx: &mut Context) {
 /// Takes a request that the keeper has admitted. The head of a write must follow the chain.
 pub fn vote(cx: &mut Context, from: HostId, request: ToVoter) {
     let (ballot, boot) = (request.ballot(), cx.root.boot);
-    let memory = match cx.is_sure_of_root() {
-        true => Memory::Sure,
-        false => Memory::Unsure { boot },
-    };
+    let memory = cx.memory(GroupId::ROOT, boot, cx.is_sure_of_root());
     let slot = &mut cx.root.slot;
     let outcome = match request {
         ToVoter::Prepare { poll, .. } => slot.promise(ballot).map(|()| ToSteward::Promise {

@@ -24,6 +24,8 @@ pub struct Plan {
     /// The chain has this generation, so what it wants is no older than that.
     pub is_recorded: bool,
     holds_back_nominee: bool,
+    /// A voter has a new address, and is only a substitute until the group has moved.
+    has_relocated: bool,
     /// What this voter has of the registers from before the upgrade, if the group has yet to bring them in.
     estate: Option<Estate>,
 }
@@ -66,6 +68,7 @@ impl Plan {
         Some(Self {
             is_recorded,
             holds_back_nominee: chain.holds_back_nominee(group),
+            has_relocated: chain.last_relocation(&old.hosts) > old.addresses,
             estate: keeper.estate(cx, group),
             epoch: chain.epoch().max(old.epoch),
             unheard: (tenure.unheard(cx.host()))
@@ -89,7 +92,8 @@ impl Plan {
         let differs =
             self.wanted.len() != self.old.hosts.len() || self.newcomers().next().is_some();
         let has_destroyed = self.counted.hosts.len() < self.old.hosts.len();
-        let is_asked_to = self.is_recorded && (differs || self.holds_back_nominee);
+        let is_asked_to =
+            self.is_recorded && (differs || self.holds_back_nominee || self.has_relocated);
         match self.estate {
             Some(Estate::Whole) => true,
             Some(Estate::Coming) => false,

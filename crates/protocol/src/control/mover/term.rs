@@ -409,6 +409,7 @@ impl Move {
                 epoch: self.plan.epoch_of(&self.target),
                 hosts: self.target.clone(),
                 inherits: self.is_partial,
+                addresses: (cx.chain().last_relocation(&self.target)).max(self.plan.old.addresses),
             };
             let named = holders
                 .iter()

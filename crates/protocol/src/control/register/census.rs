@@ -174,9 +174,10 @@ impl<K: Copy + Ord, V> Census<K, V> {
                     accepted: holding.version.map(|version| (version, ())),
                     blank: holding.is_blank && heeds_blanks,
                 };
-                let memory = match holding.is_sure {
-                    true => Memory::Sure,
-                    false => Memory::Unsure {
+                let memory = match self.next.vote(host).and_then(|vote| vote.substitute) {
+                    Some(substitute) => Memory::Substitute(substitute),
+                    None if holding.is_sure => Memory::Sure,
+                    None => Memory::Unsure {
                         boot: holdings.boot,
                     },
                 };

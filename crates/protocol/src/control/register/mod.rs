@@ -7,6 +7,7 @@
 //! 2. A term counts the voters of one generation, and its ballot outranks those of all earlier ones.
 //! 3. A [`Census`] that is complete has every value that its generation has chosen or ever will.
 //! 4. A blank is never taken for proof that a register is unused, nor outvoted by a stale value.
+//! 5. A [`Substitute`] counts only together with all other voters.
 //!
 //! This module knows nothing of coflows, disks or messages, so the model checks run it as it is.
 
@@ -148,6 +149,21 @@ pub enum Memory {
         #[n(0)]
         boot: u32,
     },
+    /// It has the voter's key, but is not the machine that the generation means. That one may still vote.
+    #[n(2)]
+    Substitute(#[n(0)] Substitute),
+}
+
+/// The disk of a machine that votes in another's place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Substitute {
+    /// It has the other machine's own disk, or an operator's word that it need not.
+    #[n(0)]
+    Furnished,
+    /// It began with an empty disk or a copy, so nothing suggests that the other machine has stopped.
+    #[n(1)]
+    Bare,
 }
 
 /// The voters that a term counts.

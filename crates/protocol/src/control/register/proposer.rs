@@ -4,7 +4,7 @@
 //! forgets while the term still counts it. `journal/restored-keepers.md` has the races that each
 //! rule here closes.
 
-use super::{Ballot, Keepers, Memory, Slot, Version};
+use super::{Ballot, Keepers, Memory, Slot, Substitute, Version};
 use crate::HostId;
 use crate::sparse::Sparse;
 
@@ -29,6 +29,7 @@ pub(super) struct Vote {
     /// The latest write that it accepted, and whether it is sure of that.
     pub accepted: u32,
     pub sure: bool,
+    pub substitute: Option<Substitute>,
 }
 
 /// A keeper that has said that it is unsure.
@@ -106,6 +107,7 @@ impl<V> Proposer<V> {
         let Some(at) = self.votes.iter().position(|vote| vote.host == from) else {
             return;
         };
+        self.note_machine(at, memory);
         let (version, known) = (slot.version(), self.latest.as_ref().map(|held| held.0));
         let turned_blank = slot.blank && !self.votes[at].promised.is_some_and(|old| old.blank);
         let differs = |vote: &Vote| vote.promised.is_some_and(|other| other.view != view);
@@ -153,7 +155,7 @@ impl<V> Proposer<V> {
     fn has_promises(&self, informed: impl Fn(Promised) -> bool) -> bool {
         let quorum = self.keepers.quorum();
         // The one keeper that remembered a release may have dropped it since.
-        let are_all = self.promises(|p| !p.blank) == self.votes.len();
+        let are_all = self.are_all(|vote| vote.promised.is_some_and(|p| !p.blank));
         let are_current = self.promises(|p| p.sure && p.latest) >= quorum && !self.mixed;
         let are_witnessed = self.promises(&informed) >= quorum
             && self.promises(|p| p.sure && informed(p)) >= self.keepers.witnesses();
@@ -180,10 +182,9 @@ impl<V> Proposer<V> {
         Some((&latest.1, self.blank_keeper()?))
     }
 
-    /// Every keeper has promised, and that is not enough.
+    /// Every keeper has promised, and a blank keeps that from being enough.
     fn is_at_impasse(&self) -> bool {
-        let all = self.votes.iter().all(|vote| vote.promised.is_some());
-        all && !self.is_nearly_prepared()
+        self.are_all(|vote| vote.promised.is_some()) && !self.is_nearly_prepared()
     }
 
     fn blank_keeper(&self) -> Option<HostId> {
@@ -193,7 +194,7 @@ impl<V> Proposer<V> {
 
     /// Whether the keepers that are `up` include a quorum.
     pub fn has_quorum_of(&self, up: impl Fn(HostId) -> bool) -> bool {
-        self.count(|vote| up(vote.host)) >= self.keepers.quorum()
+        self.keepers().filter(|&host| up(host)).count() >= self.keepers.quorum()
     }
 
     /// Numbers the term's next write.
@@ -217,6 +218,7 @@ impl<V> Proposer<V> {
         let Some(at) = self.votes.iter().position(|vote| vote.host == from) else {
             return Vec::new();
         };
+        self.note_machine(at, memory);
         self.note_doubt(from, memory);
         let caught_up = |boot| {
             let (host, write) = (from, None);
@@ -226,6 +228,7 @@ impl<V> Proposer<V> {
             self.votes[at].sure = match memory {
                 Memory::Sure => true,
                 Memory::Unsure { boot } => caught_up(boot),
+                Memory::Substitute(_) => false,
             };
             self.votes[at].accepted = write;
         }
@@ -242,6 +245,18 @@ impl<V> Proposer<V> {
             }
         }
         caught_up
+    }
+
+    /// Two machines' votes must not add up to one voter's.
+    fn note_machine(&mut self, at: usize, memory: Memory) {
+        let substitute = match memory {
+            Memory::Substitute(substitute) => Some(substitute),
+            Memory::Sure | Memory::Unsure { .. } => None,
+        };
+        if self.votes[at].substitute != substitute {
+            self.on_restart(self.votes[at].host);
+            self.votes[at].substitute = substitute;
+        }
     }
 
     /// Returns whether the keeper is unsure in a boot that the term has not heard of.
@@ -284,7 +299,7 @@ impl<V> Proposer<V> {
     fn has_accepted(&self, write: u32, sure_needed: fn(&Keepers) -> usize) -> bool {
         let all = self.count(|vote| vote.accepted >= write);
         let sure = self.count(|vote| vote.accepted >= write && vote.sure);
-        all == self.votes.len()
+        self.are_all(|vote| vote.accepted >= write)
             || (all >= self.keepers.quorum() && sure >= sure_needed(&self.keepers))
     }
 
@@ -292,8 +307,17 @@ impl<V> Proposer<V> {
         self.count(|vote| vote.promised.is_some_and(&counts))
     }
 
+    /// It leaves out substitutes.
     fn count(&self, counts: impl Fn(&Vote) -> bool) -> usize {
-        self.votes.iter().filter(|vote| counts(vote)).count()
+        let named = self.votes.iter().filter(|vote| vote.substitute.is_none());
+        named.filter(|vote| counts(vote)).count()
+    }
+
+    /// Whether this holds of every keeper, and the machines that bare ones stand for are no quorum.
+    fn are_all(&self, holds: impl Fn(&Vote) -> bool) -> bool {
+        let is_bare = |vote: &&Vote| vote.substitute == Some(Substitute::Bare);
+        self.votes.iter().all(holds)
+            && self.votes.iter().filter(is_bare).count() < self.keepers.quorum()
     }
 
     pub(super) fn vote(&self, host: HostId) -> Option<&Vote> {
@@ -338,6 +362,29 @@ mod tests {
         assert!(!term.is_chosen(1));
         term.on_accepted(0, 1, Memory::Sure);
         assert!(term.is_chosen(1));
+    }
+
+    #[test]
+    fn substitutes_count_only_with_all_others_and_bare_ones_only_short_of_a_quorum() {
+        use Substitute::{Bare, Furnished};
+        for (sure, all, disk, counts) in [
+            (3, 5, Furnished, false),
+            (0, 6, Furnished, true),
+            (3, 6, Bare, true),
+            (2, 6, Bare, false),
+        ] {
+            let substitutes = (sure..all, Memory::Substitute(disk), false);
+            let (mut term, groups) = (term(), [(0..sure, Memory::Sure, false), substitutes]);
+            assert_eq!(promise(&mut term, &groups), counts);
+            let write = term.next_write();
+            for (hosts, memory, _) in groups {
+                for host in hosts {
+                    assert_eq!(term.on_accepted(host, write, memory), []);
+                }
+            }
+            assert_eq!(term.is_chosen(write), counts);
+            assert!(!term.is_expired());
+        }
     }
 
     #[test]

@@ -125,6 +125,7 @@ pub fn last() -> Final {
 pub fn successor() -> Successor {
     let voters = Voters {
         inherits: true,
+        addresses: 2,
         generation: 190,
         epoch: 191,
         hosts: vec![192, 193],
@@ -317,6 +318,7 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         ("group", Key::Group(GROUP), encode(&tenure())),
         ("gap", Key::Gap, encode(&())),
         ("moving", Key::Moving, encode(&())),
+        ("bare", Key::Bare, encode(&())),
         ("holdings", Key::Final(ID), encode_since(&copied, 113)),
         ("mark", Key::Mark, encode_since(&MARK, 103)),
         (

@@ -132,7 +132,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
     let unpacks = |(_, entry): (u64, Entry)| entry.is_note() || entry.expanded_bytes().is_some();
     match key {
         Key::Hosts => is::<StoredLists>(value),
-        Key::Draining | Key::Moving | Key::Gap | Key::Unconfirmed => is::<()>(value),
+        Key::Draining | Key::Moving | Key::Bare | Key::Gap | Key::Unconfirmed => is::<()>(value),
 
         Key::Chain => membership::unpack(value).is_some(),
         Key::Epoch(_) => is::<membership::Entry>(value),

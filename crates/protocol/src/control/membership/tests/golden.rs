@@ -13,6 +13,7 @@ fn entry(parent: Tip) -> Entry {
     let (host, machine) = (9, Machine::imagined(9, Some("r".into())));
     let voters = Voters {
         inherits: true,
+        addresses: 2,
         generation: 1,
         epoch: 1,
         hosts: vec![2, 0],
@@ -87,7 +88,7 @@ fn the_chain_keeps_its_bytes() {
     let messages = [
         ("at", Message::At(tip)),
         ("beat", Message::Beat(tip)),
-        ("is-new", Message::IsNew(7)),
+        ("is-new", Message::IsNew(7, ([10, 0, 0, 1], 7400).into())),
         ("testimony", Message::Testimony(Default::default())),
         ("pull", Message::Pull(tip)),
         ("entries", Message::Entries(vec![entry])),

@@ -61,6 +61,7 @@ fn decide(chain: &mut Chain, change: Change) -> Result<bool, String> {
 fn record_move(chain: &mut Chain, group: GroupId) {
     let voters = Voters {
         inherits: false,
+        addresses: 0,
         generation: chain.voters(group).unwrap().generation + 1,
         epoch: chain.epoch(),
         hosts: chain.wanted(group),

@@ -84,6 +84,7 @@ impl Network {
         self.crash(host);
         let node = self.nodes.entry(host).or_default();
         let config = HostConfig {
+            address: None,
             host,
             first,
             contacts: Vec::from_iter(self.first.active().iter().copied().filter(|&it| it != host)),

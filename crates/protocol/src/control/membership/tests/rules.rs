@@ -151,6 +151,7 @@ fn no_number_is_given_twice_and_the_chain_stays_small() {
     assert!(decide(&mut chain, again).is_err());
     let voters = Voters {
         inherits: false,
+        addresses: 0,
         generation: 1,
         epoch: chain.epoch(),
         hosts: vec![0, 5],
@@ -170,6 +171,7 @@ fn whatever_is_proposed_and_however_late_every_epoch_is_sound() {
             let (stable, group) = (rng.bool(), GroupId(rng.u16(..3)));
             let voters = Voters {
                 inherits: false,
+                addresses: 0,
                 generation: rng.u32(..8),
                 epoch: chain.epoch(),
                 hosts: chain.wanted(group),
