@@ -64,7 +64,7 @@ def _measure(
     else:
         with daemons(network.loopback(WORKERS), IDLE_GBPS, folder) as sockets:
             if case == "arrow":
-                yield from with_arrow.measure(sockets, large, order)
+                yield from with_arrow.measure(sockets, large, short, order)
             else:
                 yield from _memory(sockets[0], folder)
 

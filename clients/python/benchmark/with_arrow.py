@@ -173,7 +173,9 @@ class Engine:
         return took
 
 
-def measure(sockets: list[str], large: Data, order: int) -> Iterator[tuple[str, float]]:
+def measure(
+    sockets: list[str], large: Data, short: Data, order: int
+) -> Iterator[tuple[str, float]]:
     with ExitStack() as stack:
         workers = [
             stack.enter_context(ProcessPoolExecutor(1, get_context("spawn")))
@@ -192,7 +194,7 @@ def measure(sockets: list[str], large: Data, order: int) -> Iterator[tuple[str, 
             ),
         }
         for name, engine in list(engines.items())[::order]:
-            engine.query("join", large)
+            engine.query("join", short)
             for query in "join", "sort":
                 yield f"{query} {name}", engine.query(query, large)
             yield f"8kB {name}", engine.small_pieces()

@@ -91,10 +91,10 @@ def _query(client: distributed.Client, query: str, data: Data) -> tuple[float, f
 
 
 def _idle(
-    hosts: list[Host], sockets: list[str], name: str, large: Data, _: Data
+    hosts: list[Host], sockets: list[str], name: str, large: Data, short: Data
 ) -> Iterator[tuple[str, float]]:
     with _cluster(hosts, sockets, name) as client:
-        _query(client, "join", large)
+        _query(client, "join", short)
         for query in "join", "sort":
             start, end = _query(client, query, large)
             yield f"{query} {name}", end - start

@@ -23,7 +23,8 @@ from ._refusals import refused
 from ._types import Problem, from_json, to_json
 
 _CONNECT_SECONDS = 10.0
-_BUFFER_BYTES = 1 << 16
+# About what a Unix socket holds. Each system call gives up the interpreter's lock, so they should be few.
+_BUFFER_BYTES = 1 << 18
 # A socket refuses a timeout of centuries.
 _LONGEST_SECONDS = 1e6
 # A daemon on a busy machine can take this long to answer a probe.
@@ -185,7 +186,8 @@ class Daemon:
     ) -> int:
         """Waits for one transfer as long as the daemon shows that it is not paused."""
         while deadline.left:
-            sock.settimeout(deadline.cap(self._silence))
+            if (seconds := deadline.cap(self._silence)) != sock.gettimeout():
+                sock.settimeout(seconds)
             try:
                 return step()
             except TimeoutError as error:

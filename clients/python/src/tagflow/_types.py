@@ -67,7 +67,8 @@ class FlowRange:
     def __post_init__(self) -> None:
         # Sums of NumPy's narrow integers would wrap, and name other flows.
         for name, value in vars(self).items():
-            object.__setattr__(self, name, operator.index(value))
+            if type(value) is not int:
+                object.__setattr__(self, name, operator.index(value))
 
 
 @dataclass(frozen=True)
