@@ -25,7 +25,7 @@ FRAME = pd.DataFrame(
         "id": draw.permutation(ROWS),
         "key": draw.zipf(1.5, ROWS) % 50,
         "text": pd.array(
-            [None if n % 7 == 0 else f"ü{n}" for n in range(ROWS)], "string"
+            [None if n % 7 == 0 else f"ü{n}" for n in range(ROWS)], "string[pyarrow]"
         ),
         "kind": pd.Categorical(draw.choice(["a", "b"], ROWS)),
         "when": pd.date_range("2020", periods=ROWS, freq="s", tz="Asia/Tokyo"),
