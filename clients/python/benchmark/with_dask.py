@@ -7,6 +7,8 @@ import pickle
 import statistics
 import subprocess
 import sys
+import tempfile
+import threading
 import time
 import uuid
 from collections.abc import Iterator
@@ -14,7 +16,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
-import dask
 import dask.dataframe as dd
 import distributed
 import pyarrow as pa  # type: ignore[import-untyped]
@@ -23,34 +24,32 @@ from harness.network import Host
 from .bed import THREADS
 from .data import Data, Sum, sum_of
 
+# Under Python 3.11, two threads that plan queries can deadlock in Dask's cached properties.
+_PLANNING = threading.Lock()
+
 
 @contextmanager
 def _cluster(
     hosts: list[Host], sockets: list[str], name: str
 ) -> Iterator[distributed.Client]:
-    """The scheduler is in this process, on the first host. Each other host has a worker."""
-    preload = ["tagflow.dask"] if name == "tagflow" else []
-    with ExitStack() as stack:
-        stack.enter_context(dask.config.set({"distributed.scheduler.preload": preload}))
-        address = hosts[0].address
-        cluster = distributed.LocalCluster(
-            n_workers=0, host=address, dashboard_address=f"{address}:0", silence_logs=50
-        )
-        client = distributed.Client(stack.enter_context(cluster), set_as_default=False)
-        stack.callback(client.close)
-        for host, socket in zip(hosts[1:], sockets[1:], strict=True):
-            words = f"worker {cluster.scheduler_address} --host {host.address} --nthreads {THREADS} --no-nanny --no-dashboard --dashboard-address {host.address}:0 --memory-limit 0"
-            variables = {
-                "TAGFLOW_SOCKET": socket,
-                "DASK_DISTRIBUTED__WORKER__PRELOAD": repr(preload),
-            }
-            worker = subprocess.Popen(
-                [*host.enter, sys.executable, "-m", "dask", *words.split()],
-                env=os.environ | variables,
+    """The first host has this process and the scheduler. Each other host has a worker."""
+    preload = ["--preload", "tagflow.dask"] if name == "tagflow" else []
+    with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
+        found = f"{folder}/scheduler.json"
+        for host, socket in zip(hosts, sockets, strict=True):
+            worker = f"worker --nthreads {THREADS} --no-nanny --memory-limit 0"
+            words = "scheduler --port 0" if host == hosts[0] else worker
+            words += f" --host {host.address} --no-dashboard --dashboard-address {host.address}:0"
+            dask = [*host.enter, sys.executable, "-m", "dask", *words.split()]
+            process = subprocess.Popen(
+                [*dask, *preload, "--scheduler-file", found],
+                env=os.environ | {"TAGFLOW_SOCKET": socket},
                 stderr=subprocess.DEVNULL,
             )
-            stack.enter_context(worker)
-            stack.callback(worker.kill)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+        client = distributed.Client(scheduler_file=found, set_as_default=False)
+        stack.callback(client.close)
         client.wait_for_workers(len(hosts) - 1, timeout=120)
         yield client
         events = [event for _, event in client.get_events("tagflow")]
@@ -66,7 +65,7 @@ def _sum(frame: Any) -> Sum:
 
 def _query(client: distributed.Client, query: str, data: Data) -> tuple[float, float]:
     """When it began, and when its answer was in the workers' memory."""
-    with client.as_current():
+    with _PLANNING, client.as_current():
         start = time.monotonic()
         # The token keeps Dask from using anything of an earlier query.
         orders, customers = (
@@ -84,6 +83,7 @@ def _query(client: distributed.Client, query: str, data: Data) -> tuple[float, f
         parts = sorted(
             distributed.futures_of(client.persist(frame)), key=lambda part: part.key
         )
+    with client.as_current():
         distributed.wait(parts)
         end = time.monotonic()
         data.check(query, client.gather(client.map(_sum, parts)))
