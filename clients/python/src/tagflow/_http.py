@@ -20,7 +20,7 @@ from ._errors import RefusedError, TagflowError, UnreachableError
 from ._find import INSTALLED, find
 from ._pool import Pool
 from ._refusals import refused
-from ._types import Problem, from_json, to_json
+from ._types import Problem, from_json, to_json, without_defaults
 
 _CONNECT_SECONDS = 10.0
 # About what a Unix socket holds. Each system call gives up the interpreter's lock, so they should be few.
@@ -280,4 +280,6 @@ def coflow_path(coflow: str, rest: str = "") -> str:
 
 
 def encode(body: object) -> bytes | None:
+    if isinstance(body, dict):
+        body = without_defaults(body)
     return None if body is None else json.dumps(body, default=to_json).encode()

@@ -227,14 +227,19 @@ _SENT = (Flow, Extent, Shuffle, Sender, Receiver, FlowRange, Estimate, Move, Sou
 _JSON_NAMES = {"sender": "from", "receiver": "to", "old": "from", "new": "to"}
 
 
+def without_defaults(fields: dict[str, object]) -> dict[str, object]:
+    """The fields that are set, by their names in JSON. A daemon refuses even a null for one that it does not know."""
+    return {
+        _JSON_NAMES.get(name, name): item
+        for name, item in fields.items()
+        if item is not None and item is not False
+    }
+
+
 def to_json(value: object) -> object:
     """The `default` hook for `json.dumps`."""
     if isinstance(value, _SENT):
-        return {
-            _JSON_NAMES.get(name, name): item
-            for name, item in vars(value).items()
-            if item is not None and item is not False
-        }
+        return without_defaults(vars(value))
     if isinstance(value, os.PathLike):
         return os.fspath(value)
     if isinstance(value, SupportsIndex):
