@@ -1,5 +1,6 @@
 """The shuffle class, on real daemons."""
 
+import io
 import os
 import pickle
 import random
@@ -18,7 +19,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
-from tagflow import Client, Exchange, MapsLostError, Move, ReleasedError, _spool
+from tagflow import Client, Exchange, MapsLostError, Move, ReleasedError, _ipc, _spool
 from tagflow.arrow import split
 from test_client import PACKAGE
 from test_hold import until
@@ -235,3 +236,49 @@ def test_sweepers_leave_gaps_that_a_lease_runs_out_in(tmp_path):
 
     minutes = "".join("x" if is_due(60 * minute) else "." for minute in range(1, 90))
     assert minutes.startswith("xxx") and "." * 13 in minutes
+
+
+def test_each_piece_is_a_whole_stream_of_its_own_rows():
+    draw = random.Random(1)
+    wholes = [
+        pa.table(
+            {
+                "n": np.arange(30_000),
+                "text": [str(n) if n % 5 else None for n in range(30_000)],
+            }
+        ),
+        pa.table(
+            {"list": [[n] * (n % 3) for n in range(30_000)], "none": pa.nulls(30_000)}
+        ),
+    ]
+    for _ in range(20):
+        file, tables = io.BytesIO(), []
+        for _ in range(40):
+            whole = wholes[draw.random() < 0.1]
+            cuts = (
+                whole.slice(draw.randrange(20_000), draw.choice([0, 0, 1, 7, 4200]))
+                for _ in range(draw.randint(1, 3))
+            )
+            tables.append(pa.concat_tables(cuts))
+        sizes = list(_ipc.write(file, tables))
+        file.seek(0)
+        assert [
+            pa.ipc.open_stream(file.read(size)).read_all() for size in sizes
+        ] == tables
+        assert not file.read()
+
+
+def test_a_generator_may_use_its_memory_again(cluster):
+    def task(_):
+        numbers = np.zeros(1, int)
+        for number in range(3):
+            numbers[0] = number
+            yield pa.record_batch({"n": numbers})
+
+    with Exchange(1, 3) as shuffle:
+        shuffle.run(task)
+        assert [shuffle.read_table(p)["n"].to_pylist() for p in range(3)] == [
+            [0],
+            [1],
+            [2],
+        ]

@@ -13,7 +13,7 @@ import uuid
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
-from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _lost
 from ._client import Client
@@ -193,7 +193,12 @@ class Exchange:
         with ExitStack() as unless_sent:
             for path in data, index:
                 unless_sent.callback(path.unlink, missing_ok=True)
-            sizes = _write_files(data, index, self._in_order(pieces))
+            ordered = self._in_order(pieces)
+            # A generator may use a piece's memory again, so each is written before the next is made.
+            groups = (
+                [ordered] if isinstance(pieces, list | tuple | dict) else zip(ordered)
+            )
+            sizes = _write_files(data, index, groups)
             # A call that raises may still take effect, and then the files are needed.
             delete = unless_sent.pop_all()
         sender = Sender(spool.host, data, index=index, bytes=sum(sizes))
@@ -322,24 +327,22 @@ def _within(number: int, count: int, what: str) -> int:
 
 
 def _write_files(
-    data: pathlib.Path, index: pathlib.Path, pieces: Iterable[Any]
+    data: pathlib.Path, index: pathlib.Path, groups: Iterable[Iterable[Any]]
 ) -> list[int]:
     """Returns each piece's size."""
-    sizes, tables = [], None
+    sizes: list[int] = []
     with data.open("xb", buffering=1 << 18) as file:
-        for piece in pieces:
-            if hasattr(piece, "schema"):
-                tables = tables or _table_writer(file)
-                sizes.append(tables(piece))
-            else:
-                sizes.append(file.write(piece))
+        for pieces in groups:
+            for is_table, run in itertools.groupby(
+                pieces, lambda it: hasattr(it, "schema")
+            ):
+                if is_table:
+                    # Only a shuffle of tables needs Arrow.
+                    from . import _ipc
+
+                    sizes += _ipc.write(file, run)
+                else:
+                    sizes += map(file.write, run)
     offsets = itertools.accumulate(sizes, initial=0)
     index.write_bytes(struct.pack(f">{len(sizes) + 1}Q", *offsets))
     return sizes
-
-
-def _table_writer(file: BinaryIO) -> Callable[[Any], int]:
-    # Only a shuffle of tables needs Arrow.
-    from . import _ipc
-
-    return _ipc.Writer(file).write

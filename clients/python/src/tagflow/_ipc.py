@@ -5,41 +5,95 @@ piece's bytes do. So small pieces take as few calls as they can. See journal/pyt
 """
 
 import itertools
+import struct
 from collections.abc import Iterable, Iterator
 from typing import BinaryIO
 
 import pyarrow as pa  # type: ignore[import-untyped]
 
 _SMALL_ROWS = 1 << 13
+_RUN_ROWS = 1 << 16
 _SMALL_BYTES = 1 << 16
 _END = b"\xff\xff\xff\xff\0\0\0\0"
+_UINT16, _INT32, _INT64 = (struct.Struct(f"<{code}").unpack_from for code in "Hiq")
+_MESSAGE_HEADER, _MESSAGE_BODY_LENGTH, _BATCH_LENGTH = 2, 3, 0
 
 
-class Writer:
-    """Appends pieces to a file."""
-
-    def __init__(self, file: BinaryIO) -> None:
-        self._file = file
-        self._schema: pa.Schema | None = None
-        # That schema's message, unless its batches need dictionaries before them.
-        self._start: pa.Buffer | None = None
-
-    def write(self, table: pa.Table | pa.RecordBatch) -> int:
-        """Returns the piece's size."""
-        schema, file = table.schema, self._file
-        if self._schema is None or not schema.equals(self._schema, check_metadata=True):
-            self._schema = schema
-            self._start = (
-                None if any(map(_has_dictionary, schema.types)) else schema.serialize()
-            )
-        if self._start is None or len(table) > _SMALL_ROWS:
+def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterator[int]:
+    """Appends the pieces, and gives each one's size."""
+    run: list[pa.Table] = []
+    rows, schema, is_plain = 0, None, False
+    for piece in tables:
+        table = piece if isinstance(piece, pa.Table) else pa.Table.from_batches([piece])
+        is_like = schema is not None and schema.equals(
+            table.schema, check_metadata=True
+        )
+        if not is_like:
+            schema = table.schema
+            is_plain = not any(map(_has_dictionary, schema.types))
+        is_small = is_plain and len(table) <= _SMALL_ROWS
+        if run and not (is_like and is_small and rows < _RUN_ROWS):
+            yield from _write_run(file, run)
+            run, rows = [], 0
+        if is_small:
+            run.append(table)
+            rows += len(table)
+        else:
             before = file.tell()
-            with pa.ipc.new_stream(file, schema) as stream:
-                stream.write(table)
-            return file.tell() - before
-        batches = table.to_batches() if isinstance(table, pa.Table) else [table]
-        messages = self._start, *(batch.serialize() for batch in batches), _END
-        return sum(map(file.write, messages))
+            _write_stream(file, table)
+            yield file.tell() - before
+    if run:
+        yield from _write_run(file, run)
+
+
+def _write_stream(sink: BinaryIO | pa.NativeFile, table: pa.Table) -> None:
+    # With no options, the environment could choose an older format.
+    with pa.ipc.new_stream(
+        sink, table.schema, options=pa.ipc.IpcWriteOptions()
+    ) as stream:
+        stream.write_table(table)
+
+
+def _write_run(file: BinaryIO, tables: list[pa.Table]) -> Iterator[int]:
+    """Encodes tables of one schema, with no dictionaries, as one stream, and cuts that into a stream for each."""
+    sink = pa.BufferOutputStream()
+    _write_stream(sink, pa.concat_tables(tables))
+    messages = _messages(memoryview(sink.getvalue()))
+    start, _ = next(messages)
+    for table in tables:
+        size, left = file.write(start), len(table)
+        while left > 0:
+            batch, rows = next(messages)
+            size, left = size + file.write(batch), left - rows
+        if left:
+            raise RuntimeError("Arrow has put the rows of two tables in one batch")
+        yield size + file.write(_END)
+
+
+def _messages(stream: memoryview) -> Iterator[tuple[memoryview, int]]:
+    """A stream's schema and then each batch, with its rows. The layout is that of Arrow's Message.fbs."""
+    at = 0
+    while header_bytes := _INT32(stream, at + 4)[0]:
+        message = at + 8 + _INT32(stream, at + 8)[0]
+        end = at + 8 + header_bytes + _long_field(stream, message, _MESSAGE_BODY_LENGTH)
+        header = _field(stream, message, _MESSAGE_HEADER)
+        batch = header + _INT32(stream, header)[0]
+        yield stream[at:end], _long_field(stream, batch, _BATCH_LENGTH) if at else 0
+        at = end
+
+
+def _field(data: memoryview, table: int, number: int) -> int:
+    """Where a FlatBuffers table has that field, or 0 if it is left out."""
+    layout = table - _INT32(data, table)[0]
+    if 4 + 2 * number >= _UINT16(data, layout)[0]:
+        return 0
+    offset: int = _UINT16(data, layout + 4 + 2 * number)[0]
+    return offset and table + offset
+
+
+def _long_field(data: memoryview, table: int, number: int) -> int:
+    at = _field(data, table, number)
+    return at and int(_INT64(data, at)[0])
 
 
 def _has_dictionary(kind: pa.DataType) -> bool:
