@@ -1,7 +1,12 @@
 """Coflows that stay open."""
 
+import struct
+
 import pytest
 from tagflow import (
+    Receiver,
+    Sender,
+    Shuffle,
     ConflictError,
     Flow,
     SourceMissingError,
@@ -47,4 +52,22 @@ def test_other_coflows_keep_all_their_batches(cluster):
     client.open(coflow)
     with pytest.raises(ConflictError):
         client.withdraw(coflow, 0)
+    client.release(coflow)
+
+
+def test_a_range_of_partitions_comes_from_every_sender(cluster):
+    senders = []
+    for host in range(2):
+        data, index = cluster.root / f"map{host}", cluster.root / f"index{host}"
+        data.write_bytes(b"abbcccd".upper() if host else b"abbcccd")
+        index.write_bytes(struct.pack(">6Q", 0, 1, 3, 3, 6, 7))
+        senders.append(Sender(host, data, index=index))
+    client = cluster.client(2)
+    coflow = client.new_id()
+    shuffle = Shuffle(senders, [Receiver(2), Receiver(3)], partitions=[0, 4, 5])
+    client.submit(coflow, shuffles=[shuffle])
+    assert list(client.read_partitions(coflow, 1, 4)) == [b"bbccc", b"BBCCC"]
+    assert list(client.read_partitions(coflow, 2, batches=[0])) == [b"", b""]
+    found = client.read_partitions(coflow, 3, 5, anywhere=True)
+    assert list(found) == [b"ccc", b"d", b"CCC", b"D"]
     client.release(coflow)

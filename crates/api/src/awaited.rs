@@ -9,6 +9,11 @@ pub(crate) enum Awaited {
     InOrder(VecDeque<FlowId>),
     /// With how often each was asked for.
     AnyOrder(HashMap<FlowId, u32>),
+    /// So many that the daemon chooses, in rising order after the last.
+    Rising {
+        left: u64,
+        last: Option<FlowId>,
+    },
 }
 
 impl Awaited {
@@ -30,6 +35,7 @@ impl Awaited {
         match self {
             Self::InOrder(flows) => flows.is_empty(),
             Self::AnyOrder(counts) => counts.is_empty(),
+            Self::Rising { left, .. } => *left == 0,
         }
     }
 
@@ -37,6 +43,10 @@ impl Awaited {
     pub fn take(&mut self, flow: FlowId) -> bool {
         match self {
             Self::InOrder(flows) => flows.pop_front() == Some(flow),
+            Self::Rising { left, last } => {
+                *left -= 1;
+                last.replace(flow) < Some(flow)
+            }
             Self::AnyOrder(counts) => match counts.remove(&flow) {
                 None => false,
                 Some(1) => true,

@@ -52,6 +52,9 @@ pub const SKIPPED_CRC32C_HEADER: &str = "tagflow-skipped-crc32c";
 /// The header of a read that has the [`Digest`] of the whole flow.
 pub const DIGEST_HEADER: &str = "tagflow-digest";
 
+/// The header of a read of partitions that has the number of its frames.
+pub const FRAMES_HEADER: &str = "tagflow-frames";
+
 /// The header of a read that says what the end of the coflow's lease would do: it `deletes` the flows, or
 /// `fails` the coflow, or there is `none`.
 pub const LEASE_HEADER: &str = "tagflow-lease";

@@ -20,3 +20,6 @@ pub const FOUND_COFLOWS: usize = 10_000;
 
 /// The longest label.
 pub const LABEL_BYTES: usize = 200;
+
+/// The partitions that one receiver of a shuffle may get.
+pub const RECEIVER_PARTITIONS: u32 = 1 << 16;

@@ -150,6 +150,10 @@ pub struct Slices {
 pub struct Shuffle {
     pub senders: Vec<Sender>,
     pub receivers: Vec<Receiver>,
+    /// Rising partition numbers, one more than there are receivers. Receiver `r` gets each sender's partitions from
+    /// the `r`th up to the next in one flow, with their index entries. Every sender then needs `path` and `index`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub partitions: Option<Vec<u32>>,
 }
 
 /// With `path` and `index`, each receiver gets its own partition. With `path` alone or `extents`,
@@ -217,6 +221,27 @@ pub struct ReadRequest {
     /// Then give its digest, which a read that resumes must name.
     #[serde(default, skip_serializing_if = "is_default")]
     pub digests: bool,
+    /// Fetch the flows that this host does not hold from others. That waits for the verdict.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub anywhere: bool,
+}
+
+/// A range of partitions to read from every sender.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PartitionRequest {
+    pub first: u32,
+    /// The partition after the last.
+    pub end: u32,
+    /// Only the senders of these batches. Without it, the read waits until the coflow's batches are final.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub batches: Option<Vec<u32>>,
+    /// Frames to leave out, to go on with a read that broke.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skip: u32,
+    /// Follow each header with the CRC-32C of the frame's bytes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub checksums: bool,
     /// Fetch the flows that this host does not hold from others. That waits for the verdict.
     #[serde(default, skip_serializing_if = "is_default")]
     pub anywhere: bool,

@@ -204,6 +204,8 @@ pub struct FlowsReader {
     /// The rest of the body is an error.
     failed: bool,
     current: Current,
+    /// What follows each header.
+    sums_bytes: usize,
 }
 
 impl FlowsReader {
@@ -212,11 +214,24 @@ impl FlowsReader {
             body,
             awaited,
             failed: false,
+            sums_bytes: if is_checked { SUMS_BYTES } else { 0 },
             current: Current {
                 is_checked,
                 ..Current::default()
             },
         }
+    }
+
+    /// Its frames are parts of flows, and have no digests.
+    pub(crate) fn of_partitions(body: Body, is_checked: bool) -> Result<Self, Error> {
+        let awaited = Awaited::Rising {
+            left: body.header(crate::FRAMES_HEADER)?,
+            last: None,
+        };
+        Ok(Self {
+            sums_bytes: if is_checked { size_of::<u32>() } else { 0 },
+            ..Self::new(body, awaited, is_checked)
+        })
     }
 
     /// Of the bytes that have been returned of the current flow.
@@ -234,12 +249,7 @@ impl FlowsReader {
             self.body.rest().await?;
             return Ok(None);
         }
-        let length = Header::BYTES
-            + if self.current.is_checked {
-                SUMS_BYTES
-            } else {
-                0
-            };
+        let length = Header::BYTES + self.sums_bytes;
         let mut head = self.body.exactly(length as u64).await?;
         head.resize(Header::BYTES + SUMS_BYTES, 0);
         let (header, sums) = head.split_first_chunk().expect("read exactly");

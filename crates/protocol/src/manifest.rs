@@ -97,6 +97,13 @@ pub enum Source {
     },
     /// A source that may be sent only if this user, who named it, could read its files.
     AsUser { user: u32, source: Box<Source> },
+    /// Receiver `r` gets the entries `bounds[r]..=bounds[r + 1]` of the `index` file as they are stored, then
+    /// the bytes of `path` between them. All the senders of a group have the same bounds.
+    Ranges {
+        path: String,
+        index: String,
+        bounds: Box<[u32]>,
+    },
 }
 
 impl Source {
@@ -104,7 +111,7 @@ impl Source {
     pub fn name(&self) -> String {
         match self {
             Self::Extents { extents, .. } => extents.first().map(|at| at.path.clone()),
-            Self::Partitioned { path, .. } => Some(path.clone()),
+            Self::Partitioned { path, .. } | Self::Ranges { path, .. } => Some(path.clone()),
             Self::Slices { prefix, files, .. } => files.first().map(|at| prefix.clone() + &at.0),
             Self::AsUser { source, .. } => Some(source.name()),
         }
@@ -115,7 +122,9 @@ impl Source {
     pub fn path_lengths(&self, mut each: impl FnMut(usize)) {
         match self.unwrapped() {
             Self::Extents { extents, .. } => extents.iter().for_each(|at| each(at.path.len())),
-            Self::Partitioned { path, index } => [path, index].iter().for_each(|at| each(at.len())),
+            Self::Partitioned { path, index } | Self::Ranges { path, index, .. } => {
+                [path, index].iter().for_each(|at| each(at.len()))
+            }
             Self::Slices { prefix, files, .. } => {
                 // A prefix is held even with no name to go before.
                 each(prefix.len());
@@ -127,9 +136,35 @@ impl Source {
     }
 
     pub fn expanded_bytes(&self) -> u64 {
-        let mut bytes = ITEM_BYTES;
+        let mut bytes = ITEM_BYTES + self.bounds().map_or(0, size_of_val) as u64;
         self.path_lengths(|length| bytes += ITEM_BYTES + length as u64);
         bytes
+    }
+
+    /// Where its receivers' partitions start and end, if each gets a range of them.
+    pub fn bounds(&self) -> Option<&[u32]> {
+        match self.unwrapped() {
+            Self::Ranges { bounds, .. } => Some(bounds),
+            _ => None,
+        }
+    }
+
+    /// The same files, cut into ranges of partitions. `None` unless they are a file and its index.
+    pub fn with_bounds(self, bounds: &[u32]) -> Option<Self> {
+        match self {
+            Self::Partitioned { path, index } | Self::Ranges { path, index, .. } => {
+                Some(Self::Ranges {
+                    path,
+                    index,
+                    bounds: bounds.into(),
+                })
+            }
+            Self::AsUser { user, source } => Some(Self::AsUser {
+                user,
+                source: source.with_bounds(bounds)?.into(),
+            }),
+            Self::Extents { .. } | Self::Slices { .. } => None,
+        }
     }
 
     /// Who named it, if that limits what it may be.

@@ -40,7 +40,7 @@ pub fn entry_of(source: &Source) -> (usize, usize) {
         Some((names.next()?.parse().ok()?, entry))
     };
     let found = match source {
-        Source::Partitioned { path, .. } => parse(path),
+        Source::Partitioned { path, .. } | Source::Ranges { path, .. } => parse(path),
         _ => None,
     };
     found.expect("hosts open only what clients named")

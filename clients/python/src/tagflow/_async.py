@@ -126,3 +126,4 @@ class AsyncClient:
     follow = _iterated(Client.follow)
     stream = _iterated(Client.stream)
     read_many = _iterated(Client.read_many)
+    read_partitions = _iterated(Client.read_partitions)

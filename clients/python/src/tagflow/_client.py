@@ -382,7 +382,20 @@ class Client:
         timeout: float = math.inf,
     ) -> Generator[bytes, None, None]:
         """Many flows that this host receives, each whole, in order and in one call."""
-        read, ask_at = Read(self._daemon, coflow, anywhere, timeout), 0.0
+        read = Read(self._daemon, coflow, anywhere, timeout)
+        yield from self._leased(read, read.flows(ranges, WholeBytes))
+
+    def read_partitions(self, coflow: str, first: int, end: int | None = None, *, batches: Sequence[int] | None = None, anywhere: bool = False, timeout: float = math.inf,) -> Generator[bytes, None, None]:
+        """Each sender's bytes of partition `first`, or of those from it up to `end`, in order of flow.
+
+        Without `batches`, it waits until the coflow's batches are final, and reads them all.
+        """
+        read = Read(self._daemon, coflow, anywhere, timeout)
+        request = {"first": first, "end": first + 1 if end is None else end, "batches": None if batches is None else list(batches)}
+        yield from self._leased(read, read.partitions(request))
+
+    def _leased(self, read: Read, items: Generator[tuple[bytes, bool], None, None]) -> Generator[bytes, None, None]:
+        coflow, ask_at = read.coflow, 0.0
 
         def is_saved() -> bool:
             nonlocal ask_at
@@ -394,7 +407,7 @@ class Client:
                 return status.state in ("complete", "failed")
             return False
 
-        yield from _hold.leased(read, read.flows(ranges, WholeBytes), is_saved)
+        yield from _hold.leased(read, items, is_saved)
 
     def read_many_into(
         self,

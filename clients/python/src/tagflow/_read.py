@@ -2,7 +2,7 @@
 
 import io
 import struct
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from http.client import HTTPResponse
 from typing import TYPE_CHECKING, Generic, Protocol, TypeVar
 
@@ -158,7 +158,7 @@ class Read:
                 ) as response:
                     self.lease = _lease(response)
                     for name in _names(rest):
-                        yield self._frame(response, name, new_sink), done + 1 == total
+                        yield self._frame(response, name.__eq__, new_sink)[1], done + 1 == total
                         done += 1
                         self._progressed()
             except TagflowError as error:
@@ -176,25 +176,42 @@ class Read:
                     )
                     done += 1
 
+    def partitions(self, request: Mapping[str, object]) -> Generator[tuple[bytes, bool], None, None]:
+        """Gives each flow's part of a range of partitions, and whether it is the last."""
+        done, last = 0, (-1, -1)
+        path = _http.coflow_path(self.coflow, "/partitions")
+        while True:
+            body = _http.encode({**request, "skip": done, "checksums": True, "anywhere": self._anywhere})
+            try:
+                with self.daemon.exchange("POST", path, body, self.deadline) as response:
+                    self.lease = _lease(response)
+                    total = done + int(response.headers["Tagflow-Frames"])
+                    while done < total:
+                        last, data = self._frame(response, last.__lt__, WholeBytes)
+                        done += 1
+                        yield data, done == total
+                        self._progressed()
+                    return
+            except TagflowError as error:
+                self._recover(error)
+
     def _frame(
         self,
         response: HTTPResponse,
-        name: tuple[int, int],
-        new_sink: Callable[[int], Sink[T]],
-    ) -> T:
-        """The next flow, which must have this batch and index."""
+        is_due: Callable[[tuple[int, int]], bool], new_sink: Callable[[int], Sink[T]], ) -> tuple[tuple[int, int], T]:
+        """The next flow's batch and index, and its bytes."""
         header = _http.read_exactly(response, _FRAME.size)
         batch, index, length, expected = _FRAME.unpack(header)
         if length == _FAILED_FRAME:
             raise _http.refusal(response.read())
-        if (batch, index) != name:
+        if not is_due((batch, index)):
             raise DamagedError("a flow came that was not due")
         sink, so_far = new_sink(length), 0
         for offset in range(0, length, _CHUNK_BYTES):
             chunk = sink.take(response, offset, min(length - offset, _CHUNK_BYTES))
             so_far = self._sum(chunk, so_far)
         self._check(so_far, str(expected))
-        return sink.result()
+        return (batch, index), sink.result()
 
     def _sum(self, data: bytes | memoryview, before: int) -> int:
         return crc32c(data, before) if self.daemon.is_checked else before

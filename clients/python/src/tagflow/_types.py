@@ -73,10 +73,14 @@ class FlowRange:
 
 @dataclass(frozen=True)
 class Shuffle:
-    """One flow from each sender to each receiver."""
+    """One flow from each sender to each receiver.
+
+    With `partitions`, receiver `r` gets those from `partitions[r]` up to the next, for `read_partitions`.
+    """
 
     senders: Sequence[Sender]
     receivers: Sequence[Receiver]
+    partitions: Sequence[int] | None = None
 
     def flows_to(self, receiver: int, *, batch: int = 0, first: int = 0) -> FlowRange:
         """The flows of `receivers[receiver]`, if `first` is this shuffle's first."""
@@ -240,6 +244,8 @@ def to_json(value: object) -> object:
     """The `default` hook for `json.dumps`."""
     if isinstance(value, _SENT):
         return without_defaults(vars(value))
+    if isinstance(value, range):
+        return list(value)
     if isinstance(value, os.PathLike):
         return os.fspath(value)
     if isinstance(value, SupportsIndex):

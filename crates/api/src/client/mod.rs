@@ -301,6 +301,28 @@ impl Client {
         ))
     }
 
+    /// Reads a range of partitions from every sender, as one frame for each flow that has any of them. To go on
+    /// after a break, repeat it with the number of whole frames as `skip`. The client decides on checksums.
+    pub async fn read_partitions(
+        &self,
+        id: CoflowId,
+        request: &PartitionRequest,
+    ) -> Result<FlowsReader, Error> {
+        let request = &PartitionRequest {
+            checksums: self.checksums,
+            anywhere: self.anywhere || request.anywhere,
+            ..request.clone()
+        };
+        let response = self
+            .send(
+                Method::POST,
+                &format!("/v1/coflows/{id}/partitions"),
+                json(request),
+            )
+            .await?;
+        FlowsReader::of_partitions(Body::new(response, self.endpoint.clone()), self.checksums)
+    }
+
     /// The host's settings and counters, without its queues.
     pub async fn host(&self) -> Result<HostInfo, Error> {
         self.host_with_queues(0).await

@@ -2,6 +2,7 @@
 //! here: hosts, sizes and paths are the protocol's to judge.
 
 use tagflow_api as api;
+use tagflow_protocol::control::MAX_FLOWS;
 use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{self, Call, Estimate, Holdup, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, Run, Ticket};
@@ -121,9 +122,22 @@ fn shuffle(shuffle: api::Shuffle) -> Result<Group, String> {
             "receivers[{at}]: it declares bytes, and there is no sender"
         ));
     }
+    if let Some(bounds) = &shuffle.partitions {
+        check_bounds(bounds, &shuffle).map_err(|cause| format!("partitions: {cause}"))?;
+    }
     let senders = shuffle.senders.into_iter().enumerate();
-    let senders =
-        senders.map(|(at, one)| sender(one).map_err(|cause| format!("senders[{at}]: {cause}")));
+    let ranged = |one| {
+        let mut sender = sender(one)?;
+        if let Some(bounds) = &shuffle.partitions {
+            sender.source = sender
+                .source
+                .with_bounds(bounds)
+                .ok_or("partitions need path and index")?;
+        }
+        Ok(sender)
+    };
+    let senders = senders
+        .map(|(at, one)| ranged(one).map_err(|cause: &str| format!("senders[{at}]: {cause}")));
     let receivers = shuffle.receivers.into_iter();
     Ok(Group {
         senders: senders.collect::<Result<_, _>>()?,
@@ -131,6 +145,27 @@ fn shuffle(shuffle: api::Shuffle) -> Result<Group, String> {
             .map(|api::Receiver { host, bytes }| Receiver { host, bytes })
             .collect(),
     })
+}
+
+fn check_bounds(bounds: &[u32], shuffle: &api::Shuffle) -> Result<(), String> {
+    let most = api::limits::RECEIVER_PARTITIONS;
+    let fits = |pair: &[u32]| {
+        pair[1]
+            .checked_sub(pair[0])
+            .is_some_and(|count| count <= most)
+    };
+    if bounds.len() != shuffle.receivers.len() + 1 {
+        Err("give one more than there are receivers".into())
+    } else if !bounds.windows(2).all(fits) {
+        Err(format!(
+            "each must be at least the one before, and at most {most} more"
+        ))
+    } else if (shuffle.senders.len() * shuffle.receivers.len()) as u64 > MAX_FLOWS {
+        // Each sender is about to get a copy of them.
+        Err(format!("a coflow may have {MAX_FLOWS} flows"))
+    } else {
+        Ok(())
+    }
 }
 
 fn sender(sender: api::Sender) -> Result<Sender, &'static str> {
@@ -325,13 +360,16 @@ fn holder(request::Holding { host, state }: request::Holding) -> api::Holder {
     api::Holder { host, state }
 }
 
-pub fn inventory(receivers: Vec<request::Inventory>) -> api::Inventory {
-    let range = |run: &Run| api::FlowRange {
+pub fn range(run: &Run) -> api::FlowRange {
+    api::FlowRange {
         batch: run.first.batch,
         index: run.first.index,
         count: run.count,
         stride: run.stride,
-    };
+    }
+}
+
+pub fn inventory(receivers: Vec<request::Inventory>) -> api::Inventory {
     let stock = |request::Inventory {
                      host,
                      flows,

@@ -22,13 +22,19 @@ const FRESH: Nanos = MILLISECOND;
 #[derive(Debug)]
 pub(super) struct Index {
     pub file: Arc<Pinned>,
+    /// If its parts are ranges of partitions, the place and value of the entry at each of their bounds.
+    entries: Box<[(u64, u64)]>,
     fresh_until: AtomicU64,
 }
 
 impl Index {
-    pub fn new(file: Arc<Pinned>) -> Self {
+    pub fn new(file: Arc<Pinned>, entries: Box<[(u64, u64)]>) -> Self {
         let fresh_until = AtomicU64::new(0);
-        Self { file, fresh_until }
+        Self {
+            file,
+            entries,
+            fresh_until,
+        }
     }
 }
 
@@ -44,12 +50,19 @@ pub(super) struct Cut<'a> {
 impl Opened {
     /// The cut to look at before `bytes` of this partition are sent.
     pub(super) fn cut_ended_by(&self, part: u32, bytes: &Range<u64>) -> Option<Cut<'_>> {
-        let Index { file, fresh_until } = self.index.as_ref()?;
+        let Index {
+            file,
+            entries,
+            fresh_until,
+        } = self.index.as_ref()?;
         let (cut, at) = (self.part(part), u64::from(part) * ENTRY_BYTES);
         let is_due = bytes.end == cut.end && fresh_until.load(Relaxed) <= clock::now();
         is_due.then(|| Cut {
             index: file,
-            entries: [(at, cut.start), (at + ENTRY_BYTES, cut.end)],
+            entries: match entries.get(part as usize..) {
+                Some(&[start, end, ..]) => [start, end],
+                _ => [(at, cut.start), (at + ENTRY_BYTES, cut.end)],
+            },
             guarded: false,
             fresh_until: Some(fresh_until),
         })

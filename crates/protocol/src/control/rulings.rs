@@ -49,6 +49,7 @@ impl Record {
             | Op::Rejoin(_)
             | Op::Borrow(_)
             | Op::Inventory
+            | Op::Partitions(_)
                 if self.released =>
             {
                 Err(released())

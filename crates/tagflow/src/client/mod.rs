@@ -9,6 +9,7 @@ pub mod follow;
 mod holder;
 mod manifest;
 pub mod new_id;
+mod partitions;
 pub mod read;
 pub mod reroute;
 mod saved;

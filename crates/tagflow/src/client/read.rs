@@ -3,11 +3,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal, Write};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tagflow_api::{CoflowId, FlowId};
+use tagflow_api::{CoflowId, FlowId, PartitionRequest};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::connect::Connect;
@@ -20,8 +21,20 @@ const SYNCS_AT_ONCE: usize = 64;
 pub struct Args {
     id: CoflowId,
     /// Flows by their place in the manifest, from 0: such as 3, or 0-9, or 2/0 for one of batch 2
-    #[arg(required = true, value_name = "FLOW", value_parser = span)]
+    #[arg(required_unless_present = "partitions", value_name = "FLOW", value_parser = span)]
     flows: Vec<Span>,
+    /// In place of flows, these partitions of every sender, joined: such as 3, or 0-9
+    #[arg(long, value_name = "RANGE", value_parser = partitions, conflicts_with_all = ["flows", "into"])]
+    partitions: Option<Range<u32>>,
+    /// With --partitions, only the senders of these batches, such as 0,2,5
+    #[arg(
+        long,
+        value_name = "LIST",
+        value_delimiter = ',',
+        requires = "partitions",
+        conflicts_with = "flows"
+    )]
+    batches: Option<Vec<u32>>,
     /// Write them, joined, to this file [default: standard output]
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -61,6 +74,12 @@ fn span(text: &str) -> Result<Span, String> {
     }
 }
 
+fn partitions(text: &str) -> Result<Range<u32>, String> {
+    let span = span(text).ok().filter(|_| !text.contains('/'));
+    let range = span.and_then(|it| Some(it.first..it.last.checked_add(1)?));
+    range.ok_or("expected a partition's number such as 3, or a range such as 0-9".into())
+}
+
 pub fn run(args: Args) -> Result<()> {
     let to_terminal = args.output.is_none() && args.into.is_none() && io::stdout().is_terminal();
     ensure!(
@@ -73,6 +92,16 @@ pub fn run(args: Args) -> Result<()> {
         .flat_map(|&span| (span.first..=span.last).map(move |first| Span { first, ..span }));
     args.connect.run(async |mut session| {
         session.client = session.client.reading_anywhere(args.anywhere);
+        if let Some(Range { start: first, end }) = args.partitions {
+            let request = PartitionRequest {
+                first,
+                end,
+                batches: args.batches.clone(),
+                ..Default::default()
+            };
+            return super::partitions::save(session, args.id, request, args.output.as_deref())
+                .await;
+        }
         let mut source = Source::new(session, args.id)?;
         match (&args.into, &args.output) {
             (Some(dir), _) => save_each(&mut source, wanted, dir).await,

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
 use tagflow_api::{Client, Endpoint, Estimate, Extent, HostId, Sender, Shuffle, Submission};
@@ -37,7 +38,10 @@ fn estimate(manifest: &Submission) -> Option<Estimate> {
         add(&mut sent, flow.from, flow.bytes)?;
         add(&mut received, flow.to, flow.bytes)?;
     }
-    for Shuffle { senders, receivers } in &manifest.shuffles {
+    for Shuffle {
+        senders, receivers, ..
+    } in &manifest.shuffles
+    {
         for sender in senders {
             add(&mut sent, sender.host, sender.bytes)?;
         }
@@ -81,11 +85,22 @@ fn declare_for(here: &BTreeSet<HostId>, manifest: &mut Submission) {
     }
 }
 
-fn declare_shuffle(here: &BTreeSet<HostId>, Shuffle { senders, receivers }: &mut Shuffle) {
+fn declare_shuffle(
+    here: &BTreeSet<HostId>,
+    Shuffle {
+        senders,
+        receivers,
+        partitions,
+    }: &mut Shuffle,
+) {
     let mut received = Some(vec![0u64; receivers.len()]);
     for sender in senders {
         let visible = !sender.late && here.contains(&sender.host);
-        let Some(parts) = visible.then(|| parts(sender, receivers.len())).flatten() else {
+        let measure = || match partitions {
+            Some(bounds) => ranges(sender, bounds),
+            None => parts(sender, receivers.len()),
+        };
+        let Some(parts) = visible.then(measure).flatten() else {
             received = None;
             continue;
         };
@@ -127,6 +142,29 @@ fn parts(sender: &Sender, receivers: usize) -> Option<Vec<u64>> {
         .collect()
 }
 
+/// The same where each receiver gets a range of partitions, after their index entries.
+fn ranges(sender: &Sender, bounds: &[u32]) -> Option<Vec<u64>> {
+    let path = sender
+        .index
+        .as_ref()
+        .filter(|it| file_length(it).is_some())?;
+    let index = fs::File::open(path).ok()?;
+    let entry = |number: u32| {
+        let mut bytes = [0; 8];
+        index
+            .read_exact_at(&mut bytes, 8 * u64::from(number))
+            .ok()?;
+        Some(u64::from_be_bytes(bytes))
+    };
+    let length = |pair: &[u32]| {
+        let entries = u64::from(pair[1].checked_sub(pair[0])?) + 1;
+        entry(pair[1])?
+            .checked_sub(entry(pair[0])?)?
+            .checked_add(8 * entries)
+    };
+    bounds.windows(2).map(length).collect()
+}
+
 fn length(path: Option<&str>, extents: Option<&[Extent]>) -> Option<u64> {
     let Some(extents) = extents else {
         return file_length(path?);
@@ -166,7 +204,9 @@ mod tests {
         }))
         .unwrap();
         declare_for(&[0].into(), &mut manifest);
-        let Shuffle { senders, receivers } = &manifest.shuffles[0];
+        let Shuffle {
+            senders, receivers, ..
+        } = &manifest.shuffles[0];
         assert_eq!(
             [manifest.flows[0].bytes, manifest.flows[1].bytes],
             [Some(6), None]

@@ -101,6 +101,7 @@ impl Stage {
         };
         let receivers = vec![Receiver { host: to, bytes }; width as usize];
         let mut shuffle = Shuffle {
+            partitions: None,
             senders: Vec::new(),
             receivers,
         };

@@ -68,6 +68,7 @@ impl Sources {
             bytes: stage.declared.then_some(bytes),
         };
         let shuffle = |group: Group| Shuffle {
+            partitions: None,
             senders: group.senders.into_iter().map(sender).collect(),
             receivers: group.receivers.into_iter().map(receiver).collect(),
         };

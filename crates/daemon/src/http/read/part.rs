@@ -67,6 +67,8 @@ pub struct Part {
     pub joins_blindly: bool,
     /// It is the answer's first of this flow.
     pub leads: bool,
+    /// Its frame has only so many of the flow's bytes, from where the leading part starts.
+    pub excerpt: Option<u64>,
     pub span: Span,
 }
 
@@ -82,6 +84,7 @@ impl Part {
             original: location.original,
             joins_blindly: false,
             leads: true,
+            excerpt: None,
             span: Span {
                 key,
                 offset,

@@ -210,7 +210,9 @@ impl Routed {
                     let differs = |(source, late): (&Option<(Source, _)>, bool)| {
                         let now = &group.senders[entry];
                         let is_other = |(files, bytes): &(Source, _)| {
-                            files.unwrapped() != now.source.unwrapped() || *bytes != now.bytes
+                            !cut_like(files.clone(), &now.source)
+                                .is_ok_and(|it| it.unwrapped() == now.source.unwrapped())
+                                || *bytes != now.bytes
                         };
                         source.as_ref().is_some_and(is_other) || (late && !now.late)
                     };
@@ -351,6 +353,7 @@ impl Routed {
                 change.source_bytes += sender.source.expanded_bytes();
             });
             let (files, bytes) = (source.clone()).unwrap_or((sender.source.clone(), sender.bytes));
+            let files = cut_like(files, &sender.source)?;
             (sender.source, sender.bytes) = (as_user(files, plan.reroute.user)?, bytes);
             sender.late = *late || (sender.late && source.is_none());
             let bytes = sizes::declared(bytes, shape.total.unwrap_or(0), shape.count);
@@ -508,6 +511,17 @@ fn host_of(group: &Group, side: usize, entry: usize) -> HostId {
         SENDS => group.senders[entry].host,
         _ => group.receivers[entry].host,
     }
+}
+
+/// Readers find a range's partitions by the bounds of its shuffle, so a stand-in's files have the same.
+fn cut_like(files: Source, former: &Source) -> Result<Source, Error> {
+    let Some(bounds) = former.bounds() else {
+        return Ok(files);
+    };
+    let message = "a sender of a shuffle with partitions needs path and index";
+    files
+        .with_bounds(bounds)
+        .ok_or_else(|| Error::new(Code::BadManifest, message))
 }
 
 /// Files that keep their names must be open both to whoever named them and to whoever moves them.

@@ -2,11 +2,11 @@
 
 use tagflow_measure::history::Event;
 use tagflow_protocol::request::{
-    BatchEvent, BatchNews, Code, Error, Fate, Location, Response, Status, Verdict,
+    BatchEvent, BatchNews, Code, Column, Error, Fate, Location, Response, Status, Verdict,
 };
-use tagflow_protocol::{FlowId, Nanos};
+use tagflow_protocol::{FlowId, Nanos, Run};
 
-use super::{Ask, Attempt, Pending, Phase, coflow};
+use super::{Ask, Attempt, Pending, Phase, Stream, coflow};
 use crate::chaos::Chaos;
 use crate::chaos::calls::cause;
 use crate::world::{Input, World};
@@ -16,6 +16,17 @@ type Ruling = Result<bool, String>;
 
 fn ensure(holds: bool, otherwise: &str) -> Result<(), String> {
     holds.then_some(()).ok_or_else(|| otherwise.into())
+}
+
+impl Stream<'_> {
+    /// Every reader of partitions gets the batches that the coflow completes with.
+    fn list(&mut self, batches: Vec<u32>) -> Result<(), String> {
+        let before = self.listed.replace(batches);
+        ensure(
+            before.is_none() || before == self.listed,
+            "partitions of other batches than were kept",
+        )
+    }
 }
 
 impl Chaos<'_> {
@@ -45,6 +56,17 @@ impl Chaos<'_> {
                     "other events than before",
                 )
                 .map(|()| true)
+            }
+            (Response::Columns(columns), &Ask::Partitions(receiver)) => {
+                let flows =
+                    Vec::from_iter(columns.iter().flat_map(Column::runs).flat_map(Run::flows));
+                ensure(
+                    flows.iter().all(|it| it.index == receiver),
+                    "another receiver's flows",
+                )?;
+                stream
+                    .list(flows.iter().map(|it| it.batch).collect())
+                    .map(|()| true)
             }
             (Response::Located(location), &Ask::Read(flow)) => {
                 self.read_for_stream(world, call, flow, location)
@@ -147,6 +169,7 @@ impl Chaos<'_> {
         )?;
         match status.verdict {
             Some(Verdict::Complete) => {
+                stream.list(stream.batches(Attempt::is_kept).collect())?;
                 let flows = stream.batches(Attempt::is_kept).count() * stream.receivers.len();
                 let is_open = |it: &Attempt| it.is_added && !it.is_saved && !it.is_dropped;
                 ensure(

@@ -41,6 +41,8 @@ pub enum Ask {
     Replay,
     Reroute(Box<Call>),
     Read(FlowId),
+    /// For the flows that have one receiver's partitions. It may wait for the verdict.
+    Partitions(u32),
     Seal,
     Release,
 }
@@ -97,7 +99,9 @@ struct Stream<'a> {
     events: Vec<BatchEvent>,
     next: u32,
     verdict: Option<Verdict>,
-    /// Its calls that have no final answer yet, apart from the one that follows the events.
+    /// The batches that a reader of partitions was told of.
+    listed: Option<Vec<u32>>,
+    /// Its calls that have no final answer yet, apart from those that wait for the verdict.
     unanswered: usize,
     /// Where it was last told to read each flow.
     hints: BTreeMap<FlowId, HostId>,
@@ -181,6 +185,7 @@ impl<'a> Chaos<'a> {
                 events: Vec::new(),
                 next: 0,
                 verdict: None,
+                listed: None,
                 unanswered: 0,
                 hints: BTreeMap::new(),
             });
@@ -209,7 +214,8 @@ impl<'a> Chaos<'a> {
     }
 
     fn ask_for_stream(&mut self, world: &mut World, number: usize, ask: Ask) {
-        self.streams.all[number].unanswered += usize::from(!matches!(ask, Ask::Follow));
+        self.streams.all[number].unanswered +=
+            usize::from(!matches!(ask, Ask::Follow | Ask::Partitions(_)));
         self.call_for_stream(world, number, ask);
     }
 
@@ -291,7 +297,7 @@ impl<'a> Chaos<'a> {
         });
         if !is_final {
             self.repeat_for_stream(world, call.stream, call.ask);
-        } else if !matches!(call.ask, Ask::Follow) {
+        } else if !matches!(call.ask, Ask::Follow | Ask::Partitions(_)) {
             self.streams.all[call.stream].unanswered -= 1;
         }
     }

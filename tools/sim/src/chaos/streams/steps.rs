@@ -2,7 +2,7 @@
 
 use tagflow_measure::history::Event;
 use tagflow_protocol::io::Writers;
-use tagflow_protocol::request::{Call, Code, Error, Following};
+use tagflow_protocol::request::{Call, Code, Error, Following, PartitionQuery};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND, SECOND};
 
@@ -14,6 +14,8 @@ use crate::world::{Opened, SourceRequest, World};
 
 /// Past so many for each task, a stream seals without the tasks that are left.
 const MOST_ATTEMPTS: usize = 8;
+/// For each receiver.
+const PARTITIONS: u32 = 3;
 
 impl Stream<'_> {
     pub(super) fn call(&self, stream: usize, ask: &Ask) -> Call {
@@ -36,7 +38,11 @@ impl Stream<'_> {
                 let mut batch = shuffle::batch(0, self.stage, vec![mesh]);
                 let group = &mut batch.groups[0];
                 group.senders[0].host = attempt.sender;
-                group.senders[0].source = shuffle::source(FIRST_STREAM + stream, number as usize);
+                let bounds =
+                    Vec::from_iter((0..=attempt.receivers.len() as u32).map(|it| it * PARTITIONS));
+                group.senders[0].source = shuffle::source(FIRST_STREAM + stream, number as usize)
+                    .with_bounds(&bounds)
+                    .expect("it has an index");
                 for (receiver, &host) in group.receivers.iter_mut().zip(&attempt.receivers) {
                     receiver.host = host;
                 }
@@ -51,6 +57,10 @@ impl Stream<'_> {
             Ask::Replay => follow(0, false),
             Ask::Reroute(ref call) => (**call).clone(),
             Ask::Read(flow) => Call::Locate { flow },
+            Ask::Partitions(receiver) => Call::Partitions(PartitionQuery {
+                partitions: receiver * PARTITIONS + 1..(receiver + 1) * PARTITIONS,
+                batches: None,
+            }),
             Ask::Seal => Call::Seal,
             Ask::Release => Call::Release,
         }
@@ -88,6 +98,9 @@ impl Chaos<'_> {
             Phase::Opening if is_idle && stream.ticket.is_some() => {
                 stream.phase = Phase::Adding;
                 asks.push(Ask::Follow);
+                asks.push(Ask::Partitions(
+                    self.rng.u32(..stream.receivers.len() as u32),
+                ));
             }
             Phase::Adding if stream.verdict.is_some() => stream.phase = Phase::Sealed,
             Phase::Adding if let Some(task) = stream.unattempted() => {
@@ -106,6 +119,7 @@ impl Chaos<'_> {
             Phase::Sealed if stream.verdict.is_some() && world.now > self.healed => {
                 stream.phase = Phase::Reading;
                 asks.push(Ask::Replay);
+                asks.push(Ask::Partitions(0));
                 for batch in stream.batches(Attempt::is_kept) {
                     asks.extend(
                         (0..stream.receivers.len() as u32)

@@ -1,0 +1,110 @@
+//! `tagflow read --partitions`: copies out a range of partitions from every sender.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tagflow_api::{Client, Code, CoflowId, Error, FlowId, PartitionRequest, Problem};
+
+use super::connect::Session;
+use super::destination::{Destination, sync_directory};
+use super::holder::Holder;
+
+/// How often in a row the read may break or be sent elsewhere, with no new bytes, before it fails.
+const STALLED_ATTEMPTS: u32 = 4;
+
+pub async fn save(
+    session: Session,
+    id: CoflowId,
+    request: PartitionRequest,
+    path: Option<&Path>,
+) -> Result<()> {
+    let holder = Holder::start(session.twin(&session.client), id)?;
+    // A named pipe does not open until its consumer comes.
+    holder.hold(FlowId { batch: 0, index: 0 });
+    let mut copying = Copying {
+        id,
+        request,
+        written: 0,
+        crc32c: 0,
+        holder,
+    };
+    let Some(path) = path else {
+        return copying
+            .run(&session, &io::stdout().as_fd().try_clone_to_owned()?.into())
+            .await;
+    };
+    let cannot_write = || format!("cannot write {}", path.display());
+    let destination = Destination::open(path).with_context(cannot_write)?;
+    copying.run(&session, destination.file()).await?;
+    let changed = destination.finish().with_context(cannot_write)?;
+    changed.map_or(Ok(()), |dir| sync_directory(&dir))
+}
+
+struct Copying {
+    id: CoflowId,
+    /// It skips the frames that have been written whole.
+    request: PartitionRequest,
+    /// How much of the next has been, and the checksum that it came with.
+    written: u64,
+    crc32c: u32,
+    holder: Holder,
+}
+
+impl Copying {
+    async fn run(&mut self, session: &Session, file: &File) -> Result<()> {
+        let mut output = BufWriter::new(crate::output::Blocking(file));
+        let (mut client, mut stalls) = (session.client.clone(), 0);
+        loop {
+            let before = (self.request.skip, self.written);
+            let Err(error) = self.copy(&client, &mut output).await else {
+                return output.flush().map_err(crate::output::failed);
+            };
+            stalls = if (self.request.skip, self.written) == before {
+                stalls + 1
+            } else {
+                0
+            };
+            match error
+                .downcast_ref::<Error>()
+                .filter(|_| stalls < STALLED_ATTEMPTS)
+            {
+                Some(&Error::Refused(Problem {
+                    code: Code::WrongHost,
+                    host: Some(host),
+                    ..
+                })) if let Some(receiver) = session.neighbour(host) => {
+                    self.holder.move_to(session.twin(&receiver));
+                    client = receiver;
+                }
+                Some(cause) if cause.is_transient() => {}
+                _ => return Err(error),
+            }
+        }
+    }
+
+    async fn copy(&mut self, client: &Client, output: &mut impl Write) -> Result<()> {
+        let mut reader = client.read_partitions(self.id, &self.request).await?;
+        while let Some((flow, _)) = reader.next_flow().await? {
+            self.holder.hold(flow);
+            let before = std::mem::replace(&mut self.crc32c, reader.position().crc32c);
+            ensure!(
+                self.written == 0 || before == self.crc32c,
+                "flow {}/{} has other bytes than the read began with",
+                flow.batch,
+                flow.index
+            );
+            while let Some(chunk) = reader.chunk().await? {
+                let fresh = reader.position().offset.saturating_sub(self.written);
+                output
+                    .write_all(&chunk[chunk.len() - fresh as usize..])
+                    .map_err(crate::output::failed)?;
+                self.written += fresh;
+            }
+            (self.request.skip, self.written) = (self.request.skip + 1, 0);
+        }
+        Ok(())
+    }
+}
