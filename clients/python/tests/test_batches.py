@@ -4,11 +4,11 @@ import struct
 
 import pytest
 from tagflow import (
+    ConflictError,
+    Flow,
     Receiver,
     Sender,
     Shuffle,
-    ConflictError,
-    Flow,
     SourceMissingError,
     SupersededError,
     WithdrawnError,
@@ -71,3 +71,20 @@ def test_a_range_of_partitions_comes_from_every_sender(cluster):
     found = client.read_partitions(coflow, 3, 5, anywhere=True)
     assert list(found) == [b"ccc", b"d", b"CCC", b"D"]
     client.release(coflow)
+
+
+def test_what_a_host_has_taken_over_is_sent_like_a_file(cluster):
+    client, data = cluster.client(0), cluster.root / "kept"
+    data.write_bytes(b"abcde")
+    kept, coflow = client.new_id(), client.new_id()
+    client.open(kept, independent=True)
+    [path] = client.keep_files(kept, 0, [data])
+    data.unlink()
+    index = client.keep_bytes(kept, 1, bytearray(struct.pack(">3Q", 0, 2, 5)))
+    with pytest.raises(ConflictError):
+        client.keep_bytes(kept, 1, b"")
+    shuffle = Shuffle([Sender(0, path, index=index)], [Receiver(1), Receiver(2)])
+    client.submit(coflow, shuffles=[shuffle])
+    assert [cluster.client(n + 1).read(coflow, n) for n in (0, 1)] == [b"ab", b"cde"]
+    client.release(coflow)
+    client.release(kept)

@@ -139,6 +139,9 @@ def test_every_call_has_a_timeout_and_an_awaited_form(paused, monkeypatch):
         "index": 0,
         "buffer": bytearray(1),
         "allocate": bytearray,
+        "data": b"",
+        "paths": [],
+        "first": 0,
     }
     for name in CALLS:
         assert hasattr(AsyncClient, name)

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Problem, Status};
+use crate::{HostId, Problem, Status};
 
 /// Some of a coflow's events, in the one order that every host gives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -50,4 +50,21 @@ impl std::fmt::Display for BatchState {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.serialize(f)
     }
+}
+
+/// Files for a host to take over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Files {
+    /// Absolute, and under the host's roots.
+    pub paths: Vec<String>,
+}
+
+/// What a host has synced in its own store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Kept {
+    #[schema(value_type = u32)]
+    pub host: HostId,
+    /// For each file, the path that stands for it in a source on that host.
+    pub paths: Vec<String>,
 }

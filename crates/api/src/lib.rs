@@ -59,6 +59,9 @@ pub const FRAMES_HEADER: &str = "tagflow-frames";
 /// `fails` the coflow, or there is `none`.
 pub const LEASE_HEADER: &str = "tagflow-lease";
 
+/// What comes before `ID/BATCH/INDEX` in the path of a saved flow, which its holders can send like a file.
+pub const FLOW_PREFIX: &str = "tagflow:flow/";
+
 /// The path of a source that every host has and any tenant may send, to try the network with. It
 /// holds the big-endian 64-bit numbers from 0 up.
 pub const FILLER_PATH: &str = "tagflow:filler";

@@ -104,6 +104,9 @@ pub enum Source {
         index: String,
         bounds: Box<[u32]>,
     },
+    /// A source whose paths name saved flows in place of files. It may be sent only if a caller of the coflow's
+    /// tenant with this key could read those.
+    AsReader { key: [u8; 16], source: Box<Source> },
 }
 
 impl Source {
@@ -113,7 +116,7 @@ impl Source {
             Self::Extents { extents, .. } => extents.first().map(|at| at.path.clone()),
             Self::Partitioned { path, .. } | Self::Ranges { path, .. } => Some(path.clone()),
             Self::Slices { prefix, files, .. } => files.first().map(|at| prefix.clone() + &at.0),
-            Self::AsUser { source, .. } => Some(source.name()),
+            Self::AsUser { source, .. } | Self::AsReader { source, .. } => Some(source.name()),
         }
         .unwrap_or_default()
     }
@@ -131,7 +134,7 @@ impl Source {
                 let names = files.iter().flat_map(|(data, index)| [data, index]);
                 names.for_each(|name| each(prefix.len() + name.len()));
             }
-            Self::AsUser { .. } => {}
+            Self::AsUser { .. } | Self::AsReader { .. } => {}
         }
     }
 
@@ -163,6 +166,10 @@ impl Source {
                 user,
                 source: source.with_bounds(bounds)?.into(),
             }),
+            Self::AsReader { key, source } => Some(Self::AsReader {
+                key,
+                source: source.with_bounds(bounds)?.into(),
+            }),
             Self::Extents { .. } | Self::Slices { .. } => None,
         }
     }
@@ -178,7 +185,7 @@ impl Source {
     /// The source apart from who named it.
     pub fn unwrapped(&self) -> &Self {
         match self {
-            Self::AsUser { source, .. } => source,
+            Self::AsUser { source, .. } | Self::AsReader { source, .. } => source.unwrapped(),
             source => source,
         }
     }

@@ -59,6 +59,8 @@ subcommands! {
         Submit => client::submit,
         /// Add a batch of flows to an open coflow
         Add => client::add,
+        /// Have this host take over files, and print the paths that stand for them
+        Keep => client::keep,
         /// Delete a batch of an independent coflow, which goes on without it
         Withdraw => client::withdraw,
         /// Print each batch of an independent coflow as it is saved, fails or is withdrawn

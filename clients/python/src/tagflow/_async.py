@@ -107,6 +107,8 @@ class AsyncClient:
     submit = _awaited(Client.submit)
     open = _awaited(Client.open)
     add = _awaited(Client.add)
+    keep_files = _awaited(Client.keep_files)
+    keep_bytes = _awaited(Client.keep_bytes)
     withdraw = _awaited(Client.withdraw)
     reroute = _awaited(Client.reroute)
     seal = _awaited(Client.seal)

@@ -195,6 +195,39 @@ class Client:
         rest = f"/batches/{batch}{_attempt(task)}"
         return self._status("PUT", coflow, rest, timeout, _batch(flows, shuffles))
 
+    def keep_files(
+        self,
+        coflow: str,
+        batch: int,
+        paths: Sequence[Path],
+        *,
+        task: int | None = None,
+        timeout: float = math.inf,
+    ) -> list[str]:
+        """Has this host take over files, as a batch of an independent coflow. They may then be deleted.
+
+        Returns the paths that stand for them in this host's sources.
+        """
+        if isinstance(paths, str):
+            raise TypeError("give a list of paths")
+        url = coflow_path(coflow, f"/batches/{batch}/files{_attempt(task)}")
+        return list(self._call("PUT", url, timeout, {"paths": list(paths)})["paths"])
+
+    def keep_bytes(
+        self,
+        coflow: str,
+        batch: int,
+        data: "Buffer",
+        *,
+        task: int | None = None,
+        timeout: float = math.inf,
+    ) -> str:
+        """The same for up to 64 MiB that are in no file."""
+        url = coflow_path(coflow, f"/batches/{batch}/bytes{_attempt(task)}")
+        return str(
+            self._call("PUT", url, timeout, memoryview(data).tobytes())["paths"][0]
+        )
+
     def withdraw(self, coflow: str, batch: int, *, timeout: float = math.inf) -> Status:
         """Deletes a batch of an independent coflow, which goes on without it."""
         return self._status("DELETE", coflow, f"/batches/{batch}", timeout)
@@ -385,16 +418,31 @@ class Client:
         read = Read(self._daemon, coflow, anywhere, timeout)
         yield from self._leased(read, read.flows(ranges, WholeBytes))
 
-    def read_partitions(self, coflow: str, first: int, end: int | None = None, *, batches: Sequence[int] | None = None, anywhere: bool = False, timeout: float = math.inf,) -> Generator[bytes, None, None]:
+    def read_partitions(
+        self,
+        coflow: str,
+        first: int,
+        end: int | None = None,
+        *,
+        batches: Sequence[int] | None = None,
+        anywhere: bool = False,
+        timeout: float = math.inf,
+    ) -> Generator[bytes, None, None]:
         """Each sender's bytes of partition `first`, or of those from it up to `end`, in order of flow.
 
         Without `batches`, it waits until the coflow's batches are final, and reads them all.
         """
         read = Read(self._daemon, coflow, anywhere, timeout)
-        request = {"first": first, "end": first + 1 if end is None else end, "batches": None if batches is None else list(batches)}
+        request = {
+            "first": first,
+            "end": first + 1 if end is None else end,
+            "batches": None if batches is None else list(batches),
+        }
         yield from self._leased(read, read.partitions(request))
 
-    def _leased(self, read: Read, items: Generator[tuple[bytes, bool], None, None]) -> Generator[bytes, None, None]:
+    def _leased(
+        self, read: Read, items: Generator[tuple[bytes, bool], None, None]
+    ) -> Generator[bytes, None, None]:
         coflow, ask_at = read.coflow, 0.0
 
         def is_saved() -> bool:

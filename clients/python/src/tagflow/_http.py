@@ -282,4 +282,6 @@ def coflow_path(coflow: str, rest: str = "") -> str:
 def encode(body: object) -> bytes | None:
     if isinstance(body, dict):
         body = without_defaults(body)
-    return None if body is None else json.dumps(body, default=to_json).encode()
+    if body is None or isinstance(body, bytes):
+        return body
+    return json.dumps(body, default=to_json).encode()

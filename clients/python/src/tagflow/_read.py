@@ -158,7 +158,10 @@ class Read:
                 ) as response:
                     self.lease = _lease(response)
                     for name in _names(rest):
-                        yield self._frame(response, name.__eq__, new_sink)[1], done + 1 == total
+                        yield (
+                            self._frame(response, name.__eq__, new_sink)[1],
+                            done + 1 == total,
+                        )
                         done += 1
                         self._progressed()
             except TagflowError as error:
@@ -176,14 +179,20 @@ class Read:
                     )
                     done += 1
 
-    def partitions(self, request: Mapping[str, object]) -> Generator[tuple[bytes, bool], None, None]:
+    def partitions(
+        self, request: Mapping[str, object]
+    ) -> Generator[tuple[bytes, bool], None, None]:
         """Gives each flow's part of a range of partitions, and whether it is the last."""
         done, last = 0, (-1, -1)
         path = _http.coflow_path(self.coflow, "/partitions")
         while True:
-            body = _http.encode({**request, "skip": done, "checksums": True, "anywhere": self._anywhere})
+            body = _http.encode(
+                {**request, "skip": done, "checksums": True, "anywhere": self._anywhere}
+            )
             try:
-                with self.daemon.exchange("POST", path, body, self.deadline) as response:
+                with self.daemon.exchange(
+                    "POST", path, body, self.deadline
+                ) as response:
                     self.lease = _lease(response)
                     total = done + int(response.headers["Tagflow-Frames"])
                     while done < total:
@@ -198,7 +207,9 @@ class Read:
     def _frame(
         self,
         response: HTTPResponse,
-        is_due: Callable[[tuple[int, int]], bool], new_sink: Callable[[int], Sink[T]], ) -> tuple[tuple[int, int], T]:
+        is_due: Callable[[tuple[int, int]], bool],
+        new_sink: Callable[[int], Sink[T]],
+    ) -> tuple[tuple[int, int], T]:
         """The next flow's batch and index, and its bytes."""
         header = _http.read_exactly(response, _FRAME.size)
         batch, index, length, expected = _FRAME.unpack(header)

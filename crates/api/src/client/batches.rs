@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use reqwest::Method;
 
 use super::{Client, json, wait_ms};
-use crate::{Batch, BatchNews, CoflowId, Error, Status};
+use crate::{Batch, BatchNews, CoflowId, Error, Files, Kept, Status};
 
 impl Client {
     /// Adds a batch as an attempt at a task. The first of a task's batches to be saved supersedes the others.
@@ -18,6 +19,30 @@ impl Client {
     ) -> Result<Status, Error> {
         let path = format!("/v1/coflows/{id}/batches/{number}?task={task}");
         self.call(Method::PUT, &path, json(batch)).await
+    }
+
+    /// Has this host take over files, as a batch that may be an attempt at a task. Once it returns, they may go.
+    pub async fn keep_files(
+        &self,
+        id: CoflowId,
+        number: u32,
+        task: Option<u32>,
+        paths: Vec<String>,
+    ) -> Result<Kept, Error> {
+        let path = format!("/v1/coflows/{id}/batches/{number}/files{}", attempt(task));
+        self.call(Method::PUT, &path, json(&Files { paths })).await
+    }
+
+    /// The same for up to 64 MiB that are in no file.
+    pub async fn keep_bytes(
+        &self,
+        id: CoflowId,
+        number: u32,
+        task: Option<u32>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<Kept, Error> {
+        let path = format!("/v1/coflows/{id}/batches/{number}/bytes{}", attempt(task));
+        self.call(Method::PUT, &path, Some(bytes.into())).await
     }
 
     /// Deletes a batch's flows, and has the coflow go on without it.
@@ -39,4 +64,8 @@ impl Client {
         );
         self.call(Method::GET, &path, None).await
     }
+}
+
+fn attempt(task: Option<u32>) -> String {
+    task.map_or_else(String::new, |task| format!("?task={task}"))
 }

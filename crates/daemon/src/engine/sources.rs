@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::Ticket;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
+use tokio::sync::oneshot;
 
 use super::hub::Hub;
 use crate::source::{Opened, Opener, Ready, Reports, Syncer, Wanted};
@@ -19,6 +20,8 @@ pub struct Sources {
     opening: FxHashMap<u64, Ticket>,
     /// How many of each coflow's sources the opener has.
     awaited: FxHashMap<Ticket, usize>,
+    /// Those that name no file, until they are closed.
+    fileless: FxHashMap<u64, oneshot::Sender<()>>,
 }
 
 impl Sources {
@@ -28,6 +31,7 @@ impl Sources {
             syncer,
             opening: FxHashMap::default(),
             awaited: FxHashMap::default(),
+            fileless: FxHashMap::default(),
         }
     }
 
@@ -37,7 +41,12 @@ impl Sources {
         self.opener.open(ticket, wanted);
     }
 
+    pub fn open_fileless(&mut self, token: u64, open: oneshot::Sender<()>) {
+        self.fileless.insert(token, open);
+    }
+
     pub fn close(&mut self, hub: &Hub, token: u64) {
+        self.fileless.remove(&token);
         if let Some(ticket) = self.end_opening(token) {
             return self.opener.forget(ticket, token);
         }
@@ -67,7 +76,7 @@ impl Sources {
     pub fn settle(&mut self, hub: &Hub, reports: Reports) -> Vec<(u64, Result<SourceInfo, Error>)> {
         let (mut results, mut open) = (Vec::with_capacity(reports.len()), Vec::new());
         for (token, result) in reports {
-            if self.end_opening(token).is_some() {
+            if self.end_opening(token).is_some() || self.fileless.contains_key(&token) {
                 let publish = |mut opened: Opened| {
                     let files = std::mem::take(&mut opened.files);
                     let info = SourceInfo {

@@ -53,27 +53,34 @@ pub async fn add(
     State(app): State<App>,
     Author(caller, user): Author,
     Path((id, number)): Path<(CoflowId, u32)>,
-    Query(Attempt { task }): Query<Attempt>,
+    Query(attempt): Query<Attempt>,
     body: Upload,
 ) -> Answer {
-    let convert = move |batch| {
-        let mut batch = convert::batch(batch)?;
-        if let Some(user) = user {
-            batch.limit_to(user);
-        }
-        let call = match task {
-            Some(task) => Call::Attempt {
-                number,
-                task,
-                batch,
-            },
-            None => Call::Add { number, batch },
-        };
-        Ok(call.packed()?)
-    };
+    let key = caller.key;
+    let convert = move |batch| addition(number, attempt, batch, (key, user));
     let _announced = announce(&app, id, &caller, &body);
     let (call, parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
     answer_parsed(&app, id, &caller, call, parsed).await
+}
+
+/// The call that adds a batch, whose sources have the rights of this key and user.
+pub fn addition(
+    number: u32,
+    Attempt { task }: Attempt,
+    batch: api::Batch,
+    (key, user): ([u8; 16], Option<u32>),
+) -> Result<Call, Refusal> {
+    let mut batch = convert::batch(batch)?;
+    convert::limit(&mut batch, key, user);
+    let call = match task {
+        Some(task) => Call::Attempt {
+            number,
+            task,
+            batch,
+        },
+        None => Call::Add { number, batch },
+    };
+    Ok(call.packed()?)
 }
 
 /// Delete a batch of an independent coflow, which goes on without it

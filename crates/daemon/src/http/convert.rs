@@ -8,6 +8,7 @@ use tagflow_protocol::request::{self, Call, Estimate, Holdup, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, Run, Ticket};
 
 use super::Refusal;
+use super::kept::BYTES_PREFIX;
 use super::problem::problem;
 
 fn bad(message: impl Into<String>) -> Refusal {
@@ -75,6 +76,26 @@ pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
     Ok(Batch {
         groups: flows.chain(shuffles).collect::<Result<_, _>>()?,
     })
+}
+
+/// Limits files to what `user` may read, and saved flows to what `key` may.
+pub fn limit(batch: &mut Batch, key: [u8; 16], user: Option<u32>) {
+    for sender in batch.groups.iter_mut().flat_map(|it| &mut it.senders) {
+        limit_flows(&mut sender.source, key);
+    }
+    if let Some(user) = user {
+        batch.limit_to(user);
+    }
+}
+
+pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
+    let name = source.name();
+    if name.starts_with(api::FLOW_PREFIX) || name.starts_with(BYTES_PREFIX) {
+        *source = Source::AsReader {
+            key,
+            source: source.clone().into(),
+        };
+    }
 }
 
 fn flow(flow: api::Flow) -> Result<Group, &'static str> {

@@ -26,6 +26,8 @@ pub async fn reroute(
     body: Upload,
 ) -> Answer {
     let _announced = announce(&app, id, &caller, &body);
+    let key = caller.key;
+    let moves = move |asked| moves(asked, key);
     let (moves, parsed) = app.bodies.json(body, api::Code::BadManifest, moves).await?;
     let reroute = Reroute { user, ..moves };
     answer_parsed(
@@ -38,9 +40,16 @@ pub async fn reroute(
     .await
 }
 
-fn moves(api::Reroute { senders, receivers }: api::Reroute) -> Result<Reroute, Refusal> {
+fn moves(
+    api::Reroute { senders, receivers }: api::Reroute,
+    key: [u8; 16],
+) -> Result<Reroute, Refusal> {
+    let mut senders = each("senders", senders, sender)?;
+    for (source, _) in senders.iter_mut().filter_map(|it| it.source.as_mut()) {
+        convert::limit_flows(source, key);
+    }
     Ok(Reroute {
-        senders: each("senders", senders, sender)?,
+        senders,
         receivers: each("receivers", receivers, receiver)?,
         user: None,
     })

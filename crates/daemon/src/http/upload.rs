@@ -107,16 +107,9 @@ impl Uploads {
     ) -> Result<(U, Parsed), Refusal> {
         let most = body.size_hint().upper().unwrap_or(u64::MAX);
         let _long = (most > SMALL_BODY_BYTES as u64).then(|| connection.begin_long());
-        let (bytes, _room) = match self.receive(&mut body, connection.client()).await {
-            Ok(received) => received,
-            Err(refusal) if refusal.0.code == Code::TooLarge => {
-                // Clients that are still sending would see a broken pipe in place of the refusal.
-                let discard = async { while let Some(Ok(_)) = body.frame().await {} };
-                let _ = timeout(UPLOAD_TIME, discard).await;
-                return Err(refusal);
-            }
-            Err(refusal) => return Err(refusal),
-        };
+        let (bytes, _room) = self
+            .receive_or_discard(&mut body, connection.client())
+            .await?;
         let parse = move |bytes: Vec<u8>| {
             let value = tagflow_api::parse_json(&bytes).map_err(|cause| Refusal::new(code, cause));
             drop(bytes);
@@ -155,6 +148,32 @@ impl Uploads {
             .run(tenant(), move || Ok((parse(bytes)?, permit.ok())))
             .await;
         parsed.map_err(|_| Refusal::stopping())?
+    }
+
+    /// Reads a body as it is. The caller must charge for it.
+    pub async fn bytes(&self, Upload(mut body, connection): Upload) -> Result<Vec<u8>, Refusal> {
+        let _long = connection.begin_long();
+        Ok(self
+            .receive_or_discard(&mut body, connection.client())
+            .await?
+            .0)
+    }
+
+    async fn receive_or_discard(
+        &self,
+        body: &mut Body,
+        client: Client,
+    ) -> Result<(Vec<u8>, BodyMemory<'_>), Refusal> {
+        let received = self.receive(body, client).await;
+        if received
+            .as_ref()
+            .is_err_and(|refusal| refusal.0.code == Code::TooLarge)
+        {
+            // Clients that are still sending would see a broken pipe in place of the refusal.
+            let discard = async { while let Some(Ok(_)) = body.frame().await {} };
+            let _ = timeout(UPLOAD_TIME, discard).await;
+        }
+        received
     }
 
     /// Charges a client for what its call keeps of a request's body, or of an answer's.

@@ -10,8 +10,8 @@ use tagflow_protocol::{Digest, Nanos};
 
 use super::Roots;
 use super::cuts::Index;
+use super::fileless::Fileless;
 use super::pinned::Pinned;
-use super::saved::Saved;
 
 /// The work that a thread which may not wait does for one burst, and the most that is not
 /// [`Obstacle::Shreds`]. A run counts for 1, or about 5 us, and for more if its path is long.
@@ -57,7 +57,7 @@ pub struct Opened {
     /// [`SourceInfo::files`], until they are taken.
     pub files: Vec<FileState>,
     /// Set if its bytes are in the store. It then has no files.
-    pub(super) saved: Option<Box<Saved>>,
+    pub(super) saved: Option<Box<Fileless>>,
 }
 
 /// A range of one file, which is not empty.
@@ -91,7 +91,10 @@ impl Opened {
     }
 
     pub(super) fn length(&self) -> u64 {
-        self.runs.last().map_or(0, |run| run.end)
+        match self.saved.as_deref() {
+            Some(Fileless::Named(_, pieces)) => pieces.length(),
+            _ => self.runs.last().map_or(0, |run| run.end),
+        }
     }
 
     /// The bytes of files that it depends on.
@@ -180,7 +183,7 @@ impl Opened {
             opening: self.number,
             digests: digests.copied().collect(),
             files: Vec::new(),
-            disk: self.only_disk(),
+            disk: self.only_disk().filter(|_| self.saved.is_none()),
             suspect_since: self.suspect_since,
         }
     }

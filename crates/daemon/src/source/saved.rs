@@ -9,6 +9,7 @@ use tagflow_protocol::request::{Code, Error};
 use tagflow_store::{ReadError, Reader, Span};
 
 use super::ahead::Ahead;
+use super::fileless::Fileless;
 use super::{Opened, Stretch, Wait};
 
 pub struct Saved {
@@ -33,11 +34,11 @@ impl Opened {
         };
         let ahead = Ahead::new(reader.clone(), flows.iter().map(whole).collect());
         Self {
-            saved: Some(Box::new(Saved {
+            saved: Some(Box::new(Fileless::Supply(Saved {
                 reader,
                 flows,
                 ahead,
-            })),
+            }))),
             ..Self::default()
         }
     }

@@ -111,7 +111,7 @@ fn further_extents(source: &Source) -> u64 {
         Source::Extents { extents, .. } => extents.len().saturating_sub(1) as u64,
         // Each range has a run of entries, a run of data and a cut.
         Source::Ranges { bounds, .. } => 3 * bounds.len() as u64,
-        Source::AsUser { source, .. } => further_extents(source),
+        Source::AsUser { source, .. } | Source::AsReader { source, .. } => further_extents(source),
         _ => 0,
     }
 }

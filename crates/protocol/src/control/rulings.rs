@@ -36,6 +36,9 @@ impl Record {
                 let message = "this ID is in use with another choice of `independent`";
                 Err(Error::new(Code::Conflict, message))
             }
+            Op::Add(_) if caller.is_independent && self.independent.is_none() => {
+                Err(not_independent())
+            }
             Op::Add(Entry { task: Some(_), .. }) | Op::Withdraw(_) | Op::Follow(_)
                 if self.independent.is_none() =>
             {

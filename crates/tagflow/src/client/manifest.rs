@@ -6,7 +6,7 @@ use std::path::Component::{CurDir, ParentDir};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tagflow_api::{FILLER_PATH, Flow, Submission, limits};
+use tagflow_api::{FILLER_PATH, FLOW_PREFIX, Flow, Submission, limits};
 
 #[derive(clap::Args)]
 pub struct ManifestArgs {
@@ -50,7 +50,9 @@ impl ManifestArgs {
                 load().with_context(|| path.display().to_string())?
             }
         };
-        let is_relative = |path: &&mut String| !path.starts_with('/') && *path != FILLER_PATH;
+        let is_relative = |path: &&mut String| {
+            !path.starts_with('/') && *path != FILLER_PATH && !path.starts_with(FLOW_PREFIX)
+        };
         for path in paths(&mut manifest).filter(is_relative) {
             let joined = from_base(&base, Path::new(path))
                 .into_os_string()
@@ -97,7 +99,7 @@ fn paths(manifest: &mut Submission) -> impl Iterator<Item = &mut String> {
 
 /// Links are the sender's to follow, when it opens the source. It refuses `..`, so that is applied
 /// here, unless it follows a link, which may lead elsewhere on the sender.
-fn from_base(base: &Path, path: &Path) -> PathBuf {
+pub fn from_base(base: &Path, path: &Path) -> PathBuf {
     let mut joined = base.to_owned();
     for part in path.components() {
         match part {

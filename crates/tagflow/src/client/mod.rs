@@ -7,6 +7,7 @@ mod destination;
 pub mod flows;
 pub mod follow;
 mod holder;
+pub mod keep;
 mod manifest;
 pub mod new_id;
 mod partitions;

@@ -399,7 +399,7 @@ impl<'a> Chaos<'a> {
     fn open_source(&mut self, world: &mut World, host: HostId, request: Box<SourceRequest>) {
         let (number, entry) = shuffle::entry_of(&request.source);
         if number >= FIRST_STREAM {
-            return self.open_stream_source(world, host, &request);
+            return self.open_stream_source(world, host, request);
         }
         let job = &self.jobs[number];
         let ready = nanos(job.stage.arrival_ms + job.stage.senders[entry].ready_ms);

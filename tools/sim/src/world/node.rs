@@ -157,6 +157,15 @@ impl Node {
         (self.ended.iter().copied()).chain(self.process.as_ref().map(Process::counted))
     }
 
+    /// Whether it still waits for an answer to this request.
+    pub fn is_opening(&self, request: &SourceRequest) -> bool {
+        self.boots == request.boot
+            && self
+                .process
+                .as_ref()
+                .is_some_and(|it| it.sources.contains_key(&request.token))
+    }
+
     pub fn open_sources(&self) -> usize {
         self.process
             .as_ref()

@@ -67,7 +67,7 @@ pub struct Part {
     pub joins_blindly: bool,
     /// It is the answer's first of this flow.
     pub leads: bool,
-    /// Its frame has only so many of the flow's bytes, from where the leading part starts.
+    /// Its frame has only some of the flow's bytes: from where the leading part starts, up to here.
     pub excerpt: Option<u64>,
     pub span: Span,
 }
@@ -91,6 +91,11 @@ impl Part {
                 length,
             },
         }
+    }
+
+    /// Whether it has the last bytes of its frame.
+    pub fn ends(&self) -> bool {
+        self.span.offset + self.span.length == self.excerpt.unwrap_or(self.flow_bytes)
     }
 
     pub fn seen(flow: FlowId, sight: Sight) -> Option<Self> {

@@ -216,8 +216,9 @@ impl Cut {
         let offset = entry(self.first)?
             .checked_sub(entry(0)?)?
             .checked_add((self.last + 1) * ENTRY_BYTES)?;
-        (offset.checked_add(length)? <= part.flow_bytes).then_some(Part {
-            excerpt: Some(length),
+        let end = offset.checked_add(length)?;
+        (end <= part.flow_bytes).then_some(Part {
+            excerpt: Some(end),
             span: Span {
                 offset,
                 length,

@@ -6,7 +6,7 @@ use tagflow_protocol::request::{
 };
 use tagflow_protocol::{FlowId, Nanos, Run};
 
-use super::{Ask, Attempt, Pending, Phase, Stream, coflow};
+use super::{Ask, Attempt, Kind, Pending, Phase, Stream, coflow};
 use crate::chaos::Chaos;
 use crate::chaos::calls::cause;
 use crate::world::{Input, World};
@@ -100,7 +100,11 @@ impl Chaos<'_> {
     ) -> Result<(), String> {
         let (stream, batch) = (&self.streams.all[number], event.batch);
         let attempt = &stream.attempts[batch as usize];
-        let has_won = |it: &Attempt| it.task == attempt.task && it.is_kept();
+        let has_won = |it: &Attempt| {
+            it.task == attempt.task
+                && it.is_kept()
+                && ![it.kind, attempt.kind].contains(&Kind::Keeping)
+        };
         let is_won = stream.attempts.iter().any(has_won);
         ensure(!attempt.is_dropped, "the batch was dropped")?;
         match &event.fate {
@@ -113,7 +117,7 @@ impl Chaos<'_> {
                     .expect("both come before any batch");
                 let is_synced = |index| holders.synced_by(ticket, FlowId { batch, index }) > 0;
                 ensure(
-                    (0..stream.receivers.len() as u32).all(is_synced),
+                    (0..stream.lengths(attempt).len() as u32).all(is_synced),
                     "a flow was never synced",
                 )?;
             }
@@ -135,11 +139,14 @@ impl Chaos<'_> {
             Fate::Saved => {
                 attempt.is_saved = true;
                 match self.rng.u32(..4) {
-                    0 => return Ok(()),
+                    0 => {}
                     1 => attempt.version += 1,
                     _ => attempt.is_removed = true,
                 }
                 self.touch_file(world, number, batch);
+                if self.streams.all[number].attempts[batch as usize].kind == Kind::Keeping {
+                    self.send_kept(world, number, batch);
+                }
             }
             Fate::Lost(_) if self.rng.bool() => {
                 attempt.is_withdrawing = true;
@@ -169,8 +176,17 @@ impl Chaos<'_> {
         )?;
         match status.verdict {
             Some(Verdict::Complete) => {
-                stream.list(stream.batches(Attempt::is_kept).collect())?;
-                let flows = stream.batches(Attempt::is_kept).count() * stream.receivers.len();
+                stream.list(
+                    stream
+                        .batches(|it| it.is_kept() && it.kind != Kind::Keeping)
+                        .collect(),
+                )?;
+                let flows = stream
+                    .attempts
+                    .iter()
+                    .filter(|it| it.is_kept())
+                    .map(|it| stream.lengths(it).len())
+                    .sum::<usize>();
                 let is_open = |it: &Attempt| it.is_added && !it.is_saved && !it.is_dropped;
                 ensure(
                     !stream.attempts.iter().any(is_open),
@@ -205,17 +221,28 @@ impl Chaos<'_> {
         error: &Error,
     ) -> Result<(), String> {
         let stream = &self.streams.all[number];
-        let is_spoiled = |it: &Attempt| {
-            it.is_removed || it.version > 0 || (it.differs_elsewhere && !stream.formers.is_empty())
-        };
-        let is_spoiled = stream
-            .batches(is_spoiled)
-            .any(|it| batch.is_none_or(|batch| batch == it));
         let has_forgotten = self
             .holders
             .as_ref()
             .is_some_and(|it| !it.forgetful.is_empty());
         let may_lack = has_forgotten || !self.misreading.is_empty() || stream.has_moved_receivers;
+        let is_spoiled = |it: &Attempt| match it.kind {
+            // Neither a restart nor the deletion of its file is an excuse.
+            Kind::Kept(batch) => {
+                may_lack
+                    || !stream.formers.is_empty()
+                    || stream.attempts[batch as usize].is_withdrawing
+                    || stream.phase >= Phase::Releasing
+            }
+            _ => {
+                it.is_removed
+                    || it.version > 0
+                    || (it.differs_elsewhere && !stream.formers.is_empty())
+            }
+        };
+        let is_spoiled = stream
+            .batches(is_spoiled)
+            .any(|it| batch.is_none_or(|batch| batch == it));
         match error.code {
             Code::SourceMissing | Code::SourceChanged => ensure(is_spoiled, "the source is sound"),
             Code::DataLost => ensure(is_spoiled && may_lack, "a copy or the source is sound"),
@@ -247,8 +274,8 @@ impl Chaos<'_> {
             return Ok(false);
         }
         let stream = &mut self.streams.all[call.stream];
-        let attempt = &mut stream.attempts[flow.batch as usize];
-        let is_whole = stream.stage.sent_by(attempt.task).nth(flow.index as usize) == Some(length)
+        let attempt = &stream.attempts[flow.batch as usize];
+        let is_whole = stream.lengths(attempt)[flow.index as usize] == length
             && replica.held.prefix() == length;
         ensure(
             is_whole && key.with_copy(0).flow == flow,
@@ -260,6 +287,11 @@ impl Chaos<'_> {
         )?;
         if length > 0 {
             let version = replica.version.ok_or("a mixture")?;
+            let origin = match attempt.kind {
+                Kind::Kept(batch) => batch,
+                _ => flow.batch,
+            };
+            let attempt = &mut stream.attempts[origin as usize];
             ensure(
                 *attempt.read.get_or_insert(version) == version,
                 "another version than its batch has had",
@@ -273,6 +305,8 @@ impl Chaos<'_> {
         match (error.code, &call.ask) {
             (Code::Released | Code::Expired, _) if stream.phase >= Phase::Releasing => {}
             (Code::NotFound, Ask::Release) if stream.ticket.is_none() => {}
+            // The coflow has kept only batches that took files over.
+            (Code::NotFound, Ask::Partitions(_)) => stream.list(Vec::new())?,
             // Jobs check the refusals of submissions.
             (_, Ask::Open) => {}
             (Code::Overloaded, _) if error.retry_after_ms.is_some() => return Ok(false),
@@ -289,9 +323,14 @@ impl Chaos<'_> {
             }
             (Code::Decided, Ask::Withdraw(_)) if stream.phase >= Phase::Sealed => {}
             // A failed coflow's cause may be another batch's.
-            (_, Ask::Add(_) | Ask::Read(_) | Ask::Withdraw(_) | Ask::Reroute(_)) => {
-                self.explain(now, call.stream, None, error)?
-            }
+            (
+                _,
+                Ask::Add(_)
+                | Ask::Read(_)
+                | Ask::Withdraw(_)
+                | Ask::Reroute(_)
+                | Ask::Partitions(_),
+            ) => self.explain(now, call.stream, None, error)?,
             _ => return Err("no such answer is due".into()),
         }
         Ok(true)

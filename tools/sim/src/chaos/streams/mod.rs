@@ -3,6 +3,7 @@
 //! reroutes hosts, reads, and at last seals.
 
 mod judge;
+mod keeping;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,9 +15,10 @@ use tagflow_protocol::request::{
 };
 use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 
+use self::keeping::Kind;
 use super::job::spread;
 use super::{Alarm, Chaos};
-use crate::world::{Input, World, nanos};
+use crate::world::{Input, SourceRequest, World, nanos};
 
 /// Runs with seeds from this one on have streams.
 pub const FIRST_SEED_WITH_STREAMS: u64 = 3_000_000_000;
@@ -70,6 +72,7 @@ enum Phase {
 #[derive(Default)]
 struct Attempt {
     task: usize,
+    kind: Kind,
     sender: HostId,
     receivers: Vec<HostId>,
     is_added: bool,
@@ -111,6 +114,8 @@ struct Stream<'a> {
 pub struct Streams<'a> {
     all: Vec<Stream<'a>>,
     calls: BTreeMap<RequestId, Pending>,
+    /// The sources that wait for their kept flows to be located.
+    openings: BTreeMap<RequestId, (HostId, Box<SourceRequest>)>,
 }
 
 impl Streams<'_> {
@@ -273,6 +278,9 @@ impl<'a> Chaos<'a> {
     }
 
     pub(super) fn reply_to_stream(&mut self, world: &mut World, id: RequestId, response: Response) {
+        if let Some(opening) = self.streams.openings.remove(&id) {
+            return self.on_kept_located(world, opening, response);
+        }
         let Some(call) = self.streams.calls.remove(&id) else {
             return;
         };

@@ -2,11 +2,12 @@
 
 use tagflow_measure::history::Event;
 use tagflow_protocol::io::Writers;
+use tagflow_protocol::manifest::Receiver;
 use tagflow_protocol::request::{Call, Code, Error, Following, PartitionQuery};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND, SECOND};
 
-use super::{Ask, Attempt, FIRST_STREAM, Phase, Stream, Task, coflow};
+use super::{Ask, Attempt, FIRST_STREAM, Kind, Phase, Stream, Task, coflow};
 use crate::chaos::job::spread;
 use crate::chaos::{Alarm, Chaos, recorder};
 use crate::shuffle;
@@ -38,6 +39,18 @@ impl Stream<'_> {
                 let mut batch = shuffle::batch(0, self.stage, vec![mesh]);
                 let group = &mut batch.groups[0];
                 group.senders[0].host = attempt.sender;
+                if attempt.kind == Kind::Keeping {
+                    let sender = &mut group.senders[0];
+                    (sender.source, sender.bytes) = (
+                        shuffle::source(FIRST_STREAM + stream, number as usize),
+                        None,
+                    );
+                    group.receivers = vec![Receiver {
+                        host: attempt.sender,
+                        bytes: None,
+                    }];
+                    return Call::Add { number, batch };
+                }
                 let bounds =
                     Vec::from_iter((0..=attempt.receivers.len() as u32).map(|it| it * PARTITIONS));
                 group.senders[0].source = shuffle::source(FIRST_STREAM + stream, number as usize)
@@ -69,9 +82,11 @@ impl Stream<'_> {
     /// A task with no attempt that is saved or may yet be.
     fn unattempted(&self) -> Option<usize> {
         let is_left = |&task: &usize| {
-            self.batches(|it| it.task == task && !it.is_dropped)
-                .next()
-                .is_none()
+            self.batches(|it| {
+                it.task == task && !it.is_dropped && !(it.kind == Kind::Keeping && it.is_saved)
+            })
+            .next()
+            .is_none()
         };
         (0..self.stage.senders.len())
             .find(is_left)
@@ -122,7 +137,7 @@ impl Chaos<'_> {
                 asks.push(Ask::Partitions(0));
                 for batch in stream.batches(Attempt::is_kept) {
                     asks.extend(
-                        (0..stream.receivers.len() as u32)
+                        (0..stream.lengths(&stream.attempts[batch as usize]).len() as u32)
                             .map(|index| Ask::Read(FlowId { batch, index })),
                     );
                 }
@@ -152,6 +167,11 @@ impl Chaos<'_> {
         let stream = &mut self.streams.all[number];
         let attempt = Attempt {
             task,
+            kind: if self.rng.u32(..3) == 0 {
+                Kind::Keeping
+            } else {
+                Kind::File
+            },
             sender: self
                 .rng
                 .choice(0..self.operator.first_spare)
@@ -168,12 +188,34 @@ impl Chaos<'_> {
         Ask::Add(batch)
     }
 
+    /// Sends on what a batch has just kept.
+    pub(super) fn send_kept(&mut self, world: &mut World, number: usize, batch: u32) {
+        let stream = &mut self.streams.all[number];
+        let Attempt { task, sender, .. } = stream.attempts[batch as usize];
+        if stream.phase == Phase::Adding {
+            let (kind, receivers) = (Kind::Kept(batch), stream.receivers.clone());
+            stream.attempts.push(Attempt {
+                task,
+                kind,
+                sender,
+                receivers,
+                ..Attempt::default()
+            });
+            let ask = Ask::Add(stream.attempts.len() as u32 - 1);
+            self.ask_for_stream(world, number, ask);
+        }
+    }
+
     /// A cut between this sender and any of the stream's receivers, or the other senders and theirs, can rightly fail a batch.
     fn note_pairs(&mut self, number: usize, sender: HostId) {
         let stream = &mut self.streams.all[number];
         stream.senders.insert(sender);
         for &from in &stream.senders {
-            for &to in &stream.receivers {
+            for &to in stream
+                .receivers
+                .iter()
+                .chain(stream.senders.iter().filter(|_| !stream.formers.is_empty()))
+            {
                 let flow = recorder::flow(
                     FIRST_STREAM + number,
                     FlowId {
@@ -209,7 +251,9 @@ impl Chaos<'_> {
                 Some(Ask::Withdraw(batch))
             }
             7..12 if attempt.is_added => {
-                let index = self.rng.u32(..stream.receivers.len() as u32);
+                let index = self
+                    .rng
+                    .u32(..stream.lengths(&stream.attempts[batch as usize]).len() as u32);
                 Some(Ask::Read(FlowId { batch, index }))
             }
             12 => {
@@ -278,12 +322,14 @@ impl Chaos<'_> {
         &mut self,
         world: &mut World,
         host: HostId,
-        request: &SourceRequest,
+        request: Box<SourceRequest>,
     ) {
         let (number, batch) = shuffle::entry_of(&request.source);
         let stream = &self.streams.all[number - FIRST_STREAM];
         let attempt = &stream.attempts[batch];
-        let result = if attempt.is_removed {
+        let result = if let Kind::Kept(batch) = attempt.kind {
+            return self.locate_kept(world, host, request, batch);
+        } else if attempt.is_removed {
             Err(Error::new(Code::SourceMissing, "the source is gone"))
         } else if request.writers == Writers::Refuse && (number + batch) % 8 == 0 {
             Err(Error::new(Code::SourceChanged, "the source has a writer"))
@@ -295,10 +341,10 @@ impl Chaos<'_> {
                     index: 0,
                 },
                 version: attempt.version_on(host),
-                lengths: stream.stage.sent_by(attempt.task).collect(),
+                lengths: stream.lengths(attempt),
             })
         };
-        world.open_source(host, request, result);
+        world.open_source(host, &request, result);
     }
 }
 

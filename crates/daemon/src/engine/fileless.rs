@@ -1,0 +1,69 @@
+//! Hands the opening of a source that names no file to the API's side, which locates flows as a reader does.
+
+use std::sync::Mutex;
+
+use tagflow_protocol::Digest;
+use tagflow_protocol::manifest::Source;
+use tagflow_protocol::request::{Caller, Error};
+use tagflow_store::Reader;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Engine;
+use super::mail::Mail;
+use crate::source::{Opened, Pieces};
+
+/// See [`Output::OpenSource`](tagflow_protocol::io::Output::OpenSource).
+pub struct Order {
+    pub token: u64,
+    /// Whose rights it is read with.
+    pub caller: Caller,
+    pub source: Source,
+    pub parts: u32,
+    pub late: bool,
+    pub check: bool,
+    /// All of it may have been saved before, so no call need be about to bring its bytes.
+    pub has_sum: bool,
+    pub reader: Reader,
+}
+
+/// Ends when the protocol has closed the source.
+pub type Closing = oneshot::Receiver<()>;
+
+pub(super) struct Orders {
+    sender: mpsc::UnboundedSender<(Order, Closing)>,
+    receiver: Mutex<Option<mpsc::UnboundedReceiver<(Order, Closing)>>>,
+}
+
+impl Default for Orders {
+    fn default() -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Self {
+            sender,
+            receiver: Mutex::new(Some(receiver)),
+        }
+    }
+}
+
+impl Orders {
+    /// To drop the result closes the source.
+    pub fn place(&self, order: Order) -> oneshot::Sender<()> {
+        let (open, closing) = oneshot::channel();
+        let _ = self.sender.send((order, closing));
+        open
+    }
+}
+
+impl Engine {
+    /// Only the first call gets them.
+    pub(crate) fn fileless_orders(&self) -> Option<mpsc::UnboundedReceiver<(Order, Closing)>> {
+        self.environment.fileless.receiver.lock().unwrap().take()
+    }
+
+    pub(crate) fn fill(&self, order: Order, found: Result<(Pieces, Vec<Digest>), Error>) {
+        let opened = found
+            .map(|(pieces, digests)| Opened::of_pieces(order.reader, pieces, order.parts, digests));
+        self.environment
+            .mailer
+            .send(Mail::Sources(vec![(order.token, opened)]));
+    }
+}

@@ -1,0 +1,77 @@
+//! The bodies of the calls in progress that hand over bytes. Each is the source of its call's batch.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tagflow_protocol::request::Caller;
+use tokio::sync::watch;
+
+use crate::http::Refusal;
+use crate::http::shares::{Budget, Client, holding};
+
+/// What the path of a body starts with.
+pub const BYTES_PREFIX: &str = "tagflow:bytes/";
+/// The memory that bodies may take while they are being saved.
+const MOST_BYTES: usize = 256 << 20;
+
+/// A tenant, a key and a path.
+type Name = (String, [u8; 16], String);
+
+pub struct Bodies {
+    budget: Budget,
+    offered: watch::Sender<FxHashMap<Name, Weak<Bytes>>>,
+}
+
+impl Default for Bodies {
+    fn default() -> Self {
+        Self {
+            budget: Budget::new(MOST_BYTES),
+            offered: watch::Sender::default(),
+        }
+    }
+}
+
+impl Bodies {
+    /// The charge lasts until the last use of the bytes, which may be after their call.
+    pub fn charge(&self, client: Client, mut bytes: Vec<u8>) -> Result<Bytes, Refusal> {
+        let share = self.budget.try_take(client, bytes.len());
+        let share = share.ok_or_else(|| Refusal::busy("too many bytes are waiting to be saved"))?;
+        bytes.shrink_to_fit();
+        Ok(holding(bytes.into(), share))
+    }
+
+    /// The bytes can be found until the result is dropped, by this call and any repeat of it.
+    pub fn offer(&self, caller: &Caller, path: String, bytes: Bytes) -> Arc<Bytes> {
+        let mut bytes = Arc::new(bytes);
+        self.offered.send_modify(|all| {
+            all.retain(|_, it| it.strong_count() > 0);
+            let offered = all
+                .entry((caller.tenant.clone(), caller.key, path))
+                .or_default();
+            match offered.upgrade() {
+                Some(same) => bytes = same,
+                None => *offered = Arc::downgrade(&bytes),
+            }
+        });
+        bytes
+    }
+
+    /// Waits until a call offers them.
+    pub async fn find(&self, caller: &Caller, path: &str) -> Bytes {
+        let (name, mut offered) = (
+            (caller.tenant.clone(), caller.key, path.into()),
+            self.offered.subscribe(),
+        );
+        loop {
+            if let Some(bytes) = offered
+                .borrow_and_update()
+                .get(&name)
+                .and_then(Weak::upgrade)
+            {
+                return (*bytes).clone();
+            }
+            offered.changed().await.expect("the sender is borrowed");
+        }
+    }
+}

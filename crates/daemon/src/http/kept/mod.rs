@@ -1,0 +1,120 @@
+//! The calls by which a host takes over files or bytes. Each adds a batch whose flows go from this host to itself,
+//! and is answered once that is saved. So they have a flow's room, rights, checks and end.
+
+mod bodies;
+mod opening;
+
+use axum::Json;
+use axum::extract::State;
+use tagflow_api::{self as api, Code, CoflowId, FLOW_PREFIX, Files, Kept};
+use tagflow_protocol::FlowId;
+use tagflow_protocol::request::{Call, Caller};
+
+pub use self::bodies::{BYTES_PREFIX, Bodies};
+pub use self::opening::serve;
+use super::auth::Author;
+use super::batches::{Attempt, addition};
+use super::connections::Connection;
+use super::extract::{Path, Query, require_version_7};
+use super::lease::announce;
+use super::read::Octets;
+use super::upload::Upload;
+use super::{App, Refusal};
+use crate::engine::Parsed;
+
+/// Have this host take over files, so that they may be deleted
+#[utoipa::path(put, path = "/v1/coflows/{id}/batches/{number}/files",
+    params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice"), Attempt),
+    request_body = Files,
+    responses((status = 200, description = "Synced", body = Kept)))]
+pub async fn keep_files(
+    State(app): State<App>,
+    Author(caller, user): Author,
+    Path((id, number)): Path<(CoflowId, u32)>,
+    Query(attempt): Query<Attempt>,
+    body: Upload,
+) -> Result<Json<Kept>, Refusal> {
+    let (host, key) = (app.engine.host(), caller.key);
+    let convert = move |Files { paths }| {
+        if paths.is_empty() {
+            return Err(Refusal::new(Code::BadManifest, "there are no paths"));
+        }
+        let flows = Vec::from_iter(
+            paths
+                .into_iter()
+                .map(|path| api::Flow::file(host, host, path)),
+        );
+        let (count, shuffles) = (flows.len(), Vec::new());
+        Ok((
+            addition(number, attempt, api::Batch { flows, shuffles }, (key, user))?,
+            count,
+        ))
+    };
+    let _announced = announce(&app, id, &caller, &body);
+    let ((call, count), parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
+    save(&app, caller, (id, number, count), (call, parsed)).await
+}
+
+/// Have this host take over bytes that are in no file
+#[utoipa::path(put, path = "/v1/coflows/{id}/batches/{number}/bytes",
+    params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice"), Attempt),
+    request_body(content = Octets, content_type = "application/octet-stream"),
+    responses((status = 200, description = "Synced", body = Kept)))]
+pub async fn keep_bytes(
+    State(app): State<App>,
+    Author(caller, user): Author,
+    connection: Connection,
+    Path((id, number)): Path<(CoflowId, u32)>,
+    Query(attempt): Query<Attempt>,
+    body: Upload,
+) -> Result<Json<Kept>, Refusal> {
+    let (host, client) = (app.engine.host(), connection.client());
+    let _announced = announce(&app, id, &caller, &body);
+    let bytes = app
+        .kept_bodies
+        .charge(client, app.bodies.bytes(body).await?)?;
+    let copy = bytes.clone();
+    let digest = app
+        .threads
+        .pool
+        .run(client.tenant(), move || tagflow_store::digest::of(&copy));
+    let digest = api::Digest(digest.await.map_err(|_| Refusal::stopping())?.0);
+    // So a repeat with other bytes is another batch, and a conflict.
+    let path = format!("{BYTES_PREFIX}{id}/{number}/{digest}");
+    let flow = api::Flow {
+        bytes: Some(bytes.len() as u64),
+        ..api::Flow::file(host, host, &path)
+    };
+    let batch = api::Batch {
+        flows: vec![flow],
+        shuffles: Vec::new(),
+    };
+    let call = addition(number, attempt, batch, (caller.key, user))?;
+    let _offer = app.kept_bodies.offer(&caller, path, bytes);
+    save(&app, caller, (id, number, 1), (call, None)).await
+}
+
+async fn save(
+    app: &App,
+    mut caller: Caller,
+    (id, batch, flows): (CoflowId, u32, usize),
+    (call, parsed): (Call, Parsed),
+) -> Result<Json<Kept>, Refusal> {
+    require_version_7(id)?;
+    caller.is_independent = true;
+    app.call_parsed(id, &caller, call, parsed).await?;
+    // An independent batch's flow is located only once the whole batch is saved.
+    app.call(
+        id,
+        &caller,
+        Call::Locate {
+            flow: FlowId { batch, index: 0 },
+        },
+    )
+    .await?;
+    let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));
+    Ok(Json(Kept {
+        host: app.engine.host(),
+        paths: paths.collect(),
+    }))
+}

@@ -1,0 +1,162 @@
+//! Sources that are in no file: their bytes are in the store, or in a call's body.
+
+use std::io::IoSliceMut;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tagflow_protocol::Digest;
+use tagflow_protocol::request::{Code, Error, Location};
+use tagflow_store::{ReadError, Reader, Span, Whole};
+
+use super::saved::Saved;
+use super::{Opened, Stretch, Wait};
+
+pub(super) enum Fileless {
+    /// Saved flows, for their other holders.
+    Supply(Saved),
+    /// A manifest's source.
+    Named(Reader, Pieces),
+}
+
+impl std::fmt::Debug for Fileless {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Supply(saved) => saved.fmt(out),
+            Self::Named(_, pieces) => pieces.bounds.fmt(out),
+        }
+    }
+}
+
+/// What stands in for a file. Neither kind ever has other bytes.
+#[derive(Clone)]
+pub enum Blob {
+    Flow(Location),
+    Memory(Bytes),
+}
+
+impl Blob {
+    pub fn length(&self) -> u64 {
+        match self {
+            Self::Flow(location) => location.length,
+            Self::Memory(bytes) => bytes.len() as u64,
+        }
+    }
+}
+
+/// Ranges of blobs, joined. The blobs are all of one kind.
+#[derive(Clone, Default)]
+pub struct Pieces {
+    /// Each with where it ends among the source's bytes.
+    all: Vec<(Blob, Range<u64>, u64)>,
+    /// As [`Opened::bounds`].
+    pub bounds: Vec<u64>,
+}
+
+impl Pieces {
+    pub fn length(&self) -> u64 {
+        self.all.last().map_or(0, |it| it.2)
+    }
+
+    pub fn push(&mut self, blob: &Blob, range: Range<u64>) {
+        if !range.is_empty() {
+            let end = self.length() + (range.end - range.start);
+            self.all.push((blob.clone(), range, end));
+        }
+    }
+
+    /// Gives these of its bytes, unless `read` gives nothing. A copy's key can come to name another copy,
+    /// which has yet to be proved, so each read is compared with what was located.
+    pub fn read(
+        &self,
+        bytes: Range<u64>,
+        read: impl FnOnce(&[Span]) -> Result<Option<Whole>, Error>,
+    ) -> Result<Option<Vec<Bytes>>, Error> {
+        let (mut chunks, mut spans, mut located) = (Vec::new(), Vec::new(), Vec::new());
+        let mut at = bytes.start;
+        for (blob, range, end) in &self.all[self.all.partition_point(|it| it.2 <= at)..] {
+            let (offset, length) = (range.end - (end - at), bytes.end.min(*end) - at);
+            match blob {
+                _ if length == 0 => break,
+                Blob::Memory(all) => {
+                    chunks.push(all.slice(offset as usize..(offset + length) as usize))
+                }
+                Blob::Flow(location) => {
+                    spans.push(Span {
+                        key: location.key,
+                        offset,
+                        length,
+                    });
+                    located.push(location);
+                }
+            }
+            at += length;
+        }
+        if spans.is_empty() {
+            return Ok(Some(chunks));
+        }
+        let Some((chunks, contents)) = read(&spans)? else {
+            return Ok(None);
+        };
+        for (location, found) in located.into_iter().zip(contents) {
+            if location.length != found.length
+                || location.digest.is_some_and(|it| it != found.digest)
+            {
+                return Err(Error::new(
+                    Code::Unavailable,
+                    "a saved flow has been replaced since it was located",
+                ));
+            }
+        }
+        Ok(Some(chunks))
+    }
+}
+
+impl Opened {
+    /// `digests` are as [`Opened::digests`].
+    pub fn of_pieces(reader: Reader, pieces: Pieces, parts: u32, digests: Vec<Digest>) -> Self {
+        Self {
+            bounds: pieces.bounds.clone(),
+            saved: Some(Box::new(Fileless::Named(reader, pieces))),
+            number: crate::random::random() >> 32,
+            parts,
+            digests,
+            ..Self::default()
+        }
+    }
+}
+
+impl Fileless {
+    /// As [`Cursor::read`](super::Cursor::read).
+    pub(super) fn read(
+        &self,
+        stretches: &[Stretch],
+        mut buffers: &mut [IoSliceMut],
+        wait: Wait,
+    ) -> Result<bool, Error> {
+        let (reader, pieces) = match self {
+            Self::Supply(saved) => return saved.read(stretches, buffers, wait),
+            Self::Named(reader, pieces) => (reader, pieces),
+        };
+        let read = |spans: &[Span]| match reader.read_promptly(spans) {
+            None if wait == Wait::AsNeeded => match reader.read_whole(spans) {
+                Ok(whole) => Ok(Some(whole)),
+                Err(ReadError::Busy(_)) => Ok(None),
+                Err(error) => Err(Error::new(Code::Unavailable, error.to_string())),
+            },
+            whole => Ok(whole),
+        };
+        // The next opening has the flow repaired, or finds out why it cannot be.
+        let reopen = |error: Error| Error::new(Code::SourceChanged, error.message);
+        for stretch in stretches {
+            let chunks = stretch.place().map(|bytes| pieces.read(bytes, read));
+            let Some(chunks) = chunks.transpose().map_err(reopen)?.flatten() else {
+                return Ok(false);
+            };
+            for chunk in chunks {
+                let copied = std::io::Read::read_vectored(&mut &chunk[..], buffers);
+                IoSliceMut::advance_slices(&mut buffers, copied.expect("a slice can be read"));
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,95 @@
+//! Attempts whose sender takes their file over first. As the daemon does, it saves the file as a batch to itself, and
+//! opens the attempt's source by locating that batch's flow.
+
+use tagflow_protocol::request::{Call, Caller, Code, Error, Location, Request, Response};
+use tagflow_protocol::{FlowId, HostId, MILLISECOND};
+
+use super::{Attempt, FIRST_STREAM, Stream};
+use crate::chaos::{Alarm, Chaos};
+use crate::shuffle;
+use crate::world::{Input, Opened, SourceRequest, World};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Kind {
+    /// It sends a file to the receivers.
+    #[default]
+    File,
+    /// Its one flow takes a file into its sender's store. It is an attempt at no task.
+    Keeping,
+    /// It sends what that batch has kept.
+    Kept(u32),
+}
+
+impl Stream<'_> {
+    pub(super) fn lengths(&self, attempt: &Attempt) -> Vec<u64> {
+        let lengths = self.stage.sent_by(attempt.task);
+        match attempt.kind {
+            Kind::Keeping => vec![lengths.sum()],
+            Kind::File | Kind::Kept(_) => lengths.collect(),
+        }
+    }
+}
+
+impl Chaos<'_> {
+    pub(super) fn locate_kept(
+        &mut self,
+        world: &mut World,
+        host: HostId,
+        request: Box<SourceRequest>,
+        batch: u32,
+    ) {
+        let stream = &self.streams.all[shuffle::entry_of(&request.source).0 - FIRST_STREAM];
+        let call = Call::Locate {
+            flow: FlowId { batch, index: 0 },
+        };
+        let locate = Request {
+            coflow: stream.id,
+            caller: Caller::default(),
+            call,
+        };
+        if world.node(host).is_opening(&request) {
+            self.calls_made += 1;
+            self.streams
+                .openings
+                .insert(self.calls_made, (host, request));
+            world.input(host, Input::Request(self.calls_made, Box::new(locate)));
+        }
+    }
+
+    pub(super) fn on_kept_located(
+        &mut self,
+        world: &mut World,
+        (host, request): (HostId, Box<SourceRequest>),
+        response: Response,
+    ) {
+        let (number, batch) = shuffle::entry_of(&request.source);
+        let (stream, node) = (&self.streams.all[number - FIRST_STREAM], world.node(host));
+        let result = match response {
+            Response::Located(Location { key, .. }) => match node.disk.image.replica(key) {
+                Some(replica) if !replica.damaged && !node.reads_fail => Some(Ok(Opened {
+                    coflow: number as u32,
+                    first: FlowId {
+                        batch: batch as u32,
+                        index: 0,
+                    },
+                    version: replica.version.unwrap_or(u32::MAX),
+                    lengths: stream.lengths(&stream.attempts[batch]),
+                })),
+                _ => {
+                    world.input(host, Input::Damage(key));
+                    None
+                }
+            },
+            Response::Error(error)
+                if error.retry_after_ms.is_none() && error.code != Code::Unavailable =>
+            {
+                Some(Err(Error::new(Code::SourceMissing, error.message)))
+            }
+            _ => None,
+        };
+        match result {
+            Some(result) => world.open_source(host, &request, result),
+            None => self.later(world, 200 * MILLISECOND, Alarm::Source(host, request)),
+        }
+    }
+}
