@@ -26,6 +26,8 @@ public final class RddJobs {
 
   private static JavaPairRDD<Integer, Long> kept;
   private static JavaPairRDD<Integer, byte[]> keptMany;
+  private static JavaPairRDD<Integer, Long> fickle;
+  private static JavaPairRDD<Integer, Long> dealt;
 
   private static JavaPairRDD<Integer, Long> pairs(JavaSparkContext spark, int salt) {
     return spark
@@ -96,6 +98,38 @@ public final class RddJobs {
                   return records;
                 })
             .collect());
+  }
+
+  /**
+   * Like {@link #reread}, but each attempt of a map gives its rows other keys. The first attempt of
+   * one throws half-way, and that of another is slow enough to be overtaken.
+   */
+  public static String fickle(JavaSparkContext spark, boolean misbehave) {
+    if (fickle == null) {
+      fickle =
+          pairs(spark, 6)
+              .mapToPair(
+                  record -> {
+                    TaskContext task = TaskContext.get();
+                    if (misbehave && task.attemptNumber() == 0 && record._1() % 100 == 0) {
+                      if (task.partitionId() == 0) {
+                        throw new IllegalStateException("a planned failure");
+                      }
+                      Thread.sleep(task.partitionId() == 1 ? 2000 : 0);
+                    }
+                    return new Tuple2<>(record._1() + (int) task.taskAttemptId(), record._2());
+                  })
+              .partitionBy(new HashPartitioner(37));
+    }
+    return sortedLines(fickle.values().collect());
+  }
+
+  /** Like {@link #reread}, with a repartition after a shuffle, which Spark calls indeterminate. */
+  public static String dealt(JavaSparkContext spark) {
+    if (dealt == null) {
+      dealt = pairs(spark, 7).partitionBy(new HashPartitioner(MAPS)).repartition(5);
+    }
+    return sortedLines(dealt.collect());
   }
 
   /** Reads the same map outputs each time it is called. */

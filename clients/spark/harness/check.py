@@ -13,6 +13,7 @@ from harness import (
     faults,
     install,
     isolation,
+    kept,
     lost,
     network,
     versions,
@@ -84,11 +85,13 @@ def metrics_and_verdicts(judge: Judge) -> None:
     require(stage.fetch_wait_ms > 0, "no fetch wait time")
     saved = judge.bytes_saved() - before
     require(
-        1 <= saved / stage.remote_bytes < 1.01,
+        1 <= saved / stage.remote_bytes < 1.01
+        or judge.keeps
+        and saved > stage.remote_bytes,
         f"saved {saved}, read {stage.remote_bytes}",
     )
     (coflow,) = judge.app.coflows()[known:]
-    judge.await_release()
+    judge.await_stages_release()
     state = judge.bed.call(1, "GET", f"/v1/coflows/{coflow}")[1]["state"]
     require(state == "complete", f"the stage's coflow is {state}")
 
@@ -117,11 +120,15 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
         faults.executor_is_lost,
     ]
     if short:
-        return [("main", faults.AWKWARD_NAME, main)]
+        return [
+            ("main", faults.AWKWARD_NAME, main),
+            ("kept", kept.ALWAYS, [kept.plans_outlive_executors]),
+        ]
     encrypted = {
         "spark.io.encryption.enabled": "true",
         "spark.io.compression.codec": "zstd",
     }
+    attempts: list[Scenario] = [kept.only_winning_attempts_count]
     fallbacks = [*faults.FALLBACKS, width.daemon_dies_inside_a_pack]
     fallbacks.append(versions.block_changes_before_fallback)
     return [
@@ -131,6 +138,11 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
             encrypted,
             [row_sizes, adaptive_execution, rdds, width.uneven_packs],
         ),
+        ("kept", kept.ALWAYS, [*kept.SCENARIOS]),
+        ("unkept", kept.NEVER, [*kept.SCENARIOS]),
+        ("kept-encrypted", kept.ALWAYS | encrypted, [kept.plans_outlive_executors]),
+        ("kept-eager", kept.ALWAYS | kept.EAGER_SPECULATION, attempts),
+        ("unkept-eager", kept.NEVER | kept.EAGER_SPECULATION, attempts),
         ("wide", {}, [width.uneven_packs, width.packed_output_is_lost, width.widest]),
         ("serial", width.SMALL_COFLOWS, [width.coflows_in_turn, width.many_batches]),
         ("jars", driver_side.by_jars(spark), [driver_side.loaded_by_jars]),
@@ -163,7 +175,9 @@ def chosen(every: list[Group], only: list[str]) -> list[Group]:
     return [group for group in kept if group[2]]
 
 
-def run(bed: Testbed, tpch: Path, wanted: list[Group], *options: str) -> None:
+def run(
+    bed: Testbed, tpch: Path, wanted: list[Group], keep: str, *options: str
+) -> None:
     bed.start_tagflow(LINK_GBPS, "--set", "limits.host_timeout_ms=20000", *options)
     bed.start_spark()
     (bed.folder / GATE).mkdir()
@@ -172,8 +186,9 @@ def run(bed: Testbed, tpch: Path, wanted: list[Group], *options: str) -> None:
     for name, settings, scenarios in wanted:
         if settings is departed.SHUFFLE_SERVICE:
             bed.start_shuffle_service()
-        app = Application(bed, name, tpch, 2, {**SETTINGS, **settings})
-        judge = Judge(bed, stock, app)
+        merged = {**SETTINGS, "spark.tagflow.keep": keep, **settings}
+        app = Application(bed, name, tpch, 2, merged)
+        judge = Judge(bed, stock, app, merged["spark.tagflow.keep"] != "never")
         for scenario in scenarios:
             start = time.monotonic()
             title = f"Spark {bed.spark.version} {name}: {scenario.__name__}"
@@ -195,21 +210,26 @@ def check_addresses(spark: install.Spark) -> None:
 
 
 def check(
-    spark: install.Spark, tagflow: Path, tpch: Path, short: bool, only: list[str]
+    spark: install.Spark,
+    tagflow: Path,
+    tpch: Path,
+    short: bool,
+    keep: str,
+    only: list[str],
 ) -> None:
     check_addresses(spark)
     if wanted := chosen(groups(spark, short), only):
         with testbed(spark, tagflow, network.loopback(4)) as bed:
             if short:
                 bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
-            run(bed, tpch, wanted)
+            run(bed, tpch, wanted, keep)
     if not short and (wanted := chosen(ISOLATED_GROUPS, only)):
         if obstacle := isolation.obstacle():
             print(f"Skipped the scenarios with several users: {obstacle}")
             return
         kind = isolation.IsolatedTestbed
         with testbed(spark, tagflow, network.loopback(4), kind) as bed:
-            run(bed, tpch, wanted, "--set", isolation.TENANTS)
+            run(bed, tpch, wanted, keep, "--set", isolation.TENANTS)
 
 
 def main() -> None:
@@ -221,13 +241,21 @@ def main() -> None:
     parser.add_argument(
         "--spark", action="append", help="a version of the pyspark package"
     )
+    parser.add_argument(
+        "--keep",
+        choices=["always", "auto", "never"],
+        default="never",
+        help="unless a scenario says",
+    )
     parser.add_argument("only", nargs="*", metavar="SCENARIO", help="run only these")
     args = parser.parse_args()
     tagflow = install.tagflow(args.tagflow)
     tpch = install.tpch(0.05 if args.short else 1)
     for version in args.spark or install.VERSIONS[: 1 if args.short else None]:
         try:
-            check(install.spark(version), tagflow, tpch, args.short, args.only)
+            check(
+                install.spark(version), tagflow, tpch, args.short, args.keep, args.only
+            )
         except Failure as failure:
             sys.exit(
                 f" FAILED: {failure}\nLogs are in {install.TARGET / 'logs' / version}"

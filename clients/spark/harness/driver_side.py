@@ -39,7 +39,7 @@ def events_are_dropped(judge: Judge) -> None:
     outcome = judge.run(("jvm_rdd", "unheard"), like=("jvm_rdd", "operators"))
     judge.on_tagflow(outcome)
     require("Dropping event" in judge.app.log(), "Spark dropped no event")
-    judge.await_release()
+    judge.await_stages_release()
 
 
 def partial_stage(judge: Judge) -> None:

@@ -23,6 +23,11 @@ class Events:
     stages: list[Stage] = field(default_factory=list)
     task_ends: Counter[str] = field(default_factory=Counter)
     speculative_tasks: int = 0
+    # How often each stage's each map has written an output that is not empty.
+    maps: Counter[tuple[int, int]] = field(default_factory=Counter)
+    # Of kept maps, from the reader's own host and from others.
+    bytes_in_place: int = 0
+    bytes_from_afar: int = 0
     hosts_joined: set[str] = field(default_factory=set)
 
     @property
@@ -32,6 +37,14 @@ class Events:
     @property
     def tagflow_bytes(self) -> int:
         return sum(stage.tagflow_bytes for stage in self.stages)
+
+    @property
+    def kept_bytes(self) -> int:
+        return self.bytes_in_place + self.bytes_from_afar
+
+    @property
+    def maps_rerun(self) -> int:
+        return self.maps.total() - len(self.maps)
 
     @property
     def retried_stages(self) -> int:
@@ -48,11 +61,20 @@ def parse(lines: list[str]) -> Events:
     stages: defaultdict[tuple[int, int], Stage] = defaultdict(Stage)
     for event in map(json.loads, lines):
         if event["Event"] == "SparkListenerTaskEnd":
-            events.task_ends[event["Task End Reason"]["Reason"]] += 1
+            reason = event["Task End Reason"]["Reason"]
+            events.task_ends[reason] += 1
             events.speculative_tasks += event["Task Info"]["Speculative"]
             if "Task Metrics" in event:
                 read = event["Task Metrics"]["Shuffle Read Metrics"]
                 stage = stages[event["Stage ID"], event["Stage Attempt ID"]]
+                written = event["Task Metrics"]["Shuffle Write Metrics"]
+                if reason == "Success" and written["Shuffle Bytes Written"]:
+                    events.maps[
+                        event["Stage ID"], event["Task Info"]["Partition ID"]
+                    ] += 1
+                kept = read["Push Based Shuffle"]
+                events.bytes_in_place += kept["Merged Local Bytes Read"]
+                events.bytes_from_afar += kept["Merged Remote Bytes Read"]
                 stage.local_bytes += read["Local Bytes Read"]
                 stage.remote_bytes += read["Remote Bytes Read"]
                 stage.tagflow_bytes += read["Remote Bytes Read To Disk"]

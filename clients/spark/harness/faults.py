@@ -117,7 +117,7 @@ def strangers_and_cancellation(judge: Judge) -> None:
         "cancelled" in outcome.error,
         f"the job was not cancelled: {outcome.error[:500]}",
     )
-    judge.await_release()
+    judge.await_stages_release()
     state = judge.bed.call(1, "GET", coflow)[1]["state"]
     require(state == "failed", f"the cancelled stage's coflow is {state}")
     judge.on_tagflow(judge.run(("skewed_join",)))
@@ -138,7 +138,10 @@ def damage_in_turn(judge: Judge, job: Job) -> None:
         else:
             newest.unlink()
         events = judge.run(job).events
-        require(events.retried_stages, f"no stage ran again after the {damage}")
+        require(
+            events.retried_stages or events.kept_bytes,
+            f"no stage ran again after the {damage}",
+        )
         require(events.stages[-1].tagflow_bytes, "the new attempt did not use Tagflow")
 
 
@@ -151,7 +154,7 @@ def executor_is_lost(judge: Judge) -> None:
         judge.bed.daemon("restart", 2)
 
     events = judge.run(BULK, lose).events
-    require(events.retried_stages, "no stage ran again")
+    require(events.retried_stages or events.kept_bytes, "no stage ran again")
     require(events.stages[-1].tagflow_bytes, "the last attempt did not use Tagflow")
 
 

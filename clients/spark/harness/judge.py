@@ -11,7 +11,10 @@ GATE = "gate"
 
 
 class Judge:
-    def __init__(self, bed: Testbed, stock: Application, app: Application) -> None:
+    def __init__(
+        self, bed: Testbed, stock: Application, app: Application, keeps: bool
+    ) -> None:
+        self.keeps = keeps
         self.bed = bed
         self.app = app
         self._stock = stock
@@ -83,6 +86,20 @@ class Judge:
         pattern = f"Released coflow {coflow} .*: (\\w+)\n"
         found = await_true("a release", lambda: re.search(pattern, self.app.log()))
         return found[1]
+
+    def await_stages_release(self) -> None:
+        """Kept maps stay for as long as their shuffles."""
+
+        def only_kept() -> bool:
+            lists = [
+                self.bed.call(n, "GET", "/v1/coflows")[1] for n in self.bed.workers
+            ]
+            return all("kept maps" in each["label"] for some in lists for each in some)
+
+        if self.keeps:
+            await_true("every stage's coflow to be released", only_kept, 20)
+        else:
+            self.await_release()
 
     def await_release(self, seconds: float = 20) -> None:
         """The default is less than the lease, so that only a release is quick enough."""

@@ -18,13 +18,14 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
-from dataclasses import dataclass
 from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
 
-from harness import disks, install, lost, network, stalling
-from harness.application import PLUGIN, Application, Job, Outcome, Settings
+from harness import disks, install, lost, network, outliving, stalling
+from harness.application import Application, Job, Outcome, Settings
+from harness.kept import ALWAYS, NEVER
+from harness.ordeal import ExpectedFailure, Ordeal, Skipped, counted, no_task_failed
 from harness.testbed import Failure, Testbed, await_true, require, testbed
 
 GATED_ROUNDS = 3
@@ -34,49 +35,11 @@ HANG_SECONDS = 100
 STALL_SECONDS = 25
 
 
-class Skipped(Exception):
-    pass
-
-
-class ExpectedFailure(Exception):
-    """One of the README's known issues has shown."""
-
-
-@dataclass
-class Ordeal:
-    bed: Testbed
-    tpch: Path
-    cleanup: ExitStack
-
-    def application(
-        self, cores: int, settings: Settings, gbps: float | None = 1, host: int = 0
-    ) -> Application:
-        """With no `gbps`, the daemons are running already."""
-        if gbps:
-            self.bed.start_tagflow(gbps)
-        self.bed.start_spark()
-        return Application(
-            self.bed, "app", self.tpch, cores, {**PLUGIN, **settings}, host
-        )
-
-
-def counted(outcome: Outcome, rows: int) -> Outcome:
-    """Requires the count and the sum of the numbers below `rows`."""
-    require(not outcome.error, f"the job failed: {outcome.error[:1000]}")
-    right = str((rows, rows * (rows - 1) // 2))
-    require(outcome.first == right, f"the job gave {outcome.first}, not {right}")
-    return outcome
-
-
-def no_task_failed(outcome: Outcome) -> None:
-    ends = outcome.events.task_ends
-    require(set(ends) == {"Success"}, f"tasks ended as {dict(ends)}")
-
-
 def out_of_order(
     ordeal: Ordeal,
     act: Callable[[Application, int, Path], bool],
     mend: Callable[[Application, int], object],
+    settings: Settings,
 ) -> None:
     """In each round, acts on the host of a task that is inside a flow which has overtaken another.
 
@@ -84,7 +47,7 @@ def out_of_order(
     """
     bed, rows = ordeal.bed, 2_500_000
     # As on 12 cores. Adaptive execution leaves about that many tasks.
-    app = ordeal.application(2, {"spark.default.parallelism": "12"})
+    app = ordeal.application(2, {"spark.default.parallelism": "12", **settings})
 
     def has_fault(gate: Path) -> bool:
         gate.mkdir()
@@ -118,11 +81,11 @@ def daemon_dies_out_of_order(ordeal: Ordeal) -> None:
         ordeal.bed.daemon("restart", host)
         time.sleep(5)
 
-    out_of_order(ordeal, kill, restart)
+    out_of_order(ordeal, kill, restart, {})
 
 
-def executor_dies_out_of_order(ordeal: Ordeal) -> None:
-    """The stage is retried, and the held task outlives its coflow."""
+def executor_dies_out_of_order(ordeal: Ordeal, keep: Settings = NEVER) -> None:
+    """With no map kept, the stage is retried, and the held task outlives its coflow."""
     bed = ordeal.bed
 
     def large_map() -> tuple[int, str]:
@@ -157,21 +120,22 @@ def executor_dies_out_of_order(ordeal: Ordeal) -> None:
             await_true("its tasks", lambda: any(map(Path.exists, marks)), STALL_SECONDS)
         except Failure:
             return False
-        released = app.log().count("Released coflow")
+        sign = "Released coflow" if keep == NEVER else "Lost executor"
+        before = app.log().count(sign)
         bed.kill_executors(bystander)
-        await_true("the release", lambda: app.log().count("Released coflow") > released)
+        app.await_log(sign, before + 1)
         time.sleep(1)
         return True
 
     def await_successor(app: Application, held: int) -> None:
         """So that it has its share of the next round's maps."""
-        added = app.log().count("Executor added")
-        await_true(
-            "a new executor",
-            lambda: app.executor_logs().count("Successfully connected") >= added,
-        )
+        app.await_log("Registered executor", app.log().count("Executor added"))
 
-    out_of_order(ordeal, kill_bystander, await_successor)
+    out_of_order(ordeal, kill_bystander, await_successor, keep)
+
+
+def kept_executor_dies_out_of_order(ordeal: Ordeal) -> None:
+    executor_dies_out_of_order(ordeal, ALWAYS)
 
 
 def host_freezes(ordeal: Ordeal) -> None:
@@ -232,7 +196,7 @@ def host_is_killed(ordeal: Ordeal) -> None:
         ordeal.bed.daemon("kill", 2)
         os.killpg(ordeal.bed.worker_pids[2], signal.SIGKILL)
 
-    patient = {"spark.tagflow.patience": "600s"}
+    patient = NEVER | {"spark.tagflow.patience": "600s"}
     log = in_mid_transfer(ordeal, kill, settings=patient).log
     require("has given up a map output" in log, "no read failed for that reason")
 
@@ -449,12 +413,6 @@ def shared_disk_fills_at_once(ordeal: Ordeal) -> None:
         raise ExpectedFailure(f"the job passed, but its tasks ended as {dict(ends)}")
 
 
-def busiest_worker(bed: Testbed) -> int:
-    """The one with the most map outputs."""
-    outputs = "*/*/*/*/shuffle_*.data"
-    return max(bed.workers, key=lambda n: len(list(bed.scratch(n).glob(outputs))))
-
-
 def pack_meets(
     ordeal: Ordeal, fault: Callable[[Path], AbstractContextManager[None]]
 ) -> None:
@@ -467,7 +425,7 @@ def pack_meets(
     app = ordeal.application(2, settings)
     error = app.run(("reread_widely", rows)).error
     require(not error, f"the job failed: {error[:1000]}")
-    disk = bed.scratch(busiest_worker(bed))
+    disk = bed.scratch(bed.busiest_worker())
     disks.make_subdirectories(disk, "tagflow_3_0_0.data", "tagflow_3_0_0.index")
     with fault(disk):
         app.start(("reread_widely", rows))
@@ -516,7 +474,7 @@ def long_stage(
 
     app.start(("stepped", rows, str(gate)))
     await_true("the first reducers", all_wait, 600)
-    host = dead or busiest_worker(bed)
+    host = dead or bed.busiest_worker()
     if not dead:
         bed.daemon("kill", host)
     require(not step(), "no read missed the daemon")
@@ -608,15 +566,36 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     pack_hangs: 3,
     pack_finds_disk_full: 3,
     shuffle_is_cleaned: 4,
+    outliving.executors_leave: 4,
+    outliving.random_keys_outlive_crash: 4,
 }
+
+# These run only by name, or with --all.
+EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
+    outliving.random_keys_outlive_50_crashes: 4,
+    kept_executor_dies_out_of_order: 4,
+    outliving.host_crashes_while_mapping: 4,
+    outliving.silent_host_is_given_up: 4,
+    outliving.frozen_host_has_cached_rows: 4,
+    outliving.last_copy_is_awaited: 4,
+    outliving.draining_host_reads_kept_maps: 4,
+    outliving.both_copies_are_lost: 4,
+    outliving.hosts_are_decommissioned: 5,
+    outliving.spare_copies_make_room: 4,
+}
+EVERY_ORDEAL = EXTRA_ORDEALS | ORDEALS
 
 
 def passes(
-    scenario: Callable[[Ordeal], None], spark: install.Spark, tagflow: Path, tpch: Path
+    scenario: Callable[[Ordeal], None],
+    spark: install.Spark,
+    tagflow: Path,
+    tpch: Path,
+    keep: str | None,
 ) -> bool:
     name, start = scenario.__name__, time.monotonic()
     title = f"Spark {spark.version} {name}"
-    count, gbps = ORDEALS[scenario], CAPPED_GBPS.get(scenario)
+    count, gbps = EVERY_ORDEAL[scenario], CAPPED_GBPS.get(scenario)
     try:
         if gbps and (os.geteuid() or not shutil.which("nft")):
             raise Skipped("it needs root and nft")
@@ -625,7 +604,7 @@ def passes(
             if gbps:
                 hosts = cleanup.enter_context(network.capped(count, gbps, 1500))
             bed = cleanup.enter_context(testbed(spark, tagflow, hosts, name=name))
-            scenario(Ordeal(bed, tpch, cleanup))
+            scenario(Ordeal(bed, tpch, cleanup, keep))
     except Skipped as reason:
         print(f"{title} SKIPPED: {reason}", flush=True)
         return True
@@ -644,15 +623,24 @@ def main() -> None:
     install.add_tagflow_option(parser)
     parser.add_argument("--spark", default=install.VERSIONS[0], help="a version")
     parser.add_argument("--jobs", type=int, default=4, help="how many run at once")
+    parser.add_argument(
+        "--keep", choices=["always", "auto", "never"], help="unless a scenario says"
+    )
+    parser.add_argument(
+        "--all", action="store_true", help="also those that CI leaves out"
+    )
     parser.add_argument("only", nargs="*", metavar="SCENARIO", help="run only these")
     args = parser.parse_args()
-    if unknown := set(args.only) - {each.__name__ for each in ORDEALS}:
+    if unknown := set(args.only) - {each.__name__ for each in EVERY_ORDEAL}:
         parser.error(f"there is no scenario {unknown.pop()}")
     needs = install.spark(args.spark), install.tagflow(args.tagflow), install.tpch(0.05)
-    wanted = [each for each in ORDEALS if not args.only or each.__name__ in args.only]
+    named = [each for each in EVERY_ORDEAL if each.__name__ in args.only]
+    wanted = named or (EVERY_ORDEAL if args.all else ORDEALS)
     # A test bed's addresses come from its process's ID.
     with Pool(args.jobs, maxtasksperchild=1) as pool:
-        passed = pool.starmap(passes, [(each, *needs) for each in wanted], chunksize=1)
+        passed = pool.starmap(
+            passes, [(each, *needs, args.keep) for each in wanted], chunksize=1
+        )
         pool.close()
         pool.join()
     if not all(passed):

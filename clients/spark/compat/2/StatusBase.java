@@ -1,10 +1,19 @@
 package tagflow.spark;
 
 import org.apache.spark.ShuffleStatus;
+import org.apache.spark.scheduler.MapStatus;
 
 /** For the versions of Spark whose {@link ShuffleStatus} takes two arguments. */
-class StatusBase extends ShuffleStatus {
+abstract class StatusBase extends ShuffleStatus {
   StatusBase(ShuffleStatus like) {
     super(like.mapStatuses().length, like.mergeStatuses().length);
+  }
+
+  abstract void onAdded(int index, MapStatus status);
+
+  @Override
+  public synchronized void addMapOutput(int index, MapStatus status) {
+    super.addMapOutput(index, status);
+    onAdded(index, status);
   }
 }

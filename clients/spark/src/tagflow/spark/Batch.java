@@ -2,15 +2,15 @@ package tagflow.spark;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.StringUtils;
-import org.apache.spark.network.shuffle.ExecutorDiskUtils;
 import org.apache.spark.storage.ShuffleBlockId;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Site;
@@ -74,6 +74,12 @@ record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
     return "shuffle_" + shuffle + "_" + map + "_0";
   }
 
+  static Map<String, Object> slices(Map<String, Object> files, int first, int end) {
+    var slices = new HashMap<>(files);
+    slices.putAll(Map.of("first", first, "end", end));
+    return slices;
+  }
+
   /**
    * Partitions {@code first} up to {@code end} of an executor's outputs. For each pair of files the
    * sender's daemon sends that part of the index and then that part of the data.
@@ -97,6 +103,11 @@ record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
           sender, pack, List.copyOf(runs.values()), partitions.getMin(), partitions.getMax() + 1);
     }
 
+    /** It tries one block of each run. */
+    boolean hasMap(Predicate<Block> test) {
+      return runs.stream().anyMatch(run -> test.test(run.get(0)));
+    }
+
     /** As Spark estimates it. */
     long bytes() {
       return runs.stream().flatMap(List::stream).mapToLong(Block::size).sum();
@@ -114,22 +125,15 @@ record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
     }
 
     private Map<String, Object> slices() {
-      String prefix = StringUtils.getCommonPrefix(sender.dirs());
       Stream<String> names =
           pack != null
               ? Stream.of(pack.name())
               : runs.stream().map(run -> run.get(0).id()).map(Flow::nameOf);
-      var files = names.map(n -> List.of(path(n + ".data", prefix), path(n + ".index", prefix)));
-      return Map.of("prefix", prefix, "files", files.toList(), "first", first, "end", end);
+      return Batch.slices(sender.files(names), first, end);
     }
 
     private static String nameOf(ShuffleBlockId id) {
       return outputName(id.shuffleId(), id.mapId());
-    }
-
-    private String path(String name, String prefix) {
-      String path = ExecutorDiskUtils.getFilePath(sender.dirs(), sender.subDirs(), name);
-      return path.substring(prefix.length());
     }
   }
 

@@ -45,6 +45,7 @@ final class Daemon implements AutoCloseable {
   private final Duration lease;
   private final Http http;
   private volatile long goneAtNanos = System.nanoTime();
+  private volatile boolean hasEverAnswered;
 
   /** Null if the last probe was answered. */
   private volatile String lastTrouble = "it has not been asked";
@@ -69,6 +70,7 @@ final class Daemon implements AutoCloseable {
       JsonNode host = JSON.readTree(succeed(response.await(timeout)).finish());
       goneAtNanos = System.nanoTime() + patience.toNanos();
       lastTrouble = null;
+      hasEverAnswered = true;
       return host;
     } catch (IOException e) {
       lastTrouble = noAnswer(e.getMessage());
@@ -76,6 +78,10 @@ final class Daemon implements AutoCloseable {
       lastTrouble = "the daemon at " + socket + " refuses this caller (" + e.getMessage() + ")";
     }
     return null;
+  }
+
+  boolean hasEverAnswered() {
+    return hasEverAnswered;
   }
 
   private String noAnswer(String cause) {
@@ -101,18 +107,17 @@ final class Daemon implements AutoCloseable {
 
   /** With a null {@code priority}, it has the tenant's usual one. */
   void open(Coflow coflow, String label, Estimate estimate, Integer priority) throws Unserved {
-    var sizes = Map.of("total_bytes", estimate.total(), "bottleneck_bytes", estimate.bottleneck());
-    var fields = new HashMap<String, Object>(Map.of("open", true, "estimate", sizes));
+    var fields = new HashMap<String, Object>(Map.of("open", true, "estimate", estimate.fields()));
     fields.put("priority", priority);
     submit(coflow, label, fields);
   }
 
   /** Without a lease of its own, a complete coflow would outlive a dead driver for ever. */
-  private void submit(Coflow coflow, String label, Map<String, Object> fields) throws Unserved {
+  JsonNode submit(Coflow coflow, String label, Map<String, Object> fields) throws Unserved {
     var body = new HashMap<>(fields);
     body.put("lease_ms", lease.toMillis());
     body.put("label", legal(label));
-    call("PUT", coflow, "", body);
+    return call("PUT", coflow, "", body);
   }
 
   /** The API refuses a label that is too long or has control characters. */
@@ -124,9 +129,9 @@ final class Daemon implements AutoCloseable {
     return UTF_8.decode(bytes.flip()).toString();
   }
 
-  /** Waits briefly for a sealed coflow's verdict, and gives its state. */
-  String awaitVerdict(Coflow coflow) throws Unserved {
-    return call("GET", coflow, "?wait_ms=" + VERDICT_WAIT_MS, null).path("state").asText();
+  /** Waits briefly for a sealed coflow's verdict, and gives its status. */
+  JsonNode awaitVerdict(Coflow coflow) throws Unserved {
+    return call("GET", coflow, "?wait_ms=" + VERDICT_WAIT_MS, null);
   }
 
   /** Runs a few empty flows as a coflow of their own, and gives the state that it soon reaches. */
@@ -134,10 +139,23 @@ final class Daemon implements AutoCloseable {
     Coflow coflow = newCoflow();
     submit(coflow, TRIAL_LABEL, Map.of("flows", flows));
     try {
-      return awaitVerdict(coflow);
+      return awaitVerdict(coflow).path("state").asText();
     } finally {
       call("DELETE", coflow, "", null);
     }
+  }
+
+  /** An empty flow from a host to itself. */
+  static List<Object> nothingFrom(int host) {
+    return List.of(Map.of("from", host, "to", host, "extents", List.of()));
+  }
+
+  /** The answer to a submission names the hosts that did not take their part. */
+  boolean findsSilent(int host) throws Unserved {
+    Coflow coflow = newCoflow();
+    JsonNode status = submit(coflow, TRIAL_LABEL, Map.of("flows", nothingFrom(host)));
+    call("DELETE", coflow, "", null);
+    return Lookout.silentHosts(status).contains(host);
   }
 
   /** Makes a call that should be quick, as often as the patience allows. It may have no body. */
@@ -204,11 +222,16 @@ final class Daemon implements AutoCloseable {
     };
   }
 
-  /** Makes a call once, and leaves the body of a successful answer to the caller. */
+  /** Makes a call once. Its answer is for {@link #receive}. */
   Http.Response send(
       String method, Coflow coflow, String suffix, Object body, UnixSocket.Watch watch)
-      throws IOException, Unserved {
-    return succeed(request(method, coflow, suffix, encode(body), watch).await(guarded(watch)));
+      throws IOException {
+    return request(method, coflow, suffix, encode(body), watch);
+  }
+
+  /** Leaves the body of a successful answer to the caller. */
+  Http.Response receive(Http.Response sent, UnixSocket.Watch watch) throws IOException, Unserved {
+    return succeed(sent.await(guarded(watch)));
   }
 
   /** With no coflow, the suffix is the whole path. */
@@ -317,7 +340,7 @@ final class Daemon implements AutoCloseable {
     }
   }
 
-  private static boolean passed(long sinceNanos, Duration span) {
+  static boolean passed(long sinceNanos, Duration span) {
     return System.nanoTime() - sinceNanos > span.toNanos();
   }
 

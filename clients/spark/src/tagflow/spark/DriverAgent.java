@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Crowded;
 import tagflow.spark.Messages.Declined;
+import tagflow.spark.Messages.Deposited;
 import tagflow.spark.Messages.Failure;
 import tagflow.spark.Messages.FellBack;
 import tagflow.spark.Messages.FindPacks;
@@ -25,10 +26,12 @@ import tagflow.spark.Messages.Join;
 import tagflow.spark.Messages.Joined;
 import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.Packed;
+import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
 import tagflow.spark.Messages.Testimony;
+import tagflow.spark.Messages.Unreadable;
 
 /** Opens a coflow for each stage attempt that reads across hosts, and keeps it until the end. */
 final class DriverAgent implements DriverPlugin {
@@ -55,7 +58,8 @@ final class DriverAgent implements DriverPlugin {
   private Health health;
   private Inquiries inquiries;
   private Leases leases;
-  private Shuffles shuffles;
+  private Scheduler scheduler;
+  private Keeping keeping;
   private String priority;
 
   @Override
@@ -66,7 +70,9 @@ final class DriverAgent implements DriverPlugin {
     daemon = new Daemon(settings);
     patience = settings.patience();
     health = new Health(daemon, executors, patience);
-    inquiries = new Inquiries(spark, executors, health, settings.lostAfter());
+    scheduler = Scheduler.of(spark);
+    keeping = new Keeping(scheduler, executors, daemon, settings);
+    inquiries = new Inquiries(spark, executors, health, settings.lostAfter(), keeping::canSpare);
     leases = new Leases(daemon, new Lookout(daemon, patience, this::noteTrouble), settings.lease());
     priority = context.conf().get(Settings.PRIORITY, "");
     context.metricRegistry().register("coflows", coflowsOpened);
@@ -76,8 +82,7 @@ final class DriverAgent implements DriverPlugin {
       Setup.warnUnused(obstacle);
       return Map.of();
     }
-    shuffles = new Shuffles(executors);
-    shuffles.install();
+    keeping.install();
     probe();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);
     Threads.every(sweeper, SWEEP_INTERVAL, this::sweep);
@@ -86,8 +91,16 @@ final class DriverAgent implements DriverPlugin {
     return Map.of();
   }
 
+  /** Spark calls this once its schedulers have started. */
+  @Override
+  public void registerMetrics(String application, PluginContext context) {
+    keeping.start();
+  }
+
   /** Executors hear of a doubt first, or they would turn to stock shuffle and hang there. */
-  private void noteTrouble(Set<Integer> silent, Map<String, String> stalled, Set<String> settled) {
+  private void noteTrouble(Set<Integer> missed, Map<String, String> stalled, Set<String> settled) {
+    Set<Integer> silent = keeping.silentHosts();
+    silent.addAll(missed);
     inquiries.noteSilent(silent);
     health.noteSilent(silent);
     health.noteStill(stalled, settled);
@@ -113,7 +126,7 @@ final class DriverAgent implements DriverPlugin {
     if (message instanceof Join join) {
       return Wire.encode(join(join));
     } else if (message instanceof ReadLedger request) {
-      return Wire.encode(shuffles.read(request));
+      return Wire.encode(keeping.read(request));
     } else if (message instanceof FindPacks find) {
       return Wire.encode(findPacks(find));
     } else if (message instanceof PackReport report) {
@@ -121,6 +134,13 @@ final class DriverAgent implements DriverPlugin {
       if (stage != null) {
         stage.packings.get(report.pack()).onReport(report);
       }
+    } else if (message instanceof Pulse pulse) {
+      keeping.onPulse(pulse);
+    } else if (message instanceof Deposited report) {
+      keeping.onDeposited(report);
+    } else if (message instanceof Unreadable report) {
+      keeping.onUnreadable(report);
+      return Wire.encode(true);
     } else if (message instanceof Testimony testimony) {
       inquiries.onTestimony(testimony);
     } else if (message instanceof Crowded crowded) {
@@ -137,6 +157,10 @@ final class DriverAgent implements DriverPlugin {
    */
   private synchronized void vacate(int host, boolean lostTask) {
     String reason = "host " + host + " is short of disk space";
+    keeping.makeRoom(host);
+    if (lostTask) {
+      keeping.makeRoomEverywhere();
+    }
     for (Stage stage : stages.values()) {
       if (lostTask) {
         stage.declined = reason;
@@ -212,6 +236,8 @@ final class DriverAgent implements DriverPlugin {
       // Other troubles, such as a lack of space, may not stop the next stage.
       if (failure.code().equals("host_lost") || failure.code().equals("draining")) {
         health.shun(failure.host(), failure.reason());
+      } else if (failure.code().matches("no_space|over_quota|overloaded")) {
+        keeping.makeRoom(failure.host());
       }
     }
     return true;
@@ -227,8 +253,7 @@ final class DriverAgent implements DriverPlugin {
       inputs.add(join.shuffle());
     }
     var estimate = Estimate.of(inputs, stage.tasksLeft(), join.partitions(), executors.hosts());
-    // The name goes last, as it may be cut.
-    String label = spark.applicationId() + " stage " + stage.attempt + ": " + spark.appName();
+    String label = scheduler.label("stage " + stage.attempt);
     Coflow coflow;
     try {
       coflow = daemon.newCoflow();
@@ -347,6 +372,7 @@ final class DriverAgent implements DriverPlugin {
     sweeper.shutdownNow();
     stages.values().forEach(stage -> end(stage, stage.hasSucceeded()));
     inquiries.stop();
+    keeping.stop();
     leases.stop();
     daemon.close();
   }

@@ -36,6 +36,10 @@ record Estimate(long total, long bottleneck) {
     return new Estimate((long) (total * crossing), (long) (bottleneck * crossing));
   }
 
+  Map<String, Long> fields() {
+    return Map.of("total_bytes", total, "bottleneck_bytes", bottleneck);
+  }
+
   /** The size of a whole shuffle. */
   static long bytes(int shuffle) {
     return Arrays.stream(sample(shuffle, new HashMap<>())).sum();

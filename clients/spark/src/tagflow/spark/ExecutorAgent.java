@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Crowded;
 import tagflow.spark.Messages.Declined;
+import tagflow.spark.Messages.DepositOrder;
 import tagflow.spark.Messages.Discard;
 import tagflow.spark.Messages.Failure;
 import tagflow.spark.Messages.FellBack;
@@ -38,10 +39,12 @@ import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.PackState;
 import tagflow.spark.Messages.Packed;
 import tagflow.spark.Messages.Page;
+import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Shunned;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
+import tagflow.spark.Messages.Unreadable;
 
 /** An executor's dealings with the driver: its own site, the others', and its stages' coflows. */
 final class ExecutorAgent implements ExecutorPlugin {
@@ -85,6 +88,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   private Settings settings;
   private Daemon daemon;
   private Links links;
+  private Depositor depositor;
   private Surveyor surveyor;
   private RpcEndpointRef mailbox;
 
@@ -99,6 +103,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     settings = Settings.of(context.conf());
     daemon = new Daemon(settings);
     links = new Links(daemon);
+    depositor = new Depositor(daemon, settings.patience(), this::tell);
     if (Setup.obstacle(context.conf()) != null) {
       return;
     }
@@ -137,9 +142,22 @@ final class ExecutorAgent implements ExecutorPlugin {
         context.ask(new Object[] {Wire.encode(site), mailbox});
         own = site;
       }
+      if (host != null && own != null && settings.keep() != Settings.Keep.NEVER) {
+        tell(pulse(host));
+      }
     } catch (Exception e) {
       LOG.warn("Could not tell the driver about this host's Tagflow daemon", e);
     }
+  }
+
+  private Pulse pulse(JsonNode host) {
+    return new Pulse(
+        context.executorID(),
+        host.path("host").asInt(),
+        room.tasks(),
+        host.path("free_bytes").asLong(),
+        host.path("link_bytes_per_s").asLong(),
+        host.path("draining").asBoolean());
   }
 
   /** Stock shuffle would have neither this host's saved flows nor this executor's packs. */
@@ -172,6 +190,8 @@ final class ExecutorAgent implements ExecutorPlugin {
       sites.put(site.executor(), site);
     } else if (message instanceof LedgerChanged changed) {
       shuffles.getOrDefault(changed.shuffle(), new Whereabouts()).noteChange();
+    } else if (message instanceof DepositOrder order) {
+      depositor.start(order);
     } else if (message instanceof Knock knock) {
       witness.start(knock);
     } else if (message instanceof PackOrder order) {
@@ -188,6 +208,21 @@ final class ExecutorAgent implements ExecutorPlugin {
         (edition, seen) ->
             (Page) ask(new ReadLedger(context.executorID(), shuffle, edition, seen)));
     return known;
+  }
+
+  /** The driver has acted on it before Spark hears of the fetch failure. */
+  void reportUnreadable(TaskContext task, Deposit deposit, String reason) {
+    try {
+      ask(new Unreadable(StageAttempt.of(task), deposit, reason));
+    } catch (Unserved e) {
+      LOG.warn("The stage's next attempt will try deposit {} again", deposit.coflow(), e);
+    }
+  }
+
+  /** This executor's, or null while it has no daemon in use. */
+  Integer host() {
+    Site site = own;
+    return site == null ? null : site.host();
   }
 
   void forget(int shuffle) {
@@ -394,6 +429,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     measurer.shutdownNow();
     packer.stop();
     witness.stop();
+    depositor.stop();
     daemon.close();
   }
 }

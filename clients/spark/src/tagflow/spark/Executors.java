@@ -52,6 +52,14 @@ final class Executors {
     return mailboxes.containsKey(executor);
   }
 
+  synchronized Site site(String executor) {
+    return sites.get(executor).site;
+  }
+
+  synchronized List<Site> running() {
+    return mailboxes.keySet().stream().map(this::site).toList();
+  }
+
   /** Null if it has no daemon. */
   synchronized Integer hostOf(String executor) {
     return sites.containsKey(executor) ? sites.get(executor).site.host() : null;

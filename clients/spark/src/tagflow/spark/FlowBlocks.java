@@ -56,6 +56,7 @@ final class FlowBlocks implements Iterator<InputStream> {
   private final Flows bytes;
   private final Closer closer;
   private final boolean remote;
+  private final Router router;
   private final Read read;
   private final Rescue rescue;
 
@@ -77,11 +78,12 @@ final class FlowBlocks implements Iterator<InputStream> {
   /** Null until the flows have failed. */
   private Iterator<InputStream> rescued;
 
-  FlowBlocks(List<Batch.Flow> flows, Flows bytes, boolean remote, Read read, Rescue rescue) {
+  FlowBlocks(List<Batch.Flow> flows, Flows bytes, boolean remote, Router router, Rescue rescue) {
     this.flows = new ArrayList<>(flows);
     this.bytes = bytes;
     this.remote = remote;
-    this.read = read;
+    this.router = router;
+    read = router.read;
     this.rescue = rescue;
     joinsMaps = read.joinsMaps();
     joinsPartitions = joinsMaps && read.joinsPartitions();
@@ -201,6 +203,7 @@ final class FlowBlocks implements Iterator<InputStream> {
     private final Deque<Part> unread;
     private long position;
     private InputStream fetched;
+    private Unserved cause;
 
     Stored(Deque<Part> unread) {
       this.unread = unread;
@@ -215,11 +218,7 @@ final class FlowBlocks implements Iterator<InputStream> {
         try {
           return readSaved(into, offset, length);
         } catch (Unserved e) {
-          ExecutorAgent agent = ExecutorAgent.current();
-          if (e.endsCoflow() && agent != null) {
-            // The rescue may go on in another coflow, but these blocks cannot.
-            agent.reportFallback(read.task(), e.getMessage());
-          }
+          cause = e;
           fallBack(e);
         }
       }
@@ -246,7 +245,9 @@ final class FlowBlocks implements Iterator<InputStream> {
 
     private int readFetched(byte[] into, int offset, int length) throws IOException {
       if (fetched == null) {
-        fetched = read.fetchStored(unread.element().block());
+        fetched = router.fetchStored(unread.element().block(), cause);
+        // Only the first block is reported.
+        cause = null;
         var skipped = new Prefix();
         for (long left = position; left > 0; left -= BUFFER_BYTES) {
           byte[] bytes = new byte[(int) Math.min(left, BUFFER_BYTES)];
@@ -313,6 +314,7 @@ final class FlowBlocks implements Iterator<InputStream> {
         }
         return decoder.read(into, offset, length);
       } catch (IOException e) {
+        bytes.noteUndecodable(block);
         throw block.fail(e.getMessage(), e);
       }
     }

@@ -1,5 +1,7 @@
 package tagflow.spark;
 
+import tagflow.spark.Read.Block;
+
 /** The bytes of some flows, one flow after another. */
 interface Flows extends AutoCloseable {
   /** Waits for another flow, and gives its index. */
@@ -15,6 +17,9 @@ interface Flows extends AutoCloseable {
     }
     return bytes;
   }
+
+  /** Called before a block of these flows is reported as a fetch failure. */
+  default void noteUndecodable(Block block) {}
 
   @Override
   void close();

@@ -147,8 +147,7 @@ final class Health {
 
   private boolean works(int host) {
     try {
-      var empty = Map.of("from", host, "to", host, "extents", List.of());
-      return daemon.trial(List.of(empty)).equals("complete");
+      return daemon.trial(Daemon.nothingFrom(host)).equals("complete");
     } catch (Unserved e) {
       return false;
     }

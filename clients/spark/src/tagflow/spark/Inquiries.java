@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiPredicate;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.ExecutorProcessLost;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
@@ -25,12 +26,18 @@ import tagflow.spark.Messages.Testimony;
  * its block servers for a long time, and none got an answer. Any sign of life ends the inquiry, and
  * there is no other until the daemon has been heard again. So a long garbage collection on a host
  * that has no daemon is never taken for its death.
+ *
+ * <p>Nothing tells a frozen host from a dead one. So unless the user has chosen otherwise, there is
+ * an inquiry only if a wrong guess could change no row.
  */
 final class Inquiries {
   private static final Logger LOG = LoggerFactory.getLogger(Inquiries.class);
 
   /** One may be on a host that was lost at the same time, and another cut off from this one. */
   private static final int WITNESSES = 3;
+
+  /** For a host that can be spared. A wrong guess then costs only its running tasks. */
+  private static final Duration BRIEF_KNOCK = Duration.ofSeconds(3);
 
   private static final class Inquiry {
     final long number;
@@ -50,16 +57,30 @@ final class Inquiries {
   private final Executors executors;
   private final Health health;
   private final Duration lostAfter;
+  private final Duration knock;
+  private final BiPredicate<Integer, Set<Integer>> canSpare;
   private final ScheduledExecutorService remover = Threads.named("remove");
   private final Map<Integer, Inquiry> byHost = new HashMap<>();
   private Set<Integer> silent = Set.of();
   private long opened;
 
-  Inquiries(SparkContext spark, Executors executors, Health health, Duration lostAfter) {
+  /** {@code canSpare} is given a host, and all that are silent. */
+  Inquiries(
+      SparkContext spark,
+      Executors executors,
+      Health health,
+      Duration lostAfter,
+      BiPredicate<Integer, Set<Integer>> canSpare) {
     this.spark = spark;
     this.executors = executors;
     this.health = health;
     this.lostAfter = lostAfter;
+    this.canSpare = canSpare;
+    knock = lostAfter.isZero() ? BRIEF_KNOCK : lostAfter;
+  }
+
+  private boolean mayGiveUp(int host) {
+    return !lostAfter.isZero() || canSpare.test(host, silent);
   }
 
   /** Takes, again and again, the hosts that running stages need and whose daemons are silent. */
@@ -78,12 +99,12 @@ final class Inquiries {
   }
 
   private void open(int host) {
-    if (lostAfter.isZero() || byHost.containsKey(host)) {
+    if (byHost.containsKey(host) || !mayGiveUp(host)) {
       return;
     }
     var inquiry = new Inquiry(++opened, executors.sitesOn(host));
     byHost.put(host, inquiry);
-    var order = new Knock(inquiry.number, executors.servers(inquiry.sites), lostAfter.toSeconds());
+    var order = new Knock(inquiry.number, executors.servers(inquiry.sites), knock.toSeconds());
     List<String> witnesses = executors.witnesses(host, silent, WITNESSES);
     inquiry.closed = order.servers().isEmpty() || witnesses.isEmpty();
     if (!inquiry.closed) {
@@ -108,14 +129,16 @@ final class Inquiries {
       // An executor that reports its daemon gone is alive.
       inquiry.closed |= !executors.sitesOn(host).equals(inquiry.sites);
       // The witnesses may have gone too.
-      inquiry.closed |= System.nanoTime() - inquiry.startNanos > 2 * lostAfter.toNanos();
+      inquiry.closed |= System.nanoTime() - inquiry.startNanos > 2 * knock.toNanos();
       if (!silent.contains(host)) {
         if (inquiry.wasSilent || inquiry.unanswered || inquiry.closed) {
           byHost.remove(host);
         }
       } else if (!inquiry.closed && inquiry.unanswered) {
         inquiry.closed = true;
-        giveUp(host, inquiry.sites);
+        if (mayGiveUp(host)) {
+          giveUp(host, inquiry.sites);
+        }
       } else {
         inquiry.wasSilent = true;
         if (!inquiry.closed) {
@@ -129,7 +152,7 @@ final class Inquiries {
   private void giveUp(int host, List<Site> sites) {
     String reason =
         "host %d is lost: its daemon is silent, and its block servers did not answer for %d s"
-            .formatted(host, lostAfter.toSeconds());
+            .formatted(host, knock.toSeconds());
     LOG.warn("Giving up executors {}: {}", sites.stream().map(Site::executor).toList(), reason);
     health.lose(host, sites, reason);
     if (spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend backend) {

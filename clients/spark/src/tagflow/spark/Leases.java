@@ -81,10 +81,6 @@ final class Leases {
   void stop() {
     lookout.stop();
     closer.shutdown();
-    try {
-      closer.awaitTermination(STOP_WAIT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    Threads.await(closer, STOP_WAIT);
   }
 }

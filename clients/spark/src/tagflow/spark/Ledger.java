@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.LedgerChanged;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.ReadLedger;
@@ -20,6 +21,13 @@ final class Ledger {
   /** Spark no longer lists this output at this executor. Decommissioning may list it at another. */
   record Dropped(long map, String executor) implements Entry {}
 
+  record Kept(Deposit deposit) implements Entry {}
+
+  /** The deposit's sources are out of reach. */
+  record Orphaned(Coflow deposit) implements Entry {}
+
+  record Withdrawn(Coflow deposit) implements Entry {}
+
   private static final AtomicLong EDITIONS = new AtomicLong();
 
   final int shuffle;
@@ -30,6 +38,7 @@ final class Ledger {
   private final Executors executors;
   private final List<Entry> entries = new ArrayList<>();
   private final Set<String> readersUpToDate = new HashSet<>();
+  private boolean hasHadReader;
 
   Ledger(int shuffle, Executors executors) {
     this.shuffle = shuffle;
@@ -46,7 +55,13 @@ final class Ledger {
     readersUpToDate.clear();
   }
 
+  /** Every read of the shuffle begins with the ledger. */
+  synchronized boolean hasHadReader() {
+    return hasHadReader;
+  }
+
   synchronized Page read(ReadLedger request) {
+    hasHadReader = true;
     readersUpToDate.add(request.executor());
     int first = request.edition() == edition ? request.seen() : 0;
     return new Page(edition, List.copyOf(entries.subList(first, entries.size())));

@@ -123,12 +123,7 @@ final class Lookout {
         String reason = "the driver gets no status of its coflow: " + e.getMessage();
         return new Standing(Set.of(), reason, false);
       }
-      Set<Integer> silent = new HashSet<>();
-      for (JsonNode trouble : status.path("troubles")) {
-        if (trouble.path("kind").asText().equals("silent")) {
-          silent.add(trouble.path("host").asInt());
-        }
-      }
+      Set<Integer> silent = silentHosts(status);
       long flows = status.path("flows").asLong();
       long flowsSaved = status.path("flows_saved").asLong();
       String obstacle = obstacle(status);
@@ -152,6 +147,16 @@ final class Lookout {
       }
       return new Standing(silent, stall, still && allSaved);
     }
+  }
+
+  static Set<Integer> silentHosts(JsonNode status) {
+    Set<Integer> silent = new HashSet<>();
+    for (JsonNode trouble : status.path("troubles")) {
+      if (trouble.path("kind").asText().equals("silent")) {
+        silent.add(trouble.path("host").asInt());
+      }
+    }
+    return silent;
   }
 
   /** Why the coflow may save nothing, or null if it only waits for its turn. */

@@ -6,7 +6,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.TaskContext;
+import org.apache.spark.network.shuffle.ExecutorDiskUtils;
 import org.apache.spark.storage.BlockManagerId;
 
 /** What executors and the driver tell each other over Spark's RPC. */
@@ -57,7 +60,19 @@ final class Messages {
       int subDirs,
       Server server,
       Server service)
-      implements Serializable {}
+      implements Serializable {
+
+    /** The fields of slices that name these pairs of files, which come without their endings. */
+    Map<String, Object> files(Stream<String> names) {
+      String prefix = StringUtils.getCommonPrefix(dirs);
+      var files = names.map(n -> List.of(path(n + ".data", prefix), path(n + ".index", prefix)));
+      return Map.of("prefix", prefix, "files", files.toList());
+    }
+
+    private String path(String name, String prefix) {
+      return ExecutorDiskUtils.getFilePath(dirs, subDirs, name).substring(prefix.length());
+    }
+  }
 
   record Server(String host, int port) implements Serializable {
     static Server of(BlockManagerId id) {
@@ -165,6 +180,26 @@ final class Messages {
   record Page(long edition, List<Ledger.Entry> entries) implements Serializable {}
 
   record LedgerChanged(int shuffle) implements Serializable {}
+
+  /** An executor sends one each second, while its daemon answers and maps may be kept. */
+  record Pulse(
+      String executor,
+      int host,
+      int tasks,
+      long freeBytes,
+      long linkBytesPerSecond,
+      boolean isDraining)
+      implements Serializable {}
+
+  /** A null {@code priority} is the tenant's usual one. The answer is a {@link Deposited}. */
+  record DepositOrder(Deposit deposit, Site site, String label, Integer priority)
+      implements Serializable {}
+
+  /** {@code failure} is null if the deposit is complete. */
+  record Deposited(Coflow coflow, Failure failure) implements Serializable {}
+
+  /** A task is about to report a fetch failure, since it cannot read this deposit. */
+  record Unreadable(StageAttempt stage, Deposit deposit, String reason) implements Serializable {}
 
   /** A task has read some blocks by stock shuffle. */
   record FellBack(StageAttempt stage, String executor, String reason) implements Serializable {

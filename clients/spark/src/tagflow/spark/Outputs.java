@@ -1,17 +1,132 @@
 package tagflow.spark;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleStatus;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.storage.BlockManagerId;
 
-/** On the driver: Spark's list of a shuffle's map outputs, which tells a ledger what it drops. */
+/**
+ * On the driver: Spark's list of a shuffle's map outputs, and the deposits that they are in.
+ *
+ * <p>It differs from Spark's own in one way: where Spark would drop an output because its files are
+ * out of reach, a kept one is spared, and stays listed until its deposit is lost. No status is
+ * changed or put back, and a rollback still drops them all.
+ */
 final class Outputs extends StatusBase {
+  /** One attempt of a map, which Spark lists or has listed. */
+  private static final class Output {
+    final int index;
+    final MapStatus status;
+    final BlockManagerId origin;
+    final long bytes;
+    Holding holding;
+    boolean isSpared;
+
+    Output(int index, MapStatus status, int partitions) {
+      this.index = index;
+      this.status = status;
+      origin = status.location();
+      bytes = IntStream.range(0, partitions).mapToLong(status::getSizeForBlock).sum();
+    }
+
+    /** An empty output has no block to lose. */
+    boolean isKept() {
+      return bytes == 0 || holding != null && holding.state != State.UNDER_WAY;
+    }
+  }
+
+  /** An orphan's sources are out of reach. */
+  private enum State {
+    UNDER_WAY,
+    COMPLETE,
+    ORPHAN
+  }
+
+  private static final class Holding {
+    final Deposit deposit;
+    final List<Output> outputs;
+
+    /** The deposit's receivers, as reroutes have left them. */
+    final Set<Integer> receivers;
+
+    State state = State.UNDER_WAY;
+
+    Holding(Deposit deposit, List<Output> outputs) {
+      this.deposit = deposit;
+      this.outputs = outputs;
+      receivers = new HashSet<>(deposit.receivers());
+    }
+  }
+
+  interface Maker {
+    Deposit make(long[] maps, long bytes);
+  }
+
   final Ledger ledger;
 
-  Outputs(ShuffleStatus like, Ledger ledger) {
+  private final Consumer<Deposit> release;
+  private final Map<Long, Output> byMap = new HashMap<>();
+  private final Map<Deposit, Holding> holdings = new HashMap<>();
+
+  /** By executor, the outputs that wait for a deposit. */
+  private final Map<String, Deque<Output>> backlogs = new HashMap<>();
+
+  private final Map<String, Long> backlogBytes = new HashMap<>();
+  private long bytesMade;
+  private long bytesDeposited;
+  private boolean hasChanged;
+
+  Outputs(ShuffleStatus like, Ledger ledger, Consumer<Deposit> release) {
     super(like);
     this.ledger = ledger;
+    this.release = release;
+  }
+
+  /** Zero if keeping is off: the tracker then gives a status no place for each partition. */
+  int partitions() {
+    return mergeStatuses().length;
+  }
+
+  @Override
+  synchronized void onAdded(int index, MapStatus status) {
+    if (partitions() > 0) {
+      var output = new Output(index, status, partitions());
+      byMap.put(status.mapId(), output);
+      bytesMade += output.bytes;
+      hasChanged = true;
+      enqueue(output);
+    }
+  }
+
+  private void enqueue(Output output) {
+    if (!output.isKept() && isListed(output)) {
+      backlogs.computeIfAbsent(output.origin.executorId(), e -> new ArrayDeque<>()).add(output);
+      backlogBytes.merge(output.origin.executorId(), output.bytes, Long::sum);
+    }
+  }
+
+  private boolean isListed(Output output) {
+    return withMapStatuses(maps -> maps[output.index] == output.status);
+  }
+
+  @Override
+  public synchronized void removeMapOutput(int index, BlockManagerId address) {
+    MapStatus status = withMapStatuses(maps -> maps[index]);
+    if (status != null && status.location().equals(address)) {
+      lose(index, status);
+    }
   }
 
   @Override
@@ -24,17 +139,191 @@ final class Outputs extends StatusBase {
     lose(address -> address.executorId().equals(executor));
   }
 
-  private void lose(Predicate<BlockManagerId> isLost) {
+  private synchronized void lose(Predicate<BlockManagerId> isLost) {
     MapStatus[] maps = withMapStatuses(MapStatus[]::clone);
     for (int index = 0; index < maps.length; index++) {
       if (maps[index] != null && isLost.test(maps[index].location())) {
-        removeMapOutput(index, maps[index].location());
-        ledger.add(new Ledger.Dropped(maps[index].mapId(), maps[index].location().executorId()));
+        lose(index, maps[index]);
       }
+    }
+    // Running tasks still look at the origin for an output that decommissioning has moved.
+    holdings.values().stream()
+        .filter(holding -> isLost.test(holding.outputs.get(0).origin))
+        .forEach(this::orphan);
+  }
+
+  private void lose(int index, MapStatus status) {
+    Output output = byMap.get(status.mapId());
+    if (output == null || !output.isKept()) {
+      drop(index, status);
+    } else if (output.holding != null) {
+      output.isSpared = true;
+      orphan(output.holding);
     }
   }
 
-  void close() {
+  private void orphan(Holding holding) {
+    if (holding.state == State.COMPLETE) {
+      holding.state = State.ORPHAN;
+      ledger.add(new Ledger.Orphaned(holding.deposit.coflow()));
+    }
+  }
+
+  private void drop(int index, MapStatus status) {
+    super.removeMapOutput(index, status.location());
+    ledger.add(new Ledger.Dropped(status.mapId(), status.location().executorId()));
+    hasChanged = true;
+  }
+
+  /** By executor. */
+  synchronized Map<String, Long> bytesWaiting() {
+    return Map.copyOf(backlogBytes);
+  }
+
+  /** Puts an executor's oldest waiting outputs in a deposit. Null if none is still listed. */
+  synchronized Deposit begin(String executor, int mapsMax, long bytesWanted, Maker maker) {
+    Deque<Output> backlog = backlogs.getOrDefault(executor, new ArrayDeque<>());
+    List<Output> taken = new ArrayList<>();
+    long bytes = 0;
+    while (!backlog.isEmpty() && taken.size() < mapsMax && bytes < bytesWanted) {
+      Output output = backlog.remove();
+      backlogBytes.merge(executor, -output.bytes, Long::sum);
+      if (isListed(output)) {
+        taken.add(output);
+        bytes += output.bytes;
+      }
+    }
+    backlogBytes.remove(executor, 0L);
+    if (taken.isEmpty()) {
+      return null;
+    }
+    long[] maps = taken.stream().mapToLong(output -> output.status.mapId()).sorted().toArray();
+    var holding = new Holding(maker.make(maps, bytes), taken);
+    taken.forEach(output -> output.holding = holding);
+    holdings.put(holding.deposit, holding);
+    bytesDeposited += bytes * holding.deposit.copies();
+    return holding.deposit;
+  }
+
+  synchronized void complete(Deposit deposit) {
+    Holding holding = holdings.get(deposit);
+    if (holding != null) {
+      holding.state = State.COMPLETE;
+      ledger.add(new Ledger.Kept(deposit));
+      hasChanged = true;
+    }
+  }
+
+  /**
+   * Releases a deposit, and drops the outputs that it had spared.
+   *
+   * @param again whether the others are to wait for another deposit
+   * @return false if it had gone already
+   */
+  synchronized boolean abandon(Deposit deposit, boolean again) {
+    Holding holding = holdings.remove(deposit);
+    if (holding == null) {
+      return false;
+    }
+    for (Output output : holding.outputs) {
+      output.holding = null;
+      if (output.isSpared && isListed(output)) {
+        drop(output.index, output.status);
+      } else if (again) {
+        enqueue(output);
+      }
+    }
+    if (holding.state == State.ORPHAN) {
+      ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).incrementEpoch();
+    }
+    ledger.add(new Ledger.Withdrawn(deposit.coflow()));
+    bytesDeposited -= deposit.bytes() * deposit.copies();
+    hasChanged = true;
+    release.accept(deposit);
+    return true;
+  }
+
+  synchronized void noteMove(Deposit deposit, int from, int to) {
+    Holding holding = holdings.get(deposit);
+    if (holding != null) {
+      holding.receivers.remove(from);
+      holding.receivers.add(to);
+    }
+  }
+
+  synchronized List<Deposit> deposits() {
+    return select(holding -> holding.state != State.UNDER_WAY);
+  }
+
+  synchronized List<Deposit> orphans() {
+    return select(holding -> holding.state == State.ORPHAN);
+  }
+
+  /** Those that have flows on a host, and whose sources are in reach. */
+  synchronized List<Deposit> spareOn(int host) {
+    return select(holding -> holding.state == State.COMPLETE && holding.receivers.contains(host));
+  }
+
+  synchronized List<Deposit> orphansOn(int host) {
+    return select(holding -> holding.state == State.ORPHAN && holding.receivers.contains(host));
+  }
+
+  /** Those whose maps have all been rolled back or run again. */
+  synchronized List<Deposit> unlisted() {
+    return select(holding -> holding.outputs.stream().noneMatch(this::isListed));
+  }
+
+  private List<Deposit> select(Predicate<Holding> test) {
+    return holdings.values().stream().filter(test).map(holding -> holding.deposit).toList();
+  }
+
+  /** The executors with a listed output that is not kept, or is kept on a doubted host. */
+  synchronized Set<String> executorsNeeded(Predicate<Integer> isDoubted) {
+    var unsafe = Set.copyOf(select(holding -> holding.receivers.stream().anyMatch(isDoubted)));
+    Set<String> needed = new HashSet<>();
+    for (MapStatus status : withMapStatuses(MapStatus[]::clone)) {
+      Output output = status == null ? null : byMap.get(status.mapId());
+      boolean isSafe =
+          output != null
+              && output.isKept()
+              && (output.holding == null || !unsafe.contains(output.holding.deposit));
+      if (status != null && !isSafe) {
+        needed.add(status.location().executorId());
+      }
+    }
+    return needed;
+  }
+
+  /** Whether outputs have come, gone or been kept since the last call. */
+  synchronized boolean takeChange() {
+    boolean had = hasChanged;
+    hasChanged = false;
+    return had;
+  }
+
+  /** Of the whole shuffle, if the maps to come are like those so far. */
+  synchronized long bytesExpected() {
+    return bytesMade / Math.max(1, byMap.size()) * mapStatuses().length;
+  }
+
+  /** With every copy. */
+  synchronized long bytesDeposited() {
+    return bytesDeposited;
+  }
+
+  /** Whether at least half of the deposited bytes went to these owners. */
+  synchronized boolean isMostlyWith(List<Integer> owners) {
+    var signed =
+        holdings.keySet().stream()
+            .mapToLong(each -> each.owners().equals(owners) ? each.bytes() : -each.bytes());
+    return !holdings.isEmpty() && signed.sum() >= 0;
+  }
+
+  synchronized void close() {
+    holdings.keySet().forEach(release);
+    holdings.clear();
+    backlogs.clear();
+    backlogBytes.clear();
     ledger.alertReaders();
   }
 }

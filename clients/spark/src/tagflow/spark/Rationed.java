@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import tagflow.spark.Read.Block;
 
 /**
  * Limits the reads that hold connections. Spark never says that it has left a read, as a join does
@@ -16,11 +17,12 @@ final class Rationed implements Flows {
   /** The executor's, by when each last began a flow. */
   private static final Set<Rationed> HOLDERS = new LinkedHashSet<>();
 
-  private final SavedFlows flows;
+  private final Flows flows;
   private final Lock inUse = new ReentrantLock();
   private volatile boolean holds;
 
-  Rationed(SavedFlows flows) {
+  /** The flows must go on from the same byte after they are closed. */
+  Rationed(Flows flows) {
     this.flows = flows;
     hold();
   }
@@ -73,6 +75,11 @@ final class Rationed implements Flows {
     } finally {
       inUse.unlock();
     }
+  }
+
+  @Override
+  public void noteUndecodable(Block block) {
+    flows.noteUndecodable(block);
   }
 
   @Override

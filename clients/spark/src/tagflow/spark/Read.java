@@ -48,6 +48,10 @@ record Read(
 
   /** One partition of one map's output. It is never empty, and its size is approximate. */
   record Block(BlockManagerId address, ShuffleBlockId id, long size, int mapIndex) {
+    int partition() {
+      return id.reduceId();
+    }
+
     /** Throws Spark's fetch failure, which is a checked exception, and so never returns. */
     AssertionError fail(String reason, Throwable cause) {
       Platform.throwException(

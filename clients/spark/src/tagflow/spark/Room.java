@@ -53,6 +53,10 @@ final class Room {
     }
   }
 
+  int tasks() {
+    return tasks.get();
+  }
+
   boolean holdsFlows() {
     return stored > 0;
   }

@@ -3,19 +3,23 @@ package tagflow.spark;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tagflow.spark.Messages.Coflow;
-import tagflow.spark.Messages.Failure;
 
 /**
- * Adds a read's batches, and gives their flows' bytes in the order that this host's daemon saves
- * them. If it restarts, reading goes on from the same byte, if the flow's digest is the same.
+ * Gives some of a coflow's flows, in the order that this host's daemon has them. If it restarts,
+ * reading goes on from the same byte, if the flow's digest is the same.
  */
-final class SavedFlows implements Flows {
+abstract class SavedFlows implements Flows {
+  private static final int SKIP_BYTES_MAX = 32 << 10;
+  private static final long RETRY_INTERVAL_MS = 500;
+
   private record Id(int batch, int index) {
     @Override
     public String toString() {
@@ -23,18 +27,18 @@ final class SavedFlows implements Flows {
     }
   }
 
-  final List<Batch.Flow> flows = new ArrayList<>();
+  final Daemon daemon;
+  final Router router;
+  final Coflow coflow;
 
-  private final Daemon daemon;
-  private final Router router;
-  private final Coflow coflow;
-  private final int receiver;
+  /** Whether other hosts may hold the flows. */
+  private final boolean anywhere;
 
-  /** Each with its place in {@link #flows}. */
+  /** Each with the index that {@link #next} gives for it. */
   private final Map<Id, Integer> unstarted = new LinkedHashMap<>();
 
-  /** Their answers wait, so that the task can first start other reads and use its local blocks. */
-  private final List<Daemon.Call> adds = new ArrayList<>();
+  /** A request whose answer has not been looked at. */
+  private Http.Response asked;
 
   private Http.Response response;
 
@@ -49,17 +53,37 @@ final class SavedFlows implements Flows {
   /** How long the daemon has given nothing. Checks are counted, so a pause costs just one. */
   private long idleMs;
 
-  SavedFlows(Router router, List<Batch> batches) {
+  SavedFlows(Router router, Coflow coflow, boolean anywhere) {
     daemon = router.agent.daemon();
     this.router = router;
-    coflow = batches.get(0).coflow();
-    receiver = batches.get(0).receiver();
-    for (Batch batch : batches) {
-      adds.add(daemon.begin("PUT", coflow, "/batches/" + batch.number(), batch.manifest()));
-      for (int i = 0; i < batch.flows().size(); i++) {
-        unstarted.put(new Id(batch.number(), i), flows.size());
-        flows.add(batch.flows().get(i));
-      }
+    this.coflow = coflow;
+    this.anywhere = anywhere;
+  }
+
+  final void expect(int batch, int index, int place) {
+    unstarted.put(new Id(batch, index), place);
+  }
+
+  Collection<Integer> unstarted() {
+    return unstarted.values();
+  }
+
+  /** Sends the request now, so that the daemon can work while the task does. */
+  void askEarly() {
+    try {
+      daemon.requirePresent();
+      ask();
+    } catch (IOException | Unserved e) {
+      // The first flow's turn brings another attempt.
+    }
+  }
+
+  private void ask() throws IOException {
+    if (asked == null) {
+      List<Object> wanted = new ArrayList<>();
+      unstarted.keySet().forEach(id -> wanted.add(Map.of("batch", id.batch, "index", id.index)));
+      var body = Map.of("flows", wanted, "any_order", true, "digests", true, "anywhere", anywhere);
+      asked = daemon.send("POST", coflow, "/read", body, this::stopIfHopeless);
     }
   }
 
@@ -68,94 +92,47 @@ final class SavedFlows implements Flows {
     if (position != length) {
       throw new Unserved("flow " + flow + " is longer than its index entries say");
     }
-    if (!adds.isEmpty()) {
-      String stalled = router.agent.whyStalled(coflow);
-      if (stalled != null) {
-        throw new Unserved(stalled);
-      }
-      awaitAdds();
-    }
     idleMs = 0;
     return persist(this::readHeader);
   }
 
-  private void awaitAdds() throws Unserved {
-    long start = System.nanoTime();
-    long json = 0;
-    long flowsInAll = 0;
-    try {
-      for (Daemon.Call add : adds) {
-        json += add.json.length;
-        flowsInAll = Math.max(flowsInAll, add.answer().path("flows").asLong());
-      }
-    } catch (Unserved e) {
-      if (e.code.isEmpty()) {
-        // A daemon that is cut off answers probes, and no coflow hears of it to call it silent.
-        router.agent.links().noteCut(receiver, e.getMessage());
-      }
-      throw e;
-    } finally {
-      router.countWait(start);
-    }
-    adds.clear();
-    // The coflow's other flows are taken to be like these.
-    if (flowsInAll * json / flows.size() > router.agent.settings().manifestBytes()) {
-      router.agent.noteFailure(router.read.task(), Failure.full(coflow));
-    }
+  /** Why no other flow can be expected, or null. */
+  abstract Unserved hopeless();
+
+  Duration patience() {
+    return router.agent.settings().patience();
   }
 
-  /** Why no other flow can be expected, or null while one of their senders is in use. */
-  private String hopeless() {
-    String reason = router.agent.whyStalled(coflow);
-    if (reason != null) {
-      // The status does not say whose flows are at fault. A trial soon clears the others.
-      for (int i : unstarted.values()) {
-        router.agent.links().noteCut(flows.get(i).sender().host(), reason);
-      }
-      return reason;
-    } else if (router.agent.isSettled(coflow) && overdue() != null) {
-      return overdue();
-    }
-    Whereabouts whereabouts = router.agent.whereabouts(router.read.dependency().shuffleId());
-    var runs = unstarted.values().stream().flatMap(i -> flows.get(i).runs().stream());
-    if (runs.anyMatch(run -> whereabouts.isDropped(run.get(0)))) {
-      return Read.DROPPED;
-    }
-    for (int i : unstarted.values()) {
-      reason = router.agent.whyShunned(flows.get(i).sender().host());
-      if (reason == null) {
-        return router.agent.whyShunned(receiver);
-      }
-    }
-    return reason;
+  /** Returns only if the call that began then is to be tried again. */
+  void onUnserved(Unserved cause, long sinceNanos) throws Unserved {
+    throw cause;
   }
 
   /** For a flow that is saved, and so waits behind no other stage. Null while it may yet come. */
-  private String overdue() {
-    var patience = router.agent.settings().patience();
+  Unserved overdue() {
+    Duration patience = patience();
     return idleMs < patience.toMillis()
         ? null
-        : "the daemon gave nothing of a saved flow for " + patience.toSeconds() + " s";
+        : new Unserved("the daemon gave nothing of a saved flow for " + patience.toSeconds() + " s");
   }
 
   private void stopIfHopeless() throws IOException {
     idleMs += UnixSocket.CHECK_INTERVAL_MS;
-    String reason = position == length ? hopeless() : overdue();
+    Unserved reason = position == length ? hopeless() : overdue();
     if (reason != null) {
-      throw new IOException(reason);
+      throw new IOException(reason.getMessage());
     }
   }
 
   private int readHeader() throws IOException, Unserved {
     if (response == null) {
-      String reason = hopeless();
+      Unserved reason = hopeless();
       if (reason != null) {
-        throw new Unserved(reason);
+        throw reason;
       }
-      List<Object> wanted = new ArrayList<>();
-      unstarted.keySet().forEach(id -> wanted.add(Map.of("batch", id.batch, "index", id.index)));
-      var request = Map.of("flows", wanted, "any_order", true, "digests", true);
-      response = daemon.send("POST", coflow, "/read", request, this::stopIfHopeless);
+      ask();
+      response = daemon.receive(asked, this::stopIfHopeless);
+      asked = null;
       framed = true;
     }
     var header = new DataInputStream(response.body);
@@ -196,15 +173,31 @@ final class SavedFlows implements Flows {
     return read;
   }
 
+  /** Of the current flow. */
+  long bytesLeft() {
+    return length - position;
+  }
+
+  void skip(long count) throws Unserved {
+    if (count < 0) {
+      throw new Unserved("the index entries of flow " + flow + " are out of order");
+    }
+    for (long left = count; left > 0; ) {
+      left -= read((int) Math.min(left, SKIP_BYTES_MAX)).length;
+    }
+  }
+
   private int readBody(byte[] into, int offset, int count) throws IOException, Unserved {
     if (response == null) {
-      String reason = overdue();
+      Unserved reason = overdue();
       if (reason != null) {
-        throw new Unserved(reason);
+        throw reason;
       }
       String version = HexFormat.of().formatHex(digest);
       String rest = "/flows/" + flow + "?offset=" + position + "&digest=" + version;
-      response = daemon.send("GET", coflow, rest, null, this::stopIfHopeless);
+      rest += "&anywhere=" + anywhere;
+      var request = daemon.send("GET", coflow, rest, null, this::stopIfHopeless);
+      response = daemon.receive(request, this::stopIfHopeless);
       framed = false;
     }
     int read = response.body.read(into, offset, count);
@@ -216,16 +209,24 @@ final class SavedFlows implements Flows {
 
   private <T> T persist(Daemon.Attempt<T> attempt) throws Unserved {
     long start = System.nanoTime();
+    Daemon.Attempt<T> closing =
+        () -> {
+          try {
+            return attempt.run();
+          } catch (IOException | Unserved e) {
+            close();
+            throw e;
+          }
+        };
     try {
-      return daemon.persist(
-          () -> {
-            try {
-              return attempt.run();
-            } catch (IOException e) {
-              close();
-              throw e;
-            }
-          });
+      while (true) {
+        try {
+          return daemon.persist(closing);
+        } catch (Unserved e) {
+          onUnserved(e, start);
+          Daemon.pause(RETRY_INTERVAL_MS);
+        }
+      }
     } finally {
       router.countWait(start);
     }
@@ -234,7 +235,10 @@ final class SavedFlows implements Flows {
   /** Gives up its connections. A later call goes on from the same byte. */
   @Override
   public void close() {
-    adds.forEach(Daemon.Call::close);
+    if (asked != null) {
+      asked.close();
+      asked = null;
+    }
     if (response != null) {
       response.close();
       response = null;

@@ -3,6 +3,7 @@ package tagflow.spark;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.apache.spark.SparkConf;
 
@@ -13,6 +14,7 @@ import org.apache.spark.SparkConf;
  * @param mounts directories as this process sees them, and as the daemon does
  * @param lostAfter zero if Spark alone is to decide that a host is lost
  * @param manifestBytes a coflow with this much JSON in its batches is full
+ * @param lastCopyWait how long a read waits for a block that has no other copy
  */
 record Settings(
     Path socket,
@@ -21,16 +23,25 @@ record Settings(
     Duration patience,
     Duration lostAfter,
     Duration lease,
-    long manifestBytes) {
+    long manifestBytes,
+    Keep keep,
+    Duration lastCopyWait) {
+
+  /** Which map outputs are copied to other hosts. */
+  enum Keep {
+    ALWAYS,
+    AUTO,
+    NEVER
+  }
 
   /** A job's local property of this name goes before the application's. */
   static final String PRIORITY = "spark.tagflow.priority";
 
   /**
-   * At 8s, a job gets past a lost host in about 11 s, where Spark takes a minute or two. It is off
-   * because a host that only froze is given up too, and maps that run again can change a job's rows.
-   * Turn it on only where every map's output is deterministic. See
-   * journal/bugs/spark-rows-change-after-host-freezes.md.
+   * At 8s, a job gets past a lost host in about 11 s, where Spark takes a minute or two, even if
+   * its maps are not kept. It is off because a host that only froze is given up too, and maps that
+   * run again can change a job's rows. Turn it on only where every map's output is deterministic.
+   * See journal/bugs/spark-rows-change-after-host-freezes.md.
    */
   private static final String LOST_AFTER = "spark.tagflow.lostAfter";
 
@@ -44,7 +55,18 @@ record Settings(
             ? Duration.ZERO
             : duration(conf, LOST_AFTER, "0"),
         duration(conf, "spark.tagflow.lease", "120s"),
-        conf.getSizeAsBytes("spark.tagflow.manifestBytes", "32m"));
+        conf.getSizeAsBytes("spark.tagflow.manifestBytes", "32m"),
+        keep(conf.get("spark.tagflow.keep", "auto")),
+        Duration.ofSeconds(conf.getTimeAsSeconds("spark.network.timeout", "120s")));
+  }
+
+  private static Keep keep(String text) {
+    try {
+      return Keep.valueOf(text.strip().toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "spark.tagflow.keep must be always, auto or never, not " + text);
+    }
   }
 
   /** The daemon's name for a path. The innermost mount decides. */

@@ -1,8 +1,10 @@
 package tagflow.spark;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import scala.collection.JavaConverters;
@@ -16,19 +18,35 @@ import tagflow.spark.Messages.ReadLedger;
 @SuppressWarnings("serial")
 final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
   private final Executors executors;
+  private final Consumer<Deposit> release;
 
-  Shuffles(Executors executors) {
+  Shuffles(Executors executors, Consumer<Deposit> release) {
     this.executors = executors;
+    this.release = release;
   }
 
-  /** No shuffle may have been registered yet. */
+  /**
+   * No shuffle may have been registered yet.
+   *
+   * @return false under Spark's own push-based shuffle, whose merged copies an {@link Outputs} does
+   *     not know
+   */
   @SuppressWarnings("deprecation") // Scala 2.12 has no other converters.
-  void install() {
+  boolean install(boolean keeps) {
     var tracker = SparkEnv.get().mapOutputTracker();
-    // Spark's own push-based shuffle has merged copies, of which an Outputs knows nothing.
-    if (!Fields.<Boolean>get(tracker, "pushBasedShuffleEnabled")) {
-      Fields.set(tracker, "shuffleStatuses", JavaConverters.mapAsScalaConcurrentMap(this));
+    if (Fields.<Boolean>get(tracker, "pushBasedShuffleEnabled")) {
+      return false;
     }
+    Fields.set(tracker, "shuffleStatuses", JavaConverters.mapAsScalaConcurrentMap(this));
+    // In the tracker alone this only makes places for merge statuses, by which a Plan steers.
+    Fields.set(tracker, "pushBasedShuffleEnabled", keeps);
+    return true;
+  }
+
+  /** The newest first. */
+  List<Outputs> all() {
+    Comparator<Outputs> byAge = Comparator.comparingInt(each -> -each.ledger.shuffle);
+    return values().stream().map(Outputs.class::cast).sorted(byAge).toList();
   }
 
   @Override
@@ -53,7 +71,8 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
     if (old instanceof Outputs outputs) {
       outputs.close();
     }
-    return empty == null ? null : new Outputs(empty, new Ledger((Integer) shuffle, executors));
+    var ledger = new Ledger((Integer) shuffle, executors);
+    return empty == null ? null : new Outputs(empty, ledger, release);
   }
 
   Page read(ReadLedger request) {

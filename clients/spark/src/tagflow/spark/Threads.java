@@ -21,6 +21,14 @@ final class Threads {
     thread.scheduleWithFixedDelay(() -> guard(thread, job), millis, millis, TimeUnit.MILLISECONDS);
   }
 
+  static void await(ExecutorService shutDown, Duration limit) {
+    try {
+      shutDown.awaitTermination(limit.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** Runs one round of a periodic job of {@code thread}, and only logs what it throws. */
   static void guard(ExecutorService thread, Runnable job) {
     try {

@@ -10,6 +10,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 final class Unserved extends Exception {
   private static final long serialVersionUID = 1;
 
+  /** The plugin's own code, for a flow whose files Spark has given up. The coflow goes on. */
+  static final String SOURCE_GONE = "gone";
+
   /** The API's code, or empty if the daemon gave no answer. */
   final String code;
 
@@ -17,9 +20,17 @@ final class Unserved extends Exception {
   final Integer host;
 
   Unserved(String reason) {
+    this(reason, "");
+  }
+
+  private Unserved(String reason, String code) {
     super(reason);
-    code = "";
+    this.code = code;
     host = null;
+  }
+
+  static Unserved sourceGone() {
+    return new Unserved(Read.DROPPED, SOURCE_GONE);
   }
 
   /** From an error of the API. */
@@ -27,6 +38,11 @@ final class Unserved extends Exception {
     super(error.path("code").asText() + ": " + error.path("message").asText());
     code = error.path("code").asText();
     host = error.hasNonNull("host") ? error.get("host").asInt() : null;
+  }
+
+  /** Whether a complete coflow's bytes are gone for good. */
+  boolean isLoss() {
+    return code.matches("data_lost|released|lease_expired|expired|not_found|source_changed");
   }
 
   /** Whether another coflow may do better, if it leaves out any host at fault. */

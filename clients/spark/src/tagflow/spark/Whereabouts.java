@@ -1,9 +1,12 @@
 package tagflow.spark;
 
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Read.Block;
 
@@ -16,6 +19,9 @@ final class Whereabouts {
   }
 
   private final Set<Ledger.Dropped> dropped = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Deposit> byMap = new ConcurrentHashMap<>();
+  private final Set<Coflow> orphans = ConcurrentHashMap.newKeySet();
+  private final Set<Coflow> withdrawn = ConcurrentHashMap.newKeySet();
   private volatile boolean isStale = true;
   private long edition;
   private int seen;
@@ -48,13 +54,41 @@ final class Whereabouts {
       edition = page.edition();
       seen = 0;
       dropped.clear();
+      byMap.clear();
     }
     seen += page.entries().size();
     for (Ledger.Entry entry : page.entries()) {
       if (entry instanceof Ledger.Dropped output) {
         dropped.add(output);
+      } else if (entry instanceof Ledger.Kept kept) {
+        Arrays.stream(kept.deposit().maps()).forEach(map -> byMap.put(map, kept.deposit()));
+      } else if (entry instanceof Ledger.Orphaned orphaned) {
+        orphans.add(orphaned.deposit());
+      } else if (entry instanceof Ledger.Withdrawn gone) {
+        withdrawn.add(gone.deposit());
+        orphans.remove(gone.deposit());
       }
     }
+  }
+
+  boolean hasDeposits() {
+    return !byMap.isEmpty();
+  }
+
+  /** Null unless the block is kept. */
+  Deposit depositOf(Block block) {
+    Deposit deposit = byMap.get(block.id().mapId());
+    return deposit == null || withdrawn.contains(deposit.coflow()) ? null : deposit;
+  }
+
+  boolean isOrphan(Deposit deposit) {
+    return orphans.contains(deposit.coflow());
+  }
+
+  /** Whether Spark has given up the map's own files. */
+  boolean hasLostSource(Block block) {
+    Deposit deposit = orphans.isEmpty() ? null : depositOf(block);
+    return deposit != null && isOrphan(deposit) || isDropped(block);
   }
 
   boolean isDropped(Block block) {

@@ -1,0 +1,71 @@
+package tagflow.spark;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import org.apache.spark.util.ThreadUtils;
+import tagflow.spark.Messages.Coflow;
+import tagflow.spark.Messages.DepositOrder;
+import tagflow.spark.Messages.Deposited;
+import tagflow.spark.Messages.Failure;
+
+/** On an executor: submits the deposits that the driver orders, and reports their verdicts. */
+final class Depositor {
+  private final ExecutorService threads = ThreadUtils.newDaemonCachedThreadPool("tagflow-keep");
+  private final Daemon daemon;
+  private final Duration patience;
+  private final Consumer<Deposited> driver;
+
+  Depositor(Daemon daemon, Duration patience, Consumer<Deposited> driver) {
+    this.daemon = daemon;
+    this.patience = patience;
+    this.driver = driver;
+  }
+
+  void start(DepositOrder order) {
+    threads.execute(() -> Threads.guard(threads, () -> driver.accept(carryOut(order))));
+  }
+
+  private Deposited carryOut(DepositOrder order) {
+    Deposit deposit = order.deposit();
+    Coflow coflow = deposit.coflow();
+    var estimate = new Estimate(deposit.bytes(), deposit.bytes());
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("flows", deposit.flows(order.site()));
+    fields.put("copies", deposit.copies());
+    fields.put("priority", order.priority());
+    fields.put("estimate", estimate.fields());
+    try {
+      daemon.submit(coflow, order.label(), fields);
+      return new Deposited(coflow, awaitVerdict(coflow));
+    } catch (Unserved e) {
+      return new Deposited(coflow, new Failure(coflow, e.code, e.host, e.getMessage()));
+    }
+  }
+
+  /** Null if it completes. The daemon would wait far longer than the patience for a silent host. */
+  private Failure awaitVerdict(Coflow coflow) throws Unserved {
+    for (long allHeardAt = System.nanoTime(); ; ) {
+      JsonNode status = daemon.awaitVerdict(coflow);
+      Set<Integer> silent = Lookout.silentHosts(status);
+      if (status.path("state").asText().equals("complete")) {
+        return null;
+      } else if (status.path("state").asText().equals("failed")) {
+        throw new Unserved(status.path("failure"));
+      } else if (silent.isEmpty()) {
+        allHeardAt = System.nanoTime();
+      } else if (Daemon.passed(allHeardAt, patience)) {
+        int host = silent.iterator().next();
+        return new Failure(coflow, "host_lost", host, "host " + host + " is silent");
+      }
+    }
+  }
+
+  void stop() {
+    threads.shutdownNow();
+  }
+}

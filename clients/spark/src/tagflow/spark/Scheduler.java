@@ -1,0 +1,74 @@
+package tagflow.spark;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.apache.spark.scheduler.TaskSetManager;
+import org.apache.spark.storage.StorageStatus;
+
+/** On the driver: what keeping needs to know from Spark's schedulers, and to tell them. */
+record Scheduler(SparkContext spark, boolean givesBackFiles) {
+  /** Dynamic allocation with no shuffle service gives back an executor's files with it. */
+  static Scheduler of(SparkContext spark) {
+    return new Scheduler(
+        spark,
+        spark.conf().getBoolean("spark.dynamicAllocation.enabled", false)
+            && !spark.conf().getBoolean("spark.shuffle.service.enabled", false));
+  }
+
+  /** The application's name goes last, as it may be cut. */
+  String label(String subject) {
+    return spark.applicationId() + " " + subject + ": " + spark.appName();
+  }
+
+  /** Whether a running job has it. This reads another thread's table, so it is only a hint. */
+  boolean isInUse(int shuffle) {
+    return spark.dagScheduler().shuffleIdToMapStage().contains(shuffle);
+  }
+
+  boolean hasShuffleInUse() {
+    return spark.dagScheduler().shuffleIdToMapStage().nonEmpty();
+  }
+
+  /** The executors that are being decommissioned, and whether the host of each goes too. */
+  Map<String, Boolean> decommissioned() {
+    var tasks = (TaskSchedulerImpl) spark.taskScheduler();
+    Map<String, Boolean> leaving = new HashMap<>();
+    synchronized (tasks) {
+      var states = tasks.executorsPendingDecommission();
+      states.foreach(each -> leaving.put(each._1(), each._2().workerHost().isDefined()));
+    }
+    return leaving;
+  }
+
+  /**
+   * While their stage runs, Spark runs a lost executor's finished maps again without asking its
+   * tracker. It passes over the attempts in one set, which has no other effect on a task that has
+   * ended. A map's ID is its task's.
+   */
+  void neverResubmit(long[] maps) {
+    var tasks = (TaskSchedulerImpl) spark.taskScheduler();
+    synchronized (tasks) {
+      for (var each = tasks.rootPool().getSortedTaskSetQueue().iterator(); each.hasNext(); ) {
+        TaskSetManager stage = each.next();
+        scala.collection.mutable.HashSet<Object> passedOver =
+            Fields.get(stage, "killedByOtherAttempt");
+        Arrays.stream(maps).filter(stage.taskInfos()::contains).forEach(passedOver::add);
+      }
+    }
+  }
+
+  /** Whether any of them has a block of a cached or locally checkpointed RDD. */
+  boolean caches(Set<String> executors) {
+    for (StorageStatus status : spark.env().blockManager().master().getStorageStatus()) {
+      if (executors.contains(status.blockManagerId().executorId())
+          && status.rddBlocks().nonEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,48 @@
+# Keeping Spark's map outputs on other hosts
+
+## The problem
+
+The plugin only replaced the fetch. A lost host's maps ran again, dynamic allocation needed a shuffle service, and after a crash the plugin was 5 to 12 s slower than stock shuffle. On Spark 3.5 a crash under a job with random keys silently changed its rows, with the plugin as without.
+
+A throw-away probe pushed each block to its probable reducer, in one open coflow for each shuffle. On four workers it reran no map and finished 1.6 to 5.2 times sooner after a loss. But it took a stage of 400 maps by 1,000 reducers from 9.4 to 12.2 s and a skewed join from 4.5 to 5.5 s, and once stalled for 72 s.
+
+## Choices
+
+The options that lost below were judged from the probe's figures and from Spark's code. They were not built again.
+
+### What a copy is
+
+| Option | Outcome |
+|---|---|
+| One open coflow for each shuffle, as in the probe | One draining host, or one sender whose files had gone, failed the whole shuffle's copies. It cannot be read anywhere or moved before its verdict |
+| A flow for each block, as in the probe | The wide job's map stage went from 2.0 to 7.7 s |
+| **A small sealed coflow for a few maps, with a flow for each band of 64 KiB or more** | Chosen. "Kept" is then the verdict, a failure costs one deposit, and repairs, moves and remote reads are the daemon's own |
+
+A band is read whole, so a reducer of tiny blocks would read far more than it wants. It uses a copy on its own host only if that is at most eight times what it wants, and otherwise pulls from packs as before.
+
+No task waits for a deposit. The probe's reducers did, so the push needed an order of its own, and a stalled disk stalled the job. Here a deposit has the lowest priority and is unknown to readers until it is complete. The price is that the first reducers pull the last maps' blocks, which then cross the link twice.
+
+### How Spark is kept from dropping an output
+
+| Option | Outcome |
+|---|---|
+| `supportsReliableStorage` | It covers the whole application, kept or not, and a standalone worker's loss ignores it |
+| `updateMapOutput` with a host that does not exist, as in the probe | It revives an output that a rollback has removed, decommissioning overwrites it, and local reads lose their locality |
+| **A subclass of `ShuffleStatus`** | Chosen. No status changes. It declines only the drops that stock Spark makes for lost files, so with no fault Spark sees what it always did. It also hears of exactly the attempts that Spark accepts, so a losing attempt is never sent |
+
+It costs four private fields, and a base class for each of two constructors.
+
+A fetch failure on a kept map does not drop it. Otherwise a task that was already fetching from the dying host by stock shuffle would have a kept map run again. Only a reader's report that the copy is unreadable does. One such report drops all the shuffle's orphans, since a stage has four attempts and deposits share their holders.
+
+### When a silent host is given up
+
+Giving up a host that had only frozen [once changed a job's rows](bugs/spark-rows-change-after-host-freezes.md). "Its maps are kept" is not enough to make that safe: it may have a local checkpoint or another host's last copies. "All its maps" is too much: a reducing stage is usually a map stage too, and its newest outputs are never kept yet. So the test is on shuffles that a task has begun to read.
+
+I first meant to pass over shuffles that no running job has. That is wrong for `toLocalIterator`, which reads one shuffle in many jobs. So an old shuffle that was never kept leaves the host to Spark's timeout, and `auto` spends its spare allowance on old shuffles.
+
+## Wrong guesses
+
+- I replaced the tracker's table with a map that overrode `put`. That worked on Spark 3.5, and did nothing on 4.3, whose Scala calls `compute`. My first scenario passed all the same, as it only timed the job. It now requires the reason of the failure. A dynamic proxy of Scala 2.13's map interface cannot be made.
+- Room was first judged by what had been deposited, so the first deposit always fitted, however large. A shuffle now needs room for all that it is expected to have.
+- While a map stage runs with no shuffle service, Spark reruns a lost executor's maps without asking its tracker. `Scheduler.neverResubmit` is for that.
+- The harness took an executor's "Successfully connected" line for its start. One executor in five never logged it.
