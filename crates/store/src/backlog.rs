@@ -78,8 +78,27 @@ impl Backlog {
             batch.due = batch.due.min(now);
         }
         self.streaming |= lane == Lane::Short && batch.data_bytes >= LEAST_STREAMING_BYTES;
-        // A coflow's rank improves as it goes. Its earlier bytes keep up, or its later ones would
-        // pass them. They may also have had another home or lane, and linger there.
+        self.keep_up(now, &piece, lane, hurries);
+        Ok(gap)
+    }
+
+    /// Takes a batch that is closed and due, whose pieces are of these `lanes`.
+    pub fn add_whole(&mut self, now: Instant, mut batch: Batch, lanes: &[Lane]) {
+        for (piece, &lane) in batch.pieces.iter().zip(lanes) {
+            let hurries = self.has_ended(piece) || piece.awaited;
+            self.keep_up(now, piece, lane, hurries);
+        }
+        if lanes.contains(&Lane::Short) {
+            batch.lane = Lane::Short;
+        }
+        batch.serial = self.begun;
+        self.begun += 1;
+        self.batches.push(batch);
+    }
+
+    /// A coflow's rank improves as it goes. Its earlier bytes keep up with `piece`, or that would
+    /// pass them. They may also have had another home or lane, and linger there.
+    fn keep_up(&mut self, now: Instant, piece: &Piece, lane: Lane, hurries: bool) {
         for batch in &mut self.batches {
             let due = if hurries || batch.lane != lane {
                 now
@@ -91,7 +110,6 @@ impl Backlog {
                 (batch.rank, batch.due) = (batch.rank.min(piece.rank), batch.due.min(due));
             }
         }
-        Ok(gap)
     }
 
     fn has_ended(&mut self, piece: &Piece) -> bool {

@@ -93,6 +93,19 @@ impl Pool {
         buffer
     }
 
+    /// A buffer of small pages: the one at `place` if that is spare, since the caller's core has it cached.
+    pub fn take_again(&self, place: *mut [u8]) -> Buffer {
+        let mut spares = self.small.lock();
+        let is_it = |map: &Map| map.raw.as_ptr().addr() + map.start == place.addr();
+        if let Some(at) = spares.maps.iter().rposition(is_it) {
+            spares.maps[at..].rotate_left(1);
+        }
+        let spare = spares.pop();
+        drop(spares);
+        let map = spare.unwrap_or_else(|| Map::new(POOLED_BYTES, false));
+        Buffer::new(map, &self.small)
+    }
+
     /// How many buffers the caller is to restock.
     pub fn take_lack(&self) -> usize {
         self.lacking.swap(0, Relaxed).min(MOST_RESTOCKED)

@@ -42,6 +42,32 @@ pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: Held<'a, Queue>) {
     schedule(storage, queue);
 }
 
+/// The same as [`help`], but it first makes the best write that is due, whatever its size.
+pub fn write_one<'a>(storage: &'a Arc<Storage>, mut queue: Held<'a, Queue>) {
+    if let Some(job) = queue.take_write(Instant::now()) {
+        queue = run(storage, queue, job);
+    }
+    help(storage, queue);
+}
+
+/// Does a job with the queue unlocked, and leaves the next to another thread.
+fn run<'a>(storage: &'a Arc<Storage>, mut queue: Held<Queue>, job: Job) -> Held<'a, Queue> {
+    if !matches!(job, Job::Tidy) {
+        // That is what notices if this job hangs.
+        queue.tidy_soon();
+    }
+    let volume = job.volume();
+    volume.inspect(|&volume| queue.seats[volume].jobs += 1);
+    schedule(storage, queue);
+    match volume {
+        Some(volume) => (storage.volumes[volume].watch).work(|| jobs::run(storage, job)),
+        None => jobs::run(storage, job),
+    }
+    let mut queue = storage.queue.lock();
+    volume.inspect(|&volume| queue.seats[volume].jobs -= 1);
+    queue
+}
+
 /// Unlocks the queue, and makes sure that a worker looks at it when its next job is due.
 pub fn schedule(storage: &Arc<Storage>, mut queue: Held<Queue>) {
     let now = Instant::now();
@@ -98,19 +124,8 @@ fn work(storage: &Arc<Storage>) {
         }
         let now = Instant::now();
         if let Some(job) = queue.take_job(now) {
-            if !matches!(job, Job::Tidy) {
-                // That is what notices if this job hangs.
-                queue.tidy_soon();
-            }
-            let volume = job.volume();
-            volume.inspect(|&volume| queue.seats[volume].jobs += 1);
-            schedule(storage, queue);
-            match volume {
-                Some(volume) => (storage.volumes[volume].watch).work(|| jobs::run(storage, job)),
-                None => jobs::run(storage, job),
-            }
-            (last_job, queue) = (Instant::now(), storage.queue.lock());
-            volume.inspect(|&volume| queue.seats[volume].jobs -= 1);
+            queue = run(storage, queue, job);
+            last_job = Instant::now();
             continue;
         }
         let watch = queue.next_due(now).filter(|due| !queue.roll.looks_by(*due));

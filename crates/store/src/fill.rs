@@ -19,9 +19,9 @@ use crate::{crew, frame};
 
 /// Pieces whose order among the discards is fixed. Dropping this copies their bytes to the log.
 pub struct Fill<'a> {
-    storage: Arc<Storage>,
-    era: Arc<Era>,
-    pieces: SmallVec<[(Piece, &'a [u8]); 1]>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) era: Arc<Era>,
+    pub(crate) pieces: SmallVec<[(Piece, &'a [u8]); 1]>,
 }
 
 /// Some or all of a piece, and its place in the log.
@@ -89,12 +89,17 @@ impl<'a> Fill<'a> {
     }
 }
 
-/// Copies bytes to their gap, and gives that back with their sums.
-fn fill((gap, piece, bytes): Placed) -> (Gap, u32, Partial) {
-    let crc32c = frame::checksum(bytes);
+/// The CRC of a piece's bytes, and the digest of their whole blocks.
+pub(crate) fn sums_of(piece: &Piece, bytes: &[u8]) -> (u32, Partial) {
     let (length, offset) = (piece.meta.length, piece.offset);
     let blocks = digest::whole_blocks(length, offset, bytes.len());
     let partial = Partial::of(length, offset + blocks.start as u64, &bytes[blocks]);
+    (frame::checksum(bytes), partial)
+}
+
+/// Copies bytes to their gap, and gives that back with their sums.
+fn fill((gap, piece, bytes): Placed) -> (Gap, u32, Partial) {
+    let (crc32c, partial) = sums_of(&piece, bytes);
     // SAFETY: a gap's place is its holder's alone, and its batch stays until the gap is back.
     copy_past_cache(unsafe { &mut *gap.place }, bytes);
     (gap, crc32c, partial)
@@ -102,6 +107,9 @@ fn fill((gap, piece, bytes): Placed) -> (Gap, u32, Partial) {
 
 impl Drop for Fill<'_> {
     fn drop(&mut self) {
+        if self.pieces.is_empty() {
+            return;
+        }
         let (storage, meters) = (&self.storage, &self.storage.meters);
         let counts = self.pieces.iter().map(|it| u64::from(it.0.length.max(1)));
         meters.appended.fetch_add(counts.sum(), Relaxed);

@@ -30,6 +30,7 @@ static COPIERS: LazyLock<usize> = LazyLock::new(|| {
 /// There is a copier for each this much that one moves in a second. So where more of them only share
 /// the same rate, as on a slow disk, they stay few and their loads stay large.
 const RATE_PER_COPIER: f64 = 80e6;
+const LEAST_COPYING_RATE: f64 = 400e6;
 /// While the least load takes less than this, two late copiers would leave the disk idle.
 const BRIEF_WRITE: Duration = Duration::from_millis(3);
 
@@ -107,6 +108,11 @@ impl Pace {
             (true, false) if is_brief => LEAST_COPIERS - 1,
             _ => DEVICE_WRITERS,
         }
+    }
+
+    /// Whether one writer has been as fast as a copy into memory is.
+    pub fn is_quick(&self) -> bool {
+        self.rate > LEAST_COPYING_RATE
     }
 
     /// A batch is worth a write of its own from this size. The bytes that come after it then find

@@ -261,6 +261,10 @@ impl Queue {
         self.seats.iter().all(|seat| seat.in_memory)
     }
 
+    pub fn is_one_quick_memory(&self) -> bool {
+        matches!(&self.seats[..], [only] if only.in_memory && only.pace.is_quick())
+    }
+
     /// A commit or a write that is due, and moves only a few bytes.
     pub fn take_quick_job(&mut self, now: Instant, ledger: &Ledger) -> Option<Job> {
         let unapplied = &self.changes.unapplied;
@@ -344,7 +348,7 @@ impl Queue {
         Some(Job::Commit(volume, seat.journal.take()?, floor))
     }
 
-    fn take_write(&mut self, now: Instant) -> Option<Job> {
+    pub fn take_write(&mut self, now: Instant) -> Option<Job> {
         // The least busy first, so that a backlog is spread before any volume has two writes.
         let mut volumes: smallvec::SmallVec<[_; 16]> = (0..self.seats.len()).collect();
         volumes.sort_by_key(|&volume| self.seats[volume].writing);

@@ -61,6 +61,41 @@ fn pieces_from_many_threads_make_whole_flows() {
     flows.iter().for_each(|flow| host.assert_holds(*flow));
 }
 
+#[test]
+fn threads_that_write_to_memory_themselves_save_whole_flows_and_heed_discards() {
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut host = Host::in_directory(dir.path(), Options::default()).unwrap();
+    let (length, step) = (24_000_000, 300_000);
+    let (kept, gone) = (Flow::new(1, 0, length), Flow::new(2, 0, length));
+    std::thread::scope(|scope| {
+        for lane in 0..4 {
+            let (store, mut sheet) = (&host.store, tagflow_store::Sheet::default());
+            scope.spawn(move || {
+                for start in (lane * step..length).step_by(4 * step as usize) {
+                    let (near, far) = (0..1_000, 1_005..1_005 + step as usize);
+                    let pieces = [
+                        gone.piece(start..start + 1_000),
+                        kept.piece(start..start + step),
+                    ];
+                    sheet[far.clone()].copy_from_slice(&kept.bytes(pieces[1].range()));
+                    let fill =
+                        store.append_all(pieces.into_iter().zip([&sheet[near], &sheet[far]]));
+                    let written = sheet.locate(fill);
+                    store.discard_flow(gone.key);
+                    sheet.save(written);
+                }
+            });
+        }
+    });
+    host.appended_bytes += length + length / step * 1_000;
+    host.wait_for_pieces();
+    host.set("key", None);
+    drop(host);
+    let host = Host::in_directory(dir.path(), Options::default()).unwrap();
+    host.assert_holds(kept);
+    assert_eq!(host.store.stats().flows, 1);
+}
+
 /// Appends a flow whose thread then sticks in its sync.
 fn stick_one_write(disk: &MemoryDisk, host: &mut Host, flow: Flow) {
     disk.state().holds_left = Some(1);
