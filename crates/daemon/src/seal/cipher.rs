@@ -6,6 +6,26 @@ use aegis::aegis128x4::Aegis128X4;
 
 use super::envelope::TAG_BYTES;
 
+unsafe extern "C" {
+    /// What the crate's own calls use. They decrypt to another place only through a new vector, or through a
+    /// state whose wiping takes half as long as a datagram does.
+    fn aegis128x4_decrypt_detached(
+        plain: *mut u8,
+        text: *const u8,
+        text_bytes: usize,
+        tag: *const u8,
+        tag_bytes: usize,
+        head: *const u8,
+        head_bytes: usize,
+        nonce: *const u8,
+        key: *const u8,
+    ) -> std::ffi::c_int;
+}
+
+fn nonce(counter: u64) -> [u8; 16] {
+    u128::from(counter).to_le_bytes()
+}
+
 pub(super) struct Cipher {
     key: [u8; 16],
 }
@@ -16,7 +36,7 @@ impl Cipher {
     }
 
     fn for_datagram(&self, counter: u64) -> Aegis128X4<TAG_BYTES> {
-        Aegis128X4::new(&self.key, &u128::from(counter).to_le_bytes())
+        Aegis128X4::new(&self.key, &nonce(counter))
     }
 
     /// Encrypts `bytes`, up to the room for the tag at their end.
@@ -26,12 +46,31 @@ impl Cipher {
     }
 
     /// Decrypts `bytes[from..]`, which end in their tag, to the start of `bytes`. Returns whether
-    /// they are authentic.
+    /// they are authentic. If the two places overlap, that takes a copy more.
     pub fn open(&self, counter: u64, head: &[u8], bytes: &mut [u8], from: usize) -> bool {
-        let Some((text, tag)) = bytes[from..].split_last_chunk_mut() else {
+        let (room, sealed) = bytes.split_at_mut(from);
+        let Some((text, tag)) = sealed.split_last_chunk_mut() else {
             return false;
         };
         let (cipher, end) = (self.for_datagram(counter), from + text.len());
+        if room.len() >= text.len() {
+            let (nonce, tag) = (nonce(counter), <[u8; TAG_BYTES]>::as_slice(tag));
+            // SAFETY: making `cipher` has initialised the library. Each place is borrowed at its full length.
+            return 0
+                == unsafe {
+                    aegis128x4_decrypt_detached(
+                        room.as_mut_ptr(),
+                        text.as_ptr(),
+                        text.len(),
+                        tag.as_ptr(),
+                        tag.len(),
+                        head.as_ptr(),
+                        head.len(),
+                        nonce.as_ptr(),
+                        self.key.as_ptr(),
+                    )
+                };
+        }
         let is_authentic = cipher.decrypt_in_place(text, tag, head).is_ok();
         if is_authentic {
             bytes.copy_within(from..end, 0);
