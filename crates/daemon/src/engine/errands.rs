@@ -189,6 +189,7 @@ mod tests {
                 batched: true,
             },
             stripe: 0,
+            is_short: false,
             rank,
         }
     }

@@ -16,6 +16,7 @@ use tagflow_protocol::transport::Transport;
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
+use self::intake::LatchedInlets;
 use super::crew::Threads;
 use super::errands::Errands;
 use super::receiver::Inflow;
@@ -48,7 +49,8 @@ pub struct Hub {
     /// The most data that may wait in this machine for the link.
     pub most_unsent: AtomicU64,
     state: Latch<State>,
-    /// Either may be taken while the state is held.
+    /// Any of these may be taken while the state is held.
+    pub inlets: Arc<LatchedInlets>,
     pub rota: Latch<Rota>,
     pub errands: Latch<Errands>,
     pub shifts: Latch<Shifts>,
@@ -126,21 +128,22 @@ impl Hub {
         outside: Outside,
         store: Store,
         inflow: Arc<Inflow>,
-        transport: Transport,
+        mut transport: Transport,
         sizing: Sizing,
         timing: Timing,
     ) -> Self {
         let errands = Errands::new(sizing.senders, timing.patience, timing.load_bytes);
+        let inlets = Arc::<LatchedInlets>::default();
+        if sizing.receivers > 0 {
+            transport.share_inlets(inlets.clone());
+        }
         Self {
+            inlets,
             most_unsent: transport.most_unsent().into(),
             state: Latch::new(State::new(transport)),
             rota: Latch::new(Rota::new(sizing.workers, timing)),
             errands: Latch::new(errands),
-            shifts: Latch::new(Shifts::new(
-                sizing.receivers,
-                timing.patience,
-                timing.backlog,
-            )),
+            shifts: Latch::new(Shifts::new(sizing.receivers, timing.inflow, timing.backlog)),
             inflow,
             sources: Latch::default(),
             store,
@@ -167,6 +170,10 @@ impl Hub {
 
     pub fn lock(&self) -> Held<'_, State> {
         self.state.lock()
+    }
+
+    pub fn try_lock(&self) -> Option<Held<'_, State>> {
+        self.state.try_lock()
     }
 
     /// For the next step of long work.
@@ -287,16 +294,21 @@ impl Hub {
         now: Nanos,
         state: &mut State,
         batch: &'a mut Inbound,
-    ) -> (Vec<Fill<'a>>, bool) {
+    ) -> (Option<Fill<'a>>, bool) {
         let received = !batch.items.is_empty();
         let fills = self.deliver(now, state, batch);
+        (fills, self.take_time(now, state) || received)
+    }
+
+    /// The same for the disk and the time alone.
+    pub fn take_time(&self, now: Nanos, state: &mut State) -> bool {
         let synced = self.poll_store(now, state);
         let timed_out = (state.transport.next_deadline()).is_some_and(|due| due <= now);
         if timed_out {
             (state.transport).set_read_up_to(self.outside.sockets.read_up_to());
             state.transport.handle_timeout(now);
         }
-        (fills, received || synced || timed_out)
+        synced || timed_out
     }
 
     pub fn deliver<'a>(
@@ -304,8 +316,8 @@ impl Hub {
         now: Nanos,
         state: &mut State,
         batch: &'a mut Inbound,
-    ) -> Vec<Fill<'a>> {
-        let mut fills = Vec::new();
+    ) -> Option<Fill<'a>> {
+        let mut data = Vec::new();
         for (from, bytes) in batch.marked.drain(..) {
             state.transport.handle_marked(now, from, bytes);
         }
@@ -315,10 +327,7 @@ impl Hub {
                     from,
                     header,
                     bytes,
-                } => {
-                    let (ends, bytes) = ((&self.store, &mut state.transport), &batch.plain[bytes]);
-                    fills.extend(intake::take_data(ends, now, from, header, bytes))
-                }
+                } => data.push((from, header, &batch.plain[bytes])),
                 Item::Message { from, bytes } => match &batch.plain[bytes] {
                     bytes @ [kind::CONTROL, ..] => state.post(Post::Datagram(from, bytes.to_vec())),
                     bytes => {
@@ -333,7 +342,7 @@ impl Hub {
                 }
             }
         }
-        fills
+        intake::take_data((&self.store, &mut state.transport), now, data)
     }
 
     /// Passes on some of the disk's news, in its order. Returns whether there was any.
@@ -388,7 +397,7 @@ impl Hub {
                 let (mut state, now) = (self.lock(), clock::now());
                 let (host, bytes) = (self.outside.host, shipper.last_read());
                 let ends = (&self.store, &mut state.transport);
-                let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
+                let fill = intake::take_data(ends, now, [(host, job.burst.header, bytes)]);
                 self.release_aside(now, state);
                 drop(fill);
             }

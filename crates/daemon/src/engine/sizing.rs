@@ -23,9 +23,11 @@ const SMALL_DATAGRAM_BYTES: u32 = 1_500;
 const ONE_THREAD_GBPS: f64 = 1.5;
 const GRANTS_PER_BUFFER: usize = 3;
 /// A stream's data gathers for as long as so many bytes take, up to so long.
-const INFLOW: (u64, Nanos) = (500_000, 200 * MICROSECOND);
+const INFLOW: (u64, Nanos) = (400_000, 200 * MICROSECOND);
 /// Another receiver joins once a backlog has lasted for as long as so many bytes take, up to so long.
 const BACKLOG: (u64, Nanos) = (1_250_000, 400 * MICROSECOND);
+/// A sender takes about this long over a burst.
+const RIPENING: Nanos = 250 * MICROSECOND;
 /// Bursts are shorter than this where the sockets' buffers are small.
 const LEAST_LOAD_BYTES: u64 = 64 << 10;
 /// Less than this share of the link is a trickle.
@@ -38,6 +40,8 @@ const ORDINARY_OWN_BYTES: u64 = 96 << 10;
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
 /// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
 const ORDINARY_PATIENCE: Nanos = 1_000 * MICROSECOND;
+/// An ordinary sender can lose its core for two of the kernel's ticks, with a burst in hand: `journal/receiving.md`.
+const ORDINARY_REORDERING: Nanos = 8_000 * MICROSECOND;
 /// Where one thread does the work, its standby waits for so many bursts' time. That is its credit
 /// (`journal/slow-links.md`).
 const LONE_PATIENCE_BURSTS: u64 = 8;
@@ -61,6 +65,8 @@ pub struct Timing {
     pub gathering: Nanos,
     /// How long a stream's data gathers between a receiver's turns.
     pub inflow: Nanos,
+    /// How long bulk lies in one of several sockets before it is read.
+    pub ripening: Nanos,
     /// How long a backlog of data lasts before another receiver joins.
     pub backlog: Nanos,
     /// What a sender takes at once.
@@ -108,9 +114,17 @@ impl Sizing {
             workers: 2 + usize::from(apart),
             // Those beyond the lanes stand in for any that lose their cores.
             senders: if apart { lanes + 2 } else { 0 },
-            receivers: if apart { lanes + 1 } else { 0 },
+            receivers: if apart { lanes + 2 } else { 0 },
             data_sockets: if apart { data_sockets } else { 0 },
             realtime,
+        }
+    }
+
+    /// Peers are taken to have threads like this host's.
+    pub fn extra_reordering(&self) -> Nanos {
+        match self.realtime || self.senders == 0 {
+            true => 0,
+            false => ORDINARY_REORDERING,
         }
     }
 
@@ -127,6 +141,7 @@ impl Sizing {
             patience: patience.max(bursts * burst),
             gathering: u64::from(one_thread) * burst,
             inflow: time_of(INFLOW),
+            ripening: if self.data_sockets > 1 { RIPENING } else { 0 },
             backlog: time_of(BACKLOG),
             trickle_bytes_per_nano: TRICKLE_SHARE * config.link_bytes_per_s as f64 / SECOND as f64,
             own_bytes: match self.realtime {

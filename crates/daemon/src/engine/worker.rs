@@ -84,7 +84,7 @@ impl Worker {
             more |= expects_data;
         }
         if expects_data {
-            let called = hub.shifts.lock().call(now, self.timing.patience);
+            let called = hub.shifts.lock().call_if_late(now, self.timing.patience);
             hub.receivers.wake(called);
         }
         if !self.reader.batch.items.is_empty() {

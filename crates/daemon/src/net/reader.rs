@@ -12,14 +12,15 @@ use super::Sockets;
 use super::count::Count;
 use super::socket::LINE_BYTES;
 use crate::seal::{Inbound, Keyring};
-use crate::tuning;
 
 /// Room for the datagrams that the kernel joins into one.
 const BUFFER_BYTES: usize = 1 << 16;
+/// Datagrams land so far past the plaintext, so that a jumbo frame can be decrypted straight to its place.
+const LEAD_BYTES: usize = 9 << 10;
 /// Buffers filled by one system call, if the kernel joins datagrams and if it does not.
 const BUFFERS: usize = 4;
 const MOST_BUFFERS: usize = quinn_udp::BATCH_SIZE;
-/// A batch with this much takes no more, so that it stays in the cache. Each costs a hold of the latch.
+/// A batch with this much takes no more, so that it stays in the cache.
 const BATCH_BYTES: usize = 7 * BUFFER_BYTES;
 /// The most calls on one socket for a batch.
 const MOST_CALLS: usize = 8;
@@ -41,7 +42,7 @@ impl Reader {
         Self {
             sockets: sockets.clone(),
             keyring: keyring.clone(),
-            batch: Inbound::new(BATCH_BYTES + LINE_BYTES + MOST_BUFFERS * BUFFER_BYTES),
+            batch: Inbound::default(),
             data_buffers: BUFFERS,
         }
     }
@@ -73,8 +74,9 @@ impl Reader {
         } else {
             self.data_buffers
         };
-        let used = self.batch.bytes();
+        let used = self.batch.bytes() + LEAD_BYTES;
         let start = used + self.batch.plain[used..].as_ptr().align_offset(LINE_BYTES);
+        let wanted = wanted.min((self.batch.plain.len() - start) / BUFFER_BYTES);
         let mut meta = [RecvMeta::default(); MOST_BUFFERS];
         let mut chunks = self.batch.plain[start..].chunks_mut(BUFFER_BYTES);
         let mut buffers: [_; MOST_BUFFERS] =
@@ -114,8 +116,7 @@ impl Reader {
 
     /// Gives up its buffers' memory until more arrives.
     pub fn rest(&mut self) {
-        self.batch.clear();
-        tuning::release(&mut self.batch.plain);
+        self.batch = Inbound::default();
     }
 }
 

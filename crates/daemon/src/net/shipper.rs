@@ -13,7 +13,7 @@ use tagflow_protocol::request::Error;
 use super::count::Count;
 use super::socket::{LINE_BYTES, SEND_BYTES, Unsent};
 use super::{Route, Sockets};
-use crate::seal::DATA_OVERHEAD;
+use crate::seal::{DATA_OVERHEAD, Kind};
 use crate::source::{Cursor, Opened, Roots, Stretch, Wait};
 use crate::tuning;
 
@@ -137,6 +137,10 @@ impl Shipper {
             false => 1,
         };
         let per_load = SENDS_PER_LOAD * (SEND_BYTES / size) * (size - DATA_OVERHEAD);
+        let kind = match job.burst.is_short {
+            true => Kind::ShortData,
+            false => Kind::Data,
+        };
         let (mut header, mut sent) = (job.burst.header, 0);
         while sent < length {
             let mut news = header.news_bytes();
@@ -144,7 +148,7 @@ impl Shipper {
             let skipped = self.sealed.as_ptr().align_offset(LINE_BYTES);
             let out = &mut self.sealed[skipped..];
             let load = (route.session).seal_data(
-                (header, route.stripe),
+                (header, kind, route.stripe),
                 (bytes, size),
                 out,
                 |bodies| read(&mut self.cursor, job, sent, bodies),

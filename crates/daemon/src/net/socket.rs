@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::iter::once;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -176,7 +177,7 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    /// With `for_data` above 0, that many sockets receive data apart from the messages.
+    /// With `for_data` above 0, that many sockets receive bulk apart from the messages, and as many short coflows.
     pub fn bind(
         address: SocketAddr,
         link: &Link,
@@ -184,6 +185,7 @@ impl Sockets {
         hosts: &HostList,
     ) -> Result<Self> {
         let buffer = link.socket_buffer_bytes;
+        let for_data = for_data.min(STRIPES.into());
         let listen = || -> io::Result<Vec<_>> {
             let first = UdpSocket::bind(address)?;
             let others = steering::split(&first, for_data)?;
@@ -257,9 +259,9 @@ impl Sockets {
         self.receive_buffer_bytes
     }
 
-    /// What all those that receive data can hold.
+    /// What each set of sockets for data can hold.
     pub fn data_buffer_bytes(&self) -> usize {
-        self.receive_buffer_bytes * (self.listening.len() - 1).max(1)
+        self.receive_buffer_bytes * self.for_data()[0].len().max(1)
     }
 
     pub fn has_offload(&self) -> bool {
@@ -442,6 +444,39 @@ impl Sockets {
             emptied_at.fetch_max(now, Relaxed);
         }
         filled
+    }
+
+    /// The sockets for short coflows' data, and those for bulk.
+    pub fn for_data(&self) -> [Range<usize>; 2] {
+        let count = self.listening.len() / 2;
+        [1 + count..1 + 2 * count, 1..1 + count]
+    }
+
+    /// Has a bit for each socket in which data waits. The others count as read.
+    pub fn survey(&self) -> u64 {
+        let (now, for_data) = (clock::now(), self.listening[1..].iter());
+        let mut fds = Vec::from_iter(for_data.map(|it| PollFd::new(&it.io, PollFlags::IN)));
+        let is_known = rustix::event::poll(&mut fds, Some(&Timespec::default())).is_ok();
+        let mut waiting = 0;
+        for (socket, fd) in (1..).zip(&fds) {
+            if is_known && fd.revents().is_empty() {
+                for time in &self.read_at[socket] {
+                    time.fetch_max(now, Relaxed);
+                }
+            } else {
+                waiting |= 1 << socket;
+            }
+        }
+        waiting
+    }
+
+    pub fn read_at(&self, socket: usize) -> Nanos {
+        self.read_at[socket][0].load(Relaxed)
+    }
+
+    /// No datagram in this socket is older.
+    pub fn emptied_at(&self, socket: usize) -> Nanos {
+        self.read_at[socket][1].load(Relaxed)
     }
 
     /// The sockets for data that nobody has read for `patience`, or emptied for several times that.

@@ -1,5 +1,6 @@
 //! Has the kernel sort what arrives at one port into several sockets: messages into the first, so
-//! that they wait behind no data, and data into the others by its stripe.
+//! that they wait behind no data. Then come a set for bulk and a like set for short coflows, and data
+//! goes into its set by its stripe.
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -12,7 +13,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 
 use crate::seal::{KIND_AT, Kind, STRIPES};
 
-/// Opens `count` more sockets at the address of `first`, for data. That one was bound unshared,
+/// Opens two sets of `count` more sockets at the address of `first`, for data. That one was bound unshared,
 /// which showed that no other daemon has the address.
 pub fn split(first: &UdpSocket, count: usize) -> io::Result<Vec<UdpSocket>> {
     if count == 0 {
@@ -20,7 +21,7 @@ pub fn split(first: &UdpSocket, count: usize) -> io::Result<Vec<UdpSocket>> {
     }
     let address = first.local_addr()?;
     sockopt::set_socket_reuseport(first, true)?;
-    let others = (0..count).map(|_| join(address));
+    let others = (0..2 * count).map(|_| join(address));
     let others = others.collect::<io::Result<_>>()?;
     attach_rule(first, count as u32)?;
     Ok(others)
@@ -46,20 +47,23 @@ fn attach_rule(socket: &UdpSocket, count: u32) -> io::Result<()> {
         k,
     };
     let load = step(BPF_LD | BPF_B | BPF_ABS, KIND_AT as u32);
-    let mut steps = [
-        load,
-        step(BPF_ALU | BPF_MOD, STRIPES.into()),
-        libc::sock_filter {
-            jt: 1,
-            ..step(BPF_JMP | BPF_JEQ, Kind::Data as u32)
-        },
-        step(BPF_RET, 0),
-        load,
-        step(BPF_ALU | BPF_DIV, STRIPES.into()),
-        step(BPF_ALU | BPF_MOD, count),
-        step(BPF_ALU | BPF_ADD, 1),
-        step(BPF_RET | BPF_A, 0),
-    ];
+    let sort = |kind: Kind, first: u32| {
+        [
+            load,
+            step(BPF_ALU | BPF_MOD, STRIPES.into()),
+            libc::sock_filter {
+                jf: 5,
+                ..step(BPF_JMP | BPF_JEQ, kind as u32)
+            },
+            load,
+            step(BPF_ALU | BPF_DIV, STRIPES.into()),
+            step(BPF_ALU | BPF_MOD, count),
+            step(BPF_ALU | BPF_ADD, first),
+            step(BPF_RET | BPF_A, 0),
+        ]
+    };
+    let mut steps = [sort(Kind::Data, 1), sort(Kind::ShortData, 1 + count)].concat();
+    steps.push(step(BPF_RET, 0));
     let program = libc::sock_fprog {
         len: steps.len() as u16,
         filter: steps.as_mut_ptr(),
@@ -91,8 +95,11 @@ mod tests {
         assert!(UdpSocket::bind(address).is_err());
         let outside = UdpSocket::bind("127.0.0.1:0").unwrap();
         for stripe in 0..STRIPES {
-            let for_data = &others[usize::from(stripe % 3)];
-            for (kind, socket) in [(Kind::Message, &first), (Kind::Data, for_data)] {
+            for (kind, socket) in [
+                (Kind::Message, &first),
+                (Kind::Data, &others[usize::from(stripe % 3)]),
+                (Kind::ShortData, &others[usize::from(3 + stripe % 3)]),
+            ] {
                 let (mut sent, mut received) = ([0; 32], [0; 32]);
                 sent[KIND_AT] = stripe * STRIPES + kind as u8;
                 outside.send_to(&sent, address).unwrap();

@@ -44,10 +44,12 @@ pub enum Kind {
     Answer,
     /// See [`call`](super::call).
     Call,
+    /// Data of a short coflow, which has sockets of its own.
+    ShortData,
 }
 
 impl Kind {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Hello,
         Self::Welcome,
         Self::Data,
@@ -57,6 +59,7 @@ impl Kind {
         Self::Knock,
         Self::Answer,
         Self::Call,
+        Self::ShortData,
     ];
 
     /// Whether it goes between a seed and a machine that may have no number.
@@ -64,8 +67,12 @@ impl Kind {
         matches!(self, Self::Knock | Self::Answer)
     }
 
+    pub fn is_data(self) -> bool {
+        matches!(self, Self::Data | Self::ShortData)
+    }
+
     pub fn is_sealed(self) -> bool {
-        matches!(self, Self::Data | Self::Message | Self::Padding)
+        self.is_data() || matches!(self, Self::Message | Self::Padding)
     }
 }
 
@@ -164,7 +171,7 @@ mod tests {
         assert_eq!(Header::decode(&datagram), Ok(hello));
         assert_eq!(
             Kind::ALL.map(|kind| kind as u8),
-            [1, 2, 3, 4, 5, 6, 7, 8, 9]
+            [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]
         );
     }
 }

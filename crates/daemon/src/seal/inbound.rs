@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
+use tagflow_store::Sheet;
 
 use super::envelope::{Header, Kind, Unreadable};
 use super::handshake;
@@ -14,13 +15,14 @@ use super::keyring::Keyring;
 use super::session::Session;
 
 /// A batch of opened datagrams, in the order of arrival.
+#[derive(Default)]
 pub struct Inbound {
     pub items: Vec<Item>,
     /// The senders and sizes of data that a switch has marked.
     pub marked: Vec<(HostId, u32)>,
     /// Datagrams are put after the plaintext so far, and move down to it as they are decrypted. One
     /// buffer stays in a core's cache where two would not.
-    pub plain: Box<[u8]>,
+    pub plain: Sheet,
     used: usize,
     /// Decrypted datagrams of one session, not yet checked against replays. One hold of its window
     /// then serves them all.
@@ -78,17 +80,6 @@ pub enum Signal {
 }
 
 impl Inbound {
-    /// Room for datagrams of `capacity` bytes in all.
-    pub fn new(capacity: usize) -> Self {
-        Self {
-            items: Vec::new(),
-            marked: Vec::new(),
-            plain: vec![0; capacity].into(),
-            used: 0,
-            run: Vec::new(),
-        }
-    }
-
     /// Notes that datagrams which have been opened came with an ECN mark. Nothing seals the mark, so
     /// it counts only beside authentic data of the same host.
     pub fn mark(&mut self, from: HostId, bytes: usize) {
@@ -123,9 +114,10 @@ impl Inbound {
         }
         let plain = &bytes[..datagram.len() - ENVELOPE_BYTES];
         let body = match header.kind {
-            Kind::Data => DataHeader::decode(plain).map_or(Body::Malformed, |(header, body)| {
-                Body::Data(header, start..start + body.len())
-            }),
+            Kind::Data | Kind::ShortData => DataHeader::decode(plain)
+                .map_or(Body::Malformed, |(header, body)| {
+                    Body::Data(header, start..start + body.len())
+                }),
             Kind::Message => Body::Message(start..start + plain.len()),
             _ => Body::Padding,
         };
@@ -211,7 +203,7 @@ impl Keyring {
         let mut current: Option<Arc<Session>> = None;
         for datagram in datagrams {
             let header = self.sealed_header(&batch.plain[datagram.clone()]);
-            let is_data = header.as_ref().is_ok_and(|it| it.kind == Kind::Data);
+            let is_data = header.as_ref().is_ok_and(|it| it.kind.is_data());
             let item = match header {
                 Ok(header) => {
                     if (current.as_ref()).is_none_or(|session| session.id != header.session) {

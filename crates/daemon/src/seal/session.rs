@@ -123,7 +123,7 @@ impl Session {
     /// `read` puts those bytes straight into them. There are none if the key is worn out.
     pub fn seal_data<'a, E>(
         &self,
-        (mut header, stripe): (DataHeader, u8),
+        (mut header, kind, stripe): (DataHeader, Kind, u8),
         (length, size): (usize, usize),
         out: &'a mut [u8],
         read: impl FnOnce(&mut [IoSliceMut]) -> Result<(), E>,
@@ -142,7 +142,7 @@ impl Session {
         read(&mut bodies)?;
         Ok(self.reserve(count).map(|first| {
             for (counter, datagram) in (first..).zip(out.chunks_mut(size)) {
-                self.seal_in_place(self.header(Kind::Data, stripe, counter), datagram);
+                self.seal_in_place(self.header(kind, stripe, counter), datagram);
             }
             &*out
         }))

@@ -73,7 +73,7 @@ fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
 /// That of a burst's first datagram.
 fn seal_sevens<'a>(session: &Session, offset: u64, length: usize, out: &'a mut [u8]) -> &'a [u8] {
     let (header, sizes) = (data_header(offset), (length, DATAGRAM_BYTES));
-    let sealed = session.seal_data((header, 5), sizes, out, |bodies| {
+    let sealed = session.seal_data((header, Kind::Data, 5), sizes, out, |bodies| {
         bodies.iter_mut().for_each(|body| body.fill(7));
         Ok::<_, ()>(())
     });
@@ -156,7 +156,7 @@ impl Pair {
     }
 
     fn deliver(&mut self, to: usize, datagrams: &[Vec<u8>]) {
-        let mut batch = Inbound::new(1 << 16);
+        let mut batch = Inbound::default();
         let carried = datagrams.iter().filter(|d| d.len() <= self.mtu);
         let mut places = Vec::<std::ops::Range<usize>>::new();
         for datagram in carried {
@@ -581,7 +581,7 @@ proptest! {
 
 #[test]
 fn a_congestion_mark_counts_only_beside_authentic_data_of_its_host() {
-    let mut batch = Inbound::new(1 << 16);
+    let mut batch = Inbound::default();
     batch.mark(0, 100);
     assert_eq!(batch.marked, []);
 
@@ -604,7 +604,7 @@ fn an_overlong_greeting_is_dropped_before_it_is_copied_or_computed_on() {
         (hello.len(), true),
         (handshake::MAX_MESSAGE_BYTES + 1, false),
     ] {
-        let mut batch = Inbound::new(1 << 16);
+        let mut batch = Inbound::default();
         batch.plain[..hello.len()].copy_from_slice(&hello);
         (pair.hosts[1].keyring()).open(std::iter::once(0..length), &mut batch, |_, _| {});
         let is_greeting = |item: &Item| matches!(item, Item::Signal(Signal::Handshake(..)));

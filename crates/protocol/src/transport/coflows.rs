@@ -9,7 +9,7 @@ use slab::Slab;
 
 use self::rush::Rushes;
 pub(super) use self::rush::Way;
-use super::config::Config;
+use super::config::{Config, Policy};
 use super::progress::{Progress, Step};
 use super::queue::{Place, Queue, Slot};
 use super::rank::{self, Rank};
@@ -22,6 +22,9 @@ use crate::{FlowId, HostId, Nanos, Ticket};
 
 /// About a busy link's round trip: `journal/tenants.md`.
 const HEADROOM_QUANTA: f64 = 4.0;
+
+/// A window. A longer coflow has to wait for the room that bulk holds there: `journal/receiving.md`.
+const SHORT_QUANTA: u64 = 8;
 
 /// Reports held back by `Config::progress_delay`; more are dropped.
 const MOST_DELAYED: usize = 1 << 16;
@@ -271,6 +274,14 @@ impl Coflows {
             true => self.config.quanta(HEADROOM_QUANTA),
             false => 0,
         }
+    }
+
+    /// Whether its bottleneck, so far as that shows, is no more than a receiver's sockets may hold of others.
+    pub fn is_short(&self, slot: Slot) -> bool {
+        let progress = &self.all[slot].progress;
+        let extent = progress.view().extent(progress.profile());
+        self.config.policy == Policy::FifoTiers
+            && extent.bytes() < SHORT_QUANTA * self.config.quantum()
     }
 
     /// How a coflow makes way for one that is rushed, if it does.

@@ -20,6 +20,8 @@ pub struct Burst {
     pub shape: Shape,
     /// Which of the [`STRIPES`](super::STRIPES) it leaves by.
     pub stripe: u8,
+    /// Its coflow has so little to move that it should wait behind no bulk in the receiver's sockets.
+    pub is_short: bool,
     /// Its coflow's place in the link's order. The lowest is read from its disk first.
     pub rank: u64,
 }
@@ -153,6 +155,13 @@ pub struct Fresh {
 }
 
 impl Fresh {
+    /// The same flow's `new` bytes, of those that came from `offset` on.
+    pub(super) fn of(mut self, offset: u64, new: Range<u64>) -> Self {
+        self.skip = (new.start - offset) as u32;
+        (self.piece.offset, self.piece.length) = (new.start, (new.end - new.start) as u32);
+        self
+    }
+
     /// What to store, each with how many of the received bytes come before it.
     pub fn pieces(&self) -> impl Iterator<Item = (u32, Piece)> {
         let (whole, mut skip) = (self.piece, self.skip);

@@ -478,6 +478,7 @@ impl Port {
     /// Returns whether all commands have gone, but for those about outgoing flows. While
     /// [`Port::has_requests`], call it again before [`Port::poll`].
     pub fn exchange(&mut self, now: Nanos, net: &mut Transport, mut steps: usize) -> bool {
+        net.receiver.count_arrivals(now, &mut net.common);
         self.silent.append(&mut net.take_silent());
         let events = std::iter::from_fn(|| net.poll_event());
         for event in events.take(steps.saturating_mul(EVENTS_PER_STEP)) {

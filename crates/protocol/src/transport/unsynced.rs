@@ -95,11 +95,15 @@ impl Unsynced {
             self.pressed_since.get_or_insert(now);
         }
         self.lingering = self.bytes.min(self.lingering + bytes);
-        let hurries = self.lingering > self.limit / PRESSED_SHARE;
+        let hurries = self.lingering > self.most_lingering(window);
         if hurries {
             self.lingering = 0;
         }
         hurries
+    }
+
+    pub fn most_lingering(&self, window: u64) -> u64 {
+        self.limit(window) / PRESSED_SHARE
     }
 
     pub fn synced(&mut self, now: Nanos, bytes: u64) {

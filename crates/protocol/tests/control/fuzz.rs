@@ -32,6 +32,7 @@ fn forge(real: &Packet, tamper: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> Option
             // A receiver sees only the header and the length.
             Some((header, payload)) => Packet::Data(Burst {
                 stripe: 0,
+                is_short: false,
                 rank: 0,
                 offset: 0,
                 header,

@@ -3,27 +3,75 @@
 //! `journal/workers.md` has the measurements behind its numbers.
 
 use tagflow_protocol::io::{Concern, Output};
-use tagflow_protocol::transport::{DataHeader, Port, Transport};
+use tagflow_protocol::transport::{
+    DataHeader, Fresh, Inlets, Piece, Port, SharedInlets, Transport,
+};
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Fill, Store};
 
+use crate::latch::Latch;
+use crate::seal::Item;
+
 /// The transport takes or drops this many flows in one hold of the latch, which lasts about 30 us.
 pub const STEPS_PER_HOLD: usize = 64;
+
+#[derive(Default)]
+pub struct LatchedInlets(pub Latch<Inlets>);
+
+impl SharedInlets for LatchedInlets {
+    fn with(&self, work: &mut dyn FnMut(&mut Inlets)) {
+        work(&mut self.0.lock());
+    }
+}
 
 /// Data that the store has no memory for is dropped unseen, and so is granted again. The caller
 /// holds the latch, and drops the result once that is free.
 pub fn take_data<'a>(
     (store, transport): (&Store, &mut Transport),
     now: Nanos,
-    from: HostId,
-    header: DataHeader,
-    bytes: &'a [u8],
+    data: impl IntoIterator<Item = (HostId, DataHeader, &'a [u8])>,
 ) -> Option<Fill<'a>> {
-    store.has_room().then_some(())?;
-    let fresh = transport.handle_data(now, from, header, bytes.len() as u32)?;
-    let pieces = (fresh.pieces())
-        .map(|(skip, piece)| (piece, &bytes[skip as usize..][..piece.length as usize]));
-    Some(store.append_all(pieces))
+    let mut pieces = Vec::new();
+    for (from, header, bytes) in data.into_iter().take_while(|_| store.has_room()) {
+        let fresh = transport.handle_data(now, from, header, bytes.len() as u32);
+        pieces.extend(pieces_of(&fresh, bytes));
+    }
+    (!pieces.is_empty()).then(|| store.append_all(pieces.into_iter()))
+}
+
+/// The same for those of the `items` that an inlet takes, with no need of the transport. It leaves the others.
+pub fn let_in<'a>(
+    (store, inlets): (&Store, &LatchedInlets),
+    now: Nanos,
+    items: &mut Vec<Item>,
+    plain: &'a [u8],
+) -> Option<Fill<'a>> {
+    (!items.is_empty() && store.has_room()).then_some(())?;
+    let mut pieces = Vec::with_capacity(items.len());
+    let mut inlets = inlets.0.lock();
+    items.retain(|item| {
+        let Item::Data {
+            from,
+            header,
+            bytes,
+        } = item
+        else {
+            return true;
+        };
+        let fresh = inlets.take(now, *from, *header, bytes.len() as u32);
+        pieces.extend(pieces_of(&fresh, &plain[bytes.clone()]));
+        fresh.is_none()
+    });
+    // A flow's discard follows the shutting of its inlet, so this hold puts the pieces before it.
+    (!pieces.is_empty()).then(|| store.append_all(pieces.into_iter()))
+}
+
+fn pieces_of<'a>(
+    fresh: &Option<Fresh>,
+    bytes: &'a [u8],
+) -> impl Iterator<Item = (Piece, &'a [u8])> {
+    let pieces = fresh.iter().flat_map(Fresh::pieces);
+    pieces.map(|(skip, piece)| (piece, &bytes[skip as usize..][..piece.length as usize]))
 }
 
 /// Gives the transport control's commands, and then the store the `work` that must follow them. If that
@@ -137,7 +185,12 @@ mod tests {
                 return false;
             };
             let bytes = [byte; LENGTH as usize];
-            take_data((&self.store, &mut self.transport), 0, 0, header, &bytes).is_some()
+            take_data(
+                (&self.store, &mut self.transport),
+                0,
+                [(0, header, &bytes[..])],
+            )
+            .is_some()
         }
 
         /// Hands over, while another worker tries to take new bytes after each hold. Returns

@@ -1,15 +1,16 @@
 //! Counts flow bytes as they arrive, and as they are synced.
 
-use super::Receiver;
 use super::bundles::Kind;
+use super::{Flow, Receiver};
 
 use crate::transport::common::Common;
 use crate::transport::config::Policy;
+use crate::transport::inlets::Arrival;
 use crate::transport::outstanding::Cause;
 use crate::transport::pieces::{FlowCopy, Fresh, Piece};
 use crate::transport::side::Side;
 use crate::transport::types::Event;
-use crate::transport::wire::{DataHeader, Frame, News};
+use crate::transport::wire::{DataHeader, Frame, Handle, News};
 use crate::{Checksums, FlowKey, HostId, Nanos};
 
 impl Receiver {
@@ -29,9 +30,48 @@ impl Receiver {
             (end <= flow.furthest).then_some((handle, offset..end))
         };
         let (handle, arrived) = self.handles.ending_in(header.tail).find_map(fits)?;
-        let (offset, news) = (arrived.start, header.news);
-        let flow = self.flows.get_mut(&handle).expect("it was just found");
-        let new = flow.received.first_gap(arrived).unwrap_or_default();
+        let offset = arrived.start;
+        let (fresh, new) = if self.flows[&handle].has_inlet {
+            let fresh = self.with_inlets(|inlets| inlets.take(now, from, header, length));
+            if fresh.is_some() {
+                return fresh;
+            }
+            (None, 0..0)
+        } else {
+            let flow = &self.flows[&handle];
+            let new = flow.received.first_gap(arrived);
+            let fresh = (new.clone()).map(|new| flow.fresh(now, common, handle).of(offset, new));
+            (fresh, new.unwrap_or_default())
+        };
+        let arrival = Arrival {
+            at: now,
+            from,
+            handle,
+            header,
+            length,
+            new,
+        };
+        let awaited = self.count(now, common, arrival);
+        let mut fresh = fresh?;
+        fresh.piece.awaited = awaited;
+        Some(fresh)
+    }
+
+    /// Returns whether credit may soon wait for the bytes to be saved.
+    pub(super) fn count(&mut self, now: Nanos, common: &mut Common, arrival: Arrival) -> bool {
+        let Arrival {
+            from,
+            handle,
+            header,
+            length,
+            ref new,
+            ..
+        } = arrival;
+        if let Some(rung) = header.news.and_then(|news| news.probe) {
+            common.outbox.push(from, Frame::Heard { rung });
+        }
+        common.count_headers(now, (Side::Receives, from), header, length);
+        let flow = (self.flows.get_mut(&handle)).expect("a flow outlasts its inlet");
         let new_bytes = new.end - new.start;
         flow.received.insert(new.clone());
         flow.claimed.insert(new.clone());
@@ -40,9 +80,9 @@ impl Receiver {
 
         let sighting = self.outstanding.arrived(now, handle, new.clone());
         if let Some(sighting) = sighting {
-            if let Some(news) = news.filter(|_| new.start == offset) {
+            if let Some(news) = arrival.timed_news() {
                 let waited = Nanos::from(news.waited) * News::TICK;
-                let took = now.saturating_sub(sighting.issue.at + waited);
+                let took = arrival.at.saturating_sub(sighting.issue.at + waited);
                 let times = [took, sighting.quiet];
                 common.paths.timed(now, from, sighting.issue, times);
             }
@@ -69,35 +109,15 @@ impl Receiver {
         common.counters.bytes_duplicate += u64::from(length) - new_bytes;
 
         let coflows = &mut common.coflows;
-        if let Some(news) = news {
+        if let Some(news) = header.news {
             flow.demand.update(news.demand);
             coflows.hear(now, &mut flow.place, from, Side::Sends, news.report);
         }
         self.last_served = flow.place.slot;
         coflows.advance(&mut flow.place, Side::Receives, from, new_bytes);
-        let is_turn = coflows.downlink.has_starved(now, flow.place.slot);
         coflows.served(now, Side::Receives, flow.place.slot, from, new_bytes);
-        // Where coflows share the link, they share the disk too. A turn does not wait there again.
-        let rank = match common.config.policy {
-            Policy::FifoTiers if !is_turn => coflows.downlink.rank_of(flow.place.slot),
-            _ => 0,
-        };
-        let piece = Piece {
-            key: flow.stored_as(),
-            meta: flow.meta,
-            offset: new.start,
-            length: new_bytes as u32,
-            handle,
-            rank,
-            awaited,
-        };
-        let bundle = flow.kind.rows().cloned();
         self.settle(now, common, handle);
-        (new_bytes > 0).then(|| Fresh {
-            skip: (new.start - offset) as u32,
-            piece,
-            bundle,
-        })
+        awaited
     }
 
     pub fn handle_whole(&mut self, common: &Common, key: FlowKey, sums: Checksums) {
@@ -113,6 +133,7 @@ impl Receiver {
     }
 
     pub fn handle_saved(&mut self, now: Nanos, common: &mut Common, piece: Piece) {
+        self.count_arrivals(now, common);
         self.window.unsynced.synced(now, piece.length.into());
         common.counters.bytes_saved += u64::from(piece.length);
         let handle = match piece.row() {
@@ -156,5 +177,26 @@ impl Receiver {
         }
         common.events.push_back(Event::Saved { key, copy });
         self.remove(common, handle);
+    }
+}
+
+impl Flow {
+    /// What the store is to know of its next bytes.
+    pub(super) fn fresh(&self, now: Nanos, common: &Common, handle: Handle) -> Fresh {
+        let (downlink, slot) = (&common.coflows.downlink, self.place.slot);
+        // Where coflows share the link, they share the disk too. A turn does not wait there again.
+        let rank = match common.config.policy {
+            Policy::FifoTiers if !downlink.has_starved(now, slot) => downlink.rank_of(slot),
+            _ => 0,
+        };
+        Fresh {
+            skip: 0,
+            piece: Piece {
+                rank,
+                awaited: false,
+                ..Piece::empty(self.stored_as(), self.meta, handle)
+            },
+            bundle: self.kind.rows().cloned(),
+        }
     }
 }

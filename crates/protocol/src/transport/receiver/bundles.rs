@@ -139,12 +139,14 @@ impl Receiver {
         handle
     }
 
-    /// If a flow is in a bundle, makes it a flow of its own with all that has come of it. It gets
+    /// Readies a flow for a change, by shutting its inlet.
+    /// If it is in a bundle, makes it a flow of its own with all that has come of it. It gets
     /// no more credit until it is offered alone, which the end of its bundle brings about.
     pub fn single_out(&mut self, common: &mut Common, slot: Slot, id: FlowId) {
         let Some(&handle) = common.coflows.all[slot].incoming.get(&id) else {
             return;
         };
+        self.shut_inlet(common, handle);
         let whole = self.flows.get_mut(&handle).expect("a coflow's flows exist");
         let Kind::Bundle(bundle) = &mut whole.kind else {
             return;

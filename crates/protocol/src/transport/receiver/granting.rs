@@ -162,12 +162,17 @@ impl Receiver {
         (self.outstanding).add(&common.config, to, &grant, issue, patience);
         self.settle(now, common, handle);
         if to != common.host {
+            self.open_inlet(now, common, handle, length);
             self.window
                 .book(since, &common.paths, common.config.cost_of(length));
         }
     }
 
     pub fn handle_return(&mut self, now: Nanos, common: &mut Common, from: HostId, back: Return) {
+        if (self.flows.get(&back.receiver)).is_some_and(|flow| flow.displaced.is_some()) {
+            self.count_arrivals(now, common);
+            self.shut_inlet(common, back.receiver);
+        }
         let flow = self.flows.get_mut(&back.receiver);
         if let Some(flow) = flow.filter(|flow| flow.is_from(from)) {
             if flow.sender == Some((from, back.sender)) {

@@ -36,6 +36,7 @@ impl Receiver {
         if meta.length > FIELD_MASK || key.copy() != 0 {
             return;
         }
+        self.count_arrivals(now, common);
         self.single_out(common, slot, key.flow);
         let coflow = &common.coflows.all[slot];
         if let Some(&(_, digest)) = coflow.saved.get(&key.flow) {

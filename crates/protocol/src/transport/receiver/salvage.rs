@@ -17,6 +17,8 @@ impl Receiver {
         piece: Piece,
         ranges: &[Range<u64>],
     ) -> bool {
+        self.count_arrivals(now, common);
+        self.shut_inlet(common, piece.handle);
         let Some(flow) = self.flows.get_mut(&piece.handle) else {
             return false;
         };

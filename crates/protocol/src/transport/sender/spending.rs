@@ -206,6 +206,7 @@ impl Sender {
             length: grant.length,
             shape: Shape::at(&common.config, 0),
             stripe: 0,
+            is_short: common.coflows.is_short(slot),
             rank: match common.config.policy {
                 Policy::FifoTiers if !grant.turn => common.coflows.uplink.rank_of(slot),
                 _ => 0,

@@ -4,6 +4,7 @@ mod brief;
 mod budget;
 mod bundles;
 mod golden;
+mod inlets;
 mod many;
 #[allow(dead_code, reason = "the control tests use the rest")]
 #[path = "../../../tests/control/network.rs"]

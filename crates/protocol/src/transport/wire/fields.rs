@@ -35,7 +35,7 @@ impl Demand {
 }
 
 /// The low half of a [`Handle`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tail(pub(super) [u8; 3]);
 
 impl Tail {
