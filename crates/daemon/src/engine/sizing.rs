@@ -40,8 +40,6 @@ const ORDINARY_OWN_BYTES: u64 = 96 << 10;
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
 /// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
 const ORDINARY_PATIENCE: Nanos = 1_000 * MICROSECOND;
-/// An ordinary sender can lose its core for two of the kernel's ticks, with a burst in hand: `journal/receiving.md`.
-const ORDINARY_REORDERING: Nanos = 8_000 * MICROSECOND;
 /// Where one thread does the work, its standby waits for so many bursts' time. That is its credit
 /// (`journal/slow-links.md`).
 const LONE_PATIENCE_BURSTS: u64 = 8;
@@ -117,14 +115,6 @@ impl Sizing {
             receivers: if apart { lanes + 2 } else { 0 },
             data_sockets: if apart { data_sockets } else { 0 },
             realtime,
-        }
-    }
-
-    /// Peers are taken to have threads like this host's.
-    pub fn extra_reordering(&self) -> Nanos {
-        match self.realtime || self.senders == 0 {
-            true => 0,
-            false => ORDINARY_REORDERING,
         }
     }
 

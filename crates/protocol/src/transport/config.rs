@@ -92,8 +92,6 @@ pub struct Config {
     pub burst_bytes: u32,
     /// The most credit outstanding: what the sockets' receive buffers can hold.
     pub receive_buffer_bytes: u64,
-    /// How much longer than usual overtaken bytes are awaited at first, where threads lose their cores.
-    pub extra_reordering: Nanos,
     /// How long news of a peer's progress is withheld, to measure the cost of stale views.
     pub progress_delay: Nanos,
     /// For tests of upgrades: the host sends and stores what this release does not know, as the
@@ -111,7 +109,6 @@ impl Config {
             quantum_bytes: 0,
             burst_bytes: 0,
             receive_buffer_bytes: u64::MAX,
-            extra_reordering: 0,
             progress_delay: 0,
             as_next_version: false,
         };

@@ -77,13 +77,6 @@ pub(super) struct Outstanding {
 }
 
 impl Outstanding {
-    pub fn new(config: &Config) -> Self {
-        Self {
-            extra_reordering: config.extra_reordering,
-            ..Self::default()
-        }
-    }
-
     pub fn add(
         &mut self,
         config: &Config,
