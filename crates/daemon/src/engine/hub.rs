@@ -17,6 +17,7 @@ use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
 use self::intake::LatchedInlets;
+use super::courtesy::Courtesy;
 use super::crew::Threads;
 use super::errands::Errands;
 use super::receiver::Inflow;
@@ -65,6 +66,7 @@ pub struct Hub {
     pub shipping: AtomicUsize,
     pub senders: Threads,
     pub receivers: Threads,
+    pub courtesy: Courtesy,
     stopped: AtomicBool,
     pub outside: Outside,
 }
@@ -152,6 +154,7 @@ impl Hub {
             shipping: AtomicUsize::new(0),
             senders: Threads::default(),
             receivers: Threads::default(),
+            courtesy: Courtesy::default(),
             stopped: false.into(),
             outside,
         }

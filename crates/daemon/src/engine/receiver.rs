@@ -145,9 +145,7 @@ impl Receiver {
             }
             let shift = hub.shifts.lock().next(self.number, now, gathers);
             match shift {
-                // A real-time thread would otherwise keep its core from others of its priority.
-                Shift::Work if self.realtime => std::thread::yield_now(),
-                Shift::Work => {}
+                Shift::Work => hub.courtesy.offer_core(self.realtime),
                 Shift::Booked(at) => crew::park(Some(at)),
                 Shift::Watch => self.watch(now, timer, shrink_at),
                 Shift::Rest => crew::park(shrink_at),

@@ -35,10 +35,7 @@ impl Sender {
             for errand in load.iter() {
                 self.courier.ship(hub, now, errand, true);
             }
-            // A real-time thread would otherwise keep its core from others of its priority.
-            if self.realtime {
-                std::thread::yield_now();
-            }
+            hub.courtesy.offer_core(self.realtime);
         }
     }
 }
