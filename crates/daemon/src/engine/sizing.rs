@@ -10,11 +10,6 @@ use crate::net::Sockets;
 
 /// What one thread sends with room to spare, even in small datagrams.
 const GBPS_PER_LANE: f64 = 9.0;
-/// One socket for data serves so much. A faster link has one for each lane, rounded up so that they share
-/// the stripes equally. With fewer, they overflow while receivers that are short of CPU go round them.
-const GBPS_PER_SOCKET: f64 = 25.0;
-/// There are also enough to hold so much of the link.
-const BUFFERED: Nanos = 1_250 * MICROSECOND;
 /// More lanes than this gain nothing on busy cores.
 const ORDINARY_LANES: usize = 6;
 /// A fast link with no jumbo frames has as many whatever its priority: `journal/ordinary-priority.md`.
@@ -77,11 +72,11 @@ pub struct Timing {
 
 impl Sizing {
     /// Without real-time priority there are more threads than the work needs, because only one that
-    /// uses little of a busy core gets it promptly. A socket can hold `buffer_bytes`.
-    pub fn new(link: &Link, realtime: bool, buffer_bytes: usize) -> Self {
+    /// uses little of a busy core gets it promptly.
+    pub fn new(link: &Link, realtime: bool) -> Self {
         // Small datagrams may come one by one, and receivers that shared a socket would queue for its lock.
         if realtime && link.gbps > GBPS_PER_LANE && link.datagram_bytes <= SMALL_DATAGRAM_BYTES {
-            let ordinary = Self::new(link, false, buffer_bytes);
+            let ordinary = Self::new(link, false);
             return Self {
                 realtime,
                 ..ordinary
@@ -98,14 +93,8 @@ impl Sizing {
             lanes => lanes,
         };
         let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
-        let buffers = (link.bytes_per_s() * BUFFERED / SECOND) as f64 / buffer_bytes as f64;
-        let data_sockets = if link.gbps > GBPS_PER_SOCKET {
-            lanes.next_power_of_two()
-        } else if realtime && link.lanes == 0 {
-            lanes.min(buffers.ceil() as usize)
-        } else {
-            lanes
-        };
+        // They share the stripes equally. With fewer, bursts would lie mixed, and could overflow them.
+        let data_sockets = lanes.next_power_of_two();
         Self {
             lanes,
             // One watches and one stands by. Beside senders, a third may be running the control plane.
@@ -165,21 +154,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fast_link_has_one_data_socket_unless_its_buffer_is_small_or_lanes_are_set() {
-        let sizing = |lanes, buffer_bytes| {
-            let link = Link {
-                gbps: 25.0,
-                lanes,
-                ..Link::default()
-            };
-            Sizing::new(&link, true, buffer_bytes)
-        };
-        assert_eq!(sizing(0, 4 << 20).data_sockets, 1);
-        assert_eq!(sizing(0, 212_992).data_sockets, sizing(0, 212_992).lanes);
-        assert_eq!(sizing(4, 4 << 20).data_sockets, 4);
-    }
-
-    #[test]
     fn only_a_fast_link_has_more_sockets_for_small_datagrams() {
         let sockets = |gbps, realtime| {
             let link = Link {
@@ -187,7 +161,7 @@ mod tests {
                 datagram_bytes: 1_472,
                 ..Link::default()
             };
-            Sizing::new(&link, realtime, 4 << 20).data_sockets
+            Sizing::new(&link, realtime).data_sockets
         };
         assert_eq!(sockets(25.0, true), sockets(25.0, false));
         assert_eq!(sockets(5.0, true), 1);
