@@ -75,7 +75,7 @@ const QUANTA: [(Nanos, u64); 3] = [
 ];
 /// What the kernel takes in one call.
 const OFFLOAD_BYTES: u32 = 65_000;
-/// A burst is half of a quantum, within these counts of such calls: `journal/senders-and-receivers.md`.
+/// A burst is a sixth of a quantum, within these counts of such calls: `journal/senders-and-receivers.md`.
 const BURST_OFFLOADS: (u32, u32) = (4, 8);
 
 #[derive(Clone, Debug)]
@@ -119,7 +119,7 @@ impl Config {
         let burst = match datagrams / offload {
             0 => datagrams.max(1),
             offloads => {
-                offloads.min((offloads / 2).clamp(BURST_OFFLOADS.0, BURST_OFFLOADS.1)) * offload
+                offloads.min((offloads / 6).clamp(BURST_OFFLOADS.0, BURST_OFFLOADS.1)) * offload
             }
         };
         config.burst_bytes = config.bytes_of(burst);
