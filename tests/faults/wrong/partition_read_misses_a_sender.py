@@ -76,7 +76,10 @@ with Site(4) as c:
         {"senders": [{"from": 0, "to": 1, "batch": 7, "flow": 0, "source": files(4)}]},
     )
     s.call("DELETE", "/batches/1")
-    got = [reads(2, (1, 3), [3, 4], "--batches", "7,2")]
+    got = [
+        reads(2, (1, 3), [3, 4], "--batches", "7,2"),
+        reads(0, (3, 5), [4], "--batches", "7", "--anywhere"),
+    ]
     got += [
         s.call("POST", "/partitions", {"first": 0, "end": end, "batches": [n]}, 2)
         for n, end in [(1, 1), (5, 1), (0, 7)]
@@ -98,6 +101,7 @@ with Site(4) as c:
 finish(
     got
     == [
+        True,
         True,
         "withdrawn",
         "not_found",

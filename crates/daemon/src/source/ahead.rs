@@ -59,9 +59,11 @@ impl Block {
     }
 }
 
+/// Gives some of a source's bytes, unless they cannot be read.
+type Read = dyn Fn(Range<u64>) -> Option<Vec<Bytes>> + Send + Sync;
+
 pub struct Ahead {
-    reader: Reader,
-    spans: Vec<Span>,
+    read: Arc<Read>,
     length: u64,
     /// By number, the blocks that have been begun.
     blocks: Latch<BTreeMap<u64, Weak<Block>>>,
@@ -84,10 +86,23 @@ fn overlaps<T>(
 
 impl Ahead {
     pub fn new(reader: Reader, spans: Vec<Span>) -> Self {
+        Self::with(spans.iter().map(|it| it.length).sum(), move |bytes| {
+            let spans = overlaps(&spans, |it| it.length, bytes).map(|(span, own)| Span {
+                offset: span.offset + own.start,
+                length: own.end - own.start,
+                ..*span
+            });
+            reader.read(&Vec::from_iter(spans)).ok()
+        })
+    }
+
+    pub fn with(
+        length: u64,
+        read: impl Fn(Range<u64>) -> Option<Vec<Bytes>> + Send + Sync + 'static,
+    ) -> Self {
         Self {
-            reader,
-            length: spans.iter().map(|it| it.length).sum(),
-            spans,
+            read: Arc::new(read),
+            length,
             blocks: Latch::new(BTreeMap::new()),
         }
     }
@@ -106,13 +121,8 @@ impl Ahead {
             };
             blocks.insert(number, Arc::downgrade(&block));
             drop(blocks);
-            let spans = overlaps(&self.spans, |it| it.length, bytes).map(|(span, own)| Span {
-                offset: span.offset + own.start,
-                length: own.end - own.start,
-                ..*span
-            });
-            let (reader, spans, own) = (self.reader.clone(), Vec::from_iter(spans), block.clone());
-            let read = move || own.chunks.set(reader.read(&spans).ok());
+            let (read, own) = (self.read.clone(), block.clone());
+            let read = move || own.chunks.set(read(bytes));
             if thread::Builder::new()
                 .name("ahead".into())
                 .spawn(read)

@@ -2,12 +2,14 @@
 
 use std::io::IoSliceMut;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tagflow_protocol::Digest;
 use tagflow_protocol::request::{Code, Error, Location};
 use tagflow_store::{ReadError, Reader, Span, Whole};
 
+use super::ahead::Ahead;
 use super::saved::Saved;
 use super::{Opened, Stretch, Wait};
 
@@ -15,14 +17,14 @@ pub(super) enum Fileless {
     /// Saved flows, for their other holders.
     Supply(Saved),
     /// A manifest's source.
-    Named(Reader, Pieces),
+    Named(Reader, Arc<Pieces>, Ahead),
 }
 
 impl std::fmt::Debug for Fileless {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             Self::Supply(saved) => saved.fmt(out),
-            Self::Named(_, pieces) => pieces.bounds.fmt(out),
+            Self::Named(_, pieces, _) => pieces.bounds.fmt(out),
         }
     }
 }
@@ -114,9 +116,15 @@ impl Pieces {
 impl Opened {
     /// `digests` are as [`Opened::digests`].
     pub fn of_pieces(reader: Reader, pieces: Pieces, parts: u32, digests: Vec<Digest>) -> Self {
+        let pieces = Arc::new(pieces);
+        let (store, own) = (reader.clone(), pieces.clone());
+        let ahead = Ahead::with(pieces.length(), move |bytes| {
+            own.read(bytes, |spans| Ok(store.read_whole(spans).ok()))
+                .ok()?
+        });
         Self {
             bounds: pieces.bounds.clone(),
-            saved: Some(Box::new(Fileless::Named(reader, pieces))),
+            saved: Some(Box::new(Fileless::Named(reader, pieces, ahead))),
             number: crate::random::random() >> 32,
             parts,
             digests,
@@ -133,22 +141,33 @@ impl Fileless {
         mut buffers: &mut [IoSliceMut],
         wait: Wait,
     ) -> Result<bool, Error> {
-        let (reader, pieces) = match self {
+        let (reader, pieces, ahead) = match self {
             Self::Supply(saved) => return saved.read(stretches, buffers, wait),
-            Self::Named(reader, pieces) => (reader, pieces),
+            Self::Named(reader, pieces, ahead) => (reader, pieces, ahead),
         };
-        let read = |spans: &[Span]| match reader.read_promptly(spans) {
-            None if wait == Wait::AsNeeded => match reader.read_whole(spans) {
-                Ok(whole) => Ok(Some(whole)),
-                Err(ReadError::Busy(_)) => Ok(None),
-                Err(error) => Err(Error::new(Code::Unavailable, error.to_string())),
-            },
-            whole => Ok(whole),
+        let from_disk = |spans: &[Span]| match reader.read_whole(spans) {
+            Ok(whole) => Ok(Some(whole)),
+            Err(ReadError::Busy(_)) => Ok(None),
+            Err(error) => Err(Error::new(Code::Unavailable, error.to_string())),
+        };
+        let read = |bytes: Range<u64>| {
+            let mut found = ahead.take(&bytes, wait);
+            if found.is_none() {
+                found = pieces.read(bytes.clone(), |spans| Ok(reader.read_promptly(spans)))?;
+            }
+            if found.is_none() {
+                ahead.begin(&bytes);
+                found = ahead.take(&bytes, wait);
+            }
+            match found {
+                None if wait == Wait::AsNeeded => pieces.read(bytes, from_disk),
+                found => Ok(found),
+            }
         };
         // The next opening has the flow repaired, or finds out why it cannot be.
         let reopen = |error: Error| Error::new(Code::SourceChanged, error.message);
         for stretch in stretches {
-            let chunks = stretch.place().map(|bytes| pieces.read(bytes, read));
+            let chunks = stretch.place().map(read);
             let Some(chunks) = chunks.transpose().map_err(reopen)?.flatten() else {
                 return Ok(false);
             };

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use super::Steward;
 use super::crew::Ruling;
+use crate::Run;
 use crate::control::context::Context;
 use crate::control::fates::{superseded, withdrawn};
 use crate::control::message::Answer;
 use crate::control::record::{Entry, Log, Record};
 use crate::control::{shares, sizes};
-use crate::request::{BatchNews, Code, Error};
+use crate::request::{BatchNews, Code, Error, Verdict};
 
 /// No limit on manifests counts the drop of a batch that was never added.
 const MAX_DROPPED: u32 = 1_000_000;
@@ -119,6 +120,25 @@ impl Steward {
         let cause = superseded(number, task, winner);
         self.write_drop(Entry::pack_dropped(number, &cause).of_task(task));
         Err(cause)
+    }
+
+    /// Whether another host may borrow these flows, once that is known. `record` must have been chosen.
+    pub(super) fn may_lend(&self, record: &Record, flows: &[Run]) -> Option<Result<(), Error>> {
+        let (log, len) = (&self.term.log, record.tip.len);
+        let batches = || flows.iter().map(|run| run.first.batch);
+        let is_moving = |batch| {
+            log.position_of(batch).is_some_and(|at| at < len)
+                && log.saved_at(batch).is_none_or(|at| at >= len)
+        };
+        if record.verdict == Some(Verdict::Complete) {
+            Some(Ok(()))
+        } else if let Some(cause) = batches().find_map(|batch| log.drop_cause(batch, len)) {
+            Some(Err(cause))
+        } else if record.independent.is_some() && !batches().any(is_moving) {
+            Some(Ok(()))
+        } else {
+            record.failure().cloned().map(Err)
+        }
     }
 
     /// `record` must have been chosen.

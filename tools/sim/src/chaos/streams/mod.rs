@@ -205,6 +205,7 @@ impl<'a> Chaos<'a> {
             Task::GiveUp(id) => {
                 if let Some(call) = self.streams.calls.remove(&id) {
                     world.input(call.host, Input::Abandon(id));
+                    self.end_loan(world, call.host, id);
                     self.repeat_for_stream(world, call.stream, call.ask);
                 }
             }
@@ -233,7 +234,7 @@ impl<'a> Chaos<'a> {
         let any_host = self.any_host(world.now);
         let stream = &mut self.streams.all[number];
         let host = match ask {
-            Ask::Read(flow) => stream
+            Ask::Read(flow) if self.rng.u32(..3) > 0 => stream
                 .hints
                 .remove(&flow)
                 .unwrap_or(stream.receivers[flow.index as usize]),
@@ -244,7 +245,7 @@ impl<'a> Chaos<'a> {
         } else if world.node(host).process.is_none() {
             return self.repeat_for_stream(world, number, ask);
         }
-        let request = Request {
+        let mut request = Request {
             coflow: stream.id,
             caller: Caller {
                 is_independent: true,
@@ -269,6 +270,7 @@ impl<'a> Chaos<'a> {
                 heard,
             },
         );
+        self.perhaps_borrow(world, (host, id), &mut request);
         world.input(host, Input::Request(id, Box::new(request)));
         // Once all is healed, a host that cannot leave must answer.
         if world.now <= self.healed || host >= self.operator.first_spare {
@@ -303,6 +305,7 @@ impl<'a> Chaos<'a> {
             self.streams.all[call.stream].phase = Phase::Gone;
             true
         });
+        self.end_loan(world, call.host, id);
         if !is_final {
             self.repeat_for_stream(world, call.stream, call.ask);
         } else if !matches!(call.ask, Ask::Follow | Ask::Partitions(_)) {

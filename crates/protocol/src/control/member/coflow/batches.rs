@@ -5,18 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Member;
 use super::repair::refetch_interval;
+use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
 use crate::control::fates::{BatchWord, Dropped, Fates};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
-use crate::control::message::ToSteward;
+use crate::control::message::{Shortage, ToSteward};
 use crate::control::shares::{Part, Receives};
 use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::transport::{Offered, Port};
-use crate::{Digest, FlowId, MILLISECOND, Nanos, Run};
+use crate::{Digest, FlowId, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
 
 #[derive(Default)]
 pub struct Batches {
@@ -376,6 +376,40 @@ impl Member {
         };
         batches.repair_at = Some(cx.now() + pause);
         self.fetch_unsaved(cx, flows);
+    }
+
+    /// Another host is sent only what a reader would be served.
+    pub(super) fn availability_in_batch(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
+        if !self.is_saved_batch(flow.batch) || !self.incoming.contains_key(&flow) {
+            return Availability::Later;
+        }
+        let Some(copy) = self.copy_of(flow) else {
+            self.retry_aside(cx, flow);
+            let fault = self
+                .batches
+                .as_ref()
+                .and_then(|it| it.all[&flow.batch].fault.as_deref());
+            return Availability::Lacking(
+                fault
+                    .or(self.failure())
+                    .cloned()
+                    .map_or(Shortage::Passing, Shortage::Lasting),
+            );
+        };
+        match (self.located(flow), copy.digest()) {
+            (Some(location), Some(digest)) => Availability::Now(
+                location.key,
+                FlowMeta {
+                    length: location.length,
+                    stamp: Stamp::Proven(digest),
+                },
+            ),
+            (_, None) => {
+                self.reread(cx, flow, copy);
+                Availability::Later
+            }
+            (None, _) => Availability::Later,
+        }
     }
 
     /// The sender cannot send a flow of a saved batch again.

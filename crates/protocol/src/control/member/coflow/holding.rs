@@ -74,6 +74,9 @@ impl Member {
     }
 
     pub fn availability(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
+        if self.batches.is_some() && !self.is_complete() {
+            return self.availability_in_batch(cx, flow);
+        }
         let Some(copy) = self.copy_of(flow) else {
             // An error that has passed must not cost another holder the flow.
             if self.is_complete() && self.incoming.contains_key(&flow) {

@@ -132,7 +132,7 @@ impl Crew {
         } else if record.verdict.is_none() && supply.tried.is_empty() {
             supply.tried.push(name);
             return cx.tell_member(name, record.ticket, ToMember::Supply(supply.into()));
-        } else if record.verdict != Some(Verdict::Complete) {
+        } else if record.verdict != Some(Verdict::Complete) && !is_loan {
             return;
         }
         let mut holders = self.holders_of(cx, record, name);
@@ -168,7 +168,7 @@ impl Crew {
             self.confirm_member(cx, record, supplier.host);
         }
         supply.tried.push(supplier.host);
-        supply.is_complete = true;
+        supply.is_complete = record.verdict == Some(Verdict::Complete);
         cx.tell_member(supplier.host, ticket, ToMember::Supply(supply.into()));
     }
 

@@ -16,7 +16,7 @@ use crate::transport::{Basis, Load, Profile, Size, Stake};
 use crate::{FlowId, HostId, Run};
 
 impl Crew {
-    /// Has the holders of a complete coflow send a host these flows, which are in order under their lots.
+    /// Has the holders send a host these flows, which can never have other bytes, and which are in order under their lots.
     pub fn lend(
         &mut self,
         cx: &mut Context,
@@ -28,7 +28,11 @@ impl Crew {
             |name| (self.holders_of(cx, record, name).iter()).any(|it| it.0.host == to);
         lots.retain(|&name, _| !asked.needs_share || !is_at_hand(name));
         // The flows are taken to be of the coflow's usual size.
-        let usual_bytes = record.saved.bytes / record.flows.max(1);
+        let saved = match record.verdict {
+            Some(_) => record.saved,
+            None => self.saved(),
+        };
+        let usual_bytes = saved.bytes / saved.flows.max(1);
         let total = usual_bytes * lots.values().map(Vec::len).sum::<usize>() as u64;
         let basis = self.survey.profile.basis;
         let profile = asked.profile.unwrap_or(Profile {
@@ -92,7 +96,7 @@ impl Crew {
             .holders_of(cx, record, supply.lot)
             .into_iter()
             .map(|it| it.0);
-        let silent = holders.filter(|it| !it.answers() && it.is_whole);
+        let silent = holders.filter(|it| !it.answers() && (it.is_whole || it.host == supply.lot));
         let silent = silent.min_by_key(|it| (it.condition == Condition::Gone, cx.is_lost(it.host)));
         let error = match (supply.shortage, silent) {
             (Some(Shortage::Passing), _) | (None, None) => return,

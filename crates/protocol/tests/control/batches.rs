@@ -1,0 +1,218 @@
+//! Independent coflows, whose batches are saved or dropped on their own.
+
+use tagflow_protocol::request::{Call, Code, Fate, Following, Response, Verdict};
+use tagflow_protocol::*;
+
+use crate::cluster::*;
+
+fn opened(hosts: HostId) -> (Cluster, CoflowId) {
+    let mut cluster = Cluster::new(hosts);
+    cluster.caller.is_independent = true;
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    (cluster, id)
+}
+
+fn add(number: u32, from: &[HostId], to: &[HostId]) -> Call {
+    Call::Add {
+        number,
+        batch: shuffle(from, to),
+    }
+}
+
+/// Each event's batch, and its cause unless it was saved.
+fn events(cluster: &mut Cluster, id: CoflowId) -> Vec<(u32, Option<Code>)> {
+    let follow = Call::Follow(Following {
+        after: 0,
+        waits: false,
+        watch: None,
+    });
+    let Response::Batches(news) = cluster.call(1, id, follow) else {
+        panic!("no news")
+    };
+    Vec::from_iter(news.events.into_iter().map(|event| match event.fate {
+        Fate::Saved => (event.batch, None),
+        Fate::Lost(cause) | Fate::Dropped(cause) => (event.batch, Some(cause.code)),
+    }))
+}
+
+fn verdict(cluster: &mut Cluster, id: CoflowId) -> Result<u64, Code> {
+    cluster.ok(1, id, Call::Seal);
+    let status = cluster.ok(1, id, Call::Wait);
+    match status.verdict.unwrap() {
+        Verdict::Complete => Ok(status.flows),
+        Verdict::Failed(cause) => Err(cause.code),
+    }
+}
+
+#[test]
+fn a_dead_host_fails_only_the_batches_that_wait_for_it() {
+    let (mut cluster, id) = opened(8);
+    cluster.ok(0, id, add(0, &[6], &[2]));
+    cluster.sleep(SECOND);
+    cluster.kill(6);
+    cluster.ok(0, id, add(1, &[6], &[2]));
+    cluster.ok(0, id, add(2, &[3], &[2, 6]));
+    cluster.ok(0, id, add(3, &[3], &[2]));
+    cluster.sleep(20 * SECOND);
+    cluster.kill(0);
+    cluster.sleep(80 * SECOND);
+    let lost = Some(Code::HostLost);
+    assert_eq!(
+        events(&mut cluster, id),
+        [(0, None), (3, None), (1, lost), (2, lost)]
+    );
+    assert_eq!(cluster.ok(1, id, Call::Status).troubles, []);
+    assert_eq!(verdict(&mut cluster, id), Ok(2));
+    assert_eq!(cluster.stored_bytes(2), 2 * FLOW_BYTES);
+}
+
+#[test]
+fn a_dead_receiver_s_saved_batch_waits_for_its_return() {
+    let (mut cluster, id) = opened(8);
+    cluster.ok(0, id, add(0, &[3], &[2, 6]));
+    cluster.sleep(SECOND);
+    cluster.files.insert("data-3".into(), None);
+    cluster.kill(6);
+    cluster.sleep(300 * SECOND);
+    cluster.boot(3);
+    cluster.boot(6);
+    assert_eq!(verdict(&mut cluster, id), Ok(2));
+    assert_eq!(events(&mut cluster, id), [(0, None)]);
+}
+
+#[test]
+fn a_lost_batch_fails_the_verdict_unless_its_source_returns() {
+    for returns in [false, true] {
+        let (mut cluster, id) = opened(8);
+        cluster.ok(0, id, add(0, &[3], &[2, 6]));
+        cluster.sleep(SECOND);
+        cluster.files.insert("data-3".into(), Some(1));
+        cluster.replace(6);
+        assert_eq!(cluster.refusal(6, id, locate(0, 1)).code, Code::DataLost);
+        assert_eq!(
+            events(&mut cluster, id),
+            [(0, None), (0, Some(Code::DataLost))]
+        );
+        if returns {
+            cluster.files.clear();
+            assert!(matches!(
+                cluster.call(6, id, locate(0, 1)),
+                Response::Located(_)
+            ));
+        }
+        assert_eq!(
+            verdict(&mut cluster, id),
+            if returns { Ok(2) } else { Err(Code::DataLost) }
+        );
+        assert!(matches!(
+            cluster.call(2, id, locate(0, 0)),
+            Response::Located(_)
+        ));
+    }
+}
+
+#[test]
+fn a_draining_host_refuses_a_batch_and_takes_a_later_one() {
+    let (mut cluster, id) = opened(4);
+    cluster.on(3, |host, _| host.set_draining(true));
+    assert_eq!(
+        cluster.refusal(0, id, add(0, &[1], &[2, 3])).code,
+        Code::Draining
+    );
+    cluster.on(3, |host, _| host.set_draining(false));
+    cluster.ok(0, id, add(1, &[1], &[2, 3]));
+    assert_eq!(verdict(&mut cluster, id), Ok(2));
+}
+
+#[test]
+fn a_sender_whose_batches_are_saved_may_leave() {
+    let (mut cluster, id) = opened(4);
+    cluster.ok(0, id, add(0, &[3], &[2]));
+    cluster.sleep(SECOND);
+    for (host, unmoved) in [(3, 0), (2, 1)] {
+        cluster.on(host, |host, now| {
+            host.set_draining(true);
+            host.set_moving(now, true);
+        });
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.hosts[&host].stats().coflows_unmoved, Some(unmoved));
+    }
+    assert_eq!(
+        cluster.refusal(0, id, add(1, &[3], &[1])).code,
+        Code::Draining
+    );
+}
+
+#[test]
+fn the_largest_batch_gives_way_and_a_withdrawal_frees_room() {
+    let (mut cluster, id) = opened(4);
+    cluster.capacities.insert(2, 9 * FLOW_BYTES / 2);
+    cluster.report_space(2);
+    let undeclared = |number, from: &[HostId]| {
+        let mut batch = shuffle(from, &[2]);
+        batch.groups[0].receivers[0].bytes = None;
+        batch.groups[0].senders[0].bytes = None;
+        Call::Add { number, batch }
+    };
+    cluster.ok(0, id, add(0, &[1, 1], &[2]));
+    assert_eq!(
+        cluster.refusal(0, id, add(1, &[1; 3], &[2])).code,
+        Code::NoSpace
+    );
+    cluster.start(0, id, undeclared(2, &[1; 3]));
+    cluster.start(0, id, undeclared(3, &[3]));
+    cluster.sleep(15 * SECOND);
+    let full = Some(Code::NoSpace);
+    assert_eq!(
+        events(&mut cluster, id),
+        [(0, None), (1, full), (2, full), (3, None)]
+    );
+    cluster.ok(0, id, Call::Withdraw { number: 0 });
+    cluster.report_space(2);
+    cluster.ok(0, id, add(4, &[1; 3], &[2]));
+    assert_eq!(verdict(&mut cluster, id), Ok(4));
+}
+
+#[test]
+fn no_reader_sees_an_attempt_that_loses_or_a_batch_that_the_failure_overtakes() {
+    let (mut cluster, id) = opened(5);
+    cluster.hung.insert(4);
+    let attempt = |number, from: &[HostId]| Call::Attempt {
+        number,
+        task: 9,
+        batch: shuffle(from, &[2]),
+    };
+    cluster.start(0, id, attempt(0, &[3, 4]));
+    cluster.start(0, id, add(1, &[3, 4], &[2]));
+    cluster.sleep(SECOND);
+    assert_eq!(cluster.stored_bytes(2), 2 * FLOW_BYTES);
+    let reads = [0, 1].map(|batch| cluster.start(2, id, locate(batch, 0)));
+    cluster.ok(0, id, attempt(2, &[3]));
+    cluster.sleep(SECOND);
+    cluster.ok(0, id, Call::Cancel);
+    let codes = reads.map(|read| match cluster.finish(read) {
+        Response::Error(error) => error.code,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(codes, [Code::Superseded, Code::Cancelled]);
+    assert!(matches!(
+        cluster.call(2, id, locate(2, 0)),
+        Response::Located(_)
+    ));
+}
+
+#[test]
+fn a_wide_source_needs_no_word_from_its_sender_once_it_is_saved() {
+    let (mut cluster, id) = opened(8);
+    for number in 0..2 {
+        cluster.ok(0, id, add(number, &[6], &[2, 3].repeat(20)));
+    }
+    cluster.sleep(100 * MILLISECOND);
+    cluster.ok(0, id, Call::Withdraw { number: 0 });
+    cluster.kill(6);
+    cluster.boot(0);
+    let start = cluster.now;
+    assert_eq!(verdict(&mut cluster, id), Ok(40));
+    assert!(cluster.now < start + 5 * SECOND);
+}
