@@ -291,6 +291,11 @@ impl<'a> Chaos<'a> {
                 code: Code::Unavailable,
                 ..
             }) => Ok(false),
+            // A loan may cross a link that is cut, and must succeed once that is mended.
+            Response::Error(Error {
+                code: Code::HostLost,
+                ..
+            }) if self.has_loan(id) => Ok(false),
             response => self.judge_for_stream(world, &call, response),
         };
         let is_final = is_final.unwrap_or_else(|answer| {

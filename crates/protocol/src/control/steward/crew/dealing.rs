@@ -145,6 +145,7 @@ impl Crew {
                 member.checked = position;
             }
             member.rouse(cx);
+            member.is_settled &= parts[0].sends.is_empty();
             member.take_on(&parts, self.shared);
             self.rounds.edit(|all| all.remove(&host));
             let upto = self.shared;
