@@ -50,7 +50,10 @@ impl Reader {
     /// Drains the sockets for data whose own threads are late or behind.
     pub fn drain_neglected(&mut self, now: Nanos, patience: Nanos) -> bool {
         let neglected = Vec::from_iter(self.sockets.neglected(now, patience));
-        neglected.into_iter().any(|socket| self.drain(socket))
+        !neglected.is_empty() && {
+            let waiting = self.sockets.survey();
+            (neglected.into_iter()).any(|socket| waiting & 1 << socket != 0 && self.drain(socket))
+        }
     }
 
     /// Reads a socket until it is empty or the batch is full. Returns whether more may be there.
