@@ -29,7 +29,10 @@ impl Receiver {
             let end = offset + u64::from(length);
             (end <= flow.furthest).then_some((handle, offset..end))
         };
-        let (handle, arrived) = self.handles.ending_in(header.tail).find_map(fits)?;
+        let Some((handle, arrived)) = self.handles.ending_in(header.tail).find_map(fits) else {
+            note_header(now, common, from, header, length);
+            return None;
+        };
         let offset = arrived.start;
         let (fresh, new) = if self.flows[&handle].has_inlet {
             let fresh = self.with_inlets(|inlets| inlets.take(now, from, header, length));
@@ -67,10 +70,7 @@ impl Receiver {
             ref new,
             ..
         } = arrival;
-        if let Some(rung) = header.news.and_then(|news| news.probe) {
-            common.outbox.push(from, Frame::Heard { rung });
-        }
-        common.count_headers(now, (Side::Receives, from), header, length);
+        note_header(now, common, from, header, length);
         let flow = (self.flows.get_mut(&handle)).expect("a flow outlasts its inlet");
         let new_bytes = new.end - new.start;
         flow.received.insert(new.clone());
@@ -178,6 +178,14 @@ impl Receiver {
         common.events.push_back(Event::Saved { key, copy });
         self.remove(common, handle);
     }
+}
+
+/// Even data for no flow has used the link, and shows that its shape gets through.
+fn note_header(now: Nanos, common: &mut Common, from: HostId, header: DataHeader, length: u32) {
+    if let Some(rung) = header.news.and_then(|news| news.probe) {
+        common.outbox.push(from, Frame::Heard { rung });
+    }
+    common.count_headers(now, (Side::Receives, from), header, length);
 }
 
 impl Flow {
