@@ -48,13 +48,13 @@ crates/protocol/src/control/{membership,chain}/mod.rs.
    After a wrap, a very old open coflow fails if the new holder refuses a share.
 3. Two machines at one address are fenced only by the peers that have met both: [two-machines.md](two-machines.md#one-address). A refused machine still passes `/healthz`.
 4. A founder that never runs holds up clients' own IDs and moves in its groups, and all such IDs and every change if it votes in the root. If all of the root's voters are wiped and found again from another list, they can admit an older ID again.
-5. Beside a dead stable host that is not yet evicted, moves onto it wait. So `drain --wait` and `leave` can take five minutes in a small cluster.
+5. Beside a dead stable host, `drain --wait` and `leave` still wait for the full eviction if fewer than three other stable hosts would be left.
 6. The root is not in the model checker with its chain. Nobody else has reviewed the gate's use of Noise, or `seal/contest.rs`.
 7. A joined host cannot change its key. A restart with a shorter list removes nobody. A host that is forgotten after 16,384 absentees must wipe its disk. The store's `is_alone` goes by the list, and not the chain.
    An entry with an unknown change does not decode, so a later release must not write a new kind until all hosts run it. Joining through the lab's fabric bypasses its cuts.
    The numbers that the upgrade passes over, the new metrics and the warning of a copy have no test of their own.
-8. A host with no seeds that knows no running host waits until a line is added to its list, and only one with an empty disk says so. An empty disk knows of no revocation, so it believes any seed that has its token.
-9. A host that was drained for removal and then wiped stays without votes until `drain --cancel`. A joined host that has lost its key joins under a new number before it refuses its disk.
+8. A host with no seeds and no good token that knows no running host waits for an operator. An empty disk knows of no revocation, so it believes any seed that has its token.
+9. A joined host that has lost its key joins under a new number before it refuses its disk.
 
 ## The upgrade
 

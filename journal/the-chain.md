@@ -136,3 +136,18 @@ submission for 85 s after the last fault. They had lost power during the root's 
 
 At the first epoch a term answers nobody before its second write, which took about 75 ms with syncs of 24. A steward that was beaten rested for at most 39 ms, and then beat the other, about 3,000 times.
 The rest now doubles with each defeat, up to 64 times, until that steward has answered a proposal. A chosen write would not do as the end, since first writes were often chosen.
+
+## Five hangs
+
+Each has a script in `tests/faults/stopping`, which failed before its mend.
+
+| Hang | Mend | What else was considered |
+|---|---|---|
+| A host that had lost touch tried its stale list, and so took a replaced key again. A machine with that key got the chain | A seat lists its former keys | Going back to the chain sooner only shortens the window |
+| A leaver at a new address was told at its old one that it was free | It greets a stable host each second, and the answer goes where it says | Recording its address would race with the entry that frees it |
+| A wiped host was no longer draining, but still retiring | A host that is not draining takes its votes back | Draining it again would surprise whoever replaced its disk |
+| A leaver's groups wanted a dead host for five minutes | Their movers ask for its eviction after 10 s. In a cluster of nine the script then takes 17 s | Moving onto the next best host needs more nominees, and leaves the group with a second move to wait for |
+| A host with no seeds knew no host that ran | The cluster calls it, and it knocks there with a token from its own chain | See below |
+
+The last cannot be mended for an empty disk, or for a chain with no good token. Such a host has only its own key and some public ones. Whatever secret it had left with the cluster, a host that was removed since knows too,
+and that one could then pose as the cluster and have it send its files. So it waits, and names the caller's address for an operator to check.

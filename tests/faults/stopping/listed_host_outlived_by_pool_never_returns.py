@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """membership.md: "An evicted host runs again: it returns by itself, with its number and its flows". Founder 2 is down while three hosts join by token, and
-the other founders leave. Its list is then given a line of a new host."""
+the other founders leave. It then knows no host that runs."""
 
 from addressed import Site
 from pool import limits, until
@@ -18,8 +18,6 @@ with Site(3) as c:
     for n in [0, 1]:
         assert c.command(n, "leave")
         c.stop(n)
-    line = next(it for it in open(c.home(3) + "/host.contacts") if it.startswith("3 "))
-    open(c.dir + "/c/hosts.txt", "a").write(line)
     c.spawn(2)
     until(lambda: c.check(2, url, data) == "ok", 40)
     got = c.check(2, url, data)

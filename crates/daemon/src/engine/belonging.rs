@@ -4,7 +4,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tagflow_protocol::control::membership::{Chain, Change, Epoch, Proposal, TokenId, has_left};
+use tagflow_protocol::control::membership::{
+    Chain, Change, Epoch, Proposal, Seat, TokenId, has_left,
+};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::Mail;
@@ -40,6 +42,8 @@ pub struct View {
 pub struct Belonging {
     grant: Option<founder::Grant>,
     calling: Calling,
+    /// The address in the last call that this host has had.
+    caller: Option<SocketAddr>,
     visits: Vec<(TokenId, Visit)>,
     reclaimed_in: Epoch,
     search_at: Nanos,
@@ -51,6 +55,7 @@ impl Belonging {
         Self {
             grant,
             calling: Calling::new(now),
+            caller: None,
             visits: Vec::new(),
             reclaimed_in: 0,
             search_at: now + FIRST_PAUSE,
@@ -77,6 +82,11 @@ impl Node {
             self.peers.edit(|it| it.follow(chain.clone(), cluster));
             self.environment.view.write().unwrap().chain = chain.clone();
             self.belonging.calling.review();
+            if chain.seat(host).is_some_and(Seat::has_left) {
+                let last_search = self.belonging.search_at - self.belonging.pause;
+                (self.belonging.search_at, self.belonging.pause) =
+                    (last_search + FIRST_PAUSE, FIRST_PAUSE);
+            }
         }
         if chain.epoch() > 1 && self.belonging.grant.take().is_some() {
             self.stop_founding();
@@ -157,7 +167,10 @@ impl Node {
                     "host {peer} has met another machine with this host's key since this one started. \
                      Stop one of the two, and restart the other"
                 )),
-                Event::Call(_) => {}
+                Event::Call(datagram) => {
+                    let key = self.environment.identity.read().unwrap().machine.key;
+                    self.belonging.caller = call::read(&datagram, key).or(self.belonging.caller);
+                }
                 Event::Knock(datagram) => self.answer_knock(now, &datagram),
                 Event::Answer(datagram) => self.take_answer(now, &datagram),
             }
@@ -171,7 +184,11 @@ impl Node {
 
     fn call_if_due(&mut self, now: Nanos) {
         let (chain, own) = (self.plane.chain(), self.environment.host);
-        for host in self.belonging.calling.due(now, chain, own) {
+        if self.belonging.calling.deadline().is_none_or(|at| now < at) {
+            return;
+        }
+        let evict_after = self.environment.config().limits.evict_after_ms * MILLISECOND;
+        for host in self.belonging.calling.round(now, chain, own, evict_after) {
             if let Some((from, to)) = chain.seat(own).zip(chain.seat(host)) {
                 let call = call::write((own, from.machine.address), (host, to.machine.key));
                 self.peers.send_raw(to.machine.address, call);
@@ -199,6 +216,19 @@ impl Node {
         let (this, join) = (&mut self.belonging, self.environment.config().join.clone());
         let is_lost = !self.plane.is_in_touch() && !self.peers.directory().is_closed;
         this.pause = (2 * this.pause).min(LONGEST_PAUSE);
+        let chain = self.plane.chain();
+        if chain
+            .seat(self.environment.host)
+            .is_some_and(Seat::has_left)
+            && !self.peers.directory().is_closed
+        {
+            // Once no group needs this host, a peer answers a handshake by saying so.
+            this.pause = FIRST_PAUSE;
+            let stable = chain.stable().iter();
+            if let Some(&peer) = stable.min_by_key(|_| crate::random::random()) {
+                self.peers.greet(now, peer);
+            }
+        }
         this.search_at = now + this.pause;
         this.visits.clear();
         if !is_lost {
@@ -209,6 +239,7 @@ impl Node {
             return;
         }
         let Some(join) = join else {
+            self.try_caller(now);
             return self.try_host_list(now);
         };
         let mailer = self.environment.mailer.clone();
@@ -218,6 +249,24 @@ impl Node {
                 Err(error) => tracing::warn!("{error:#}"),
             },
         );
+    }
+
+    /// Every host that this one knows may have left. A caller is believed if it has a token that
+    /// would let it join anyway.
+    fn try_caller(&mut self, now: Nanos) {
+        let wall_ms = self.wall.unix_nanos(now) / MILLISECOND;
+        let mut tokens = self.plane.chain().tokens().iter();
+        let token = tokens.rfind(|token| token.check(false, wall_ms).is_ok());
+        if let Some((secret, caller)) = token.map(|it| it.secret).zip(self.unknown_caller()) {
+            self.knock_at(&JoinToken { secret }, vec![caller]);
+        }
+    }
+
+    /// Where its cluster calls from, if this host has no seeds and reaches nobody.
+    fn unknown_caller(&self) -> Option<SocketAddr> {
+        let is_lost = !self.plane.is_in_touch() && self.environment.config().join.is_none();
+        let is_alone = self.peers.counters().peers == 0 || self.plane.hears_no_neighbour();
+        self.belonging.caller.filter(|_| is_lost && is_alone)
     }
 
     /// The operator may have replaced keys or addresses while this host was down.
@@ -289,19 +338,26 @@ impl Node {
         let no_answer = || {
             "this host's disk is empty, and no host of its cluster has answered. Start them, and \
              if this host was added to the host list, roll that out, and see in `tagflow hosts` \
-             that no other machine has had its number. If its list names no host that runs, add such a \
-             host's own line from its `host.contacts`, and restart"
+             that no other machine has had its number. If its list names no host that runs, \
+             replace `host` and `hosts_file` with a `[join]` section, and restart"
                 .into()
         };
         let waiting =
             (!self.plane.is_confirmed()).then(|| self.plane.awaited().unwrap_or_else(no_answer));
         let is_stale =
             |it: &founder::Grant| it.kind == founder::Kind::Expired && view.chain.epoch() == 0;
+        let called = self.unknown_caller().map(|caller| {
+            format!(
+                "no host that this one knows answers, but its cluster seems to run at {caller}. Run `tagflow \
+                 token create` there, replace `host` and `hosts_file` here with a `[join]` section that has \
+                 that seed and token, and restart. The host keeps its number and its flows"
+            )
+        });
         let stale = self.belonging.grant.filter(is_stale);
         let identity = self.environment.identity.read().unwrap();
         let all = [
             stale.map(|it| founder::advice(&self.environment.config().key_file, it.last)),
-            view.dismissal.or(waiting),
+            view.dismissal.or(called).or(waiting),
             view.may_found_again,
             self.plane.while_bare().map(String::from),
             self.plane.is_copy().then(|| AS_COPY.into()),

@@ -5,7 +5,7 @@ use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use rustix::net::{RecvFlags, recv};
-use tagflow_protocol::control::membership::{Chain, PublicKey};
+use tagflow_protocol::control::membership::{Chain, PublicKey, Standing};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 
 use crate::config::founder::LIFE_OF_COPY;
@@ -20,6 +20,8 @@ pub struct Calling {
     /// This host started after `init`, so by then every copy of a founder's file has expired.
     until: Nanos,
     next_at: Option<Nanos>,
+    /// When the evicted hosts are next called.
+    evicted_at: Nanos,
 }
 
 impl Calling {
@@ -27,6 +29,7 @@ impl Calling {
         Self {
             until: now + LIFE_OF_COPY.as_nanos() as Nanos,
             next_at: None,
+            evicted_at: now,
         }
     }
 
@@ -39,21 +42,38 @@ impl Calling {
         self.next_at.get_or_insert(0);
     }
 
-    /// The hosts to call now. No cluster is founded again without a quorum of the root's first voters.
-    pub fn due(&mut self, now: Nanos, chain: &Chain, own: HostId) -> Vec<HostId> {
-        if self.next_at.take_if(|at| *at <= now).is_none() || chain.epoch() < 2 || now > self.until
-        {
-            return Vec::new();
-        }
+    /// The hosts to call at the deadline: the root's first voters, without a quorum of which no cluster is
+    /// founded again, and now and then the evicted stable hosts, which may have no seeds.
+    pub fn round(
+        &mut self,
+        now: Nanos,
+        chain: &Chain,
+        own: HostId,
+        evict_after: Nanos,
+    ) -> Vec<HostId> {
+        self.next_at = None;
         let founders = chain.first_root_voters();
         let is_transient = |host: &&HostId| chain.stable().binary_search(host).is_err();
         let hosts = (chain.stable().iter()).chain(chain.active().iter().filter(is_transient));
         let mut callers = hosts.filter(|host| !founders.contains(host)).take(CALLERS);
-        if !callers.any(|&host| host == own) {
+        if chain.epoch() < 2 || !callers.any(|&host| host == own) {
             return Vec::new();
         }
-        self.next_at = Some(now + INTERVAL);
-        founders
+        let is_early = now <= self.until;
+        let mut called = if is_early { founders } else { Vec::new() };
+        if now >= self.evicted_at {
+            self.evicted_at = now + (evict_after / 10).max(INTERVAL);
+            let evicted = chain
+                .seats()
+                .filter(|(_, it)| it.stable && it.standing == Standing::Evicted);
+            called.extend(evicted.map(|(host, _)| host));
+        }
+        self.next_at = Some(if is_early {
+            now + INTERVAL
+        } else {
+            self.evicted_at
+        });
+        called
     }
 }
 

@@ -1,6 +1,6 @@
 //! Whose keys this host accepts, and where those hosts are. Once the host has a chain, the only
 //! other word that it takes on a key is that of its host list, or of a seed under a token that the chain has
-//! not revoked. It asks for either only when it has lost touch.
+//! not revoked. It asks for either only when it has lost touch, and takes no key that its chain has replaced.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -104,13 +104,14 @@ impl Directory {
 
     fn take_in(&mut self, named: &[HostEntry], takes_keys: bool) {
         for &entry in named {
-            let has_left = (self.chain.seat(entry.host)).is_some_and(|it| it.has_left());
+            let is_out = (self.chain.seat(entry.host))
+                .is_some_and(|it| it.has_left() || it.has_replaced(entry.key.into()));
             match self.seated(entry.host) {
                 Some(known) if known.key == entry.key && known.address == entry.address => {}
                 Some(known) if known.key == entry.key => {
                     self.hints.insert(entry.host, entry.address);
                 }
-                _ if has_left || !takes_keys => {}
+                _ if is_out || !takes_keys => {}
                 _ => _ = self.contacts.insert(entry.host, entry),
             }
         }

@@ -168,6 +168,11 @@ impl Identity {
         })
     }
 
+    /// The address that this `Hello` names, if the peer made it.
+    pub fn address_in(&self, peer: &HostEntry, hello: &[u8]) -> Option<SocketAddr> {
+        Some(parse(&self.open_first(peer, hello)?)?.address)
+    }
+
     pub fn dismissal(&self, peer: &HostEntry, cause: Dismissal) -> Option<Message> {
         let header = self.header(peer, Kind::Dismissal, 0);
         let mut state = begin(self.keys.iter().next()?, peer, &header, true)?;
@@ -278,7 +283,10 @@ pub(super) fn read_message(state: &mut HandshakeState, message: &[u8]) -> Option
 }
 
 fn read(state: &mut HandshakeState, message: &[u8]) -> Option<Payload> {
-    let payload = read_message(state, message)?;
+    parse(&read_message(state, message)?)
+}
+
+fn parse(payload: &[u8]) -> Option<Payload> {
     let (&id, rest) = payload.split_first_chunk()?;
     let (&[oldest, newest], rest) = rest.split_first_chunk()?;
     let (&cluster, rest) = rest.split_first_chunk()?;

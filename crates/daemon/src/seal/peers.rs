@@ -324,7 +324,7 @@ impl Peers {
                     });
                     if calm && self.spend_budget(now) {
                         self.greet(now, from);
-                        self.dismiss(now, from);
+                        self.dismiss(now, from, None);
                     }
                 }
             }
@@ -355,7 +355,7 @@ impl Peers {
     }
 
     /// Starts a handshake, or repeats its `Hello` and adds one under this host's other key.
-    fn greet(&mut self, now: Nanos, to: HostId) {
+    pub fn greet(&mut self, now: Nanos, to: HostId) {
         let Some(entry) = self.directory.get(to) else {
             return;
         };
@@ -448,7 +448,7 @@ impl Peers {
     /// A `Hello` that names a host which may have no session.
     fn handle_outsider(&mut self, now: Nanos, from: HostId, hello: &[u8]) -> Option<()> {
         self.spend_budget(now).then_some(())?;
-        self.dismiss(now, from);
+        self.dismiss(now, from, Some(hello));
         let Some(entry) = self.directory.newcomer(from) else {
             self.note(Event::Stranger);
             return None;
@@ -457,14 +457,15 @@ impl Peers {
         self.note(Event::Newcomer(from, self.directory.list.machine(from)?))
     }
 
-    /// Tells the host if it has left. Only its key can read that, at the address that it had.
-    fn dismiss(&mut self, now: Nanos, host: HostId) {
+    /// Tells the host if it has left. Only its key can read that. It may have a newer address than the chain.
+    fn dismiss(&mut self, now: Nanos, host: HostId, hello: Option<&[u8]>) {
         if let Some(entry) = self.directory.departed(host)
             && now >= self.next_dismissal
         {
             self.next_dismissal = now + HELLO_INTERVAL;
             let dismissal = self.identity.dismissal(&entry, Dismissal::Left);
-            self.ready.extend(dismissal.map(|it| (entry.address, it)));
+            let named = hello.and_then(|it| self.identity.address_in(&entry, it));
+            (self.ready).extend(dismissal.map(|it| (named.unwrap_or(entry.address), it)));
         }
     }
 

@@ -69,6 +69,10 @@ impl Plane {
         self.control.membership.is_in_touch()
     }
 
+    pub fn hears_no_neighbour(&self) -> bool {
+        self.control.membership.hears_no_neighbour()
+    }
+
     /// Whether the disk was not empty, or the root has since confirmed its chain.
     pub fn is_confirmed(&self) -> bool {
         self.control.cx.is_confirmed()

@@ -15,6 +15,12 @@ pub type Epoch = u64;
 #[cbor(transparent)]
 pub struct PublicKey(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 32]);
 
+impl PublicKey {
+    pub(super) fn prefix(self) -> u64 {
+        u64::from_le_bytes(*self.0.first_chunk().expect("it is longer"))
+    }
+}
+
 /// What a machine says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Machine {
@@ -65,12 +71,19 @@ pub struct Seat {
     /// The epoch in which it last took another address, or 0 if it never has.
     #[n(7)]
     pub relocated: Epoch,
+    /// The keys that it has replaced, each by its [prefix](PublicKey::prefix).
+    #[n(8)]
+    pub former_keys: Vec<u64>,
 }
 
 impl Seat {
     /// Whether groups want it while it is active.
     pub fn may_vote(&self) -> bool {
         self.stable && !self.retiring
+    }
+
+    pub fn has_replaced(&self, key: PublicKey) -> bool {
+        key != self.machine.key && self.former_keys.contains(&key.prefix())
     }
 
     pub fn has_left(&self) -> bool {

@@ -19,7 +19,7 @@ impl Chain {
     }
 
     /// Whether an operator may be waiting for the host to have no votes.
-    fn is_departing(&self, host: HostId) -> bool {
+    pub(in crate::control) fn is_departing(&self, host: HostId) -> bool {
         self.seat(host).is_some_and(|seat| match seat.standing {
             Standing::Active | Standing::Evicted => !seat.may_vote(),
             Standing::Left => true,

@@ -309,6 +309,9 @@ impl Chain {
                 if seat.machine.address != machine.address {
                     seat.relocated = epoch;
                 }
+                if seat.machine.key != machine.key {
+                    seat.former_keys.push(seat.machine.key.prefix());
+                }
                 seat.machine = machine;
                 if seat.standing == Standing::Evicted {
                     seat.standing = Standing::Active;
@@ -351,6 +354,7 @@ impl Chain {
             changed: self.epoch(),
             retiring: false,
             relocated: 0,
+            former_keys: Vec::new(),
         };
         self.used.insert(host..host + 1);
         self.index.note(host, &seat);

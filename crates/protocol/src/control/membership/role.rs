@@ -183,7 +183,11 @@ impl Membership {
 
     /// Whether the root has answered in this boot, and still seems to, and some neighbour does.
     pub fn is_in_touch(&self) -> bool {
-        self.has_heard_root && !self.proposals.is_overdue() && !self.neighbours.are_all_silent()
+        self.has_heard_root && !self.proposals.is_overdue() && !self.hears_no_neighbour()
+    }
+
+    pub fn hears_no_neighbour(&self) -> bool {
+        self.neighbours.are_all_silent()
     }
 
     pub fn propose(&mut self, cx: &mut Context, proposal: Proposal) {
@@ -247,13 +251,17 @@ impl Membership {
         let is_stale = !seat.has_left() && *machine != seat.machine;
         // Until the root has answered, the seat may be of an old epoch.
         let is_unchecked = claim.is_some() && !self.has_heard_root;
-        self.is_seated |= claim.is_some() && !is_unchecked && !is_stale;
+        self.is_seated |= claim == Some(&seat.machine) && !is_unchecked;
         let is_voter = (cx.generation(GroupId::ROOT)).is_some_and(|it| it.hosts.contains(&host));
         let proposal = if is_stale || seat.standing == Standing::Evicted {
             let machine = machine.clone();
             Proposal::Change(Change::Update { host, machine })
         } else if is_unchecked || !cx.is_confirmed() || is_voter && !cx.is_sure_of_root() {
             Proposal::Confirm
+        } else if seat.retiring && !seat.has_left() && !cx.is_draining() {
+            // A drain is on the disk, and ends with it.
+            let retiring = false;
+            Proposal::Change(Change::SetRetiring { host, retiring })
         } else {
             return None;
         };

@@ -31,6 +31,8 @@ use crate::{HostId, Nanos};
 
 /// The most groups that one host moves at once. The calls of each wait while it moves.
 const MAX_MOVES: usize = 16;
+/// A host that holds up a departure is evicted so many times sooner: by default, after 10 s.
+const EVICTION_SPEEDUP: u64 = 30;
 
 /// A group that this host votes in, and that should move or has moved without the chain's knowledge.
 #[derive(Clone, Copy)]
@@ -50,6 +52,8 @@ pub struct Movers {
     due: Timers<GroupId>,
     /// Silent hosts that moves have given up on.
     awaited: BTreeSet<HostId>,
+    /// Those of them that are [obstacles](Plan::obstacles).
+    obstacles: BTreeSet<HostId>,
     /// The root's voters that an operator has declared destroyed. The chain cannot say so while it needs them.
     declared: BTreeSet<HostId>,
 }
@@ -196,6 +200,7 @@ impl Movers {
                 cx.listen_for(host);
             }
         }
+        self.obstacles.extend(plan.obstacles(cx));
         let (patience, duty) = (cx.link().patience(), self.duties.get_mut(&group));
         let duty = duty.expect("every attempt is for a duty");
         let longest = match plan.is_sealed {
@@ -205,6 +210,16 @@ impl Movers {
         duty.pause = (2 * duty.pause).clamp(patience / 2, longest);
         self.due
             .set(group, cx.now() + cx.rng().u64(duty.pause / 2..=duty.pause));
+    }
+
+    /// Asks for the eviction of the obstacles that have stayed silent, so that their groups want other hosts.
+    pub fn on_silence(&mut self, cx: &mut Context) {
+        self.obstacles.retain(|host| self.awaited.contains(host));
+        let patience = cx.config().evict_after / EVICTION_SPEEDUP;
+        let is_overdue = |&host: &HostId| cx.link().silence(host) >= patience;
+        for host in Vec::from_iter(self.obstacles.extract_if(.., is_overdue)) {
+            cx.propose(Change::Evict(host));
+        }
     }
 
     pub fn on_heard(&mut self, cx: &mut Context, keeper: &Keeper, peer: HostId) {

@@ -8,6 +8,9 @@ use crate::control::keeper::{Estate, Keeper};
 use crate::control::register::Keepers;
 use crate::{HostId, Nanos};
 
+/// Fewer stable hosts could not do without any of them.
+const FEWEST_LEFT: usize = 3;
+
 pub struct Plan {
     pub old: Voters,
     /// The old voters that a mover counts, which are all but the destroyed.
@@ -112,6 +115,20 @@ impl Plan {
     pub fn is_hopeless(&self, cx: &Context) -> bool {
         let mut needed = self.newcomers().chain(self.unheard.iter().copied());
         !self.is_sealed && needed.any(|host| cx.link().is_suspect(host))
+    }
+
+    /// The silent hosts that the group wants, if a voter waits for the move and enough others could take it.
+    pub fn obstacles(&self, cx: &Context) -> Vec<HostId> {
+        let is_silent = |host: &HostId| cx.link().is_suspect(*host);
+        let is_departing = |&host: &HostId| cx.chain().is_departing(host);
+        let is_awaited = self.has_relocated
+            || self.holds_back_nominee
+            || self.old.hosts.iter().any(is_departing);
+        let mut others = cx.chain().stable().iter().filter(|host| !is_silent(host));
+        match is_awaited && others.nth(FEWEST_LEFT - 1).is_some() {
+            true => self.newcomers().filter(is_silent).collect(),
+            false => Vec::new(),
+        }
     }
 
     fn newcomers(&self) -> impl Iterator<Item = HostId> {
