@@ -19,7 +19,7 @@ use crate::clock;
 use crate::latch::Latch;
 
 const BLOCK_BYTES: u64 = Reader::BATCH_BYTES;
-const BLOCKS_AHEAD: u64 = 4;
+const BLOCKS_AHEAD: u64 = 8;
 /// Of all sources together. One that is this old makes way for a new one.
 const MOST_BLOCKS: usize = 32;
 const LIFE: Nanos = SECOND / 2;

@@ -45,7 +45,8 @@ pub struct LotCopy {
     /// Which flows the lot had then: see [`Finish::moved`](super::receipt::Finish::moved).
     #[n(4)]
     pub moved: u32,
-    /// Its holder has had all the lot's flows synced, with the verdict's sum.
+    /// Its holder has had all the lot's flows synced, with the verdict's sum. In a coflow that is not complete,
+    /// it has had all that it is to get from a host that leaves.
     #[n(5)]
     pub is_whole: bool,
     /// Readers are sent here first. If no copy of a lot is its *home*, the receiver is.
@@ -116,6 +117,12 @@ impl Holdings {
         }
     }
 
+    pub fn mark_whole(&mut self, lot: HostId, host: HostId) {
+        for copy in self.of_mut(lot) {
+            copy.is_whole |= copy.host == host;
+        }
+    }
+
     /// The host must hold the lot.
     pub fn set_home(&mut self, lot: HostId, host: HostId) {
         for copy in self.of_mut(lot) {
@@ -145,6 +152,13 @@ impl Record {
 
     pub fn is_relieved(&self, receiver: HostId) -> bool {
         (self.holdings.as_ref()).is_some_and(|it| it.is_relieved(receiver))
+    }
+
+    /// The hosts that serve what a failed coflow's receiver has handed over.
+    pub fn heirs_of(&self, lot: HostId) -> impl Iterator<Item = HostId> {
+        let holdings = self.holdings.iter().filter(|_| self.failure().is_some());
+        let copies = holdings.flat_map(move |it| it.of(lot));
+        copies.filter(|it| it.is_whole).map(|it| it.host)
     }
 
     /// Whether the ticket is that of a copy which the host has no part in. A copy is chosen before any

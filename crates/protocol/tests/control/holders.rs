@@ -53,11 +53,11 @@ pub fn start_moving(cluster: &mut Cluster, host: HostId) {
     });
 }
 
-fn unmoved(cluster: &Cluster, host: HostId) -> Option<u64> {
+pub fn unmoved(cluster: &Cluster, host: HostId) -> Option<u64> {
     cluster.hosts[&host].stats().coflows_unmoved
 }
 
-fn set_capacities(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>, bytes: u64) {
+pub fn set_capacities(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>, bytes: u64) {
     for host in hosts {
         cluster.capacities.insert(host, bytes);
         cluster.report_space(host);
@@ -65,7 +65,7 @@ fn set_capacities(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>
 }
 
 #[track_caller]
-fn releases_everything(cluster: &mut Cluster, id: CoflowId) {
+pub fn releases_everything(cluster: &mut Cluster, id: CoflowId) {
     let at = *cluster.hosts.keys().last().unwrap();
     cluster.ok(at, id, Call::Release);
     cluster.sleep(SECOND);
@@ -459,7 +459,7 @@ fn a_host_that_leaves_spreads_its_flows_over_the_others() {
 }
 
 /// Runs until the host may be stopped, and stops it at that very moment.
-fn leave(cluster: &mut Cluster, host: HostId) {
+pub fn leave(cluster: &mut Cluster, host: HostId) {
     start_moving(cluster, host);
     let end = cluster.now + 60 * SECOND;
     while unmoved(cluster, host) != Some(0) {

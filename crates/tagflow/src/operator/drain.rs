@@ -142,9 +142,9 @@ async fn explain_unmoved(client: &Client, host: HostId) -> Result<()> {
             }
             Ok(status) if status.state == State::Failed && held.bytes == 0 => continue,
             Ok(status) if status.state == State::Failed => {
-                "it has failed, so its flows stay until it is released".into()
+                "it has failed, and no other host has taken its flows yet".into()
             }
-            Ok(_) => "it has no verdict yet".into(),
+            Ok(_) => "it has no verdict yet, and still needs this host".into(),
             Err(error) => plain(&error.to_string()).to_string(),
         };
         println!("  {}: {reason}", held.id);

@@ -160,7 +160,7 @@ impl Chaos<'_> {
         };
         match holders.hints.remove(&(number, flow)) {
             Some(host) => host,
-            None if self.jobs[number].is_complete() && self.rng.bool() => self.any_host(now),
+            None if self.jobs[number].verdict.is_some() && self.rng.bool() => self.any_host(now),
             None => receiver,
         }
     }

@@ -297,9 +297,9 @@ impl Members {
                     member.vouch(cx, from, departure, flows)
                 });
             }
-            ToMember::Excused(departure) => {
+            ToMember::Excused(excuse) => {
                 self.with(cx, net, ticket, |member, _, _, _| {
-                    member.on_excused(from, departure)
+                    member.on_excused(from, excuse)
                 });
             }
             ToMember::AskAgain(silent) => {

@@ -8,19 +8,22 @@ use crate::control::record::{Entry, Record};
 use crate::control::shares::check_none_left;
 use crate::control::shares::routes::undecodable;
 use crate::control::sums::SourceSums;
-use crate::request::{Code, Error, Verdict};
+use crate::request::{Code, Error};
 
 impl Record {
-    /// A verdict has just been set. `complete` has counted every copy of its lots, and a failure promises nothing of any.
+    /// A verdict has just been set. `complete` has counted every second copy of its lots, and a failure promises
+    /// nothing of those. A copy that was handed over has yet to show the verdict's sum.
     pub(super) fn settle_copies(&mut self) {
+        let (is_complete, is_counted) = (self.failure().is_none(), self.wanted_copies() > 1);
         if let Some(holdings) = &mut self.holdings {
             holdings.copies.retain_mut(|copy| {
-                copy.is_whole = true;
-                let has_flows = self
-                    .contents
+                if !is_complete {
+                    return !is_counted;
+                }
+                copy.is_whole = is_counted;
+                self.contents
                     .binary_search_by_key(&copy.lot, |it| it.0)
-                    .is_ok();
-                has_flows && self.verdict == Some(Verdict::Complete)
+                    .is_ok()
             });
         }
     }
@@ -39,7 +42,7 @@ impl Steward {
         crew.direct_holders(cx, &self.term.log, record, self.term.chosen.number);
         // A verdict changes the holdings too, so a review waits until that is chosen.
         let is_current = |it: &Record| it.verdict == record.verdict && !it.released;
-        if !self.term.value.as_deref().is_some_and(is_current) || record.failure().is_some() {
+        if !self.term.value.as_deref().is_some_and(is_current) {
             return;
         }
         match crew.review_holdings(cx, record) {

@@ -2,9 +2,10 @@
 
 use super::Member;
 use crate::control::context::Context;
-use crate::control::message::{Departure, Shortage, ToSteward};
+use crate::control::member::state::Outcome;
+use crate::control::message::{Departure, Excuse, Shortage, ToSteward};
 use crate::request::{Caller, Code, Error};
-use crate::{FlowId, FlowKey, FlowMeta, HostId, Run, Stamp, Ticket};
+use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Run, Stamp, Ticket};
 
 /// When a flow could be sent to another holder.
 pub enum Availability {
@@ -29,27 +30,52 @@ impl Member {
         }
     }
 
-    /// A complete coflow's source may be its flow's last copy, until the steward says otherwise.
+    /// A source may be its flow's last copy, until the steward says otherwise.
     pub fn needs_host(&self, cx: &Context) -> bool {
+        let excuse = (self.excuse.as_ref()).filter(|it| it.number == cx.departures);
+        let is_handed_over = excuse.is_some_and(|it| Some(it.held) == self.held_sum());
         let is_sender = self.copy_of.is_none() && !self.sources.is_empty();
-        let owes_sources =
-            self.sources.is_busy() || (is_sender && self.excused != Some(cx.departures));
-        let is_moving =
-            (self.batches.as_ref()).is_none_or(|it| it.is_moving() || self.sources.is_busy());
-        self.holds_flows()
-            || (!self.is_decided() && is_moving)
-            || (self.is_complete() && owes_sources)
+        let is_busy = self.sources.is_busy();
+        match (&self.outcome, &self.batches) {
+            (Outcome::Complete, _) => {
+                self.holds_flows() || is_busy || (is_sender && excuse.is_none())
+            }
+            (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
+            (_, Some(batches)) => self.holds_flows() || is_busy || batches.is_moving(),
+            (_, None) => self.lacks_flows() || is_busy || !is_handed_over,
+        }
     }
 
-    pub fn on_excused(&mut self, steward: HostId, departure: Option<u32>) {
+    /// See [`Report::held`](crate::control::message::Report::held).
+    pub(super) fn held_sum(&self) -> Option<Digest> {
+        match self.saved {
+            _ if self.content.doubts.is_some() => None,
+            0 => Some(Digest::default()),
+            saved => self.content.sum(saved as usize),
+        }
+    }
+
+    /// Reads the saved flows that have no digest, and tries again those that could not be read.
+    pub(super) fn digest_all(&mut self, cx: &mut Context) {
+        let saved = (self.incoming.iter()).filter_map(|(&flow, &copy)| Some((flow, copy?)));
+        for (flow, copy) in Vec::from_iter(saved.filter(|it| it.1.digest().is_none())) {
+            self.reread(cx, flow, copy);
+        }
+        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
+        for flow in Vec::from_iter(aside.copied()) {
+            self.retry_aside(cx, flow);
+        }
+    }
+
+    pub fn on_excused(&mut self, steward: HostId, excuse: Option<Excuse>) {
         if self.term().is_some_and(|term| term.host == steward) {
-            self.excused = departure;
+            self.excuse = excuse.map(Box::new);
         }
     }
 
     /// Tells the steward if each of these flows can be served from here, or has a source that is of no use.
     pub fn vouch(&mut self, cx: &mut Context, steward: HostId, of: Departure, flows: Vec<Run>) {
-        if !self.is_complete() {
+        if self.term().is_none_or(|term| term.host != steward) {
             return;
         }
         for flow in flows.into_iter().flat_map(Run::flows) {

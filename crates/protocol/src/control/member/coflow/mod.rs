@@ -43,7 +43,7 @@ use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
-use crate::control::message::{Brief, Decision, Finding, Order, Role, Share};
+use crate::control::message::{Brief, Decision, Excuse, Finding, Order, Role, Share};
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Receives};
 use crate::control::sums::ContentSum;
@@ -65,7 +65,7 @@ pub struct Member {
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
-    excused: Option<u32>,
+    excuse: Option<Box<Excuse>>,
     /// The host's running time when it joined.
     pub since_ms: u64,
     pub tie: Tie,
@@ -127,7 +127,7 @@ impl Member {
             copy_of: None,
             loan: None,
             is_relieved: false,
-            excused: None,
+            excuse: None,
             silent_holder: None,
             since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },
@@ -250,7 +250,7 @@ impl Member {
             Some(brief.ballot.host),
             Watch::Loose,
         );
-        self.excused = None;
+        self.excuse = None;
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
         (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);
         if let Some(key) = self.admission.key().or(brief.key) {
@@ -340,6 +340,7 @@ impl Member {
         };
         match order {
             Order::Add(share) => {
+                self.excuse.take_if(|_| self.copy_of.is_none());
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
                 // An operator may have been told that this host can go.
                 let admitted =

@@ -130,6 +130,9 @@ impl Member {
         }
         self.refuse_if_failed(cx, all, flow);
         self.settle(cx, all, net);
+        if cx.is_moving && self.held_sum().is_some() {
+            self.report_now(cx);
+        }
     }
 
     /// In a failed coflow nothing more arrives, so a flow's readers are refused once no copy of it

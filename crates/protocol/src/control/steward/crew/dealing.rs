@@ -294,7 +294,12 @@ impl Crew {
 
     /// Once the coflow is complete, they only prove copies. A steward of 0.3.0 may
     /// have let it complete with other bytes.
-    fn readings(&mut self, log: &Log, len: u32, record: &Record) -> BTreeMap<FlowId, Digest> {
+    pub(super) fn readings(
+        &mut self,
+        log: &Log,
+        len: u32,
+        record: &Record,
+    ) -> BTreeMap<FlowId, Digest> {
         if record.verdict == Some(Verdict::Complete) && !record.fits_readings {
             return BTreeMap::new();
         }

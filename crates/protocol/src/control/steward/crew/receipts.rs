@@ -25,6 +25,8 @@ pub struct Receipts {
     firsts: Sparse<Vec<SourceSum>>,
     /// When to look for members to write of, and for how many rows a turn is booked then.
     next: Option<(Nanos, usize)>,
+    /// The length of the log with its last page.
+    written_below: u32,
 }
 
 impl Receipts {
@@ -156,14 +158,21 @@ impl Crew {
         Some(self.gathering.as_ref()?.receipts.next?.0)
     }
 
+    /// Whether the chosen log has all that a later term would need from this host.
+    pub(super) fn has_last_word_of(&self, host: HostId, log_len: u32) -> bool {
+        let receipts = self.gathering.as_ref().map(|it| &it.receipts);
+        receipts.is_some_and(|it| it.firsts.is_empty() && it.written_below <= log_len)
+            && self.member(host).is_some_and(|it| it.unwritten_rows() == 0)
+    }
+
     pub(super) fn look_for_receipts(&mut self, cx: &Context) {
         if let Some(gathering) = &mut self.gathering {
             gathering.receipts.look_soon(cx);
         }
     }
 
-    /// The next page for the log, if it is time for one.
-    pub fn take_receipts(&mut self, cx: &mut Context) -> Option<Vec<Receipt>> {
+    /// The next page for the log, if it is time for one. It must go at this position.
+    pub fn take_receipts(&mut self, cx: &mut Context, position: u32) -> Option<Vec<Receipt>> {
         let receipts = &mut self.gathering.as_mut()?.receipts;
         let now = cx.now();
         let (_, mut room) = receipts.next.take_if(|next| next.0 <= now)?;
@@ -191,6 +200,7 @@ impl Crew {
             }
         }
         receipts.next = Some((now + 1, 0));
+        receipts.written_below = position + u32::from(!page.is_empty());
         Some(page).filter(|page| !page.is_empty())
     }
 

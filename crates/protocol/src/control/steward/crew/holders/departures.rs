@@ -1,26 +1,31 @@
-//! Tells a sender that leaves when a complete coflow can do without its sources.
+//! Tells a host that leaves when the coflow can do without it.
 //!
 //! A source may be its flow's last copy. So a sender is *excused* only while, for each lot that it sent to,
 //! a holder that answers has vouched for its flows since it asked to go. A lot that nobody vouches for is
-//! *exposed*, and gets a new holder as if its own were leaving.
+//! *exposed*, and gets a new holder as if its own were leaving. Unless the coflow is complete, the host must
+//! also have [handed over](super::handover) what it holds.
 
 use std::collections::BTreeMap;
 
-use super::super::Crew;
+use super::super::{Crew, MemberView};
 use crate::control::context::Context;
-use crate::control::message::{Departure, ToMember};
+use crate::control::message::{Departure, Excuse, ToMember};
 use crate::control::record::{Log, Record};
-use crate::{HostId, Nanos, Run, Ticket};
+use crate::{Digest, HostId, Nanos, Run, Ticket};
 
 pub struct Leaver {
     /// See [`Departure::number`].
     number: u32,
+    /// Before the verdict, the serial of the last order that gave it work.
+    work: Option<u32>,
+    /// Most coflows have their verdict by then, and a host that goes first leaves them open to more faults.
+    stays_until: Nanos,
     /// By lot.
     pledges: BTreeMap<HostId, Pledge>,
     /// How many of those have no voucher.
     open: usize,
-    /// The serial of the share under which it was last excused, unless that has been taken back.
-    excused_under: Option<u32>,
+    /// What it was last told, and the serial of the share that it had.
+    told: Option<(Option<Excuse>, Option<u32>)>,
 }
 
 /// A leaver's flows in one lot.
@@ -32,36 +37,47 @@ struct Pledge {
 }
 
 impl Crew {
-    /// Brings the leavers up to what the members have reported.
-    pub(super) fn follow_departures(&mut self, cx: &mut Context, log: &Log) {
-        let departures = (self.members.iter()).filter_map(|it| Some((it.host, it.departure?)));
-        let mut departures = BTreeMap::from_iter(departures);
+    /// Brings the leavers up to what the members have reported. Before the verdict only those that are done count.
+    pub(super) fn follow_departures(&mut self, cx: &mut Context, log: &Log, record: &Record) {
+        let departure = |member: &MemberView| match record.verdict {
+            Some(_) => Some((member.host, (member.departure?, None))),
+            None => member
+                .is_done()
+                .then_some((member.host, (member.departure?, Some(member.busy_serial)))),
+        };
+        let mut departures = BTreeMap::from_iter(self.members.iter().filter_map(departure));
         let leavers = &mut self.holders_mut().leavers;
-        leavers.retain(|host, it| departures.get(host) == Some(&it.number));
+        leavers.retain(|host, it| departures.get(host) == Some(&(it.number, it.work)));
         departures.retain(|host, _| !leavers.contains_key(host));
-        let hosts = Vec::from_iter(departures.keys().copied());
-        if !hosts.is_empty()
-            && let Some(mut flows) = self.flows_of(log, &hosts)
-        {
-            for (host, number) in departures {
-                let pledges =
-                    BTreeMap::from_iter(flows.iter_mut().filter_map(|(&lot, senders)| {
-                        let pledge = Pledge {
-                            flows: Run::cover(senders.remove(&host)?),
-                            voucher: None,
-                            ask_at: cx.now(),
-                        };
-                        Some((lot, pledge))
-                    }));
-                self.holders_mut().stirred.extend(pledges.keys());
-                let leaver = Leaver {
-                    number,
-                    open: pledges.len(),
-                    pledges,
-                    excused_under: None,
-                };
-                self.holders_mut().leavers.insert(host, leaver);
+        let mut flows = match record.failure() {
+            _ if departures.is_empty() => return,
+            Some(_) => BTreeMap::new(),
+            None if let Some(flows) =
+                self.flows_of(log, &Vec::from_iter(departures.keys().copied())) =>
+            {
+                flows
             }
+            None => return,
+        };
+        for (host, (number, work)) in departures {
+            let pledges = BTreeMap::from_iter(flows.iter_mut().filter_map(|(&lot, senders)| {
+                let pledge = Pledge {
+                    flows: Run::cover(senders.remove(&host)?),
+                    voucher: None,
+                    ask_at: cx.now(),
+                };
+                Some((lot, pledge))
+            }));
+            self.holders_mut().stirred.extend(pledges.keys());
+            let leaver = Leaver {
+                number,
+                work,
+                stays_until: cx.now() + work.map_or(0, |_| cx.config().host_timeout / 4),
+                open: pledges.len(),
+                pledges,
+                told: None,
+            };
+            self.holders_mut().leavers.insert(host, leaver);
         }
     }
 
@@ -112,17 +128,67 @@ impl Crew {
         (leavers.filter_map(|it| it.pledges.get(&name))).any(|it| it.voucher.is_none())
     }
 
+    /// What a leaver's flows of a lot sum to, if another host has taken them over.
+    fn handed_over(
+        &self,
+        cx: &Context,
+        record: &Record,
+        name: HostId,
+        host: HostId,
+    ) -> Option<Digest> {
+        let holders = self.bare_holders_of(cx, record, name);
+        let holder = holders
+            .iter()
+            .find(|it| it.host == host && it.is_covered_by(&holders));
+        Some(holder?.tally?.1)
+    }
+
     /// Tells each leaver whose standing has changed. A new share makes a member forget its own.
-    pub(super) fn excuse_leavers(&mut self, cx: &mut Context) {
+    pub(super) fn excuse_leavers(&mut self, cx: &mut Context, record: &Record) {
         let mut leavers = std::mem::take(&mut self.holders_mut().leavers);
         for (&host, leaver) in &mut leavers {
-            let brief = self.member(host).and_then(|it| it.brief_serial);
-            let under = brief.filter(|_| leaver.open == 0);
-            if std::mem::replace(&mut leaver.excused_under, under) != under {
-                let word = ToMember::Excused(under.and(Some(leaver.number)));
-                cx.tell_member(host, self.ticket(), word);
+            if cx.now() < leaver.stays_until {
+                let soon = leaver.stays_until.min(cx.now() + cx.link().patience() / 2);
+                self.holders_mut().review_at.get_or_insert(soon);
+                continue;
+            }
+            let member = self.member(host).expect("a leaver is a member");
+            let held = match record.hands_over() && member.receives > 0 {
+                true => self.handed_over(cx, record, host, host),
+                false => Some(Digest::default()),
+            };
+            let is_heard = record.verdict.is_some() || self.has_last_word_of(host, record.tip.len);
+            let (number, held) = (leaver.number, held.filter(|_| leaver.open == 0 && is_heard));
+            let excuse = held.map(|held| Excuse { number, held });
+            let word = Some((excuse, member.brief_serial));
+            if std::mem::replace(&mut leaver.told, word) != word {
+                cx.tell_member(host, self.ticket(), ToMember::Excused(excuse));
             }
         }
         self.holders_mut().leavers = leavers;
+    }
+
+    /// The same for the hosts of a lot's copies.
+    pub(super) fn excuse_copies(&mut self, cx: &mut Context, record: &Record, name: HostId) {
+        for at in 0..self
+            .lot(name)
+            .filter(|_| record.hands_over())
+            .map_or(0, |lot| lot.copies.len())
+        {
+            let host = self.holders_mut().lots[&name].copies[at].copy.host;
+            let held = self.handed_over(cx, record, name, host);
+            let view = &mut self.holders_mut().lots.entry(name).or_default().copies[at];
+            let number = view.report.as_ref().and_then(|it| it.departure);
+            let excuse = number
+                .zip(held)
+                .map(|(number, held)| Excuse { number, held });
+            if std::mem::replace(&mut view.excuse, excuse) != excuse {
+                cx.tell_member(
+                    host,
+                    view.copy.ticket(record.ticket),
+                    ToMember::Excused(excuse),
+                );
+            }
+        }
     }
 }

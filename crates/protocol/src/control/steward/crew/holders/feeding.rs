@@ -129,10 +129,20 @@ impl Crew {
         let (name, is_loan) = (supply.lot, supply.profile.ticket.is_loan_of(record.ticket));
         if !is_loan && self.holding(supply.to, supply.profile.ticket).is_none() {
             return;
-        } else if record.verdict.is_none() && supply.tried.is_empty() {
-            supply.tried.push(name);
-            return cx.tell_member(name, record.ticket, ToMember::Supply(supply.into()));
-        } else if record.verdict != Some(Verdict::Complete) && !is_loan {
+        } else if record.verdict != Some(Verdict::Complete) && (!is_loan || supply.tried.is_empty())
+        {
+            let donor = record
+                .hands_over()
+                .then(|| self.donor_of(cx, record, name))
+                .flatten();
+            let from = donor.map_or(name, |it| it.host);
+            let mut views = self.lot(name).into_iter().flat_map(|lot| &lot.copies);
+            let view = views.find(|it| it.copy.host == from);
+            let ticket = view.map_or(record.ticket, |it| it.copy.ticket(record.ticket));
+            if supply.tried.is_empty() {
+                supply.tried.push(from);
+                cx.tell_member(from, ticket, ToMember::Supply(supply.into()));
+            }
             return;
         }
         let mut holders = self.holders_of(cx, record, name);
@@ -194,7 +204,8 @@ impl Crew {
         }
         lot.roster = roster;
         for (holder, ticket) in holders {
-            let lacks = holder.stock == Stock::Some || !holder.is_whole;
+            let lacks =
+                (holder.stock == Stock::Some && record.failure().is_none()) || !holder.is_whole;
             let is_fed_by_holders = ticket != record.ticket || record.verdict.is_some();
             let silent = self.silent_holder(cx, record, name, holder.host);
             let is_fed = fed.contains(&holder.host) && silent.is_none();

@@ -6,6 +6,7 @@
 
 mod departures;
 mod feeding;
+mod handover;
 mod lending;
 mod placement;
 mod plan;
@@ -16,19 +17,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::departures::Leaver;
 pub use self::review::too_few_hosts;
+use super::dealing::of_flows;
 use super::{Crew, Phase};
 use crate::control::context::Context;
 use crate::control::holdings::LotCopy;
 use crate::control::link::Watch;
 use crate::control::membership::Epoch;
-use crate::control::message::{Brief, Decision, Message, Order, Report, Role, Share, ToMember};
+use crate::control::message::{
+    Brief, Decision, Excuse, Message, Order, Report, Role, Share, ToMember,
+};
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::{Plans, Routed};
 use crate::control::shares::{Part, Receives};
 use crate::control::sizes;
 use crate::request::{Error, Verdict};
 use crate::transport::{Line, Load, Profile, Size, Stake};
-use crate::{HostId, Nanos, Ticket};
+use crate::{Digest, FlowId, HostId, Nanos, Ticket};
 
 /// Orders to copies are numbered from here, apart from those to the same hosts as members.
 const FIRST_SERIAL: u32 = 1 << 31;
@@ -55,7 +59,9 @@ pub struct Holders {
     /// Some source has been opened twice, so a copy's disk may have had another version.
     may_have_versions: bool,
     orders: u32,
-    /// The members of a complete coflow that ask to go.
+    /// What readers have had of a failed coflow, once a copy has needed that.
+    read: Option<BTreeMap<FlowId, Digest>>,
+    /// The members that ask to go.
     leavers: BTreeMap<HostId, Leaver>,
 }
 
@@ -94,6 +100,9 @@ struct CopyView {
     report: Option<Box<Report>>,
     fault: Option<Box<Error>>,
     knows_verdict: bool,
+    poll_at: Nanos,
+    /// What it was last told since that share, if its host leaves.
+    excuse: Option<Excuse>,
     /// The senders that have joined its ticket, to send it flows from their sources.
     helpers: BTreeSet<HostId>,
 }
@@ -238,9 +247,11 @@ impl Crew {
                 member.tell_verdict(cx, record);
             }
         }
-        if self.holders.is_none() && record.holdings.is_none() && !(is_complete && self.has_leaver)
-        {
+        let has_leaver = self.has_leaver && (is_complete || record.hands_over());
+        if self.holders.is_none() && record.holdings.is_none() && !has_leaver {
             return;
+        } else if record.failure().is_some() && self.holders_mut().read.is_none() {
+            self.holders_mut().read = Some(self.readings(log, self.shared, record));
         }
         let holders = self.holders.get_or_insert_default();
         if holders.surveyed < self.shared {
@@ -257,15 +268,16 @@ impl Crew {
         if holders.followed.replace(write) != Some(write) {
             self.follow_holdings(cx, log, record);
         }
-        if is_complete && self.has_leaver {
-            self.follow_departures(cx, log);
+        if has_leaver {
+            self.follow_departures(cx, log, record);
         }
         while let Some(name) = self.holders_mut().stirred.pop_first() {
             self.brief_copies(cx, log, record, name);
             self.seek_vouchers(cx, record, name);
+            self.excuse_copies(cx, record, name);
             self.holders_mut().unreviewed.insert(name);
         }
-        self.excuse_leavers(cx);
+        self.excuse_leavers(cx, record);
     }
 
     fn holders_mut(&mut self) -> &mut Holders {
@@ -317,6 +329,8 @@ impl Crew {
                     report: None,
                     fault: None,
                     knows_verdict: false,
+                    poll_at: cx.now(),
+                    excuse: None,
                     helpers: BTreeSet::new(),
                 });
             }
@@ -329,9 +343,13 @@ impl Crew {
             dropped.extend(relieved.iter().map(|&name| (name, coflow)));
         }
         for (name, ticket) in dropped {
-            for (holder, own) in self.holders_of(cx, record, name) {
-                cx.tell_member(holder.host, own, ToMember::Unsupply(ticket));
-            }
+            self.stop_feeding(cx, record, name, ticket);
+        }
+    }
+
+    fn stop_feeding(&self, cx: &mut Context, record: &Record, name: HostId, ticket: Ticket) {
+        for (holder, own) in self.holders_of(cx, record, name) {
+            cx.tell_member(holder.host, own, ToMember::Unsupply(ticket));
         }
     }
 
@@ -343,12 +361,16 @@ impl Crew {
             let (view, parts) = (&lot.copies[at], lot.parts.len());
             let (host, ticket, told) =
                 (view.copy.host, view.copy.ticket(record.ticket), view.parts);
-            if record.failure().is_some() || self.is_outdated(record, view) {
+            if self.is_outdated(record, view) {
                 continue;
             }
             let is_shunned = (self.holders.as_ref()).is_some_and(|it| it.shuns(cx, host));
             let (is_whole, may_retry) = (view.copy.is_whole, view.fault.is_some() && !is_shunned);
-            if told == 0 || (may_retry && record.verdict.is_some()) {
+            if is_whole && !view.knows_verdict && record.failure().is_some() {
+                // It will serve its flows, so it needs a share with every reading.
+                self.join_copy(cx, record, name, at);
+                self.stop_feeding(cx, record, name, ticket);
+            } else if told == 0 || (may_retry && record.verdict == Some(Verdict::Complete)) {
                 self.join_copy(cx, record, name, at);
             } else if told < parts {
                 let holders = self.holders_mut();
@@ -358,10 +380,13 @@ impl Crew {
             } else if !view.knows_verdict && record.verdict.is_some() {
                 self.confirm_copy(cx, record, name, at);
             }
-            if told < parts && !is_whole {
+            if told < parts && (!is_whole || record.verdict.is_none()) {
                 self.feed_parts(cx, log, record, (name, at), told);
                 fed.extend((told == 0).then_some(host));
             }
+        }
+        if record.failure().is_some() {
+            self.poll_unfinished_copy(cx, record, name);
         }
         self.follow_roster(cx, record, name, &fed);
         self.note_debt_of_copy(cx, record, name);
@@ -370,7 +395,7 @@ impl Crew {
     /// Whether a reroute has changed the lot since the copy was placed.
     fn is_outdated(&self, record: &Record, view: &CopyView) -> bool {
         let moved = self.member(view.copy.lot).map(|it| it.moved);
-        record.verdict.is_none() && moved != Some(view.copy.moved)
+        record.verdict != Some(Verdict::Complete) && moved != Some(view.copy.moved)
     }
 
     /// A copy ranks as a coflow of its own size, which is as wide as this one until the verdict.
@@ -410,10 +435,15 @@ impl Crew {
     }
 
     fn decision_for(&self, record: &Record, copy: &LotCopy) -> Option<Decision> {
-        Some(Decision {
-            revised: Some(self.holders.as_ref()?.may_have_versions),
-            ..record.decision_for(copy.lot)?
-        })
+        let decision = record.decision_for(copy.lot)?;
+        match decision.verdict {
+            // A member that knows of a failure takes no more flows.
+            Verdict::Failed(_) => copy.is_whole.then_some(decision),
+            Verdict::Complete => Some(Decision {
+                revised: Some(self.holders.as_ref()?.may_have_versions),
+                ..decision
+            }),
+        }
     }
 
     fn brief_of(&mut self, record: &Record, copy: &LotCopy) -> Box<Brief> {
@@ -423,6 +453,14 @@ impl Crew {
         );
         let mut brief = self.brief(record, profile, decision, Role::Copy(record.ticket));
         brief.again = copy.is_whole;
+        if let Holders {
+            read: Some(read),
+            lots,
+            ..
+        } = self.holders_mut()
+        {
+            brief.read = of_flows(&lots[&copy.lot].parts, read);
+        }
         brief.serial = self.holders_mut().next_serial();
         brief
     }
@@ -460,14 +498,18 @@ impl Crew {
     /// Sends a copy its whole share, and forgets what it had reported.
     fn join_copy(&mut self, cx: &mut Context, record: &Record, name: HostId, at: usize) {
         let copy = self.holders_mut().lots[&name].copies[at].copy;
-        let (brief, bytes) = (self.brief_of(record, &copy), self.saved_bytes_of(name));
+        let bytes = match record.failure() {
+            Some(_) => self.member(name).map(|it| it.progress.bytes),
+            None => self.saved_bytes_of(name),
+        };
+        let brief = self.brief_of(record, &copy);
         let lot = self.holders_mut().lots.entry(name).or_default();
         let view = &mut lot.copies[at];
-        (view.parts, view.line, view.report, view.fault) = Default::default();
+        (view.parts, view.line, view.report, view.fault, view.excuse) = Default::default();
         (view.brief_serial, view.knows_verdict) = (Some(brief.serial), brief.decision.is_some());
         let mut share = view.next_share(&lot.parts);
         // With the true size, a host that has no room refuses before any byte moves.
-        if let Some(mut bytes) = bytes.filter(|_| view.knows_verdict) {
+        if let Some(mut bytes) = bytes.filter(|_| record.verdict.is_some()) {
             for part in &mut share.parts {
                 part.reserve = std::mem::take(&mut bytes);
             }
@@ -485,8 +527,7 @@ impl Crew {
     /// Lets a copy of a complete coflow serve readers, as far as the lease allows.
     fn confirm_copy(&mut self, cx: &mut Context, record: &Record, name: HostId, at: usize) {
         let (copy, is_closing) = (self.holders_mut().lots[&name].copies[at].copy, self.closing);
-        let decision = self.decision_for(record, &copy);
-        let Some(decision) = decision.filter(|it| it.verdict == Verdict::Complete) else {
+        let Some(decision) = self.decision_for(record, &copy) else {
             return;
         };
         let (holders, ticket) = (self.holders_mut(), copy.ticket(record.ticket));
@@ -531,7 +572,7 @@ impl Crew {
     ) {
         for (name, at) in self.copies_on(wanted) {
             let view = &self.lot(name).expect("it has a copy").copies[at];
-            if record.failure().is_none() && !self.is_outdated(record, view) {
+            if !self.is_outdated(record, view) {
                 self.join_copy(cx, record, name, at);
                 self.stir(name);
             }

@@ -6,8 +6,8 @@
 //!    another holder has every flow now.
 //! 3. **A silent home keeps its lot,** since readers expect the flows there if it returns.
 
-use crate::HostId;
 use crate::request::HolderState;
+use crate::{Digest, HostId};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Holder {
@@ -17,6 +17,8 @@ pub struct Holder {
     pub is_whole: bool,
     pub stock: Stock,
     pub condition: Condition,
+    /// How many flows it has, and their [sum](crate::control::message::Report::held).
+    pub tally: Option<(u32, Digest)>,
 }
 
 /// What a holder that answers has said of its flows since its last share.
@@ -153,6 +155,7 @@ fn no_plan_drops_a_holder_that_is_not_replaced() {
                 is_whole: stock != Stock::Nothing && rng.bool(),
                 stock,
                 condition,
+                tally: None,
             }
         }));
         let Plan { dropped, .. } = plan(&holders, wanted, rng.bool(), |a, b| a / 2 != b / 2);

@@ -10,7 +10,7 @@ use super::{Holders, Lot};
 use crate::control::context::Context;
 use crate::control::holdings::{Holdings, LotCopy};
 use crate::control::record::Record;
-use crate::request::{Code, Error};
+use crate::request::{Code, Error, Verdict};
 use crate::{HostId, Nanos};
 
 /// After so many setbacks, a lot's next copies are placed at growing intervals.
@@ -18,18 +18,18 @@ const HASTY_TRIES: u32 = 3;
 /// Before the verdict, so many setbacks fail the coflow, once they have gone on for the host timeout.
 const MOST_TRIES: u32 = 6;
 /// A lot with so many holders gets no more. They are all silent, or have a part of it each.
-const MOST_HOLDERS: usize = 8;
+pub const MOST_HOLDERS: usize = 8;
 
 pub fn too_few_hosts() -> Error {
     Error::new(Code::BadManifest, "two copies need a cluster of two hosts")
 }
 
 /// One look at the lots that have changed.
-struct Review<'a> {
-    cx: &'a Context,
-    crew: &'a Crew,
+pub struct Review<'a> {
+    pub cx: &'a Context,
+    pub crew: &'a Crew,
     holders: &'a Holders,
-    record: &'a Record,
+    pub record: &'a Record,
     racks: Racks<'a>,
     /// Each is made when it is first needed.
     candidates: Option<Candidates>,
@@ -38,7 +38,7 @@ struct Review<'a> {
 
 /// What a lot waits for, after its review.
 #[derive(PartialEq, Eq)]
-enum Outlook {
+pub enum Outlook {
     /// It has all its copies.
     Safe,
     /// For a holder's report.
@@ -75,8 +75,10 @@ impl Crew {
         let mut outlooks = Vec::new();
         for name in names {
             let outlook = match record.verdict {
+                _ if record.hands_over() => review.hand_over(name, &lots[&name]),
+                Some(Verdict::Failed(_)) => Outlook::Safe,
                 None => review.before_verdict(name, &lots[&name])?,
-                Some(_) => review.after_verdict(name, &lots[&name]),
+                Some(Verdict::Complete) => review.after_verdict(name, &lots[&name]),
             };
             outlooks.push((name, outlook));
         }
@@ -104,7 +106,7 @@ impl Review<'_> {
         weight(host, bytes, self.record.ticket.salt)
     }
 
-    fn holdings(&mut self) -> &mut Holdings {
+    pub fn holdings(&mut self) -> &mut Holdings {
         let recorded = || self.record.holdings.as_deref().cloned().unwrap_or_default();
         self.holdings.get_or_insert_with(recorded)
     }
@@ -171,9 +173,7 @@ impl Review<'_> {
             .filter(|it| !it.is_whole && it.stock == Stock::Proved)
         {
             holder.is_whole = true;
-            for copy in self.holdings().of_mut(name) {
-                copy.is_whole |= copy.host == holder.host;
-            }
+            self.holdings().mark_whole(name, holder.host);
         }
         let is_exposed = self.crew.is_exposed(name);
         let plan = plan(&holders, self.record.wanted_copies(), is_exposed, |a, b| {
@@ -220,7 +220,7 @@ impl Review<'_> {
     }
 
     /// A host for a lot's next copy that is none of `holders`, and in another rack than each of `apart`.
-    fn choose(
+    pub(super) fn choose(
         &mut self,
         lot: &Lot,
         holders: &[HostId],
@@ -253,7 +253,7 @@ impl Review<'_> {
         found
     }
 
-    fn place(&mut self, lot: HostId, host: HostId) {
+    pub fn place(&mut self, lot: HostId, host: HostId) {
         let copy = LotCopy {
             moved: self.crew.member(lot).map_or(0, |it| it.moved),
             ..LotCopy::new(self.cx, self.record, lot, host)

@@ -18,6 +18,7 @@ const MOST_RISKS: usize = 64;
 struct Word {
     saved: u32,
     content: Option<Digest>,
+    held: Option<Digest>,
     holdup: Option<Holdup>,
     is_leaving: bool,
 }
@@ -52,6 +53,7 @@ impl Yardstick {
             Some(word) if word.content == self.sum => Stock::Proved,
             Some(_) => Stock::Some,
         };
+        let tally = word.as_ref().and_then(|it| Some((it.saved, it.held?)));
         let condition = match word {
             _ if !chain.is_member(host) => Condition::Gone,
             _ if link.is_suspect(host) && link.silence(host) > grace(cx, is_whole) => {
@@ -71,6 +73,7 @@ impl Yardstick {
             is_home: false,
             is_whole,
             stock,
+            tally,
             condition: if is_stranger {
                 Condition::Silent
             } else {
@@ -78,7 +81,7 @@ impl Yardstick {
             },
         };
         if !holder.answers() {
-            holder.stock = Stock::Unknown;
+            (holder.stock, holder.tally) = (Stock::Unknown, None);
         }
         holder
     }
@@ -117,10 +120,11 @@ impl Crew {
             let word = has_answered.then_some(Word {
                 saved: member.saved,
                 content: member.content,
+                held: member.held.as_deref().copied(),
                 holdup: member.holdup,
                 is_leaving: member.departure.is_some(),
             });
-            let is_whole = is_complete || member.is_saved();
+            let is_whole = is_complete || member.is_saved() || record.hands_over();
             let mut holder = yardstick.judge(cx, (name, record.epoch), is_whole, word);
             holder.is_home = copies.iter().all(|it| !it.copy.is_home);
             holders.push((holder, record.ticket));
@@ -129,6 +133,7 @@ impl Crew {
             let word = view.report.as_ref().map(|it| Word {
                 saved: it.saved,
                 content: it.content,
+                held: it.held.as_deref().copied(),
                 holdup: it.holdup,
                 is_leaving: it.departure.is_some(),
             });
@@ -170,9 +175,13 @@ impl Crew {
         let mut receivers = self.members.iter().filter(|it| it.receives > 0);
         // The views must be those of the copies that the verdict's write will list.
         let is_current = (self.holders.as_ref()).is_some_and(|it| Some(it.written) <= it.followed);
-        record.wanted_copies() == 1
-            || record.flows == 0
-            || (is_current && receivers.all(|it| self.is_copied(it.host)))
+        match (&self.holders, record.wanted_copies()) {
+            (None, 1) => true,
+            (Some(holders), 1) => {
+                is_current && !holders.views().any(|it| self.is_outdated(record, it))
+            }
+            _ => record.flows == 0 || (is_current && receivers.all(|it| self.is_copied(it.host))),
+        }
     }
 
     /// A receiver has work left until its lot is copied.
@@ -190,7 +199,8 @@ impl Crew {
     /// Before the verdict, the copies that it waits for.
     fn awaited_copies(&self) -> impl Iterator<Item = &CopyView> {
         let views = self.holders.iter().flat_map(|it| it.views());
-        views.filter(|it| !it.copy.is_whole && !self.is_level(it))
+        let is_owed = |name| self.member(name).is_some_and(|it| it.owes_copy);
+        views.filter(move |it| is_owed(it.copy.lot) && !self.is_level(it))
     }
 
     /// The hosts of those copies that have been awaited for so long. No other could take their place.
@@ -240,7 +250,13 @@ impl Crew {
         holders.sort_by_key(|it| !it.0.is_home);
         let holding = |(holder, _): (Holder, _)| Holding {
             host: holder.host,
-            state: holder.state(),
+            state: match holder.state() {
+                // A failed coflow's holders get no more flows.
+                HolderState::Copying if holder.is_whole && record.failure().is_some() => {
+                    HolderState::Whole
+                }
+                state => state,
+            },
         };
         holders.into_iter().map(holding).collect()
     }
