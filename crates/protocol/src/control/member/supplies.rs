@@ -162,7 +162,10 @@ impl Members {
         mut order: Supply,
     ) {
         let holder = self.members.get(&from).filter(|it| it.term().is_some());
-        if holder.is_none_or(|it| order.is_complete && !it.is_complete()) {
+        // Its own loan may have ended, and no member would delete what came.
+        let is_unwanted =
+            order.to == cx.host() && !self.members.contains_key(&order.profile.ticket);
+        if is_unwanted || holder.is_none_or(|it| order.is_complete && !it.is_complete()) {
             return;
         }
         let (supplies, route) = (&mut self.all.supplies, (order.profile.ticket, from));
