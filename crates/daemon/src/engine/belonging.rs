@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tagflow_protocol::control::membership::{
     Chain, Change, Epoch, Proposal, Seat, TokenId, has_left,
 };
+use tagflow_protocol::request::{Code, Error, Response};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::Mail;
@@ -144,7 +145,13 @@ impl Node {
         if !self.peers.directory().is_closed {
             tracing::warn!("{why}");
             self.peers.edit(|it| it.is_closed = true);
+            let refusal = Response::Error(Error::new(Code::Unavailable, &why));
             self.environment.view.write().unwrap().dismissal = Some(why);
+            // No peer will answer the calls about coflows that are under way.
+            for (id, (_, caller)) in self.calls.extract_if(|_, call| call.0.0 != [0; 16]) {
+                self.plane.abandon_request(id);
+                let _ = caller.send(refusal.clone());
+            }
         }
     }
 

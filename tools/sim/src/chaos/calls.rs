@@ -227,6 +227,25 @@ impl Chaos<'_> {
         }
     }
 
+    /// A daemon refuses its calls once a peer's handshake has told it that it has left. The simulator has no handshakes.
+    pub(super) fn dismiss_leavers(&mut self, world: &mut World) {
+        let is_dismissed = |host| {
+            let mut chains = world
+                .nodes
+                .iter()
+                .filter_map(|it| Some(it.running()?.chain()));
+            !self.operator.is_member(host)
+                && chains.any(|it| it.has_used(host) && !it.is_peer(host))
+        };
+        let calls = self
+            .calls
+            .iter()
+            .filter(|(_, call)| is_dismissed(call.host));
+        for id in Vec::from_iter(calls.map(|(&id, _)| id)) {
+            self.give_up(world, id);
+        }
+    }
+
     /// Ends a call that will get no answer.
     pub(super) fn give_up(&mut self, world: &mut World, id: RequestId) {
         if let Some(call) = self.calls.remove(&id) {
@@ -534,8 +553,6 @@ impl Chaos<'_> {
         let calm = self.healed.max(self.operator.calm_since());
         let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
         let limit = |id, call: &Pending| match &self.jobs[call.job] {
-            // Nobody hears a host that has left, so its calls end only when their time is up.
-            _ if !self.operator.is_member(call.host) => LONGEST_WAIT + self.limits.host_timeout,
             // Hosts may refuse a second copy for the host timeout.
             job if job.lacks_room && job.spare_copies > 0 && job.verdict.is_none() => {
                 LONGEST_WAIT_FOR_ROOM + self.limits.host_timeout

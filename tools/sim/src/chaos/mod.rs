@@ -349,6 +349,7 @@ impl<'a> Chaos<'a> {
         }
         self.accept_copies(world);
         self.ask_after_room(world);
+        self.dismiss_leavers(world);
         let limits = &self.limits;
         if self.jobs.iter().all(|job| job.phase == Phase::Gone)
             && self.streams.have_ended()
