@@ -55,6 +55,9 @@ pub enum Output {
         ticket: Ticket,
         source: Source,
         parts: u32,
+        /// Each receiver gets one of its extents, which are all of one file. If that is not quiet, give
+        /// `source_changed`.
+        is_sheaf: bool,
         late: bool,
         /// Give its digests, of a state that it really had, because some of it may have been sent.
         check: bool,

@@ -42,6 +42,8 @@ pub struct Opened {
     pub(super) bounds: Vec<u64>,
     /// The file that those are from.
     pub(super) index: Option<Index>,
+    /// Its runs are all of one file, and no part has more than one.
+    pub(super) is_sheaf: bool,
     /// What its caller was allowed when it was opened.
     pub(super) roots: Arc<Roots>,
     pub(super) parts: u32,
@@ -78,9 +80,10 @@ impl Run {
 }
 
 impl Opened {
-    /// What it takes to read all of it, counted until that is more than one prompt burst may take.
+    /// What it takes to read a part, counted until that is more than one prompt burst may take.
     pub(super) fn work(&self) -> usize {
-        self.runs.iter().take(PROMPT_WORK + 1).map(Run::work).sum()
+        let most = if self.is_sheaf { 1 } else { PROMPT_WORK + 1 };
+        self.runs.iter().take(most).map(Run::work).sum()
     }
 
     /// For [`SourceInfo::disk`]. A source with no bytes needs no device.
@@ -163,9 +166,9 @@ impl Opened {
             }
         }
         match disk {
-            _ if work > MOST_WORK => Obstacle::Shreds,
+            _ if work > MOST_WORK && !self.is_sheaf => Obstacle::Shreds,
             Some(device) => Obstacle::Disk(device),
-            None if work > PROMPT_WORK => Obstacle::Fragments,
+            None if work > PROMPT_WORK && !self.is_sheaf => Obstacle::Fragments,
             None => Obstacle::Other,
         }
     }

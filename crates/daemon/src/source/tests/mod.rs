@@ -107,6 +107,7 @@ impl Disk {
     fn wanted(&self, token: u64, source: Source, parts: u32, late: bool) -> Wanted {
         let roots = self.roots.clone();
         Wanted {
+            is_sheaf: false,
             urgent: false,
             on_news: Box::new(drop),
             history: self.history.map(|history| (history, ticket(token))),

@@ -69,6 +69,10 @@ impl Notes {
         });
     }
 
+    pub fn has_found(&self) -> bool {
+        !self.found.is_empty()
+    }
+
     pub fn take_found(&mut self, first: FlowId) -> Found {
         self.found
             .edit(|all| all.remove(&first))

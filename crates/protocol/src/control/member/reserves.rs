@@ -78,6 +78,9 @@ impl Batch {
     fn position(&self, index: u32) -> Option<usize> {
         let after = (self.entries).partition_point(|entry| entry.flows.first <= index);
         let near = self.entries[..after].last()?.flows;
+        if near.first == index {
+            return Some(after - 1);
+        }
         let back = (near.stride - (index - near.first) % near.stride) % near.stride;
         let first = near.first.checked_sub(back)?;
         let at = (self.entries).binary_search_by_key(&first, |entry| entry.flows.first);

@@ -153,6 +153,18 @@ impl SharedFiles {
         }
     }
 
+    /// For a source that has so far been part of the `sheaf`.
+    pub fn add_beside(&mut self, sheaf: FlowId, first: FlowId, paths: Vec<u64>) {
+        self.recall(first, paths);
+        if let Some(&may_grow) = self.due.get(&sheaf) {
+            self.due.insert(first, may_grow);
+        }
+    }
+
+    pub fn is_due(&self, first: FlowId) -> bool {
+        self.due.contains_key(&first)
+    }
+
     fn owe(&mut self, cx: &mut Context, path: u64) {
         self.stale.insert(path);
         self.round_at = Some(cx.now() + (cx.link().patience() << self.rounds));

@@ -382,11 +382,11 @@ impl Member {
                 self.check_room(cx, all, net);
             }
             Order::Resend(flows, sums, terms) if self.failure().is_none() => {
-                self.sources.set_recorded(sums, terms);
+                (self.sources).set_recorded(cx, (net, &mut all.tokens), sums, terms);
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
             Order::Recheck if !self.is_decided() => {
-                (self.sources).check_again(cx, (net, &mut all.tokens), |_, _| true);
+                self.sources.check_again(cx, (net, &mut all.tokens));
             }
             Order::Resend(..) | Order::Recheck => {}
             Order::Offer(sums) => self.sources.offer_noted(cx, net, sums),
@@ -639,6 +639,9 @@ impl Member {
         result: Result<SourceInfo, Error>,
     ) {
         let before = self.sources.opened();
+        let faulty = result
+            .is_err()
+            .then(|| self.sources.sharing_faults_of(first));
         match self
             .sources
             .on_opened(cx, (net, &mut all.tokens), first, result)
@@ -650,7 +653,10 @@ impl Member {
                 if let Some(batches) = &mut self.batches {
                     batches.fail(first.batch, error.clone());
                 }
-                self.source_faults.edit(|all| all.insert(first, error));
+                for first in faulty.unwrap_or_else(|| vec![first]) {
+                    self.source_faults
+                        .edit(|all| all.insert(first, error.clone()));
+                }
                 self.report_at = Some(0);
             }
             _ => {}

@@ -58,6 +58,9 @@ impl Sources {
     ) {
         let is_done = |source: &Source| !source.is_wanted() && !source.is_opening();
         if self.own.sources.get(&first).is_some_and(|it| is_done(it)) {
+            if self.own.sheaves.contains(&first) && self.own.shared.is_due(first) {
+                return self.break_up(cx, (net, tokens), first);
+            }
             let due = self.own.shared.take_due(first);
             self.with(first, |source| {
                 source.close(cx, tokens, net);

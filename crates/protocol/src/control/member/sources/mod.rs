@@ -5,6 +5,7 @@ mod checks;
 mod fates;
 mod offers;
 mod opening;
+mod sheaves;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -41,6 +42,8 @@ pub struct Sources {
 struct Own {
     /// By first flow.
     sources: BTreeMap<FlowId, Box<Source>>,
+    /// Those of them that are sheaves. Other sources' flows may lie between theirs.
+    sheaves: Sparse<BTreeSet<FlowId>>,
     notes: Notes,
     /// The sums in the share that is being taken on.
     expected: Sparse<BTreeMap<FlowId, Digest>>,
@@ -95,8 +98,13 @@ impl Sources {
     }
 
     pub fn on_footing(&mut self, first: FlowId, footing: Footing) {
-        self.with(first, |source| source.history.footing = Some(footing));
-        self.own.notes.add(first, Note::Footing(footing));
+        let unfinished = self.with(first, |source| {
+            source.history.footing = Some(footing);
+            source.unfinished()
+        });
+        for first in unfinished.unwrap_or_default() {
+            self.own.notes.add(first, Note::Footing(footing));
+        }
     }
 
     pub fn complete(&mut self, cx: &mut Context, (net, tokens): Links) {
@@ -129,7 +137,16 @@ impl Sources {
     }
 
     /// Takes what the register says that some sources must sum to, and what receivers know of their flows.
-    pub fn set_recorded(&mut self, sums: Vec<SourceSum>, terms: Vec<(FlowId, Digest)>) {
+    pub fn set_recorded(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): Links,
+        sums: Vec<SourceSum>,
+        terms: Vec<(FlowId, Digest)>,
+    ) {
+        for &(flow, _) in sums.iter().chain(&terms) {
+            self.break_up(cx, (net, tokens), flow);
+        }
         for (flow, term) in terms {
             if let Some((first, part)) = self.find(flow) {
                 self.with(first, |source| source.ask_by_term(part, term));
@@ -175,7 +192,7 @@ impl Sources {
             batch: part.batch,
             index: feed.first,
         });
-        first.is_some_and(|first| self.own.sources.contains_key(&first))
+        first.is_some_and(|first| self.find(first).is_some())
     }
 
     /// How many flows the steward may count on: none while a source is being checked, or is about to be.
@@ -288,6 +305,7 @@ impl Sources {
 
     /// Gives up a source that another host now sends.
     pub fn remove(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+        self.break_up(cx, (net, tokens), first);
         self.with(first, |source| {
             source.close(cx, tokens, net);
             source.fingerprint = None;
@@ -319,8 +337,10 @@ impl Sources {
     /// A flow's source, and which of its parts the flow is.
     fn find(&self, flow: FlowId) -> Option<(FlowId, usize)> {
         let (&first, source) = self.own.sources.range(..=flow).next_back()?;
-        let part = flow.index.checked_sub(first.index)? as usize;
-        (first.batch == flow.batch && part < source.parts()).then_some((first, part))
+        source.part_of(flow).map(|part| (first, part)).or_else(|| {
+            let first = self.own.sheaves.range(..=flow).next_back()?;
+            Some((*first, self.own.sources[first].part_of(flow)?))
+        })
     }
 
     pub fn erase(&self, cx: &mut Context) {

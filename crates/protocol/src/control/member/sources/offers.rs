@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::{Links, Own, Sources};
+use super::{Links, Note, Own, Phase, Sources};
 use crate::control::context::Context;
 use crate::control::shares::Retarget;
 use crate::control::sums::SourceSum;
@@ -64,6 +64,10 @@ impl Sources {
     pub fn resend(&mut self, cx: &mut Context, (net, tokens): Links, flows: Vec<FlowId>) {
         let phase = self.phase;
         for flow in flows {
+            let is_open = |(first, _)| self.own.sources[&first].is_open();
+            if phase == Phase::Complete || !self.find(flow).is_some_and(is_open) {
+                self.break_up(cx, (net, tokens), flow);
+            }
             let Some((first, part)) = self.find(flow) else {
                 continue;
             };
@@ -90,9 +94,17 @@ impl Sources {
     pub fn retarget(&mut self, net: &mut Port, batch: u32, retarget: &Retarget) -> Vec<FlowId> {
         let (mut flows, mut shared) = (Vec::new(), None);
         for &index in &retarget.firsts {
-            let Some(source) = self.own.sources.get_mut(&FlowId { batch, index }) else {
+            let Some((first, part)) = self.find(FlowId { batch, index }) else {
                 continue;
             };
+            let source = self.own.sources.get_mut(&first).expect("it was found");
+            if source.is_sheaf() {
+                for &(_, host) in &retarget.targets {
+                    Arc::make_mut(&mut source.targets).hosts[part] = host;
+                    flows.push(FlowId { batch, index });
+                }
+                continue;
+            }
             let targets = shared.get_or_insert_with(|| {
                 let mut targets = (*source.targets).clone();
                 (retarget.targets.iter())
@@ -116,7 +128,13 @@ impl Sources {
         digest: Option<Digest>,
     ) {
         if let Some((first, part)) = self.find(flow) {
-            self.with(first, |source| source.on_delivered(part, digest));
+            let own_stamp = self.with(first, |source| {
+                source.on_delivered(part, digest);
+                source.fingerprint_of(part)
+            });
+            if let Some(fingerprint) = own_stamp.flatten() {
+                self.own.notes.add(flow, Note::Stamp(fingerprint));
+            }
             self.close_if_delivered(cx, (net, tokens), first);
         }
     }

@@ -3,7 +3,7 @@
 use super::{Links, Sources};
 use crate::control::context::Context;
 use crate::control::member::source::{Phase, Source};
-use crate::control::shares::Part;
+use crate::control::shares::{Part, Sends};
 use crate::io::{SourceInfo, SourceNews};
 use crate::request::{Code, Error};
 use crate::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
@@ -18,7 +18,7 @@ impl Sources {
         &mut self,
         cx: &mut Context,
         (net, tokens): Links,
-        part: Part,
+        mut part: Part,
         start: Option<u32>,
         (again, steward): (bool, Option<HostId>),
     ) {
@@ -33,56 +33,63 @@ impl Sources {
         if let Some(call) = part.call {
             (self.own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
         }
-        for sends in part.sends {
-            for feed in sends.feeds {
-                let flow = FlowId {
-                    batch: part.batch,
-                    index: feed.first,
-                };
-                if self.own.sources.contains_key(&flow) {
-                    continue;
-                }
-                let first = FlowKey {
-                    ticket: self.ticket,
-                    flow,
-                };
-                let mut source =
-                    Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
-                self.own.flows += source.parts() as u32;
-                let found = self.own.notes.take_found(flow);
-                let stored = found.fingerprint;
-                let expected = self.own.expected.get(&flow).copied();
-                let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
-                let call = part.call.filter(|_| !is_known);
-                if let Some(before) = start {
-                    if again || stored.is_some() {
-                        source.looked_at = Some(0);
-                        let paths =
-                            Vec::from_iter(source.paths().iter().map(|it| it ^ self.salt(flow)));
-                        self.own.shared.recall(flow, paths);
-                    }
-                    if source.late {
-                        self.own.absent.edit(|all| all.insert(flow));
-                    }
-                    // A call waits for a late source only if that is there at the first look.
-                    if !source.late || call.is_some() {
-                        self.own.checking.edit(|all| all.insert((before, flow)));
-                    }
-                }
-                self.own.sources.insert(flow, Box::new(source));
-
-                self.with(flow, |source| {
-                    source.expected = expected;
-                    source.history.footing = found.footing;
-                    source.history.heard_at = is_current.then_some(cx.now());
-                    (source.fingerprint, source.again) = (stored, again || stored.is_some());
-                    if start.is_some() {
-                        source.call = call;
-                        source.named_at = cx.now();
-                        source.open(cx, tokens, net, Phase::Undecided);
-                    }
-                });
+        let (ticket, batch) = (self.ticket, part.batch);
+        let key = |index| FlowKey {
+            ticket,
+            flow: FlowId { batch, index },
+        };
+        let is_fresh = !again && self.own.expected.is_empty() && !self.own.notes.has_found();
+        // An independent batch's sources are each given a sum as soon as it is saved.
+        let gathers = start.and(part.call).is_some() && is_fresh && !self.are_independent;
+        let gathered = match gathers {
+            true => Source::gather(&mut part.sends, key),
+            false => Vec::new(),
+        };
+        let others = part.sends.into_iter().flat_map(|Sends { targets, feeds }| {
+            (feeds.into_iter()).map(move |feed| Source::new(key(feed.first), feed, targets.clone()))
+        });
+        for mut source in gathered.into_iter().chain(others) {
+            let flow = source.first_flow();
+            if self.find(flow).is_some() {
+                continue;
+            } else if source.is_sheaf() {
+                self.own.sheaves.edit(|all| all.insert(flow));
             }
+            source.before = start.unwrap_or(0);
+            self.own.flows += source.parts() as u32;
+            let found = self.own.notes.take_found(flow);
+            let stored = found.fingerprint;
+            let expected = self.own.expected.get(&flow).copied();
+            let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
+            let call = part.call.filter(|_| !is_known);
+            if let Some(before) = start {
+                if again || stored.is_some() {
+                    source.looked_at = Some(0);
+                    let paths =
+                        Vec::from_iter(source.paths().iter().map(|it| it ^ self.salt(flow)));
+                    self.own.shared.recall(flow, paths);
+                }
+                if source.late {
+                    self.own.absent.edit(|all| all.insert(flow));
+                }
+                // A call waits for a late source only if that is there at the first look.
+                if !source.late || call.is_some() {
+                    self.own.checking.edit(|all| all.insert((before, flow)));
+                }
+            }
+            self.own.sources.insert(flow, Box::new(source));
+
+            self.with(flow, |source| {
+                source.expected = expected;
+                source.history.footing = found.footing;
+                source.history.heard_at = is_current.then_some(cx.now());
+                (source.fingerprint, source.again) = (stored, again || stored.is_some());
+                if start.is_some() {
+                    source.call = call;
+                    source.named_at = cx.now();
+                    source.open(cx, tokens, net, Phase::Undecided);
+                }
+            });
         }
     }
 
@@ -117,7 +124,10 @@ impl Sources {
         }
         let source = &self.own.sources[&first];
         let doubt = |error: &Error| error.code == Code::SourceChanged;
-        if !source.is_opening() && result.as_ref().is_err_and(doubt) {
+        if source.is_sheaf() && result.as_ref().is_err_and(doubt) {
+            self.break_up(cx, (net, tokens), first);
+            return Ok(());
+        } else if !source.is_opening() && result.as_ref().is_err_and(doubt) {
             self.shake(cx, (net, tokens), first);
             return Ok(());
         }
@@ -198,7 +208,7 @@ impl Sources {
     }
 
     /// Takes a source off offer until it is checked.
-    fn shake(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+    pub(super) fn shake(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
         self.with(first, |source| source.withdraw(cx, tokens, net));
         let later = || Box::new((Vec::new(), cx.now() + DOUBT_PAUSE));
         self.own.shaken.get_or_insert_with(later).0.push(first);
@@ -225,21 +235,19 @@ impl Sources {
         }
     }
 
-    /// Before the verdict, has the receivers compare their bytes with those of the chosen sources.
-    pub fn check_again(
-        &mut self,
-        cx: &mut Context,
-        (net, tokens): Links,
-        chosen: impl Fn(FlowId, &Source) -> bool,
-    ) {
-        let sources = self
-            .own
-            .sources
-            .iter()
-            .filter(|_| self.phase == Phase::Undecided);
-        let sources = sources
-            .filter(|(first, source)| source.fingerprint.is_some() && chosen(**first, source));
-        for first in sources.map(|(&first, _)| first).collect::<Vec<_>>() {
+    /// Before the verdict, has the receivers compare their bytes with those of the sources.
+    pub fn check_again(&mut self, cx: &mut Context, (net, tokens): Links) {
+        if self.phase == Phase::Complete {
+            return;
+        }
+        for first in Vec::from_iter(self.own.sheaves.iter().copied()) {
+            self.break_up(cx, (net, tokens), first);
+        }
+        if let Some(own) = self.own.made() {
+            own.shaken = None;
+        }
+        let opened = (self.own.sources.iter()).filter(|it| it.1.fingerprint.is_some());
+        for first in Vec::from_iter(opened.map(|it| *it.0)) {
             self.with(first, |source| {
                 source.open(cx, tokens, net, Phase::Undecided)
             });
