@@ -29,19 +29,17 @@ const LOOK_PERIOD: Duration = Duration::from_millis(1_000 / LOOKS_PER_TICK as u6
 const LOOKS_PER_TICK: u32 = 4;
 const PROBE_TICKS: u32 = 2;
 
-/// Reading through a gap of this size is quicker than a second read.
+/// Reading through a gap of this size is quicker than a second read: from a disk, and from the page cache.
 const MOST_GAP: usize = 16 << 10;
+const MOST_CACHED_GAP: usize = 4 << 10;
 
 /// Flows that arrive together lie interleaved, and a disk runs out of operations long before it
 /// runs out of bytes. So a call that needs several reads, of under this size on average, brings
 /// whole neighbourhoods into the page cache, where the calls for the other flows find them.
+/// So does a call whose reads would be mostly gaps.
 const LEAST_DIRECT_READ: usize = 96 << 10;
 const LEAST_SCATTERED_READS: usize = 4;
 const NEIGHBOURHOOD: usize = 512 << 10;
-
-/// A read is handed over as it is if it is huge or its extents are this long on average, and most
-/// of it is wanted. The rest is copied out, so that an answer takes little memory and few chunks.
-const LEAST_UNCOPIED: usize = 32 << 10;
 
 /// This many bytes are worth a huge page, which a disk fills several times as fast.
 const LEAST_HUGE: usize = BUFFER_BYTES / 4;
@@ -67,9 +65,13 @@ pub struct Need {
 }
 
 impl Need {
-    fn blocks(&self) -> Range<usize> {
+    fn place(&self) -> Range<usize> {
         let Range { start, end } = self.extent.place();
-        start as usize / BLOCK * BLOCK..(end as usize).next_multiple_of(BLOCK)
+        start as usize..end as usize
+    }
+
+    fn blocks(&self) -> Range<usize> {
+        blocks_of(&self.place())
     }
 
     /// Checks the extent in `window`, which holds its segment from `start` on, and returns where
@@ -105,6 +107,10 @@ impl Need {
             ReadError::Busy(error)
         }
     }
+}
+
+fn blocks_of(bytes: &Range<usize>) -> Range<usize> {
+    bytes.start / BLOCK * BLOCK..bytes.end.next_multiple_of(BLOCK)
 }
 
 /// Those of the extents that pass their checks, with their bytes.
@@ -318,9 +324,12 @@ fn load_or_inspect(
 fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Bytes>, ReadError> {
     let mut order: Vec<usize> = (0..needs.len()).collect();
     order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
-    let runs = join_neighbours(needs, &order);
-    let bytes: usize = runs.iter().map(|run| run.blocks.len()).sum();
-    let scattered = runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
+    let mut runs = join_neighbours(needs, &order, Need::blocks, MOST_GAP);
+    let scattered = are_scattered(needs, &runs);
+    if scattered {
+        runs = join_neighbours(needs, &order, Need::place, MOST_CACHED_GAP);
+    }
+    let bytes: usize = runs.iter().map(|run| run.bytes.len()).sum();
     let mut answer = Answer::new(&storage.pool, needs, &runs, scattered);
     for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
         let file = open(storage, &needs[runs[0].needs[0]], scattered, at)?;
@@ -330,7 +339,7 @@ fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Byt
         }
         for run in runs {
             let spot = Spot {
-                blocks: run.blocks.clone(),
+                blocks: blocks_of(&run.bytes),
                 ..at.lock().clone()
             };
             approach(storage, &needs[run.needs[0]], at, spot)?;
@@ -339,6 +348,13 @@ fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Byt
     }
     storage.meters.bytes_read.fetch_add(bytes as u64, Relaxed);
     Ok(answer.into_chunks())
+}
+
+fn are_scattered(needs: &[Need], runs: &[Run]) -> bool {
+    let bytes: usize = runs.iter().map(|run| run.bytes.len()).sum();
+    let needed: usize = needs.iter().map(|need| need.place().len()).sum();
+    (runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ)
+        || bytes > 2 * needed + NEIGHBOURHOOD
 }
 
 /// The wanted bytes, gathered in any order.
@@ -373,7 +389,7 @@ impl<'a> Answer<'a> {
             places[i] = (buffers.len() - 1, used..used + bytes);
             (used, left) = (used + bytes, left - bytes);
         }
-        let bytes_of = |runs: &[&Run]| runs.iter().map(|run| run.blocks.len()).sum::<usize>();
+        let bytes_of = |runs: &[&Run]| runs.iter().map(|run| run.bytes.len()).sum::<usize>();
         let scratch = || pool.take(BUFFER_BYTES, !cached && bytes_of(&sparse) >= LEAST_HUGE);
         Self {
             pool,
@@ -387,7 +403,7 @@ impl<'a> Answer<'a> {
     }
 
     fn read(&mut self, file: (&Volume, &dyn File), run: &Run) -> Result<(), ReadError> {
-        let bytes = run.blocks.len();
+        let bytes = run.bytes.len();
         if !run.is_dense(self.needs) {
             let scratch = self.scratch.as_mut().expect("`new` saw the run");
             for (i, found) in run.read(file, self.needs, &mut scratch[..bytes])? {
@@ -433,15 +449,15 @@ impl<'a> Answer<'a> {
 /// One read, and the needs that it serves.
 struct Run<'a> {
     segment: SegmentId,
-    blocks: Range<usize>,
+    bytes: Range<usize>,
     needs: &'a [usize],
 }
 
 impl Run<'_> {
+    /// Such a read is handed over as it is. Others are copied out, so that an answer takes little memory.
     fn is_dense(&self, needs: &[Need]) -> bool {
         let wanted: usize = self.needs.iter().map(|&i| needs[i].wanted.len()).sum();
-        wanted >= LEAST_HUGE.min(LEAST_UNCOPIED * self.needs.len())
-            && wanted >= self.blocks.len() * 3 / 4
+        wanted >= self.bytes.len() * 3 / 4
     }
 
     /// Reads its blocks into `window`, checks them, and returns where each need's bytes are.
@@ -451,7 +467,7 @@ impl Run<'_> {
         needs: &[Need],
         window: &mut [u8],
     ) -> Result<Vec<(usize, Range<usize>)>, ReadError> {
-        let start = self.blocks.start;
+        let Range { start, end } = self.bytes;
         let whole = match file.read_at(window, start as u64) {
             Ok(filled) => Some(filled),
             // Only the flows that lie on the sector are damaged, so each is tried by itself.
@@ -460,6 +476,7 @@ impl Run<'_> {
         };
         let check = |&i: &usize| {
             let (need, blocks) = (&needs[i], needs[i].blocks());
+            let blocks = blocks.start.max(start)..blocks.end.min(end);
             let at = blocks.start - start;
             let filled = match whole {
                 Some(filled) => filled,
@@ -474,23 +491,28 @@ impl Run<'_> {
     }
 }
 
-/// `order` lists the needs as they lie on the disk.
-fn join_neighbours<'a>(needs: &[Need], order: &'a [usize]) -> Vec<Run<'a>> {
+/// `order` lists the needs as they lie on the disk, and `span` gives what must be read for each.
+fn join_neighbours<'a>(
+    needs: &[Need],
+    order: &'a [usize],
+    span: impl Fn(&Need) -> Range<usize>,
+    most_gap: usize,
+) -> Vec<Run<'a>> {
     let mut runs: Vec<Run> = Vec::new();
     for (at, &i) in order.iter().enumerate() {
-        let (segment, blocks) = (needs[i].extent.segment, needs[i].blocks());
+        let (segment, bytes) = (needs[i].extent.segment, span(&needs[i]));
         match runs.last_mut() {
             Some(run)
                 if run.segment == segment
-                    && blocks.start <= run.blocks.end + MOST_GAP
-                    && blocks.end <= run.blocks.start + BUFFER_BYTES =>
+                    && bytes.start <= run.bytes.end + most_gap
+                    && bytes.end <= run.bytes.start + BUFFER_BYTES =>
             {
-                run.blocks.end = run.blocks.end.max(blocks.end);
+                run.bytes.end = run.bytes.end.max(bytes.end);
                 run.needs = &order[at - run.needs.len()..=at];
             }
             _ => runs.push(Run {
                 segment,
-                blocks,
+                bytes,
                 needs: &order[at..=at],
             }),
         }
@@ -501,9 +523,9 @@ fn join_neighbours<'a>(needs: &[Need], order: &'a [usize]) -> Vec<Run<'a>> {
 /// Starts reading the neighbourhoods of `runs`, all at once.
 fn prefetch(file: &dyn File, runs: &[Run]) {
     let mut next = 0;
-    for Run { blocks, .. } in runs {
-        let end = blocks.end.div_ceil(NEIGHBOURHOOD);
-        for number in next.max(blocks.start / NEIGHBOURHOOD)..end {
+    for Run { bytes, .. } in runs {
+        let end = bytes.end.div_ceil(NEIGHBOURHOOD);
+        for number in next.max(bytes.start / NEIGHBOURHOOD)..end {
             file.prefetch((number * NEIGHBOURHOOD) as u64, NEIGHBOURHOOD as u64);
         }
         next = end;

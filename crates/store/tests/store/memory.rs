@@ -342,6 +342,7 @@ impl Disk for MemoryDisk {
             disk: self.clone(),
             name: name.into(),
             number,
+            is_direct: access != Access::ReadCached,
         }))
     }
 
@@ -400,6 +401,7 @@ struct MemoryFile {
     disk: MemoryDisk,
     name: String,
     number: usize,
+    is_direct: bool,
 }
 
 fn assert_aligned(bytes: &[u8], offset: u64) {
@@ -412,7 +414,9 @@ fn assert_aligned(bytes: &[u8], offset: u64) {
 
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        assert_aligned(buffer, offset);
+        if self.is_direct {
+            assert_aligned(buffer, offset);
+        }
         let read_time = self.disk.state().read_time;
         std::thread::sleep(read_time);
         let mut state = self.disk.state();

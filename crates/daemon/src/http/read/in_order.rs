@@ -10,6 +10,9 @@ use tagflow_protocol::request::Sight;
 use super::part::{Located, Part};
 use super::reading::Reading;
 
+/// The next window is looked for while this one is read.
+const LOOKS_AHEAD: usize = 2;
+
 /// Each item has the flows that were located together.
 pub fn located(
     reading: Arc<Reading>,
@@ -19,7 +22,7 @@ pub fn located(
     let flows = (0..ranges.len())
         .filter_map(move |at| ranges[at].flows())
         .flatten();
-    let windows = stream::iter(flows).chunks(window).then(move |flows| {
+    let windows = stream::iter(flows).chunks(window).map(move |flows| {
         let reading = reading.clone();
         async move {
             let sights = match flows.len() {
@@ -35,5 +38,5 @@ pub fn located(
             locates.buffered(window).ready_chunks(window).right_stream()
         }
     });
-    windows.flatten()
+    windows.buffered(LOOKS_AHEAD).flatten()
 }
