@@ -17,9 +17,10 @@ pub trait Key: Eq + Hash {
     /// Its own, and near those of the keys that come with it.
     fn number(&self) -> u64;
 
-    /// Its page, and its bit there.
-    fn place(&self) -> (u64, u64) {
-        (self.number() / 64, 1 << (self.number() % 64))
+    /// Its book, its page's bit there, and its own in the page.
+    fn place(&self) -> (u64, u64, u64) {
+        let number = self.number();
+        (number / 4_096, 1 << (number / 64 % 64), 1 << (number % 64))
     }
 }
 
@@ -35,25 +36,63 @@ impl Key for FlowId {
     }
 }
 
+/// Up to 64 things.
 #[derive(Debug)]
-struct Page<K, V> {
+struct Page<T> {
     present: u64,
     /// One for each bit that is set, in order.
-    entries: Vec<(K, V)>,
+    entries: Vec<T>,
 }
 
-impl<K, V> Page<K, V> {
+impl<T> Default for Page<T> {
+    /// Where keys are far apart, a page stays as small as it begins.
+    fn default() -> Self {
+        Self {
+            present: 0,
+            entries: Vec::with_capacity(1),
+        }
+    }
+}
+
+impl<T> Page<T> {
     /// Where the entry is, or else where it belongs.
     fn find(&self, bit: u64) -> Result<usize, usize> {
         let at = (self.present & (bit - 1)).count_ones() as usize;
         (self.present & bit != 0).then_some(at).ok_or(at)
     }
+
+    fn get(&self, bit: u64) -> Option<&T> {
+        Some(&self.entries[self.find(bit).ok()?])
+    }
+
+    fn get_mut(&mut self, bit: u64) -> Option<&mut T> {
+        let at = self.find(bit).ok()?;
+        Some(&mut self.entries[at])
+    }
+
+    fn get_or_insert_with(&mut self, bit: u64, new: impl FnOnce() -> T) -> &mut T {
+        let at = self.find(bit).unwrap_or_else(|at| {
+            self.entries.insert(at, new());
+            self.present |= bit;
+            at
+        });
+        &mut self.entries[at]
+    }
+
+    fn remove(&mut self, bit: u64) -> Option<T> {
+        let at = self.find(bit).ok()?;
+        self.present &= !bit;
+        Some(self.entries.remove(at))
+    }
 }
+
+/// Neighbouring pages, so that the tree of a million entries has only a few hundred.
+type Book<K, V> = Page<Page<(K, V)>>;
 
 #[derive(Debug)]
 pub struct Table<K, V> {
     hashed: FxHashMap<K, V>,
-    pages: BTreeMap<u64, Page<K, V>>,
+    books: BTreeMap<u64, Book<K, V>>,
     paged: usize,
 }
 
@@ -61,7 +100,7 @@ impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
         Self {
             hashed: FxHashMap::default(),
-            pages: BTreeMap::new(),
+            books: BTreeMap::new(),
             paged: 0,
         }
     }
@@ -77,17 +116,14 @@ impl<K: Key, V> Table<K, V> {
     }
 
     fn get_paged(&self, key: &K) -> Option<&V> {
-        let (number, bit) = key.place();
-        let page = self.pages.get(&number)?;
-        Some(&page.entries[page.find(bit).ok()?].1)
+        let (book, page, bit) = key.place();
+        Some(&self.books.get(&book)?.get(page)?.get(bit)?.1)
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.hashed.get_mut(key).or_else(|| {
-            let (number, bit) = key.place();
-            let page = self.pages.get_mut(&number)?;
-            let at = page.find(bit).ok()?;
-            Some(&mut page.entries[at].1)
+            let (book, page, bit) = key.place();
+            Some(&mut self.books.get_mut(&book)?.get_mut(page)?.get_mut(bit)?.1)
         })
     }
 
@@ -105,30 +141,27 @@ impl<K: Key, V> Table<K, V> {
         if self.hashes(&key) {
             return self.hashed.entry(key).or_insert_with(value);
         }
-        let (number, bit) = key.place();
-        // Where keys are far apart, a page stays as small as it begins.
-        let page = self.pages.entry(number).or_insert_with(|| Page {
-            present: 0,
-            entries: Vec::with_capacity(1),
-        });
-        let at = page.find(bit).unwrap_or_else(|at| {
-            page.entries.insert(at, (key, value()));
-            page.present |= bit;
+        let (book, page, bit) = key.place();
+        let page = (self.books.entry(book).or_default()).get_or_insert_with(page, Page::default);
+        let new = || {
             self.paged += 1;
-            at
-        });
-        &mut page.entries[at].1
+            (key, value())
+        };
+        &mut page.get_or_insert_with(bit, new).1
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.hashed.remove(key).or_else(|| {
-            let (number, bit) = key.place();
-            let page = self.pages.get_mut(&number)?;
-            let (_, value) = page.entries.remove(page.find(bit).ok()?);
-            page.present &= !bit;
+            let (number, page_bit, bit) = key.place();
+            let book = self.books.get_mut(&number)?;
+            let page = book.get_mut(page_bit)?;
+            let (_, value) = page.remove(bit)?;
             self.paged -= 1;
             if page.present == 0 {
-                self.pages.remove(&number);
+                book.remove(page_bit);
+            }
+            if book.present == 0 {
+                self.books.remove(&number);
             }
             Some(value)
         })
@@ -139,7 +172,11 @@ impl<K: Key, V> Table<K, V> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        let paged = self.pages.values().flat_map(|page| &page.entries);
+        let paged = self
+            .books
+            .values()
+            .flat_map(|book| &book.entries)
+            .flat_map(|page| &page.entries);
         (self.hashed.iter()).chain(paged.map(|(key, value)| (key, value)))
     }
 
@@ -180,6 +217,6 @@ mod tests {
         let entries = table.iter().map(|(key, value)| (*key, *value));
         assert_eq!(BTreeMap::from_iter(entries), model);
         (model.keys()).for_each(|key| assert!(table.remove(key).is_some()));
-        assert!(table.pages.is_empty());
+        assert!(table.books.is_empty());
     }
 }
