@@ -245,6 +245,10 @@ impl File for FaultyFile {
         self.file.read_at(buffer, offset)
     }
 
+    fn is_cached(&self, offset: u64) -> bool {
+        self.file.is_cached(offset)
+    }
+
     fn prefetch(&self, offset: u64, length: u64) {
         self.file.prefetch(offset, length);
     }

@@ -18,6 +18,7 @@ use crate::disk::{Access, BLOCK, File};
 use crate::doubt::MISSING;
 use crate::errand::Errands;
 use crate::index::{Extent, SegmentId};
+use crate::neighbourhood::{self, NEIGHBOURHOOD, ReadAhead};
 use crate::stall::{Progress, Spot};
 use crate::storage::Storage;
 use crate::volume::{Volume, VolumeId};
@@ -39,7 +40,6 @@ const MOST_CACHED_GAP: usize = 4 << 10;
 /// So does a call whose reads would be mostly gaps.
 const LEAST_DIRECT_READ: usize = 96 << 10;
 const LEAST_SCATTERED_READS: usize = 4;
-const NEIGHBOURHOOD: usize = 512 << 10;
 
 /// This many bytes are worth a huge page, which a disk fills several times as fast.
 const LEAST_HUGE: usize = BUFFER_BYTES / 4;
@@ -331,12 +331,15 @@ fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Byt
     }
     let bytes: usize = runs.iter().map(|run| run.bytes.len()).sum();
     let mut answer = Answer::new(&storage.pool, needs, &runs, scattered);
+    let mut ahead = ReadAhead::default();
     for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
         let file = open(storage, &needs[runs[0].needs[0]], scattered, at)?;
         let volume = &storage.volumes[at.lock().volume];
-        if scattered {
-            prefetch(&*file, runs);
-        }
+        let places = runs
+            .iter()
+            .filter(|_| scattered && !volume.disk.is_memory())
+            .map(|run| &run.bytes);
+        let next = neighbourhood::prefetch(&*file, places);
         for run in runs {
             let spot = Spot {
                 blocks: blocks_of(&run.bytes),
@@ -345,7 +348,9 @@ fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Byt
             approach(storage, &needs[run.needs[0]], at, spot)?;
             answer.read((volume, &*file), run)?;
         }
+        ahead.add(file, next);
     }
+    ahead.start(storage);
     storage.meters.bytes_read.fetch_add(bytes as u64, Relaxed);
     Ok(answer.into_chunks())
 }
@@ -518,18 +523,6 @@ fn join_neighbours<'a>(
         }
     }
     runs
-}
-
-/// Starts reading the neighbourhoods of `runs`, all at once.
-fn prefetch(file: &dyn File, runs: &[Run]) {
-    let mut next = 0;
-    for Run { bytes, .. } in runs {
-        let end = bytes.end.div_ceil(NEIGHBOURHOOD);
-        for number in next.max(bytes.start / NEIGHBOURHOOD)..end {
-            file.prefetch((number * NEIGHBOURHOOD) as u64, NEIGHBOURHOOD as u64);
-        }
-        next = end;
-    }
 }
 
 #[cfg(test)]

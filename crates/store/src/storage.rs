@@ -77,6 +77,8 @@ pub struct Storage {
     pub pool: Pool,
     /// The threads that read for others, and those that ask for the free space.
     pub readers: Errands,
+    /// Each of those that is reading ahead for nobody has a clone.
+    pub reads_ahead: Arc<()>,
     pub gauges: Errands,
     pub stuck: Stuck,
     pub notify: Box<dyn Fn() + Send + Sync>,

@@ -367,6 +367,10 @@ impl File for Watched<dyn File> {
         Ok(filled)
     }
 
+    fn is_cached(&self, offset: u64) -> bool {
+        (self.watch).note(Kind::Open, || self.inner().is_cached(offset))
+    }
+
     fn prefetch(&self, offset: u64, length: u64) {
         (self.watch).note(Kind::Open, || self.inner().prefetch(offset, length));
     }
