@@ -408,6 +408,7 @@ impl Control {
         let (own, chain) = (cx.host(), cx.chain().clone());
         cx.publish_chain();
         cx.review_bareness();
+        this.steward.forget_defeats(cx);
         for steward in std::mem::take(&mut this.put_off) {
             cx.ask_again(steward);
         }

@@ -54,7 +54,7 @@ pub struct RootSteward {
     term: Option<Term>,
     /// The highest ballot that has beaten one of this host's.
     beaten_by: Ballot,
-    /// Terms that were beaten since this host last answered a proposal.
+    /// Terms that were beaten since this host last answered a proposal, or saw an epoch or a voter come.
     defeats: u32,
     /// No term and no epoch begins before then.
     rests_until: Nanos,
@@ -151,7 +151,17 @@ impl RootSteward {
         write.head
     }
 
+    /// Rivals also beat each other while the root lacks voters. That must not hold it up afterwards.
+    pub fn forget_defeats(&mut self, cx: &Context) {
+        if std::mem::take(&mut self.defeats) > 0 {
+            self.rests_until = self.rests_until.min(cx.now() + cx.link().patience() / 4);
+        }
+    }
+
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
+        if other_voters(cx).contains(&peer) {
+            self.forget_defeats(cx);
+        }
         if let Some(term) = &mut self.term
             && term.proposer.keepers().any(|voter| voter == peer)
         {
