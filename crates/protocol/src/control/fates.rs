@@ -38,6 +38,9 @@ pub struct Fates {
     /// With a share, [`Report::routed`](super::message::Report::routed) as far as the dropped batches take it.
     #[n(4)]
     pub routed: u32,
+    /// Those of the saved batches that a reroute has moved to a host which does not have them yet.
+    #[n(5)]
+    pub owed: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -67,6 +70,9 @@ pub enum BatchWord {
     /// The batch was saved, and the member lacks a flow that it cannot fetch again.
     #[n(3)]
     Lost(#[n(0)] Error),
+    /// The batch was saved, and the member has the flows of it that reroutes have given it.
+    #[n(4)]
+    Inherited,
 }
 
 impl Log {

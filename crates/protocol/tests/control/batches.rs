@@ -4,6 +4,7 @@ use tagflow_protocol::request::{Call, Code, Fate, Following, Response, Verdict};
 use tagflow_protocol::*;
 
 use crate::cluster::*;
+use crate::reroutes::reroute;
 
 fn opened(hosts: HostId) -> (Cluster, CoflowId) {
     let mut cluster = Cluster::new(hosts);
@@ -218,4 +219,30 @@ fn a_wide_source_needs_no_word_from_its_sender_once_it_is_saved() {
     let start = cluster.now;
     assert_eq!(verdict(&mut cluster, id), Ok(40));
     assert!(cluster.now < start + 5 * SECOND);
+}
+
+#[test]
+fn a_rerouted_receiver_hands_on_its_saved_batch_and_only_then_may_leave() {
+    let (mut cluster, id) = opened(8);
+    cluster.ok(0, id, add(0, &[3], &[6]));
+    cluster.sleep(SECOND);
+    cluster.files.insert("data-3".into(), None);
+    cluster.kill(7);
+    cluster.start(0, id, reroute(0, &[], &[(6, 7)]));
+    cluster.sleep(SECOND);
+    let unmoved = |cluster: &mut Cluster, booted| {
+        cluster.boot(booted);
+        cluster.on(6, |host, now| {
+            host.set_draining(true);
+            host.set_moving(now, true);
+        });
+        cluster.sleep(10 * SECOND);
+        cluster.hosts[&6].stats().coflows_unmoved
+    };
+    assert_eq!(unmoved(&mut cluster, 6), Some(1));
+    assert_eq!(unmoved(&mut cluster, 7), Some(0));
+    cluster.kill(6);
+    assert_eq!(verdict(&mut cluster, id), Ok(1));
+    assert_eq!(events(&mut cluster, id), [(0, None)]);
+    assert_eq!(cluster.stored_bytes(7), FLOW_BYTES);
 }

@@ -305,7 +305,7 @@ impl Members {
             } else if feeding.offered.is_empty() {
                 continue;
             } else if silence.min(cx.now() - feeding.since) >= longest_cut(cx) {
-                if is_loan {
+                if is_loan || member.is_independent_and_open() {
                     let flows =
                         BTreeSet::from_iter(feeding.offered.keys().chain(&feeding.unseen).copied());
                     let shortage = Shortage::Lasting(cut_off(cx.host(), to).at(cx.host()));

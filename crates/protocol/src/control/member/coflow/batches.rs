@@ -16,7 +16,7 @@ use crate::control::shares::{Part, Receives};
 use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::transport::{Offered, Port};
-use crate::{Digest, FlowId, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
+use crate::{Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
 
 #[derive(Default)]
 pub struct Batches {
@@ -27,6 +27,10 @@ pub struct Batches {
     wanting: BTreeSet<u32>,
     pub repair_at: Option<Nanos>,
     pub has_dropped: bool,
+    /// See [`Fates::owed`].
+    pub owed: BTreeSet<u32>,
+    /// The former copies that could not be read for their heirs, until those are told.
+    pub unreadable: BTreeSet<FlowKey>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -45,6 +49,7 @@ enum Told {
     /// With the sum of the terms.
     Whole(Digest),
     Fault,
+    Inherited,
 }
 
 #[derive(Default)]
@@ -53,6 +58,8 @@ struct Batch {
     receives: Vec<Receives>,
     /// How many of those flows are not saved here.
     lacking: u32,
+    /// A reroute has given it some of them.
+    is_heir: bool,
     /// What it counts for in the coflow's charge.
     flows: u64,
     source_bytes: u64,
@@ -106,6 +113,7 @@ impl Batches {
         batch.source_bytes = batch.source_bytes + added - freed;
         batch.declared_bytes = batch.declared_bytes.saturating_add(part.reserve);
         if let Some(change) = &part.change {
+            batch.is_heir |= !part.receives.is_empty();
             batch.flows -= change.flows_in() + change.flows_out;
             let left = BTreeSet::from_iter(change.leaving.iter().map(|it| it.0.first));
             let resized = BTreeSet::from_iter(&change.resized);
@@ -174,6 +182,10 @@ impl Member {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
     }
 
+    pub fn is_independent_and_open(&self) -> bool {
+        self.batches.is_some() && !self.is_decided()
+    }
+
     /// Takes fates that are chosen. With a share, this comes before its parts are taken on, and
     /// [`Self::follow_fates`] after.
     pub(super) fn hear_fates(
@@ -185,11 +197,13 @@ impl Member {
     ) {
         let batches = self.batches.get_or_insert_default();
         for &number in &fates.saved {
+            batches.owed.remove(&number);
             let batch = batches.edit(number);
             if batch.state == State::Moving {
                 (batch.state, batch.fault, batch.told) = (State::Saved, None, Told::Nothing);
             }
         }
+        batches.owed.extend(&fates.owed);
         for dropped in &fates.dropped {
             self.drop_batch(cx, all, net, dropped);
         }
@@ -245,6 +259,9 @@ impl Member {
             .edit(|all| all.retain(|first, _| first.batch != dropped.batch));
         for flow in dropped.flows.iter().copied().flat_map(Run::flows) {
             self.delete(cx, net, flow);
+            if all.supplies.on_unwanted(cx, self.key_of(flow)) {
+                net.cancel(self.key_of(flow));
+            }
             all.readers.refuse(cx, self.key_of(flow), &dropped.cause);
         }
         self.room.reserves.remove(dropped.batch);
@@ -295,6 +312,7 @@ impl Member {
 
     fn next_word(&mut self, cx: &Context, number: u32) -> Option<BatchWord> {
         let terms = self.terms_of(cx, number);
+        let is_whole = self.whole(number).is_some();
         let batches = self.batches.as_mut()?;
         let batch = batches.all.get_mut(&number)?;
         if batch.state != State::Saved || batch.lacking == 0 {
@@ -315,26 +333,29 @@ impl Member {
                     .fold(Digest::default(), |sum, it| sum.plus(it.1));
                 (Told::Whole(sum), BatchWord::Whole(terms))
             }
+            None if is_whole && batch.is_heir && batch.state == State::Saved => {
+                (Told::Inherited, BatchWord::Inherited)
+            }
             None => (Told::Nothing, BatchWord::TakenBack),
         };
         (std::mem::replace(&mut batch.told, told) != told).then_some(word)
     }
 
-    /// The terms of a moving batch's flows, once this host has them all and doubts none.
-    fn terms_of(&self, cx: &Context, number: u32) -> Option<Result<Vec<(FlowId, Digest)>, Error>> {
+    /// The batch, if this host has all its flows and doubts none.
+    fn whole(&self, number: u32) -> Option<&Batch> {
         let batch = self.batches.as_ref()?.all.get(&number)?;
         let mut unjudged = self
             .content
             .doubts
             .iter()
             .flat_map(|it| it.unjudged.range(FlowId::all_of(number)));
-        if batch.state != State::Moving
-            || batch.lacking > 0
-            || batch.receives.is_empty()
-            || unjudged.next().is_some()
-        {
-            return None;
-        }
+        (batch.lacking == 0 && !batch.receives.is_empty() && unjudged.next().is_none())
+            .then_some(batch)
+    }
+
+    /// The terms of a moving batch's flows, once it is whole.
+    fn terms_of(&self, cx: &Context, number: u32) -> Option<Result<Vec<(FlowId, Digest)>, Error>> {
+        let batch = self.whole(number).filter(|it| it.state == State::Moving)?;
         let terms = batch
             .incoming(number)
             .map(|flow| Some((flow, term(flow, self.copy_of(flow)?)?)));
@@ -380,8 +401,10 @@ impl Member {
 
     /// Another host is sent only what a reader would be served.
     pub(super) fn availability_in_batch(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
-        if !self.is_saved_batch(flow.batch) || !self.incoming.contains_key(&flow) {
+        if !self.is_saved_batch(flow.batch) {
             return Availability::Later;
+        } else if !self.incoming.contains_key(&flow) {
+            return self.availability_of_former(cx, flow);
         }
         let Some(copy) = self.copy_of(flow) else {
             self.retry_aside(cx, flow);

@@ -2,16 +2,17 @@
 //!
 //! Such a *former copy* may be the flow's last, since its source can be gone. So it waits on the
 //! [shelf](super::shelf) for the verdict. `Complete` shows that its successor is saved, and deletes it.
-//! After a failure it is served like any other saved flow.
+//! After a failure it is served like any other saved flow. One of a saved batch is also sent to its new receiver.
 
-use super::Member;
+use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::Aside;
 use crate::control::member::resources::Resources;
+use crate::control::message::Shortage;
 use crate::control::shares::routes::wrong_host;
 use crate::io::{FlowCopy, Output};
 use crate::transport::Port;
-use crate::{FlowId, HostId};
+use crate::{FlowId, FlowKey, FlowMeta, HostId, Stamp};
 
 impl Member {
     /// The register has chosen another receiver, so nothing here counts any more.
@@ -80,6 +81,64 @@ impl Member {
             }
         }
         self.rerouted.get_or_insert_default().former_bytes = 0;
+    }
+
+    /// Whether it has a former copy of a saved batch that its new receiver still lacks.
+    pub(super) fn owes_former_copies(&self) -> bool {
+        let (Some(batches), Some(doubts)) = (&self.batches, &self.content.doubts) else {
+            return false;
+        };
+        let mut flows = batches
+            .owed
+            .iter()
+            .flat_map(|&it| doubts.shelf.range(FlowId::all_of(it)));
+        flows.any(|(flow, _)| !self.incoming.contains_key(flow))
+    }
+
+    /// The flow's batch is saved, so the log has its term if it has ever had two versions.
+    pub(super) fn availability_of_former(
+        &mut self,
+        cx: &mut Context,
+        flow: FlowId,
+    ) -> Availability {
+        let key = self.key_of(flow);
+        for Aside { copy, .. } in self.shelf_of(flow).to_vec() {
+            let key = key.with_copy(copy.number);
+            match copy.digest() {
+                _ if self
+                    .batches
+                    .as_ref()
+                    .is_some_and(|it| it.unreadable.contains(&key)) => {}
+                Some(_) if !copy.fits_stamp() || !self.fits_reading(flow, copy) => {}
+                Some(digest) if !self.is_being_read(flow, copy) => {
+                    let (length, stamp) = (copy.meta.length, Stamp::Proven(digest));
+                    return Availability::Now(key, FlowMeta { length, stamp });
+                }
+                _ => {
+                    self.reread(cx, flow, copy);
+                    return Availability::Later;
+                }
+            }
+        }
+        // An error may pass, so the next request tries them again.
+        if let Some(batches) = &mut self.batches {
+            batches.unreadable.retain(|it| it.with_copy(0) != key);
+        }
+        Availability::Lacking(Shortage::Passing)
+    }
+
+    pub(super) fn on_former_reread(
+        &mut self,
+        all: &mut Resources,
+        key: FlowKey,
+        is_readable: bool,
+    ) {
+        if let Some(batches) = &mut self.batches
+            && !self.incoming.contains_key(&key.with_copy(0).flow)
+        {
+            batches.unreadable.extend((!is_readable).then_some(key));
+            all.supplies.on_settled(key.with_copy(0));
+        }
     }
 
     /// The bytes of the former copies that the transport still counts as saved.

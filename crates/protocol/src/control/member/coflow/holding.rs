@@ -4,6 +4,7 @@ use super::Member;
 use crate::control::context::Context;
 use crate::control::member::state::Outcome;
 use crate::control::message::{Departure, Excuse, Shortage, ToSteward};
+use crate::io::FlowCopy;
 use crate::request::{Caller, Code, Error};
 use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Run, Stamp, Ticket};
 
@@ -41,7 +42,9 @@ impl Member {
                 self.holds_flows() || is_busy || (is_sender && excuse.is_none())
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
-            (_, Some(batches)) => self.holds_flows() || is_busy || batches.is_moving(),
+            (_, Some(batches)) => {
+                self.holds_flows() || is_busy || batches.is_moving() || self.owes_former_copies()
+            }
             (_, None) => self.lacks_flows() || is_busy || !is_handed_over,
         }
     }
@@ -143,9 +146,15 @@ impl Member {
 
     /// The copy may only have been replaced since it was offered.
     pub fn on_unreadable_supply(&mut self, cx: &mut Context, key: FlowKey) {
-        let counted = self.copy_of(key.with_copy(0).flow);
-        if counted.is_some_and(|it| it.number == key.copy()) {
+        let (flow, is_it) = (key.with_copy(0).flow, |it: &FlowCopy| {
+            it.number == key.copy()
+        });
+        if self.copy_of(flow).is_some_and(|it| is_it(&it)) {
             self.on_damage(cx, key);
+        } else if !self.incoming.contains_key(&flow)
+            && let Some(former) = self.shelf_of(flow).iter().map(|it| it.copy).find(is_it)
+        {
+            self.reread(cx, flow, former);
         }
     }
 

@@ -95,6 +95,7 @@ impl Member {
         let refusal = self.content.doubts().refusals.remove(&key);
         let flow = key.with_copy(0).flow;
         self.note_reading(key, sums);
+        self.on_former_reread(all, key, sums.is_some());
         let (saved, aside) = (self.copy_of(flow), self.content.aside(flow));
         match (saved, aside, sums) {
             (Some(copy), _, Some(_)) if copy.number == key.copy() => {

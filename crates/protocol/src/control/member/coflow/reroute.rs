@@ -132,7 +132,7 @@ impl Member {
         }
         for retarget in &change.retargets {
             let flows = self.sources.retarget(net, batch, retarget);
-            if send {
+            if send && !self.is_saved_batch(batch) {
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
         }

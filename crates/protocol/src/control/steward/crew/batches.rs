@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::dealing::{of_flows, parts_of, sources_of};
+use super::heirs::Succession;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::fates::{BatchWord, Dropped, Fates};
@@ -33,6 +34,8 @@ pub struct Batches {
     losses: BTreeMap<(u32, HostId), Error>,
     /// The hosts that have refused their first shares, and so take no orders.
     refusals: BTreeMap<HostId, Error>,
+    /// The saved batches whose receivers have been rerouted since.
+    pub(super) moved: BTreeMap<u32, Succession>,
 }
 
 #[derive(Default)]
@@ -153,6 +156,9 @@ impl Batches {
         } else if log.saved_at(batch).is_some_and(|at| at < len) {
             let sum = |first| Some((first, *self.sums.get(&first)?));
             fates.saved.push(batch);
+            if self.moved.get(&batch).is_some_and(Succession::is_owed) {
+                fates.owed.push(batch);
+            }
             fates
                 .sums
                 .extend(parts.iter().flat_map(sources_of).filter_map(sum));
@@ -206,12 +212,19 @@ impl Crew {
                 && let Some(batch) = Routed::of(log, self.shared, &plans, number)
             {
                 batches.track(number, &batch);
+            } else if let Some(number) = entry.batch_number()
+                && log.dropped_at(number).is_none_or(|at| at >= self.shared)
+                && let Some(succession) =
+                    Succession::of((log, &plans), number, batches.moved.get(&number))
+            {
+                batches.moved.insert(number, succession);
             }
         }
     }
 
     pub fn on_batches(
         &mut self,
+        cx: &mut Context,
         from: HostId,
         (ticket, brief): (Ticket, (Ballot, u32)),
         words: Vec<(u32, BatchWord)>,
@@ -220,8 +233,13 @@ impl Crew {
             return;
         };
         self.members[at].hear_from();
-        let is_current = self.has_briefed(from, brief);
-        let Some(batches) = self.batches.as_mut().filter(|_| is_current) else {
+        if !self.has_briefed(from, brief) {
+            return;
+        }
+        for (number, word) in &words {
+            self.hear_heir(cx, from, *number, matches!(word, BatchWord::Inherited));
+        }
+        let Some(batches) = &mut self.batches else {
             return;
         };
         for (number, word) in words {
@@ -238,7 +256,9 @@ impl Crew {
                 (BatchWord::Lost(cause), None) if is_saved => {
                     _ = batches.losses.insert((number, from), cause)
                 }
-                (BatchWord::TakenBack, None) => _ = batches.losses.remove(&(number, from)),
+                (BatchWord::TakenBack | BatchWord::Inherited, None) => {
+                    _ = batches.losses.remove(&(number, from))
+                }
                 // It has crossed the batch's fate.
                 _ => continue,
             }
@@ -385,6 +405,7 @@ impl Crew {
                 .extract_if(FlowId::all_of(number), |_, _| true)
                 .count();
             batches.losses.retain(|it, _| it.0 != number);
+            batches.moved.remove(&number);
         }
         if let Some(reopenings) = &mut self.reopenings {
             reopenings
