@@ -1,0 +1,41 @@
+# A batch's fate is an entry in the log
+
+## The problem
+
+Spark adds each map's output as it is made, so one coflow stays open for hours. One missing file or lost mapper failed all of it, two attempts at a task both counted, sources had to stay until the
+verdict, and the only way to learn what was saved was to poll the inventory, which asks every receiver.
+
+## Options
+
+Only the last was built. The others were dropped on paper, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| A coflow for each batch, under a parent | A register, a lease and a place in the queue for each map. The stage would no longer be scheduled as one coflow, and two registers cannot choose one winner in one write |
+| Drop a batch by a reroute to nowhere | A reroute sends each host its whole share again, so each drop would cost the length of the log |
+| Call a batch saved when its sender has every acknowledgement | A sender may die just after its last byte, and the batch would fail though it is whole |
+| Log every flow's term, as for readers before a verdict | The log would grow by mappers times receivers. A sum for each source is enough, unless the source was opened twice |
+| Drop a saved batch that is found lost | Readers may have had its other flows, and its disk may return. Only the owner can know that another attempt is safe |
+| **Log one fate for each batch** | Chosen. The log already has an order that survives its steward, so it also serves as the feed of events, and one write saves an attempt and drops its rivals |
+
+## Figures
+
+Six daemons on four shared cores, with one Python client, which was the limit.
+
+| What | Result |
+|---|---|
+| From the add to `saved` | 5.5 to 13 ms |
+| Batches a second, from the first to the 10,000th | 550 to 630, with no trend |
+| The steward's processor time for each | 0.95 ms |
+| A restart of the steward, with 10,000 | 0.6 s |
+| From the seal to the verdict | 21 ms |
+
+## Wrong guesses
+
+- **A rerouted receiver's saved batches were sent again from their sources.** But `saved` says that the sources may go. So the batch was lost while a healthy host had it, and `leave` let that host go.
+  Now the former receiver feeds the new one, and stays until that has the batch. The soak missed it, because its checker took any reroute of a receiver as an excuse for a loss.
+- **A sender whose batches all had fates stayed marked as settled when it got another.** If it was dead, that batch never failed. The soak missed it, because it looks for hangs only after its hosts have healed.
+
+## Not built
+
+Two copies of an independent coflow. Each second holder would have to report each batch, be told each fate, and feed a new receiver before the verdict.
