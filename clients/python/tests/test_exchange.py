@@ -19,6 +19,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
+from conftest import PROGRAM
 from tagflow import Client, Exchange, MapsLostError, Move, ReleasedError, _ipc, _spool
 from tagflow.arrow import split
 from test_client import PACKAGE
@@ -282,3 +283,15 @@ def test_a_generator_may_use_its_memory_again(cluster):
             [1],
             [2],
         ]
+
+
+def test_a_draining_host_gets_no_partition(cluster):
+    drain = [PROGRAM, "drain", "--socket", cluster.run("socket", 3)]
+    try:
+        subprocess.run(drain, check=True)
+        with Exchange(2, 4) as shuffle:
+            shuffle.run(pieces)
+            assert shuffle.hosts == [0, 1, 2, 0]
+            check(shuffle, pieces(0), pieces(1))
+    finally:
+        subprocess.run([*drain, "--cancel"], check=True)

@@ -342,9 +342,12 @@ class Client:
         """The host's number, roots and counters."""
         return dict(self._call("GET", "/v1/host", timeout))
 
-    def hosts(self, *, timeout: float = math.inf) -> dict[int, str]:
-        """The UDP address of each active host."""
-        peers = self._call("GET", "/v1/hosts", timeout)
+    def hosts(
+        self, *, available: bool = False, timeout: float = math.inf
+    ) -> dict[int, str]:
+        """The UDP address of each active host, or of those that answer and would take a new coflow."""
+        query = "?available=true" if available else ""
+        peers = self._call("GET", f"/v1/hosts{query}", timeout)
         return {peer["host"]: peer["address"] for peer in peers}
 
     def coflows(self, *, timeout: float = math.inf) -> Generator[Held, None, None]:

@@ -51,7 +51,7 @@ class Exchange:
     """A shuffle: each of `maps` tasks writes a piece for each of `partitions` readers.
 
     Threads may share it, and a pickled copy works in any process on a host of the cluster.
-    Partition p goes to `hosts[p % len(hosts)]`, by default of all the active hosts. The maps'
+    Partition p goes to `hosts[p % len(hosts)]`, by default of all the available hosts. The maps'
     files go in `directory`, by default their host's first root. Processes that give the
     same `coflow` and settings open the same shuffle. The rest is as for `Client.open`.
 
@@ -82,7 +82,10 @@ class Exchange:
         self._spool: Spool | None = None
         self._held = ExitStack()
         deadline = Deadline(timeout)
-        hosts = sorted(client.hosts(timeout=deadline.left)) if hosts is None else hosts
+        if hosts is None:
+            # With none available, the daemon's refusal says why.
+            found = client.hosts(available=True, timeout=deadline.left)
+            hosts = sorted(found or client.hosts(timeout=deadline.left))
         #: The host of each partition, where it is quickest to read.
         self.hosts = [operator.index(hosts[p % len(hosts)]) for p in range(partitions)]
         self.coflow = str(uuid.UUID(coflow or client.new_id(timeout=deadline.left)))

@@ -367,6 +367,12 @@ impl Client {
         self.call(Method::GET, "/v1/hosts", None).await
     }
 
+    /// The hosts that answer and would take a new coflow.
+    pub async fn available_hosts(&self) -> Result<Vec<Peer>, Error> {
+        self.call(Method::GET, "/v1/hosts?available=true", None)
+            .await
+    }
+
     /// Drains this host, and has its saved flows moved to other hosts. For operators.
     pub async fn move_flows(&self) -> Result<(), Error> {
         let path = "/v1/host/drain?move=true";

@@ -16,7 +16,7 @@ use super::auth::{Known, Operator};
 use super::connections::Connection;
 use super::extract::Query;
 use super::shares::holding;
-use super::{App, Refusal, convert, list, membership};
+use super::{App, Refusal, convert, fleet, list, membership};
 use crate::engine::{QueueEntry, Snapshot};
 use crate::ops::survey::survey;
 
@@ -157,12 +157,24 @@ fn check_serving(app: &App) -> Result<(), Refusal> {
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    /// Ask each host, and omit those that are draining, silent or cannot write.
+    #[serde(default)]
+    #[param(required = false)]
+    available: bool,
+}
+
 /// Get the cluster's active hosts
-#[utoipa::path(get, path = "/v1/hosts", responses((status = 200, description = "The hosts", body = Vec<Peer>)))]
+#[utoipa::path(get, path = "/v1/hosts", params(Listing),
+    responses((status = 200, description = "The hosts", body = Vec<Peer>)))]
 pub async fn hosts(
     State(app): State<App>,
     _: Known,
     connection: Connection,
+    Query(listing): Query<Listing>,
 ) -> Result<Response, Refusal> {
     check_serving(&app)?;
     let chain = app.engine.chain();
@@ -172,6 +184,11 @@ pub async fn hosts(
     seats.sort_by_key(|(_, seat)| (seat.machine.address, Reverse(seat.changed)));
     seats.dedup_by_key(|(_, seat)| seat.machine.address);
     seats.sort_by_key(|(host, _)| *host);
+    if listing.available {
+        let _long = connection.begin_long();
+        let available = fleet::available(&app).await?;
+        seats.retain(|(host, _)| available.contains(host));
+    }
     let peers = seats.into_iter().map(|(host, seat)| Peer {
         host,
         address: seat.machine.address.to_string(),

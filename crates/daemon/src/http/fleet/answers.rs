@@ -57,6 +57,10 @@ async fn answer(app: &App, question: &str) -> Result<String, Refusal> {
     let text = match serde_json::from_str(question) {
         Ok(Question::Vitals) => serde_json::to_string(&vitals(app).await?),
         Ok(Question::Search(search)) => serde_json::to_string(&find(app, &search).await?),
+        Ok(Question::Available) => {
+            let now = app.engine.snapshot(0).await?;
+            serde_json::to_string(&(!now.control.draining && now.disk_fault.is_none()))
+        }
         Err(error) => {
             tracing::warn!(%error, "a later version has asked what this one cannot answer");
             Ok(String::new())

@@ -5,7 +5,7 @@ mod answers;
 mod condition;
 mod gathered;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -38,12 +38,15 @@ const LINK_BYTES_PER_QUESTION: u32 = 8 << 10;
 
 /// Each round of questions costs every host something, so further calls wait their turn.
 static ROUNDS: Semaphore = Semaphore::const_new(4);
+/// Tenants wait apart, so that they hold up no operator.
+static TENANTS_ROUNDS: Semaphore = Semaphore::const_new(4);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Question {
     Vitals,
     Search(Search),
+    Available,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -109,6 +112,19 @@ pub async fn answering(app: &App, hosts: &[HostId]) -> Vec<HostId> {
         .into_iter()
         .filter(|(_, answer)| !matches!(answer, Ok(None)));
     heard.map(|(host, _)| host).collect()
+}
+
+/// The active hosts that answer and would take a new coflow.
+pub async fn available(app: &App) -> Result<BTreeSet<HostId>, Refusal> {
+    let (_turn, chain) = (TENANTS_ROUNDS.acquire().await, app.engine.chain());
+    let mut answers = pin!(ask_all(app, chain.active(), &Question::Available));
+    let mut hosts = BTreeSet::new();
+    while let Some((host, answer)) = answers.next().await {
+        if let Some((true, _)) = answer? {
+            hosts.insert(host);
+        }
+    }
+    Ok(hosts)
 }
 
 /// A host's answer and how long it took, or `None` if it is silent.
