@@ -1,0 +1,216 @@
+//! Checks a call, and makes of it what its steward is asked.
+
+use super::Origin;
+use crate::control::Control;
+use crate::control::context::Clients;
+use crate::control::message::{Op, Standing};
+use crate::control::packed_call::{Cut, PackedCall, Purpose};
+use crate::control::payer::Payer;
+use crate::control::record::{Entry, Leases};
+use crate::control::shares::{self, routes};
+use crate::request::{Call, Code, Error, Estimate, Request, RequestId, Response};
+use crate::transport::Port;
+use crate::{CoflowId, MILLISECOND};
+
+const MIN_LEASE_MS: u64 = 100;
+
+impl Control {
+    pub(in crate::control) fn take_request(
+        &mut self,
+        net: &mut Port,
+        request: RequestId,
+        call: Request,
+    ) {
+        let Request {
+            coflow: id,
+            caller,
+            call,
+        } = call;
+        // These cost nothing beyond the connection that they stand for, and must work in overload.
+        let free = matches!(
+            call,
+            Call::Hold
+                | Call::Borrow { .. }
+                | Call::Spend(_)
+                | Call::Announce
+                | Call::List(_)
+                | Call::Accounts
+                | Call::Interview(_)
+                | Call::Propose(_)
+        );
+        self.cx
+            .open_request(request, (!free).then_some(&caller.tenant));
+        let now = self.cx.now();
+        let waiter = |wait_ms| Origin::Waiter(request, now + wait_ms * MILLISECOND);
+        let (call, origin, watch) = match call {
+            Call::Borrow { flows, in_order } => {
+                return self.allow_loan(request, id, caller, flows, in_order);
+            }
+            Call::Spend(flows) => return self.spend_loan(&caller, flows),
+            Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
+            Call::Announce => {
+                self.front.announced.insert(request, (id, caller));
+                return self.renew_here_for_announced(id);
+            }
+            Call::Look(flows) => {
+                let sights = self.members.look(&mut self.cx, net, &caller, id, &flows);
+                return self.cx.reply(request, sights);
+            }
+            Call::List(selection) => {
+                let found = self.list(selection);
+                return self.cx.reply(request, Response::Listed(found));
+            }
+            Call::Accounts => {
+                let accounts = self.accounts();
+                return self.cx.reply(request, Response::Accounts(accounts));
+            }
+            Call::Interview(step) => return self.interviews.take(&mut self.cx, request, step),
+            Call::Propose(proposal) => return self.take_proposal(request, proposal),
+            Call::ThenWait { first, wait_ms } => (*first, waiter(wait_ms), None),
+            Call::ThenWatch {
+                first,
+                wait_ms,
+                known,
+            } => (*first, waiter(wait_ms), Some(known)),
+            call => (call, Origin::Client(request), None),
+        };
+        let checked = call.packed().and_then(|call| {
+            self.check_load(id, &caller.tenant, &call)?;
+            Ok(call)
+        });
+        if let Ok(Call::Issue) = checked {
+            return self.issue(request, id);
+        }
+        let op = checked.and_then(|call| {
+            let (op, cut) = self.op_for(call)?;
+            Ok((
+                op.check_memory(&self.cx, &self.front.manifests, &caller.tenant)?,
+                cut,
+            ))
+        });
+        match op {
+            Ok((Op::Locate(flow, ..), _)) => self.read(net, request, id, caller, flow),
+            Ok((op, cut)) => self.start_step(id, caller, (op, cut), origin, watch),
+            Err(error) => self.cx.reply(request, Response::Error(error)),
+        }
+    }
+
+    /// The repeat of a submission that this host knows of adds no work.
+    fn is_throttled(&mut self, id: CoflowId, tenant: &str) -> bool {
+        let is_known = self.stewards.contains_key(&id)
+            || self.keeper.promised(id).is_some()
+            || self.keeper.is_released(id);
+        let (now, (throttle, pace)) = (self.cx.now(), self.cx.throttle());
+        !is_known && throttle.refuses(now, pace, Payer::of(tenant))
+    }
+
+    /// A release is what relieves a full host, so it has room of its own.
+    fn check_load(&mut self, id: CoflowId, tenant: &str, call: &Call) -> Result<(), Error> {
+        let is_throttled = call.is_submission() && self.is_throttled(id, tenant);
+        let (cx, front) = (&self.cx, &mut self.front);
+        let most = cx.config().max_calls as u64;
+        let most = most.saturating_mul(if matches!(call, Call::Release) { 2 } else { 1 });
+        // A call may outlive its client for a while.
+        let reason = if cx.requesters().is_over(cx.config(), tenant, most)
+            || (front.callers).is_over(cx.config(), tenant, most.saturating_mul(2))
+        {
+            format!("has too many calls in progress to take more from tenant {tenant:?}")
+        } else if is_throttled {
+            format!(
+                "is being sent coflows of tenant {tenant:?} faster than the cluster admits them"
+            )
+        } else if !front.takes_manifest(cx, tenant, call) {
+            "has too many manifests waiting to be sent".into()
+        } else {
+            return Ok(());
+        };
+        let message = format!("host {} {reason}", cx.host());
+        Err(Error::new(Code::Overloaded, message)
+            .at(cx.host())
+            .retry_after(200))
+    }
+
+    /// A whole submission also gives its cut.
+    fn packed_op(&self, packed: PackedCall) -> Result<(Op, Option<Box<Cut>>), Error> {
+        shares::check_hosts(packed.hosts.into_iter(), self.cx.chain())?;
+        Ok(match packed.purpose {
+            Purpose::Submit {
+                estimate,
+                lease_ms,
+                cut,
+            } => (
+                self.submission(Some(packed.entry), estimate, lease_ms)?,
+                Some(cut),
+            ),
+            Purpose::Add => (Op::Add(packed.entry), None),
+        })
+    }
+
+    fn submission(
+        &self,
+        whole: Option<Entry>,
+        estimate: Option<Estimate>,
+        lease_ms: Option<u64>,
+    ) -> Result<Op, Error> {
+        let config = self.cx.config();
+        let allowed = MIN_LEASE_MS..=config.max_lease / MILLISECOND;
+        if let Some(asked) = lease_ms.filter(|asked| !allowed.contains(asked)) {
+            let (least, most) = allowed.into_inner();
+            let message = format!("a lease of {asked} ms is not between {least} and {most}");
+            return Err(Error::new(Code::BadManifest, message));
+        }
+        Ok(Op::Submit {
+            whole,
+            estimate,
+            lease: Leases {
+                ms: lease_ms.unwrap_or(config.lease / MILLISECOND),
+                complete_ms: lease_ms.or(config.complete_lease.map(|n| n / MILLISECOND)),
+            },
+        })
+    }
+
+    fn op_for(&self, call: Call) -> Result<(Op, Option<Box<Cut>>), Error> {
+        let cx = &self.cx;
+        let op = match call {
+            Call::Packed(packed) => return self.packed_op(*packed),
+            Call::Submit {
+                whole: None,
+                estimate,
+                lease_ms,
+            } => self.submission(None, estimate, lease_ms)?,
+            Call::Submit { .. } | Call::Add { .. } | Call::Attempt { .. } => {
+                unreachable!("these have been packed")
+            }
+            Call::Reroute { number, reroute } => {
+                routes::check_alone(&reroute, cx.chain())?;
+                Op::Reroute(Entry::pack_reroute(number, &reroute)?)
+            }
+            Call::Withdraw { number } => Op::Withdraw(number),
+            Call::Follow(following) => Op::Follow(following),
+            Call::Partitions(query) => Op::Partitions(query),
+            Call::Seal => Op::Seal,
+            Call::Status => Op::Status,
+            Call::Wait => Op::Wait,
+            Call::Watch(known) => Op::Watch(known),
+            Call::Inventory => Op::Inventory,
+            Call::Cancel => Op::Cancel,
+            Call::Release => Op::Release,
+            Call::Locate { flow } => Op::Locate(flow, Standing::Outside, None),
+            Call::Hold
+            | Call::Borrow { .. }
+            | Call::Spend(_)
+            | Call::Announce
+            | Call::Look(_)
+            | Call::Issue
+            | Call::List(_)
+            | Call::Accounts
+            | Call::Interview(_)
+            | Call::Propose(_)
+            | Call::ThenWait { .. }
+            | Call::ThenWatch { .. } => {
+                unreachable!("these do not leave the host")
+            }
+        };
+        Ok((op, None))
+    }
+}

@@ -1,0 +1,97 @@
+//! Finds a flow here for its reader, and asks the steward if this host does not know it.
+
+use super::{Origin, Pending, Reader};
+use crate::control::Control;
+use crate::control::context::Clients;
+use crate::control::message::{Op, Standing};
+use crate::request::{Caller, Code, RequestId, Response};
+use crate::transport::Port;
+use crate::{CoflowId, FlowId};
+
+impl Control {
+    pub(in crate::control) fn read(
+        &mut self,
+        net: &mut Port,
+        request: RequestId,
+        id: CoflowId,
+        caller: Caller,
+        flow: FlowId,
+    ) {
+        let Some(standing) = self.try_read(net, request, id, &caller, flow) else {
+            return;
+        };
+        if standing != Standing::Receives && self.awaits_loan(&caller) {
+            self.borrow_for(request, &caller, flow);
+        } else if let Some(parked) = self.front.parked.get_mut(&id) {
+            if parked.len() == parked.capacity() {
+                // Readers that have gone must not pile up behind a slow call.
+                parked.retain(|reader| self.cx.is_waiting(reader.request));
+            }
+            parked.push(Reader {
+                request,
+                caller,
+                flow,
+            });
+        } else {
+            self.front.parked.insert(id, Vec::new());
+            self.start_call(
+                id,
+                caller,
+                Op::Locate(flow, standing, None),
+                Origin::Reader(request),
+            );
+        }
+    }
+
+    /// Serves a reader from what this host knows. If it cannot, returns how much that is.
+    pub(super) fn try_read(
+        &mut self,
+        net: &mut Port,
+        request: RequestId,
+        id: CoflowId,
+        caller: &Caller,
+        flow: FlowId,
+    ) -> Option<Standing> {
+        if !self.cx.is_waiting(request) {
+            return None;
+        }
+        self.members
+            .locate(&mut self.cx, net, (request, caller), id, flow)
+    }
+
+    pub(super) fn end_read(
+        &mut self,
+        net: &mut Port,
+        (number, mut call): (u64, Box<Pending>),
+        request: RequestId,
+        response: Response,
+    ) {
+        let id = call.id;
+        let unavailable = matches!(&response, Response::Error(e) if e.code == Code::Unavailable);
+        if let Response::Error(error) = &response {
+            // A failed coflow's share may have come meanwhile, and revived a former copy.
+            let is_taken = matches!(call.op, Op::Locate(flow, ..) if error.code == Code::WrongHost
+                && (self.try_read(net, request, id, &call.caller, flow).is_none()
+                    || self.borrow_for(request, &call.caller, flow)));
+            if !is_taken {
+                self.cx.reply(request, response.clone());
+            }
+        } else if let Op::Locate(flow, ..) = call.op
+            && self
+                .try_read(net, request, id, &call.caller, flow)
+                .is_some()
+        {
+            // The steward's word did not reach the member, which follows another term.
+            (call.op, call.target) = (Op::Locate(flow, Standing::Outside, None), None);
+            self.front.insert(number, call);
+            return self.retry_call(number);
+        }
+        for reader in self.front.parked.remove(&id).unwrap_or_default() {
+            if unavailable {
+                self.cx.reply(reader.request, response.clone());
+            } else {
+                self.read(net, reader.request, id, reader.caller, reader.flow);
+            }
+        }
+    }
+}

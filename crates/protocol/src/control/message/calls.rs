@@ -1,0 +1,182 @@
+//! A call on its way to a steward, and the answer.
+
+use minicbor::{Decode, Encode};
+
+use super::{Brief, Share};
+use crate::codec;
+use crate::control::packed_call::Cut;
+use crate::control::record::{Entry, Leases, Reading};
+use crate::control::register::Ballot;
+use crate::request::{
+    BatchNews, Caller, Column, Error, Estimate, Following, Inventory, PartitionQuery, Status,
+    Troubles,
+};
+use crate::transport::Profile;
+use crate::{FlowId, HostId, Nanos, Run, Ticket};
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Ask {
+    #[n(0)]
+    pub call: u64,
+    #[n(1)]
+    pub route: Route,
+    /// Some host has had this call before, and may still be acting on it.
+    #[n(2)]
+    pub again: bool,
+    #[n(3)]
+    pub caller: Caller,
+    #[n(4)]
+    pub op: Op,
+    /// Until then its client wants no answer but a verdict. Only the front's own host is told.
+    #[cbor(skip)]
+    pub waits_until: Nanos,
+    /// Likewise a whole submission's parts, which spare the steward that work.
+    #[cbor(skip)]
+    pub cut: Option<Box<Cut>>,
+}
+
+/// What the asked host should do if it is not the coflow's steward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Route {
+    /// Say so.
+    #[n(0)]
+    Steward,
+    /// Name the steward, or take over if there is none but the one to `avoid`.
+    #[n(1)]
+    Keeper {
+        #[n(0)]
+        avoid: Option<Ballot>,
+    },
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum Op {
+    #[n(0)]
+    Submit {
+        #[n(0)]
+        whole: Option<Entry>,
+        #[n(1)]
+        estimate: Option<Estimate>,
+        #[n(2)]
+        lease: Leases,
+    },
+    #[n(1)]
+    Add(#[n(0)] Entry),
+    #[n(2)]
+    Seal,
+    #[n(3)]
+    Status,
+    #[n(4)]
+    Wait,
+    #[n(5)]
+    Cancel,
+    #[n(6)]
+    Release,
+    /// Checks that the asking host receives this flow, and lets it serve readers. Before the verdict
+    /// it must also have recorded what they get.
+    #[n(7)]
+    Locate(
+        #[n(0)] FlowId,
+        #[n(1)] Standing,
+        #[n(2)] Option<Box<Readings>>,
+    ),
+    /// Asks for this ticket's share again.
+    #[n(8)]
+    Rejoin(#[n(0)] Ticket),
+    /// The asking host has a reader.
+    #[n(9)]
+    Renew,
+    #[n(10)]
+    Watch(#[n(0)] Troubles),
+    #[n(11)]
+    Reroute(#[n(0)] Entry),
+    #[n(12)]
+    Inventory,
+    #[n(13)]
+    Borrow(#[n(0)] Box<Borrowing>),
+    #[n(14)]
+    Withdraw(#[n(0)] u32),
+    #[n(15)]
+    Follow(#[n(0)] Following),
+    #[n(16)]
+    Partitions(#[n(0)] PartitionQuery),
+}
+
+/// Has the asking host sent these flows, for a [loan](crate::control::borrower).
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Borrowing {
+    /// The time for its ticket, unless it has a `profile` already.
+    #[n(0)]
+    pub micros: u64,
+    #[n(1)]
+    pub profile: Option<Profile>,
+    /// The host has yet to be told which of the flows it does not hold itself.
+    #[n(2)]
+    pub needs_share: bool,
+    #[n(3)]
+    pub flows: Vec<Run>,
+    /// What the reader's tenant gets when it asks for none.
+    #[n(4)]
+    pub priority: i8,
+}
+
+/// Saved flows that a receiver would give to readers, though it knows of no verdict.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Readings {
+    #[n(0)]
+    pub ticket: Ticket,
+    /// The term and serial of the last share that it has had.
+    #[n(1)]
+    pub brief: (Ballot, u32),
+    #[n(2)]
+    pub flows: Vec<Reading>,
+}
+
+/// How much a host knows of a flow that a reader wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Standing {
+    /// It has no share of the coflow.
+    #[n(0)]
+    Outside,
+    /// It has a share without this flow.
+    #[n(1)]
+    Joined,
+    /// It receives the flow, and needs only to hear that the ticket was admitted.
+    #[n(2)]
+    Receives,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum Answer {
+    #[n(0)]
+    Status(#[n(0)] Status),
+    #[n(1)]
+    Error(#[n(0)] Error),
+    /// There is no verdict yet: ask again.
+    #[n(2)]
+    Waiting,
+    /// Ask the host of this ballot.
+    #[n(3)]
+    Redirect(#[n(0)] Ballot),
+    #[n(4)]
+    NotSteward,
+    #[n(5)]
+    Inventory(#[n(0)] Vec<Inventory>),
+    /// The readings wait for their turn, and the answer will follow.
+    #[n(6)]
+    Queued,
+    #[n(8)]
+    Batches(#[n(0)] Box<BatchNews>),
+    #[n(9)]
+    Columns(#[n(0)] Vec<Column>),
+    /// The flows are ordered. With the loan's share if it needs one, and the coflow's silent holders.
+    #[n(7)]
+    Lent(
+        #[cbor(n(0), decode_with = "codec::strict")] Option<(Box<Brief>, Share)>,
+        #[n(1)] Vec<HostId>,
+    ),
+}

@@ -1,0 +1,199 @@
+//! What a steward tells its members.
+
+use minicbor::{Decode, Encode};
+
+use super::{Departure, Excuse, Finding, Supply};
+use crate::codec;
+use crate::control::fates::Fates;
+use crate::control::record::Reading;
+use crate::control::register::Ballot;
+use crate::control::shares::Part;
+use crate::control::sums::{ContentSum, SourceSum};
+use crate::request::{Error, Verdict};
+use crate::transport::Profile;
+use crate::{CoflowId, Digest, FlowId, HostId, Run, Ticket};
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum ToMember {
+    /// The member's whole share so far.
+    #[n(0)]
+    Join(#[n(0)] Box<Brief>, #[n(1)] Share),
+    /// An order from the steward that it last joined.
+    #[n(1)]
+    Order(#[n(0)] u32, #[n(1)] Order),
+    /// The coflow is released, or this ticket was never admitted.
+    #[n(2)]
+    Leave,
+    /// These flows cannot be fetched again.
+    #[n(3)]
+    Lost(#[n(0)] Vec<FlowId>, #[n(1)] Error),
+    /// The answer to a question about [`Digesting`](super::Digesting).
+    #[n(4)]
+    Witnessed {
+        #[n(0)]
+        question: u64,
+        #[n(1)]
+        finding: Finding,
+    },
+    /// The present terms of flows that were asked for after the verdict, and that their sender cannot vouch for.
+    #[n(5)]
+    Terms(#[n(0)] Vec<(FlowId, Digest)>),
+    /// The register has the [`Debt`] of this question.
+    #[n(6)]
+    DebtNoted(#[n(0)] u64),
+    /// No batch will follow.
+    #[n(7)]
+    Sealed,
+    #[n(8)]
+    Supply(#[n(0)] Box<Supply>),
+    /// Send no more saved flows under this ticket.
+    #[n(9)]
+    Unsupply(#[n(0)] Ticket),
+    /// Ask for the flows that are missing. This other holder, if any, may have them and is out of reach.
+    #[n(10)]
+    AskAgain(#[n(0)] Option<HostId>),
+    /// The host no longer has a part in this copy.
+    #[n(11)]
+    Dropped,
+    /// Answer if this holder needs the sender for none of these flows.
+    #[n(12)]
+    Vouch(#[n(0)] Departure, #[n(1)] Vec<Run>),
+    /// The coflow can do without this member, or it no longer can.
+    #[n(13)]
+    Excused(#[n(0)] Option<Excuse>),
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum Order {
+    #[n(0)]
+    Add(#[n(0)] Share),
+    /// After the verdict, with what the flows' sources must sum to, and the terms that their receiver knows.
+    #[n(1)]
+    Resend(
+        #[n(0)] Vec<FlowId>,
+        #[n(1)] Vec<SourceSum>,
+        #[n(2)] Vec<(FlowId, Digest)>,
+    ),
+    /// The ticket is admitted.
+    #[n(2)]
+    Confirm {
+        /// The owner's key.
+        #[cbor(n(0), with = "minicbor::bytes")]
+        key: [u8; 16],
+        /// As [`Brief::kept`].
+        #[n(1)]
+        kept: bool,
+        /// The lease may lapse at any moment, so a read must first renew it.
+        #[n(2)]
+        is_closing: bool,
+    },
+    #[n(3)]
+    Decided(#[n(0)] Decision),
+    /// Asks for a report, or else about these flows of senders that are silent.
+    #[n(4)]
+    Poll(#[n(0)] Vec<(HostId, Vec<Run>)>),
+    #[n(5)]
+    TakeStock,
+    /// Open every source again, and have its receivers compare their bytes with it.
+    #[n(6)]
+    Recheck,
+    /// Send the summands again, and from now on those of wide sources' flows too.
+    #[n(7)]
+    Retell,
+    /// The log has these sums, so the openings that found them may offer their flows.
+    #[n(8)]
+    Offer(#[n(0)] Vec<SourceSum>),
+    /// These receivers are silent and have all their flows, so withdraw the offers to them. In order.
+    #[n(9)]
+    Spare(#[n(0)] Vec<HostId>),
+    #[n(10)]
+    Fates(#[n(0)] Box<Fates>),
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Brief {
+    #[n(0)]
+    pub id: CoflowId,
+    #[n(1)]
+    pub ballot: Ballot,
+    #[n(2)]
+    pub serial: u32,
+    #[n(3)]
+    pub profile: Profile,
+    #[n(4)]
+    pub tenant: String,
+    #[n(5)]
+    pub label: String,
+    /// The owner's key, once the ticket is admitted.
+    #[cbor(n(6), with = "minicbor::bytes")]
+    pub key: Option<[u8; 16]>,
+    #[n(7)]
+    pub lease_ms: u64,
+    #[cbor(n(8), decode_with = "codec::strict")]
+    pub decision: Option<Decision>,
+    /// The member may have had this share before, so it may not refuse it.
+    #[n(9)]
+    pub again: bool,
+    /// Set on arrival, if an earlier boot of the member may have acted on this very message.
+    #[cbor(skip)]
+    pub replayed: bool,
+    /// Those of its flows that readers have had, at any host, before the verdict.
+    #[n(10)]
+    pub read: Vec<Reading>,
+    /// No lease deletes the coflow's flows. It comes with the key.
+    #[n(11)]
+    pub kept: bool,
+    #[n(12)]
+    pub sealed: bool,
+    /// The steward takes it to owe a [check](Debt).
+    #[n(13)]
+    pub is_in_debt: bool,
+    /// Before the verdict, the sums that its sources are known to have had.
+    #[n(14)]
+    pub sums: Vec<SourceSum>,
+    /// `None` if it sends and receives what the log says.
+    #[cbor(n(15), decode_with = "codec::strict")]
+    pub role: Option<Role>,
+    /// Set if the coflow is independent. The share then has no part of a dropped batch.
+    #[cbor(n(16), decode_with = "codec::strict")]
+    pub fates: Option<Box<Fates>>,
+}
+
+/// What the [holdings](crate::control::holdings) make of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Role {
+    /// Its ticket names a copy, for the coflow that has this one.
+    #[n(0)]
+    Copy(#[n(0)] Ticket),
+    /// Other hosts hold the flows that it received, so it deletes them.
+    #[n(1)]
+    Relieved,
+    /// Its ticket names a loan, from the coflow that has this one.
+    #[n(2)]
+    Loan(#[n(0)] Ticket),
+}
+
+/// The verdict, as one member is told it.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Decision {
+    #[n(0)]
+    pub verdict: Verdict,
+    /// What the bytes of the flows that it receives summed to when the coflow completed.
+    #[cbor(n(1), decode_with = "codec::strict")]
+    pub content: Option<ContentSum>,
+    /// See [`Record::revised`](crate::control::record::Record::revised).
+    #[n(2)]
+    pub revised: Option<bool>,
+}
+
+/// A member's parts of the log's batches before `upto`.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Share {
+    #[n(0)]
+    pub upto: u32,
+    #[n(1)]
+    pub parts: Vec<Part>,
+}

@@ -1,0 +1,326 @@
+//! What keepers and members tell a steward.
+
+use minicbor::{Decode, Encode};
+
+use super::{Age, Full};
+use crate::codec;
+use crate::control::fates::BatchWord;
+use crate::control::record::{Entry, Tip, Value};
+use crate::control::register::{Ballot, Memory, Slot, Version};
+use crate::control::sums::{SourceSum, Sums};
+use crate::request::{Error, Holdup, Stock};
+use crate::transport::{Gait, Profile, Stake};
+use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum ToSteward {
+    #[n(0)]
+    Promise(#[n(0)] Ballot, #[n(1)] Promise),
+    #[n(1)]
+    Accepted {
+        #[n(0)]
+        version: Version,
+        #[n(1)]
+        memory: Memory,
+    },
+    /// The keeper's log ends at `have`, which is not the write's base.
+    #[n(2)]
+    Behind {
+        #[n(0)]
+        version: Version,
+        #[n(1)]
+        have: Tip,
+    },
+    #[n(3)]
+    Refused {
+        #[n(0)]
+        ballot: Ballot,
+        #[n(1)]
+        promised: Ballot,
+    },
+    #[n(4)]
+    Report(#[n(0)] Ticket, #[n(1)] Report),
+    #[n(5)]
+    Fetch(#[n(0)] Ticket, #[n(1)] Wanted),
+    /// Answers the order with this serial.
+    #[n(6)]
+    Stock(#[n(0)] u32, #[n(1)] Stock),
+    #[n(7)]
+    Sums(#[n(0)] Ticket, #[n(1)] Sums),
+    /// Answers the poll with this serial, with those of its senders whose flows are all saved.
+    #[n(8)]
+    Delivered(#[n(0)] Ticket, #[n(1)] u32, #[n(2)] Vec<HostId>),
+    #[n(9)]
+    Digesting(#[n(0)] Ticket, #[n(1)] Digesting),
+    /// To the term that the sender last joined.
+    #[n(10)]
+    Debt(#[n(0)] Ticket, #[n(1)] Ballot, #[n(2)] Debt),
+    /// The part of an order that this holder cannot fill.
+    #[n(11)]
+    Lacks(#[n(0)] Box<Supply>),
+    /// This holder has given up on feeding the one that has that ticket and host.
+    #[n(12)]
+    CutOff(#[n(0)] Ticket, #[n(1)] HostId),
+    /// By batch, from a member whose last share had this term and serial.
+    #[n(13)]
+    Batches(
+        #[n(0)] Ticket,
+        #[n(1)] (Ballot, u32),
+        #[n(2)] Vec<(u32, BatchWord)>,
+    ),
+    /// Answers [`ToMember::Vouch`](super::ToMember::Vouch).
+    #[n(16)]
+    Vouched(#[n(0)] Ticket, #[n(1)] Departure),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Excuse {
+    /// It rests on what was heard after the departure of this [number](Departure::number).
+    #[n(0)]
+    pub number: u32,
+    /// Unless the coflow is complete, it holds only while the member's flows have this [sum](Report::held).
+    #[n(1)]
+    pub held: Digest,
+}
+
+/// A sender's request to leave with its sources.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Departure {
+    #[n(0)]
+    pub sender: HostId,
+    /// How many orders to move that host has had since it started.
+    #[n(1)]
+    pub number: u32,
+}
+
+/// A receiver lacks these flows, and their senders may think otherwise.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Wanted {
+    #[n(0)]
+    pub flows: Vec<FlowId>,
+    /// After the verdict, the terms that it knows some of them to have had.
+    #[n(1)]
+    pub terms: Vec<(FlowId, Digest)>,
+    /// What it was last told by [`ToMember::AskAgain`](super::ToMember::AskAgain).
+    #[n(2)]
+    pub silent_holder: Option<HostId>,
+}
+
+/// An order to send saved flows to another of their holders.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Supply {
+    #[n(0)]
+    pub to: HostId,
+    /// With the ticket that they go under.
+    #[n(1)]
+    pub profile: Profile,
+    /// The serial of that holder's last share.
+    #[n(2)]
+    pub brief: u32,
+    /// Unless they have been ordered before.
+    #[n(3)]
+    pub stake: Option<Stake>,
+    #[n(4)]
+    pub flows: Vec<Run>,
+    /// See [`Wanted::terms`].
+    #[n(5)]
+    pub terms: Vec<(FlowId, Digest)>,
+    /// The holders that have had this order.
+    #[n(6)]
+    pub tried: Vec<HostId>,
+    #[n(7)]
+    pub lot: HostId,
+    /// Why none of those had the flows.
+    #[cbor(n(8), decode_with = "codec::strict")]
+    pub shortage: Option<Shortage>,
+    /// The coflow is complete, so a holder that has yet to hear of that cannot vouch for its flows.
+    #[n(9)]
+    pub is_complete: bool,
+}
+
+impl Supply {
+    /// One with no flows yet.
+    pub fn new(lot: HostId, to: HostId, profile: Profile, brief: u32) -> Self {
+        Self {
+            to,
+            profile,
+            brief,
+            stake: None,
+            flows: Vec::new(),
+            terms: Vec::new(),
+            tried: Vec::new(),
+            lot,
+            shortage: None,
+            is_complete: false,
+        }
+    }
+}
+
+/// Why a holder of a complete coflow cannot send a flow.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Shortage {
+    /// It is fetching or proving the flow.
+    #[n(0)]
+    Passing,
+    /// It has tried, and would tell a reader this.
+    #[n(1)]
+    Lasting(#[n(0)] Error),
+}
+
+/// Whether a sender is one of [`Record::debtors`](crate::control::record::Record::debtors).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Debt {
+    /// It offers nothing until this question is answered.
+    #[n(0)]
+    Owed(#[n(0)] u64),
+    #[n(1)]
+    Paid,
+}
+
+/// A sender is taking the digests of files that have writers, or may yet find some. The call that named
+/// them should wait.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Digesting {
+    /// See [`Part::call`](crate::control::shares::Part::call).
+    #[n(0)]
+    pub call: u32,
+    #[n(1)]
+    pub stage: DigestStage,
+    /// See [`Report::routed`].
+    #[n(2)]
+    pub routed: u32,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum DigestStage {
+    #[n(0)]
+    Begun,
+    /// It has these sums now, and asks with this number whether that was in time. If some of the files
+    /// show a sign of a failed writeback, it says for how long it has watched all of those.
+    #[n(1)]
+    Taken(#[n(0)] u64, #[n(1)] Vec<SourceSum>, #[n(2)] Option<Nanos>),
+    /// It is getting on with the call's sources, and has more to do.
+    #[n(2)]
+    Working,
+    /// It has taken all that it began, and has had its answers.
+    #[n(3)]
+    Done,
+    /// The call's sources wait their turn behind work that is getting on.
+    #[n(4)]
+    Queued,
+    /// None waits its turn any more: each has been looked at, or hangs.
+    #[n(5)]
+    Unqueued,
+}
+
+/// Whether a sender's digests are of the bytes that its call named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Finding {
+    /// The call had had no answer when the question was sent.
+    #[n(0)]
+    InTime,
+    #[n(1)]
+    Late,
+    /// The call still waits, but a sign of a failed writeback may be newer than it.
+    #[n(2)]
+    Unwatched,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Promise {
+    #[n(0)]
+    pub poll: u32,
+    #[n(1)]
+    pub slot: Slot<Value>,
+    /// The slot's log, unless the steward has it.
+    #[n(2)]
+    pub entries: Option<Vec<Entry>>,
+    #[n(3)]
+    pub memory: Memory,
+    /// See [`crate::control::register::view`].
+    #[n(4)]
+    pub view: u32,
+    #[cbor(n(5), decode_with = "codec::strict")]
+    pub full: Option<Full>,
+    #[n(6)]
+    pub age: Age,
+    /// The ID is below its low-water mark.
+    #[n(7)]
+    pub marked: bool,
+    /// It holds no other term's promise or write.
+    #[n(8)]
+    pub alone: bool,
+}
+
+/// Where a member stands. Each report replaces the one before.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Report {
+    /// The latest order that it has had.
+    #[n(0)]
+    pub serial: u32,
+    /// It has acted on the reroutes that concern it, up to one before this position in the log.
+    #[n(1)]
+    pub routed: u32,
+    /// It has opened its sources, late ones aside, in the log's first `checked` batches.
+    #[n(2)]
+    pub checked: u32,
+    /// How many flows it has saved, and how many have sources that it has opened.
+    #[n(3)]
+    pub saved: u32,
+    #[n(4)]
+    pub opened: u32,
+    /// What the digests of the flows that it receives sum to, once it has them all.
+    #[n(5)]
+    pub content: Option<Digest>,
+    /// It has had a flow from a later opening, and an earlier boot or receiver may have had another version.
+    #[n(6)]
+    pub revised: bool,
+    #[n(7)]
+    pub bytes_saved: u64,
+    /// It has flows left to send.
+    #[n(8)]
+    pub sending: bool,
+    #[cbor(n(9), decode_with = "codec::strict")]
+    pub holdup: Option<Holdup>,
+    #[cbor(n(10), decode_with = "codec::strict")]
+    pub fault: Option<Box<Error>>,
+    /// Some hosts that it has found silent, in any coflow.
+    #[n(11)]
+    pub silent: Vec<HostId>,
+    /// How the host fares in sending, and in receiving, in all its coflows.
+    #[n(12)]
+    pub gaits: [Gait; 2],
+    /// Only in the answer to a poll.
+    #[n(13)]
+    pub pulse: Option<Pulse>,
+    /// The host asks for its saved flows to be moved to others, and to leave under this [number](Departure::number).
+    #[n(14)]
+    pub departure: Option<u32>,
+    /// From such a host or a copy: what the flows that it has now sum to, unless it has doubts of any.
+    #[n(15)]
+    pub held: Option<Box<Digest>>,
+}
+
+/// What shows whether a member is slow. Arrays are for its uplink, then its downlink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Pulse {
+    /// On its own clock.
+    #[n(0)]
+    pub at: Nanos,
+    #[n(1)]
+    pub link_bytes_per_s: u64,
+    /// Flows of this coflow.
+    #[n(2)]
+    pub left: [u32; 2],
+    /// Bytes of all coflows, since it started.
+    #[n(3)]
+    pub carried: [u64; 2],
+    /// It waits for its rack's link.
+    #[n(4)]
+    pub rack_bound: [bool; 2],
+}
