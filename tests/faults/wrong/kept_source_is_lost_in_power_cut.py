@@ -86,6 +86,7 @@ with Cluster(3) as c:
             send(flow(extents=extents)) == entries + data[7 : 7 + MIB],
             send(flow(slices=slices)) == entries[8:24] + data[5:MIB],
             send(shuffle(3)) == data,
+            send(flow(extents=[{"path": path}] * 2)) == data * 2,
             send(shuffle(2, partitions=[0, 1, 3]))
             == entries[:16] + data[:5] + entries[8:] + data[5:],
             send(flow(path=path, crc32c=1)),
@@ -105,7 +106,7 @@ finish(
     got
     == [
         "over_quota",
-        *[True] * 4,
+        *[True] * 5,
         "source_changed",
         "source_forbidden",
         "source_missing",

@@ -76,9 +76,11 @@ impl Pieces {
         let (mut chunks, mut spans, mut located) = (Vec::new(), Vec::new(), Vec::new());
         let mut at = bytes.start;
         for (blob, range, end) in &self.all[self.all.partition_point(|it| it.2 <= at)..] {
+            if at == bytes.end {
+                break;
+            }
             let (offset, length) = (range.end - (end - at), bytes.end.min(*end) - at);
             match blob {
-                _ if length == 0 => break,
                 Blob::Memory(all) => {
                     chunks.push(all.slice(offset as usize..(offset + length) as usize))
                 }
@@ -177,5 +179,30 @@ impl Fileless {
             }
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_range_of_joined_pieces_can_be_read() {
+        let (blob, mut pieces) = (
+            Blob::Memory(Bytes::from_static(b"abcdef")),
+            Pieces::default(),
+        );
+        for range in [0..4, 0..2, 3..3, 3..6] {
+            pieces.push(&blob, range);
+        }
+        for end in 0..=9 {
+            for start in 0..=end {
+                let chunks = pieces
+                    .read(start as u64..end as u64, |_| Ok(None))
+                    .unwrap()
+                    .unwrap();
+                assert_eq!(chunks.concat(), b"abcdabdef"[start..end]);
+            }
+        }
     }
 }
