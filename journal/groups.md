@@ -118,6 +118,10 @@ A roll call asked every host, at four datagrams each. The plan was to delete it,
 Receivers also serve reads without the steward, so they must be asked or told either way. So the question stays for the coflow's own hosts, and each other host is either asked or waited for. Up to 24 hosts,
 asking all costs under 100 datagrams.
 
+We tried again to end that extra host timeout, and it cannot be done cheaply. 0.4.0 promises that a call at *any* host holds the lease, unless that host is silent for a whole host timeout. Suppose that a lease lapses sooner, and that
+some host has sent nothing since the lease ran out. The steward would have seen just the same if the owner had called there at the last moment, and that host had then been paused until after the lapse. So a prompt lapse takes a datagram
+from every host, and the target is 200 whatever the fleet's size. A tree or a shared roll call only moves or shares that cost. Of the three, we gave up promptness, since a late lapse loses no data.
+
 ## A simulated fleet
 
 `tagflow sim-fleet` has 10,000 hosts, of which 200 are stable and 2% dead, and 400,000 small stages an hour, with every byte checked. It has no racks and no handshakes, and no dead host votes in the root.
