@@ -95,8 +95,6 @@ pub struct Term {
     behind: Sparse<Vec<(HostId, Option<Tip>)>>,
     /// Before the first write, those that were not asked for promises. Then, for the last write.
     spared: Option<Box<Spared>>,
-    /// They are spared a write that only lets another keeper catch up, and so get any later one.
-    is_catching_up: bool,
 }
 
 impl Term {
@@ -142,7 +140,6 @@ impl Term {
             repaired: Sparse::default(),
             behind: Sparse::default(),
             spared: None,
-            is_catching_up: false,
         }
     }
 
@@ -222,21 +219,8 @@ impl Term {
 
     /// Asks for a write, even of the same value, and returns its number.
     pub fn touch(&mut self) -> u32 {
-        if std::mem::take(&mut self.is_catching_up) {
-            self.spared = None;
-        }
         self.dirty = true;
         self.latest_write()
-    }
-
-    /// Asks for the write by which a keeper catches up. If that changes nothing, a quorum is enough.
-    fn catch_up(&mut self, cx: &Context, keeper: HostId) {
-        let is_idle = self.latest_write() == self.chosen.number;
-        self.touch();
-        if is_idle && self.spared.is_none() {
-            self.spare_keepers(cx, |host| host == keeper);
-            self.is_catching_up = true;
-        }
     }
 
     /// The write that will hold the value as it now stands.
@@ -350,9 +334,7 @@ impl Term {
                     let generation = ours.generation;
                     cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot, generation });
                 }
-                if self.proposer.wants_write() && !self.dirty {
-                    self.catch_up(cx, from);
-                }
+                self.dirty |= self.proposer.wants_write();
                 let is_chosen = |write: &mut Write| self.proposer.is_chosen(write.number);
                 while let Some(write) = self.unchosen.edit(|all| all.pop_front_if(is_chosen)) {
                     assert_eq!(
