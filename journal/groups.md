@@ -140,6 +140,9 @@ Each row is one run. No stage among live hosts failed.
 
 In both restarts a few stages waited until the host was back, probably since their group had two dead voters besides.
 
+Among 2,000 hosts, `restart-held` has 655 stewards send 10,400 writes: each coflow's last one again, and then one to all six keepers for the catch-up. Sending that second write to a quorum first lost (09749894, removed in 398e662c).
+It took 8,657 datagrams there, against 6,981 on a somewhat earlier build, and 5,918 among 10,000 hosts. The likely cause is that the others are asked after 4 ms anyway, and then share fewer datagrams. Leaving an unchanged value out of a write has not been tried.
+
 ## Few groups in tests
 
 Recalling and moving 1,025 groups took most of the tests' time, and the profile was flat. A soak seed's 20 coflows also never shared a group. So the number is now a value, which only tests change. The control tests
