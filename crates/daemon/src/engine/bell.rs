@@ -32,6 +32,11 @@ impl Bell {
         }
     }
 
+    /// For a worker that will answer it. Until then, no ring wakes another.
+    pub fn ring_quietly(&self) {
+        self.rung.store(true, SeqCst);
+    }
+
     pub fn wake_watchers(&self) {
         let _ = rustix::io::write(&self.event, &1u64.to_ne_bytes());
     }
@@ -52,22 +57,39 @@ impl Bell {
         sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
         until: Option<Nanos>,
     ) {
-        self.watchers.fetch_add(1, SeqCst);
-        if !self.rung.load(SeqCst) {
+        self.sleep_unless_rung(|| {
             let watched = [self.event.as_fd()].into_iter().chain(sockets);
             let mut fds =
                 Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
-            let left = until.map(|at| at.saturating_sub(clock::now()));
-            let timeout = left.map(|nanos| Timespec {
-                tv_sec: (nanos / SECOND) as _,
-                tv_nsec: (nanos % SECOND) as _,
-            });
             // An interrupted sleep is only a short one.
-            let _ = poll(&mut fds, timeout.as_ref());
+            let _ = poll(&mut fds, until.map(time_until).as_ref());
             if !fds[0].revents().is_empty() {
                 let _ = rustix::io::read(&self.event, &mut [0; 8]);
             }
+        });
+    }
+
+    /// The `sleep` must end when the bell's descriptor is written to.
+    pub fn sleep_unless_rung(&self, sleep: impl FnOnce()) {
+        self.watchers.fetch_add(1, SeqCst);
+        if !self.rung.load(SeqCst) {
+            sleep();
         }
         self.watchers.fetch_sub(1, SeqCst);
+    }
+}
+
+impl AsFd for Bell {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.event.as_fd()
+    }
+}
+
+/// It is never zero, which would turn a timer off.
+pub fn time_until(at: Nanos) -> Timespec {
+    let nanos = at.saturating_sub(clock::now()).max(1);
+    Timespec {
+        tv_sec: (nanos / SECOND) as _,
+        tv_nsec: (nanos % SECOND) as _,
     }
 }

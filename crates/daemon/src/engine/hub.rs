@@ -17,11 +17,12 @@ use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
 use self::intake::LatchedInlets;
+use super::alarms::Alarms;
 use super::courtesy::Courtesy;
 use super::crew::Threads;
 use super::errands::Errands;
 use super::receiver::Inflow;
-use super::rota::{Load, Outlook, Rota};
+use super::rota::{Load, Outlook, Rota, Times};
 use super::shifts::Shifts;
 use super::sizing::{Sizing, Timing};
 use super::stalls::{Stall, Stalls};
@@ -61,7 +62,7 @@ pub struct Hub {
     pub store: Store,
     /// Until this time workers take no bursts: those would only queue for the waiters.
     pub full_until: AtomicU64,
-    pub workers: Threads,
+    pub workers: usize,
     /// How many of them are sending a burst, or about to hand it on.
     pub shipping: AtomicUsize,
     pub senders: Threads,
@@ -71,7 +72,7 @@ pub struct Hub {
     pub outside: Outside,
 }
 
-/// How the host reaches its peers and its callers.
+/// How the host reaches its peers and its callers, and how they reach it.
 #[derive(Clone)]
 pub struct Outside {
     pub host: HostId,
@@ -79,6 +80,9 @@ pub struct Outside {
     pub sockets: Arc<Sockets>,
     pub keyring: Keyring,
     pub mailer: Mailer,
+    pub alarms: Arc<Alarms>,
+    /// How many syncs the control plane waits for. The store's news then goes straight to a worker.
+    pub awaited_records: Arc<AtomicUsize>,
 }
 
 pub struct State {
@@ -150,7 +154,7 @@ impl Hub {
             sources: Latch::default(),
             store,
             full_until: 0.into(),
-            workers: Threads::default(),
+            workers: sizing.workers,
             shipping: AtomicUsize::new(0),
             senders: Threads::default(),
             receivers: Threads::default(),
@@ -192,9 +196,9 @@ impl Hub {
 
     /// The same for a thread that may be no worker, and so has to get one. Returns the transport's next timer.
     pub fn release_aside(&self, now: Nanos, state: Held<State>) -> Option<Nanos> {
-        let mut unattended = false;
-        let timer = self.release_with(now, state, |rota| unattended = rota.is_unattended());
-        if unattended {
+        let mut rings = false;
+        let timer = self.release_with(now, state, |rota| rings = rota.hand_over(now));
+        if rings {
             self.outside.mailer.bell.ring();
         }
         timer
@@ -219,14 +223,24 @@ impl Hub {
         let mut rota = self.rota.lock();
         let stalls = state.end_hold(now);
         drop(state);
-        rota.outlook = outlook;
+        let old = rota.times();
+        rota.update(now, outlook);
         note(&mut rota);
-        let called = rota.call(now);
+        let new = rota.times();
         drop(rota);
         self.send_messages(now, frames);
-        self.workers.wake(called);
+        self.set_alarms(old, new);
         stalls.into_iter().for_each(Stall::log);
         timer
+    }
+
+    /// Follows a change of the rota's times, with no latch held. A later change may have been followed
+    /// first, so it looks again.
+    pub fn set_alarms(&self, mut old: Times, mut new: Times) {
+        while new != old {
+            self.outside.alarms.change(old, new);
+            (old, new) = (new, self.rota.lock().times());
+        }
     }
 
     fn outlook(&self, state: &State, timer: Option<Nanos>) -> Outlook {
@@ -236,9 +250,7 @@ impl Hub {
         drop(errands);
         let room_at = room_at.unwrap_or(0).max(self.full_until.load(Relaxed));
         let burst = state.transport.next_burst().map(|at| at.max(room_at));
-        let (streams, [sends_much, receives_much]) =
-            (self.inflow.streams(), state.transport.has_much_left());
-        let load = if sends_much || receives_much || streams {
+        let load = if self.inflow.streams() || state.transport.has_much_left().contains(&true) {
             Load::Heavy
         } else if has_errands || state.transport.has_flows() {
             Load::Light
@@ -258,7 +270,6 @@ impl Hub {
                 .map(|link| link.0)
                 .sum(),
             load,
-            sends_much: sends_much && self.senders.count() > 0,
         }
     }
 

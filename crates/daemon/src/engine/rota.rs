@@ -1,35 +1,25 @@
-//! Decides how each worker sleeps. One watches for messages, the bell and the next timer. While a link
-//! has work another naps, and steps in if no turn has ended for too long. The rest wait to be called.
+//! Decides what each worker sleeps on, and when the [`Alarms`](super::alarms::Alarms) go off.
 //!
-//! See `journal/senders-and-receivers.md` and `journal/slow-links.md`.
+//! The first worker always *listens*, for messages, the bell and the next timer. The others *stand by*, and
+//! wake only if no turn has ended for too long. They listen too while the first is late, and while it is
+//! likely to be. See `journal/prompt-workers.md` and `journal/slow-links.md`.
 
 use tagflow_protocol::{MILLISECOND, Nanos};
 
 use super::sizing::Timing;
 
+pub const NEVER: Nanos = Nanos::MAX;
 /// With little to move, a prompter standby would cost more than the work: `journal/short-stages.md`.
 const LIGHT_PATIENCE: Nanos = 20 * MILLISECOND;
-/// While disks or peers hold the links to a trickle, the standby looks only this often.
+/// While disks or peers hold the links to a trickle, a standby looks only this often.
 const TRICKLE_PATIENCE: Nanos = 3 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sleep {
     /// Until then, whatever arrives.
     Nap(Nanos),
-    /// Until something arrives, or then.
-    Watch(Nanos),
-    /// Until it is called.
-    Rest,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Duty {
-    Working {
-        since: Nanos,
-    },
-    /// In a pass of the control plane, which may be long.
-    Controlling,
-    Asleep(Sleep),
+    Listen,
+    StandBy,
 }
 
 /// What the links have left to move.
@@ -51,18 +41,26 @@ pub struct Outlook {
     pub load: Load,
     /// All the flow bytes that the links have moved.
     pub moved: u64,
-    /// Grants keep coming, and each must be acted on at once.
-    pub sends_much: bool,
+}
+
+/// When to wake a listener, and when a standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Times {
+    pub work: Nanos,
+    pub standby: Nanos,
 }
 
 pub struct Rota {
     timing: Timing,
     pub outlook: Outlook,
-    duties: Vec<Duty>,
-    turn_ended_at: Nanos,
+    /// Whoever changes them must then set the alarms.
+    times: Times,
+    /// By worker, and `None` during its turns.
+    sleeps: Vec<Option<Sleep>>,
+    first_slept_at: Nanos,
     /// When the links were last found to move more than a trickle, or to have little work.
     brisk_at: Nanos,
-    /// When the standby last woke, and what they had moved by then.
+    /// When that was last looked at, and what they had moved by then.
     sample: (Nanos, u64),
 }
 
@@ -71,141 +69,133 @@ impl Rota {
         Self {
             timing,
             outlook: Outlook::default(),
-            duties: vec![Duty::Working { since: 0 }; workers],
-            turn_ended_at: 0,
+            times: Times {
+                work: NEVER,
+                standby: NEVER,
+            },
+            sleeps: vec![None; workers],
+            first_slept_at: 0,
             brisk_at: 0,
             sample: (0, 0),
         }
     }
 
-    pub fn begin_turn(&mut self, worker: usize, now: Nanos, controls: bool) {
-        self.duties[worker] = match controls && self.outlook.sends_much {
-            true => Duty::Controlling,
-            false => Duty::Working { since: now },
-        };
+    pub fn times(&self) -> Times {
+        self.times
+    }
+
+    pub fn begin_turn(&mut self, worker: usize) {
+        self.sleeps[worker] = None;
     }
 
     fn due(&self) -> Nanos {
         let times = [self.outlook.work, self.outlook.timer];
-        times.into_iter().flatten().min().unwrap_or(Nanos::MAX)
+        times.into_iter().flatten().min().unwrap_or(NEVER)
     }
 
     pub fn is_overdue(&self, now: Nanos) -> bool {
         self.due() <= now
     }
 
-    /// Whether no worker would look by the time that there is work.
-    pub fn is_unattended(&self) -> bool {
-        self.due() < Nanos::MAX && !self.is_watched_until(self.due())
+    /// For a thread that is no worker: has one look by the time that there is work. Returns whether
+    /// that is now, and the bell must ring.
+    pub fn hand_over(&mut self, now: Nanos) -> bool {
+        if !self.is_overdue(now) {
+            self.times.work = self.times.work.min(self.due());
+        }
+        self.is_overdue(now)
     }
 
-    /// Whether a worker watches, and will wake by `due` at the latest.
-    fn is_watched_until(&self, due: Nanos) -> bool {
-        (self.duties.iter())
-            .any(|duty| matches!(*duty, Duty::Asleep(Sleep::Watch(at)) if at <= due))
-    }
-
-    fn is_about_to_look(&self, now: Nanos) -> bool {
-        let patience = self.timing.patience;
-        (self.duties.iter())
-            .any(|duty| matches!(*duty, Duty::Working { since } if now < since + patience))
-    }
-
-    /// How long the standby lets pass without the end of a turn, if one is needed.
+    /// How long a standby lets pass without the end of a turn, if one is needed.
     fn patience(&self) -> Option<Nanos> {
         match self.outlook.load {
             Load::None => None,
             Load::Light => Some(self.timing.patience.max(LIGHT_PATIENCE)),
-            Load::Heavy if self.sample.0 > self.brisk_at + TRICKLE_PATIENCE => {
-                Some(self.timing.patience.max(TRICKLE_PATIENCE))
-            }
+            Load::Heavy if self.is_trickle() => Some(self.timing.patience.max(TRICKLE_PATIENCE)),
             Load::Heavy => Some(self.timing.patience),
         }
     }
 
-    /// When a standby should look, unless one will. A nap that is long over has lost its core.
-    fn uncovered_at(&self, now: Nanos) -> Option<Nanos> {
-        let patience = self.patience()?;
-        let in_time = now.saturating_sub(patience)..=now + 2 * patience;
-        let covers =
-            |duty: &Duty| matches!(duty, Duty::Asleep(Sleep::Nap(at)) if in_time.contains(at));
-        (!self.duties.iter().any(covers)).then_some(now + patience)
+    fn is_trickle(&self) -> bool {
+        self.sample.0 > self.brisk_at + TRICKLE_PATIENCE
     }
 
-    /// A worker that the caller must wake: to watch during a pass of control, or to stand by.
-    pub fn call(&mut self, now: Nanos) -> Option<usize> {
-        let lacks_watcher = self.duties.contains(&Duty::Controlling)
-            && !self.is_watched_until(Nanos::MAX)
-            && !self.is_about_to_look(now);
-        let duty = match lacks_watcher {
-            true => Duty::Working { since: now },
-            false => Duty::Asleep(Sleep::Nap(self.uncovered_at(now)?)),
-        };
-        let rests = |duty: &Duty| *duty == Duty::Asleep(Sleep::Rest);
-        let naps = |duty: &Duty| matches!(*duty, Duty::Asleep(Sleep::Nap(at)) if at > now);
-        let worker =
-            (self.duties.iter().position(rests)).or_else(|| self.duties.iter().position(naps))?;
-        self.duties[worker] = duty;
-        Some(worker)
-    }
-
-    /// Has a standby that has just woken sleep on, unless its turn is needed.
-    pub fn sleep_on(&mut self, worker: usize, now: Nanos) -> Option<Sleep> {
-        let Duty::Asleep(Sleep::Nap(until)) = self.duties[worker] else {
-            return None;
-        };
-        let (since, before) = std::mem::replace(&mut self.sample, (now, self.outlook.moved));
-        let trickle = self.timing.trickle_bytes_per_nano * now.saturating_sub(since) as f64;
-        if (self.outlook.moved - before) as f64 > trickle {
-            self.brisk_at = now;
-        }
-        let sleep = match self.patience() {
-            Some(patience) => Sleep::Nap(until.max(self.turn_ended_at + patience)),
-            None => Sleep::Rest,
-        };
-        if matches!(sleep, Sleep::Nap(at) if at <= now) {
-            return None;
-        }
-        self.duties[worker] = Duty::Asleep(sleep);
-        Some(sleep)
-    }
-
-    /// Ends a worker's turn. One that has `worked` watches next, since the watcher may have left that
-    /// work for lack of a core.
-    pub fn sleep(&mut self, worker: usize, now: Nanos, worked: bool) -> Sleep {
+    /// Takes a new outlook, and makes sure that a standby will look in time.
+    pub fn update(&mut self, now: Nanos, outlook: Outlook) {
+        let (since, before) = self.sample;
         if self.outlook.load != Load::Heavy {
-            self.sample = (now, self.outlook.moved);
-            self.brisk_at = now;
+            (self.sample, self.brisk_at) = ((now, outlook.moved), now);
+        } else if now >= since + self.timing.patience {
+            let trickle = self.timing.trickle_bytes_per_nano * (now - since) as f64;
+            if (outlook.moved - before) as f64 > trickle {
+                self.brisk_at = now;
+            }
+            self.sample = (now, outlook.moved);
         }
-        let due = self.due();
-        let was_relieved = self.duties[worker] == Duty::Controlling;
-        self.duties[worker] = Duty::Asleep(Sleep::Rest);
-        self.turn_ended_at = now;
-        let is_attended = self.is_watched_until(due) || self.is_about_to_look(now);
-        let standby = self.uncovered_at(now);
-        let sleep = if is_attended && (was_relieved || !worked) {
-            standby.map_or(Sleep::Rest, Sleep::Nap)
-        } else {
-            Sleep::Watch(standby.map_or(due, |at| at.min(due)))
+        self.outlook = outlook;
+        if let Some(patience) = self.patience()
+            && self.times.standby > now + 2 * patience
+        {
+            self.times.standby = now + patience;
+        }
+    }
+
+    /// Puts the standby's alarm off. That takes a system call, so it is done in steps.
+    fn reassure(&mut self, now: Nanos) {
+        let left = self.times.standby.saturating_sub(now);
+        match self.patience() {
+            Some(patience) if left < patience * 3 / 4 => {
+                self.times.standby = now + patience * 5 / 4
+            }
+            None if left == 0 => self.times.standby = NEVER,
+            _ => {}
+        }
+    }
+
+    /// Whether an arrival should wake another worker sooner than wait for the first.
+    fn all_listen(&self) -> bool {
+        self.timing.hedges && self.outlook.load == Load::Heavy && !self.is_trickle()
+    }
+
+    /// Ends a worker's turn. If it has `worked`, the first may have left that work for lack of a core.
+    pub fn sleep(&mut self, worker: usize, now: Nanos, worked: bool) -> Sleep {
+        self.reassure(now);
+        let first_is_late = now >= self.first_slept_at + self.timing.patience / 2
+            && (worked || self.sleeps[0].is_none());
+        let gathers = self.outlook.load == Load::Heavy && self.due() < now + self.timing.gathering;
+        let sleep = match worker {
+            0 if gathers => Sleep::Nap(self.due()),
+            0 => Sleep::Listen,
+            _ if first_is_late || self.all_listen() => Sleep::Listen,
+            _ => Sleep::StandBy,
         };
-        self.duties[worker] = Duty::Asleep(sleep);
-        let gathers =
-            |until| self.outlook.load == Load::Heavy && until < now + self.timing.gathering;
-        match sleep {
-            // To the others it still counts as the watcher.
-            Sleep::Watch(until) if gathers(until) => Sleep::Nap(until),
-            sleep => sleep,
+        self.sleeps[worker] = Some(sleep);
+        if worker == 0 {
+            self.first_slept_at = now;
         }
+        self.times.work = match sleep {
+            Sleep::Nap(_) => NEVER,
+            Sleep::Listen | Sleep::StandBy => self.due(),
+        };
+        if self.all_listen() && self.sleeps[1] == Some(Sleep::StandBy) {
+            self.times.standby = now;
+        }
+        sleep
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Sleep::{Nap, Rest, Watch};
+    use super::Sleep::{Listen, Nap, StandBy};
     use super::*;
 
     const PATIENCE: Nanos = 400;
-    const NEVER: Nanos = Nanos::MAX;
+    const HEAVY: Outlook = Outlook {
+        work: None,
+        timer: Some(9_000),
+        load: Load::Heavy,
+        moved: 0,
+    };
 
     /// Three workers, once the host has long been quiet.
     fn quiet() -> (Rota, [Sleep; 3]) {
@@ -218,96 +208,108 @@ mod tests {
         (rota, sleeps)
     }
 
-    /// Worker 0 has begun a turn at 2,000 with much to move, and worker 1 stands by.
+    /// Worker 0 has begun a turn at 2,000 with much to move.
     fn busy() -> Rota {
         let (mut rota, _) = quiet();
-        (rota.outlook.timer, rota.outlook.load) = (Some(9_000), Load::Heavy);
-        rota.begin_turn(0, 2_000, false);
-        assert_eq!((rota.call(2_000), rota.call(2_000)), (Some(1), None));
-        assert_eq!(rota.sleep_on(1, 2_010), Some(Nap(2_000 + PATIENCE)));
+        rota.begin_turn(0);
+        rota.update(2_000, HEAVY);
         rota
     }
 
     #[test]
-    fn a_quiet_host_sets_no_timer_and_has_one_watcher() {
-        assert_eq!(quiet().1, [Watch(NEVER), Rest, Rest]);
+    fn a_quiet_host_sets_no_timer_and_has_one_listener() {
+        let (rota, sleeps) = quiet();
+        assert_eq!(sleeps, [Listen, StandBy, StandBy]);
+        assert_eq!((rota.times.work, rota.times.standby), (NEVER, NEVER));
     }
 
     #[test]
-    fn a_worker_that_stays_in_its_turn_is_replaced_as_the_watcher() {
+    fn a_standby_listens_for_as_long_as_the_first_stays_in_its_turn() {
         let (mut rota, now) = (busy(), 2_000 + PATIENCE);
-        assert_eq!(rota.sleep_on(1, now), None);
-        assert_eq!(rota.sleep(1, now, false), Watch(now + PATIENCE));
-        assert_eq!(rota.call(now), Some(2));
+        assert_eq!(rota.times.standby, now);
+        assert_eq!(rota.sleep(1, now, false), Listen);
+        assert_eq!((rota.times.work, rota.times.standby), (9_000, 2_900));
+        rota.update(3_000, Outlook::default());
+        assert_eq!(rota.sleep(1, 3_000, false), Listen);
+        assert_eq!(rota.times.standby, NEVER);
+        assert_eq!(
+            [0, 1].map(|it| rota.sleep(it, 4_000, true)),
+            [Listen, StandBy]
+        );
     }
 
     #[test]
-    fn the_standby_takes_a_turn_only_once_the_other_has_stopped() {
-        let mut rota = busy();
-        assert_eq!(rota.sleep(0, 2_300, true), Watch(9_000));
-        assert_eq!(rota.sleep_on(0, 2_350), None);
-        let later = 2_300 + PATIENCE;
-        assert_eq!(rota.sleep_on(1, 2_400), Some(Nap(later)));
-        assert_eq!(rota.sleep_on(1, later), None);
-        assert_eq!(rota.sleep(1, later, false), Nap(later + PATIENCE));
-    }
-
-    #[test]
-    fn work_that_the_watcher_would_sleep_through_is_unattended() {
+    fn a_standby_that_finds_work_listens_in_place_of_a_first_that_never_woke() {
         let mut rota = busy();
         rota.sleep(0, 2_000, true);
-        assert!(!rota.is_unattended());
-        rota.outlook.work = Some(4_000);
-        assert!(rota.is_unattended());
+        assert_eq!(
+            [false, true].map(|it| rota.sleep(1, 2_400, it)),
+            [StandBy, Listen]
+        );
     }
 
     #[test]
-    fn the_standby_looks_seldom_at_little_work_and_rests_at_none() {
+    fn only_the_end_of_a_turn_puts_the_standby_off() {
         let mut rota = busy();
-        rota.sleep(0, 2_300, true);
-        rota.outlook.load = Load::Light;
-        assert_eq!(rota.sleep_on(1, 2_400), Some(Nap(2_300 + LIGHT_PATIENCE)));
-        assert_eq!(rota.call(2_500), None);
-        rota.outlook.load = Load::Heavy;
-        assert_eq!(rota.call(2_500), Some(2));
-        rota.outlook.load = Load::None;
-        assert_eq!(rota.sleep_on(2, 2_900), Some(Rest));
+        rota.update(2_050, HEAVY);
+        let alarms = [2_100, 2_101, 2_300, 2_302].map(|now| {
+            rota.sleep(0, now, true);
+            rota.times.standby
+        });
+        assert_eq!(alarms, [2_400, 2_601, 2_601, 2_802]);
+    }
+
+    #[test]
+    fn work_that_the_listener_would_sleep_through_sets_the_alarm_or_rings() {
+        let mut rota = busy();
+        rota.sleep(0, 2_000, true);
+        let handed = [20_000, 4_000, 0].map(|at| {
+            rota.outlook.work = Some(at);
+            (rota.hand_over(2_100), rota.times.work)
+        });
+        assert_eq!(handed, [(false, 9_000), (false, 4_000), (true, 4_000)]);
+    }
+
+    #[test]
+    fn the_standby_looks_seldom_at_little_work() {
+        let ((mut rota, _), load) = (quiet(), Load::Light);
+        rota.update(2_000, Outlook { load, ..HEAVY });
+        assert_eq!(rota.times.standby, 2_000 + LIGHT_PATIENCE);
+        rota.update(2_500, HEAVY);
+        assert_eq!(rota.times.standby, 2_500 + PATIENCE);
     }
 
     #[test]
     fn the_standby_looks_seldom_while_the_links_are_held_to_a_trickle() {
-        let (mut rota, mut now) = (busy(), 2_000);
+        let (mut rota, mut now, mut moved) = (busy(), 2_000, 0);
         rota.timing.trickle_bytes_per_nano = 1.0;
-        let naps = [10, 10, 4 * MILLISECOND].map(|bytes| {
-            now += TRICKLE_PATIENCE;
-            rota.outlook.moved += bytes;
+        let seldom = [10, 10, 5 * MILLISECOND].map(|bytes| {
+            (now, moved) = (now + 4 * MILLISECOND, moved + bytes);
+            rota.update(now, Outlook { moved, ..HEAVY });
             rota.sleep(0, now, true);
-            rota.sleep_on(1, now) == Some(Nap(now + TRICKLE_PATIENCE))
+            rota.times.standby > now + TRICKLE_PATIENCE
         });
-        assert_eq!(naps, [true, true, false]);
+        assert_eq!(seldom, [true, true, false]);
     }
 
     #[test]
-    fn another_worker_watches_during_a_pass_of_control_only_while_grants_keep_coming() {
+    fn a_host_that_hedges_has_a_second_listener_while_it_has_much_to_move() {
         let mut rota = busy();
-        rota.begin_turn(0, 2_100, true);
-        assert_eq!(rota.call(2_100), None);
-        rota.outlook.sends_much = true;
-        rota.begin_turn(0, 2_100, true);
-        assert_eq!((rota.call(2_100), rota.call(2_100)), (Some(2), None));
-        assert_eq!(rota.sleep_on(2, 2_110), None);
-        assert_eq!(rota.sleep(2, 2_120, false), Watch(9_000));
-        assert_eq!(rota.sleep(0, 2_200, true), Rest);
+        rota.timing.hedges = true;
+        rota.sleep(0, 2_100, true);
+        assert_eq!(rota.times.standby, 2_100);
+        assert_eq!(rota.sleep(1, 2_110, false), Listen);
+        rota.outlook.load = Load::Light;
+        assert_eq!(rota.sleep(1, 2_120, true), StandBy);
     }
 
     #[test]
     fn on_a_busy_slow_link_arrivals_wait_for_a_turn_that_is_near() {
         let mut rota = busy();
         (rota.timing.gathering, rota.outlook.work) = (100, Some(2_150));
-        assert_eq!(rota.sleep(0, 2_000, true), Watch(2_150));
+        assert_eq!(rota.sleep(0, 2_000, true), Listen);
         assert_eq!(rota.sleep(0, 2_100, true), Nap(2_150));
-        assert!(!rota.is_unattended());
         rota.outlook.load = Load::Light;
-        assert_eq!(rota.sleep(0, 2_100, true), Watch(2_150));
+        assert_eq!(rota.sleep(0, 2_100, true), Listen);
     }
 }

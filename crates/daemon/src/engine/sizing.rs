@@ -54,6 +54,8 @@ pub struct Sizing {
 pub struct Timing {
     /// How long work waits for a late thread before another takes it.
     pub patience: Nanos,
+    /// While the links have much to move, what arrives during a worker's turn wakes another.
+    pub hedges: bool,
     /// While a slow link has much to move, what arrives this soon before a worker's turn waits for it.
     pub gathering: Nanos,
     /// How long a stream's data gathers between a receiver's turns.
@@ -118,6 +120,7 @@ impl Sizing {
         let time_of = |(bytes, most): (u64, Nanos)| config.time_of(bytes).min(most);
         Timing {
             patience: patience.max(bursts * burst),
+            hedges: !self.realtime && !one_thread,
             gathering: u64::from(one_thread) * burst,
             inflow: time_of(INFLOW),
             ripening: if self.data_sockets > 1 { RIPENING } else { 0 },

@@ -1,5 +1,5 @@
 //! The threads that do a host's prompt work: messages, timers, the control plane and short bursts,
-//! and on a slow link all the data. As a rule one is awake at a time. [`super::rota`] says which.
+//! and on a slow link all the data. [`super::rota`] says which of them wake.
 //!
 //! `journal/senders-and-receivers.md` has the measurements behind its numbers.
 
@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tagflow_protocol::io::Burst;
 use tagflow_protocol::{MICROSECOND, Nanos};
 
+use super::alarms::Ears;
 use super::courier::Courier;
 use super::errands::{Errand, cost_of};
 use super::hub::{Hub, State};
@@ -29,6 +30,7 @@ pub struct Worker {
     pub number: usize,
     pub realtime: bool,
     pub timing: Timing,
+    pub ears: Ears,
     pub reader: Reader,
     pub courier: Courier,
     /// When it will give up the reader's buffers.
@@ -45,7 +47,7 @@ impl Worker {
             let more = self.read(began);
             worked |= self.take_turn();
             let (mut rota, now) = (self.hub.rota.lock(), clock::now());
-            if more || rota.is_overdue(now) {
+            if more || rota.is_overdue(now) || self.hub.outside.mailer.bell.is_rung() {
                 drop(rota);
                 // A real-time thread would otherwise keep its core from others of its priority.
                 if self.realtime && now > began + LONG_TURN {
@@ -53,14 +55,11 @@ impl Worker {
                 }
                 continue;
             }
-            let (sleep, called) = (rota.sleep(self.number, now, worked), rota.call(now));
+            let (old, sleep) = (rota.times(), rota.sleep(self.number, now, worked));
+            let new = rota.times();
             drop(rota);
-            self.hub.workers.wake(called);
-            let mut next = Some(sleep);
-            while let Some(sleep) = next.filter(|_| !self.hub.is_stopped()) {
-                self.sleep(sleep);
-                next = self.hub.rota.lock().sleep_on(self.number, clock::now());
-            }
+            self.hub.set_alarms(old, new);
+            self.sleep(sleep);
             worked = false;
         }
     }
@@ -122,9 +121,7 @@ impl Worker {
             node.collect(now, &mut state);
         }
         let (own, called) = dispatch(now, hub, &mut state, controls, self.timing.own_bytes);
-        hub.release_with(now, state, |rota| {
-            rota.begin_turn(self.number, now, controls)
-        });
+        hub.release_with(now, state, |rota| rota.begin_turn(self.number));
         hub.senders.wake(called);
         drop(fills);
 
@@ -137,7 +134,7 @@ impl Worker {
             // Even a call that is told not to wait can hang, on a disk's full queue or on a virus scanner.
             // So one worker always stays out of the sources, and the host goes on answering.
             let others = hub.shipping.fetch_add(1, Relaxed);
-            let tries = others + 1 < hub.workers.count();
+            let tries = others + 1 < hub.workers;
             self.courier.ship(hub, now, &Errand::new(burst), tries);
             hub.shipping.fetch_sub(1, Relaxed);
         }
@@ -149,15 +146,15 @@ impl Worker {
         if self.shrink_at.take_if(|at| *at <= now).is_some() {
             self.reader.rest();
         }
-        let until = match sleep {
-            Sleep::Nap(until) | Sleep::Watch(until) => Some(until).filter(|&at| at < Nanos::MAX),
-            Sleep::Rest => None,
-        };
-        let times = [until, self.courier.tidy(now), self.shrink_at];
-        let (until, outside) = (times.into_iter().flatten().min(), &self.hub.outside);
+        let times = [self.courier.tidy(now), self.shrink_at];
+        let (tidy_at, bell) = (
+            times.into_iter().flatten().min(),
+            &self.hub.outside.mailer.bell,
+        );
         match sleep {
-            Sleep::Watch(_) => (outside.mailer.bell).watch([outside.sockets.listening(0)], until),
-            Sleep::Nap(_) | Sleep::Rest => crew::park(until),
+            Sleep::Nap(until) => crew::park(Some(until)),
+            Sleep::Listen => bell.sleep_unless_rung(|| self.ears.listening.wait(tidy_at)),
+            Sleep::StandBy => self.ears.standing_by.wait(tidy_at),
         }
     }
 }
