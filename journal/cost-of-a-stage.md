@@ -76,6 +76,22 @@ The shared system call alone took a stage of 650 listed flows from 12.8, 12.3 an
 A host's control plane still does these in one step each: encoding the shares, taking in a share, comparing the sums, and unpacking and cutting a batch that is added to an open coflow.
 With bundles, on three busy Xeon cores, the slowest tiny stage beside such a manifest still took 115 to 193 ms.
 
+## How the program is built
+
+A tiny stage with its read and release takes about 40 passes of control. A pass that does little takes 5 µs just after another, and one that joins a coflow takes 140 to 440. So the layout of the code matters more than any one function.
+These clusters took turns of 30 stages, 480 in all, on four Xeon cores with stores in memory. The first two rows are `ae6609c8`, and the others a little later.
+
+| | Until read, ms | CPU, ms | `volleys`, ms |
+|---|---|---|---|
+| Thin LTO | 1.79 | 5.13 | 14.7, 13.1 |
+| Fat LTO, and one unit of code for each crate | 1.64 | 4.62 | 13.7, 12.6 |
+| No LTO at all | 2.49 | 7.48 | |
+| LTO only within each crate | 1.94 | 5.63 | |
+| The same, and the API's, the sources' and the receiving threads run control themselves | 1.84 | 5.62 | |
+
+The last was not kept. It gained nothing under load, and a long pass would hold up every call.
+Fat LTO took as much CPU to build, but 8.7 minutes for 4.6 on four busy cores, since its last step has one thread.
+
 ## What failed
 
 Huge pages for the heap, huge pages for the program's code, and a longer cache in glibc's allocator were each tried twice on a busy machine. Each was better than no change in one run and worse in the other, by up to a fifth.

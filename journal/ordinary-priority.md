@@ -89,6 +89,31 @@ disk would wait out a spinner's slice after every write. That case was not measu
 In the simulator, which has no late threads, a window of 5 quanta, slower grants, more first demand and earlier offers each moved `volleys` by under 3%.
 Bursts of a whole quantum cost it 5%, so links of up to 25 Gbps keep theirs.
 
+## A second try
+
+This is after the [inlets](receiving.md), on a Xeon with Linux 7.3, with 32 spinners. Pooled TCP took 64 ms, real-time priority 31, and the ideal 27. Equal runs took 69, 70 and 80.
+
+The daemons' threads ran for under a third of the time that they were runnable, however many they were. That is about the share of a thread that lands on a random core, beside a spinner and one or two of our own.
+The kernel ticks every 4 ms, so a thread that fails to preempt can wait that long. The smallest stages took 15 ms, against 3.7 with real-time priority, and no step had over 3.
+A busy uplink had credit and no worker to spend it for 130 to 220 ms of a run of 2 s. The window held a downlink for under 90 ms, and the disk's limit and the probes for none.
+
+| Each alone, in one run | Mean, ms |
+|---|---|
+| **A message wakes whichever of three workers is free** ([prompt-workers.md](prompt-workers.md)) | **57** |
+| The longest rested of eight, which has no debt to the scheduler, with slices of 0.1 ms | 71 |
+| Slices of 0.1 ms for every thread | 93 |
+| A sender with an empty queue takes bursts from the transport itself; and reads the grants too | 71; 81 |
+| 20 receivers and 16 senders, twice as many of them awake | 70 |
+| Those, with twice the window and 8 ms for overtaken bytes | 82 |
+| Four quanta of first demand | 78 |
+| The uplink's pace runs four times as far ahead, and makes up three times as much | 69 |
+| The store's threads write, and not the receivers | 71 |
+
+Before the inlets, calling the longest rested of 24 senders gained nothing (60 against 59), and nor did pinning each thread to a core (61).
+
+**Scheduling groups.** With each spinner and each host in a session of its own, and so a group of equal weight, a host gets under one core however many threads it has. On Zen 3 stages then took 1.7 s, and 1.5 s under pooled TCP.
+No design can mend that. A container needs a weight that gives it the cores.
+
 ## Small datagrams need the same sockets at any priority
 
 At an MTU of 1500 with no offloads, ordinary priority was the faster, because it has a socket for each lane. So a link above 9 Gbps without jumbo frames is now sized that way at any priority.
