@@ -130,6 +130,7 @@ Each row is one run. No stage among live hosts failed.
 | Act | Result | Target |
 |---|---|---|
 | `churn`, for one minute | A host served within 1.9 s. Control took 0.002% of the busiest link | 10 s; 1% |
+| `churn`, for 15 minutes, at ae6609c8 | 2.1 s; 0.008%. None of 103,723 stages failed | The same |
 | `surge`: 1,000 join and 1,000 leave | 1.1 s; 0.05% | The same |
 | `vanish`, over three minutes | The other stages' mean is 3.57 ms, as in `calm` | Under 10% more |
 | `restart`, with 12,000 last records | 784 datagrams | 5,000 |
