@@ -13,17 +13,21 @@ use tagflow_protocol::io::Piece;
 
 use crate::batch::{Batch, Shape};
 use crate::buffer::{BUFFER_BYTES, Buffer, Pool};
+use crate::catalog::Entry;
 use crate::crew;
+use crate::disk::BLOCK;
 use crate::era::Era;
 use crate::fill::{Fill, sums_of};
 use crate::frame::HEADER_BYTES;
 use crate::index::STEP_ITEMS;
 use crate::lane::Lane;
+use crate::room::OVERHEAD_SHARE;
 use crate::storage::Storage;
 
-/// With less, a frame's own costs would pass what it saves. The most leave room for the frame's table,
-/// even if each piece is cut in two places.
+/// With less, a frame's own costs would pass what it saves. The end of a flow is written at once in any case.
 const LEAST_BYTES: usize = 128 << 10;
+const LEAST_ENDING_BYTES: usize = 16 << 10;
+/// These leave room for the frame's table, even if each piece is cut in two places.
 const MOST_BYTES: usize = BUFFER_BYTES / 4 * 3;
 const MOST_PIECES: usize = STEP_ITEMS / 3;
 
@@ -82,9 +86,7 @@ impl Sheet {
             era,
             pieces,
         } = written;
-        let bytes: usize = pieces.iter().map(|it| it.0.length as usize).sum();
-        let fits = (LEAST_BYTES..=MOST_BYTES).contains(&bytes) && pieces.len() <= MOST_PIECES;
-        if !fits || !storage.queue.lock().is_one_quick_memory() {
+        if !make_a_frame(&pieces) || !storage.queue.lock().is_one_quick_memory() {
             let bytes_of = |(piece, at): (Piece, _)| (piece, &self[at..at + piece.length as usize]);
             let pieces = pieces.into_iter().map(bytes_of).collect();
             return drop(Fill {
@@ -104,6 +106,20 @@ impl Sheet {
         crew::write_one(&storage, queue);
         self.0 = Some(storage.pool.take_again(place));
     }
+}
+
+/// Whether the pieces fit a frame, and are worth one of their own.
+fn make_a_frame(pieces: &[(Piece, usize)]) -> bool {
+    let bytes: usize = pieces.iter().map(|it| it.0.length as usize).sum();
+    let ends_flow = (pieces.iter()).any(|(it, _)| it.range().end == it.meta.length);
+    // Room is promised on the strength of this share.
+    let table_bytes = (pieces.len() + 2) * Entry::BYTES;
+    let overhead = (HEADER_BYTES + bytes + table_bytes).next_multiple_of(BLOCK) - bytes;
+    let least = match ends_flow {
+        true => LEAST_ENDING_BYTES,
+        false => LEAST_BYTES.max(overhead * OVERHEAD_SHARE as usize),
+    };
+    (least..=MOST_BYTES).contains(&bytes) && pieces.len() <= MOST_PIECES
 }
 
 /// Makes a batch of the pieces in `buffer`, and closes any gaps between them.
