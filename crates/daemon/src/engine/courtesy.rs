@@ -34,7 +34,8 @@ impl Courtesy {
         }
     }
 
-    fn is_paused(&self, now: Nanos) -> bool {
+    /// Whether other programs have lately kept the cores.
+    pub fn is_paused(&self, now: Nanos) -> bool {
         now < self.paused_until.load(Relaxed)
     }
 

@@ -16,7 +16,7 @@ use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos};
 use super::bell::Bell;
 use super::hub::{Hub, State, intake};
 use super::shifts::Shift;
-use super::sizing::Timing;
+use super::sizing::{Sizing, Timing};
 use super::stalls::Stall;
 use super::{QUIET, clock, crew};
 use crate::latch::Held;
@@ -83,7 +83,7 @@ impl Inflow {
 pub struct Receiver {
     hub: Arc<Hub>,
     number: usize,
-    realtime: bool,
+    sizing: Sizing,
     timing: Timing,
     reader: Reader,
     /// How many batches in a row have been of short coflows.
@@ -104,14 +104,14 @@ impl Receiver {
     pub fn new(
         hub: Arc<Hub>,
         number: usize,
-        realtime: bool,
+        sizing: Sizing,
         timing: Timing,
         reader: Reader,
     ) -> Self {
         Self {
             hub,
             number,
-            realtime,
+            sizing,
             timing,
             reader,
             short_batches: 0,
@@ -123,7 +123,13 @@ impl Receiver {
         while !hub.is_stopped() {
             hub.shifts.lock().look(self.number, clock::now());
             let (look, now) = (self.fill_batch(), clock::now());
-            let called = hub.shifts.lock().has_read(now, look.is_behind);
+            let mut shifts = hub.shifts.lock();
+            shifts.callable = match hub.courtesy.is_paused(now) {
+                true => self.sizing.receivers,
+                false => self.sizing.usual_receivers,
+            };
+            let called = shifts.has_read(now, look.is_behind);
+            drop(shifts);
             hub.receivers.wake(called);
             let found_data = !self.reader.batch.items.is_empty();
             self.save_batch(now, look);
@@ -145,7 +151,7 @@ impl Receiver {
             }
             let shift = hub.shifts.lock().next(self.number, now, gathers);
             match shift {
-                Shift::Work => hub.courtesy.offer_core(self.realtime),
+                Shift::Work => hub.courtesy.offer_core(self.sizing.realtime),
                 Shift::Booked(at) => crew::park(Some(at)),
                 Shift::Watch => self.watch(now, timer, shrink_at),
                 Shift::Rest => crew::park(shrink_at),

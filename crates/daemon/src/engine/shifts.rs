@@ -22,6 +22,8 @@ pub enum Shift {
 
 pub struct Shifts {
     shifts: Vec<Shift>,
+    /// So many of the first may be called.
+    pub callable: usize,
     step: Nanos,
     /// How long a backlog lasts before another receiver joins.
     backlog: Nanos,
@@ -35,6 +37,7 @@ impl Shifts {
     pub fn new(receivers: usize, step: Nanos, backlog: Nanos) -> Self {
         Self {
             shifts: vec![Shift::Work; receivers],
+            callable: receivers,
             step,
             backlog,
             looked_at: 0,
@@ -53,7 +56,11 @@ impl Shifts {
 
     /// It is always the first that rests, whose cache is warmest.
     fn call(&mut self, now: Nanos) -> Option<usize> {
-        let receiver = self.shifts.iter().position(|it| *it == Shift::Rest)?;
+        let receiver = self
+            .shifts
+            .iter()
+            .take(self.callable)
+            .position(|it| *it == Shift::Rest)?;
         (self.shifts[receiver], self.called_at) = (Shift::Work, now);
         Some(receiver)
     }

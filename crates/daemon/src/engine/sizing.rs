@@ -12,6 +12,9 @@ use crate::net::Sockets;
 const GBPS_PER_LANE: f64 = 9.0;
 /// More lanes than this gain nothing on busy cores.
 const ORDINARY_LANES: usize = 6;
+/// A receiver gets only a part of a busy core: `journal/receiving.md`.
+const BUSY_RECEIVERS_PER_LANE: usize = 5;
+const MOST_BUSY_RECEIVERS: usize = 16;
 /// A fast link with no jumbo frames has as many whatever its priority: `journal/ordinary-priority.md`.
 const SMALL_DATAGRAM_BYTES: u32 = 1_500;
 /// Up to this rate one thread does all the work, and messages and data share a socket.
@@ -46,8 +49,10 @@ pub struct Sizing {
     pub workers: usize,
     pub senders: usize,
     pub receivers: usize,
+    /// The others are called only while other programs keep the cores busy.
+    pub usual_receivers: usize,
     pub data_sockets: usize,
-    realtime: bool,
+    pub realtime: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -95,6 +100,11 @@ impl Sizing {
             lanes => lanes,
         };
         let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
+        let receivers = match realtime {
+            true => lanes + 2,
+            false => (lanes + 2)
+                .max(MOST_BUSY_RECEIVERS.min(BUSY_RECEIVERS_PER_LANE * needed.min(lanes))),
+        };
         // They share the stripes equally. With fewer, bursts would lie mixed, and could overflow them.
         let data_sockets = lanes.next_power_of_two();
         Self {
@@ -103,7 +113,8 @@ impl Sizing {
             workers: 2 + usize::from(apart),
             // Those beyond the lanes stand in for any that lose their cores.
             senders: if apart { lanes + 2 } else { 0 },
-            receivers: if apart { lanes + 2 } else { 0 },
+            receivers: if apart { receivers } else { 0 },
+            usual_receivers: lanes + 2,
             data_sockets: if apart { data_sockets } else { 0 },
             realtime,
         }
