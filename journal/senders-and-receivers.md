@@ -100,7 +100,9 @@ A receiver that was short of CPU spent 98% of its time under a loss limit, altho
 - **No loss was repaired while the backlog lasted.** A timer waits until every socket has been found empty, and receivers that took one batch from each never found that.
   Small stages waited 50 ms for a grant. A receiver now leaves a socket only once it is empty.
 
-## What is left
+## What was left
+
+[receiving.md](receiving.md) takes these up.
 
 The aims were 1.3 times the better TCP on `hundred`, 80 Gbps each way, and no more CPU than `pooled`. **All three are missed.**
 
