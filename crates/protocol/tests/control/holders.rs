@@ -212,6 +212,70 @@ fn a_receiver_that_dies_before_its_lot_is_copied_fails_the_coflow() {
 }
 
 #[test]
+fn two_copies_are_complete_only_on_two_hosts_that_answer() {
+    for (dead_for, returns) in [(0, false), (10 * SECOND, false), (10 * SECOND, true)] {
+        let mut cluster = Cluster::new(8);
+        cluster.caller.spare_copies = 1;
+        let (id, batch) = (cluster.id(), shuffle(&[0, 1], &[2]));
+        cluster.ok(5, id, open());
+        cluster.ok(5, id, Call::Add { number: 0, batch });
+        cluster.sleep(2 * SECOND);
+        cut_off(&mut cluster, 2);
+        cluster.sleep(dead_for);
+        cluster.ok(5, id, Call::Seal);
+        cluster.sleep(10 * SECOND);
+        assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);
+        if returns {
+            cluster.network.cuts.clear();
+            assert_eq!(
+                cluster.ok(5, id, Call::Wait).verdict,
+                Some(Verdict::Complete)
+            );
+        } else {
+            assert_eq!(fails(&mut cluster, id), Code::HostLost);
+        }
+    }
+}
+
+#[test]
+fn a_spare_copy_stays_until_a_receiver_that_returns_has_read_its_own() {
+    let mut cluster = Cluster::new(8);
+    let id = complete(&mut cluster, 1);
+    let damaged = *cluster.disks[&2].flows.keys().next().unwrap();
+    cluster.kill(2);
+    leave(&mut cluster, 0);
+    cluster.unreadable.insert(damaged);
+    cluster.sleep(SECOND);
+    cluster.boot(2);
+    cluster.sleep(20 * SECOND);
+    assert!(!cluster.disks[&2].flows.contains_key(&damaged));
+    assert_eq!(
+        (holders(&cluster, 0), read(&mut cluster, 2, id)),
+        (vec![2], Ok(0))
+    );
+}
+
+#[test]
+fn a_flow_that_is_lost_for_good_keeps_no_host_from_leaving() {
+    let mut cluster = Cluster::new(12);
+    let id = complete(&mut cluster, 1);
+    delete_sources(&mut cluster);
+    set_capacities(&mut cluster, [0, 1], 1);
+    cluster
+        .unreadable
+        .extend(cluster.disks[&2].flows.keys().next_back());
+    for _ in 0..2 {
+        let leaver = holders(&cluster, 0)[0];
+        leave(&mut cluster, leaver);
+        cluster.propose_all([control::membership::Change::Leave(leaver)]);
+        cluster.sleep(10 * SECOND);
+    }
+    let heir = holders(&cluster, 0)[0];
+    assert_eq!(read(&mut cluster, heir, id), Ok(0));
+    assert_eq!(cluster.refusal(heir, id, locate(0, 1)).code, Code::DataLost);
+}
+
+#[test]
 fn copies_follow_batches_reroutes_and_a_stand_ins_other_bytes() {
     let mut cluster = Cluster::new(8);
     let id = cluster.id();

@@ -169,6 +169,19 @@ fn a_read_outlasts_the_move_of_its_hosts_own_flows() {
 }
 
 #[test]
+fn a_host_that_has_refused_a_lot_can_borrow_from_it() {
+    let mut cluster = Cluster::new(8);
+    let id = complete(&mut cluster, 1);
+    let mut limits = cluster.limits.clone();
+    limits.default_quota.bytes = Some(3 * FLOW_BYTES / 2);
+    cluster.on(3, |host, _| host.set_limits(limits));
+    cluster.ok(5, id, crate::reroutes::reroute(0, &[], &[(2, 3)]));
+    cluster.sleep(SECOND);
+    borrow(&mut cluster, 3, id, 1);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
+}
+
+#[test]
 fn a_restart_deletes_a_loan_and_its_holders_stop_offering() {
     let mut cluster = Cluster::new(8);
     let id = complete(&mut cluster, 1);

@@ -138,6 +138,13 @@ impl Content {
 }
 
 impl Doubts {
+    /// Whether there are any but of copies that have proved unreadable.
+    pub fn are_open(&self) -> bool {
+        let are_judged =
+            self.unjudged.is_empty() && self.unproven.is_empty() && self.claims.is_empty();
+        !(are_judged && self.shelf.is_empty() && self.rereading.is_empty())
+    }
+
     /// Withholds a saved flow until it has been looked at.
     pub fn question(&mut self, flow: FlowId) {
         self.unjudged.insert(flow);

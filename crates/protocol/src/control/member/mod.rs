@@ -186,6 +186,13 @@ impl Members {
         self.members.values().filter(|it| it.needs_host(cx)).count()
     }
 
+    /// Those that need this host only if a copy which cannot be read now may be later.
+    pub fn unreadable(&self, cx: &Context) -> usize {
+        (self.members.values())
+            .filter(|it| it.has_unreadable_copies() && !it.needs_host(cx))
+            .count()
+    }
+
     pub fn report_all(&mut self, cx: &mut Context, net: &mut Port) {
         self.each(
             cx,

@@ -108,6 +108,9 @@ pub enum Order {
     /// These receivers are silent and have all their flows, so withdraw the offers to them. In order.
     #[n(9)]
     Spare(#[n(0)] Vec<HostId>),
+    /// Read every saved flow again, and report no sum until then.
+    #[n(15)]
+    ReadBack,
     #[n(10)]
     Fates(#[n(0)] Box<Fates>),
 }

@@ -301,7 +301,7 @@ pub struct Report {
     /// The host asks for its saved flows to be moved to others, and to leave under this [number](Departure::number).
     #[n(14)]
     pub departure: Option<u32>,
-    /// From such a host or a copy: what the flows that it has now sum to, unless it has doubts of any.
+    /// Where that may be compared with another holder's: what the flows that it can serve sum to, unless it has doubts of any.
     #[n(15)]
     pub held: Option<Box<Digest>>,
 }

@@ -39,7 +39,9 @@ impl Member {
         let is_busy = self.sources.is_busy();
         match (&self.outcome, &self.batches) {
             (Outcome::Complete, _) => {
-                self.holds_flows() || is_busy || (is_sender && excuse.is_none())
+                (self.holds_flows() && !(is_handed_over && self.lacks_flows()))
+                    || is_busy
+                    || (is_sender && excuse.is_none())
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
             (_, Some(batches)) => {
@@ -52,18 +54,26 @@ impl Member {
     /// See [`Report::held`](crate::control::message::Report::held).
     pub(super) fn held_sum(&self) -> Option<Digest> {
         match self.saved {
-            _ if self.content.doubts.is_some() => None,
+            _ if self.content.doubts.as_ref().is_some_and(|it| it.are_open()) => None,
             0 => Some(Digest::default()),
             saved => self.content.sum(saved as usize),
         }
     }
 
-    /// Reads the saved flows that have no digest, and tries again those that could not be read.
-    pub(super) fn digest_all(&mut self, cx: &mut Context) {
+    pub fn has_unreadable_copies(&self) -> bool {
+        (self.content.doubts.as_ref()).is_some_and(|it| !it.aside.is_empty())
+    }
+
+    pub(super) fn reread_all(&mut self, cx: &mut Context, wanted: impl Fn(&FlowCopy) -> bool) {
         let saved = (self.incoming.iter()).filter_map(|(&flow, &copy)| Some((flow, copy?)));
-        for (flow, copy) in Vec::from_iter(saved.filter(|it| it.1.digest().is_none())) {
+        for (flow, copy) in Vec::from_iter(saved.filter(|it| wanted(&it.1))) {
             self.reread(cx, flow, copy);
         }
+    }
+
+    /// Reads the saved flows that have no digest, and tries again those that could not be read.
+    pub fn prepare_to_move(&mut self, cx: &mut Context) {
+        self.reread_all(cx, |it| it.digest().is_none());
         let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
         for flow in Vec::from_iter(aside.copied()) {
             self.retry_aside(cx, flow);

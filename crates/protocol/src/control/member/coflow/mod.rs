@@ -66,6 +66,8 @@ pub struct Member {
     pub is_relieved: bool,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
+    /// The number of the last departure that it has read its flows for.
+    prepared: Option<u32>,
     /// The host's running time when it joined.
     pub since_ms: u64,
     pub tie: Tie,
@@ -128,6 +130,7 @@ impl Member {
             loan: None,
             is_relieved: false,
             excuse: None,
+            prepared: None,
             silent_holder: None,
             since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },
@@ -417,6 +420,7 @@ impl Member {
                 }
                 self.learn(cx, all, net, decision)
             }
+            Order::ReadBack => self.reread_all(cx, |_| true),
             Order::TakeStock => self.report_stock(cx),
             Order::Poll(senders) if senders.is_empty() => net.ask(self.ticket, Question::Report),
             Order::Poll(senders) => self.report_deliveries(cx, senders),

@@ -59,7 +59,7 @@ impl Member {
         if let Some(copy) = self.copy_of(flow).filter(|copy| copy.number == key.copy()) {
             self.content.doubts().unjudged.insert(flow);
             self.reread(cx, flow, copy);
-            if self.holds_up_verdict() {
+            if self.withholds_sum() {
                 self.report_at = Some(cx.now());
             }
         } else if self.copy_of(flow).is_none() {
@@ -87,9 +87,9 @@ impl Member {
         key: FlowKey,
         sums: Option<Checksums>,
     ) {
-        let held_up = self.holds_up_verdict();
+        let held_up = self.withholds_sum();
         self.content.doubts().rereading.remove(&key);
-        if held_up && !self.holds_up_verdict() && !self.lacks_flows() {
+        if held_up && !self.withholds_sum() && !self.lacks_flows() {
             self.report_at = Some(cx.now());
         }
         let refusal = self.content.doubts().refusals.remove(&key);

@@ -8,9 +8,11 @@
 use std::collections::BTreeMap;
 
 use super::super::{Crew, MemberView};
+use super::plan::{Condition, Holder};
 use crate::control::context::Context;
 use crate::control::message::{Departure, Excuse, ToMember};
 use crate::control::record::{Log, Record};
+use crate::request::Verdict;
 use crate::{Digest, HostId, Nanos, Run, Ticket};
 
 pub struct Leaver {
@@ -137,10 +139,18 @@ impl Crew {
         host: HostId,
     ) -> Option<Digest> {
         let holders = self.bare_holders_of(cx, record, name);
-        let holder = holders
+        let leaver = holders.iter().find(|it| it.host == host)?;
+        // A complete coflow's copy is served and kept even if it is unfinished.
+        let is_complete = record.verdict == Some(Verdict::Complete);
+        let counts = |it: &&Holder| {
+            it.condition == Condition::Sound
+                && (is_complete || (it.is_whole && record.hands_over()))
+        };
+        let heir = holders
             .iter()
-            .find(|it| it.host == host && it.is_covered_by(&holders));
-        Some(holder?.tally?.1)
+            .filter(counts)
+            .find(|it| it.is_level_with(leaver));
+        Some(heir?.tally?.1)
     }
 
     /// Tells each leaver whose standing has changed. A new share makes a member forget its own.
@@ -153,9 +163,9 @@ impl Crew {
                 continue;
             }
             let member = self.member(host).expect("a leaver is a member");
-            let held = match record.hands_over() && member.receives > 0 {
-                true => self.handed_over(cx, record, host, host),
-                false => Some(Digest::default()),
+            let held = match self.handed_over(cx, record, host, host) {
+                None if record.hands_over() && member.receives > 0 => None,
+                held => Some(held.unwrap_or_default()),
             };
             let is_heard = record.verdict.is_some() || self.has_last_word_of(host, record.tip.len);
             let (number, held) = (leaver.number, held.filter(|_| leaver.open == 0 && is_heard));
@@ -172,7 +182,7 @@ impl Crew {
     pub(super) fn excuse_copies(&mut self, cx: &mut Context, record: &Record, name: HostId) {
         for at in 0..self
             .lot(name)
-            .filter(|_| record.hands_over())
+            .filter(|_| self.has_leaver)
             .map_or(0, |lot| lot.copies.len())
         {
             let host = self.holders_mut().lots[&name].copies[at].copy.host;

@@ -204,7 +204,7 @@ impl Crew {
         if lot.roster == roster && !has_healed {
             return;
         }
-        lot.roster = roster;
+        (lot.roster, lot.read_back) = (roster, Vec::new());
         for (holder, ticket) in holders {
             let lacks =
                 (holder.stock == Stock::Some && record.failure().is_none()) || !holder.is_whole;

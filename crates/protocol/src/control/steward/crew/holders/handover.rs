@@ -5,11 +5,11 @@
 //! their tallies are equal. A whole copy is told the verdict, and then serves what it has.
 //!
 //! 1. **No donor deletes anything.** It is only [excused](super::departures), while a whole holder that stays has its tally.
-//! 2. **A whole copy goes only for the receiver's sake:** that stays and has as much, or a reroute has changed its lot.
+//! 2. **A whole copy goes only for the receiver's sake:** that stays and has read all its flows back, or a reroute has changed its lot.
 
 use super::super::Crew;
 use super::Lot;
-use super::plan::{Condition, Holder, Stock};
+use super::plan::{Condition, Holder};
 use super::review::{MOST_HOLDERS, Outlook, Review};
 use crate::HostId;
 use crate::control::context::Context;
@@ -25,11 +25,11 @@ impl Record {
 }
 
 impl Holder {
-    fn is_level_with(&self, other: &Self) -> bool {
+    pub(super) fn is_level_with(&self, other: &Self) -> bool {
         self.tally.is_some() && self.tally == other.tally
     }
 
-    pub(super) fn is_covered_by(&self, holders: &[Self]) -> bool {
+    fn is_covered_by(&self, holders: &[Self]) -> bool {
         let stays = |it: &&Self| it.is_whole && it.condition == Condition::Sound;
         holders
             .iter()
@@ -62,7 +62,7 @@ impl Crew {
         holders.iter().find(is_donor).copied()
     }
 
-    /// A copy cannot tell when it has all that a failed coflow's donor has, so it is asked.
+    /// A copy cannot tell when it has all of the part that a leaver has, so it is asked.
     pub(super) fn poll_unfinished_copy(&mut self, cx: &mut Context, record: &Record, name: HostId) {
         let holders = self.holders_mut();
         let mut views = holders.lots.entry(name).or_default().copies.iter_mut();
@@ -92,12 +92,12 @@ impl Review<'_> {
             let has_last_bytes =
                 donor.is_none() && holders.iter().all(|it| !it.is_whole || !it.answers());
             let is_behind = |donor: Holder| copy.tally.map(|it| it.0) < donor.tally.map(|it| it.0);
-            let is_spare =
-                receiver.is_some_and(|it| it.is_level_with(copy) || it.stock >= Stock::All);
+            let is_spare = receiver.is_some_and(|it| it.is_read_back);
             if is_spare || crew.is_outdated(record, view) || copy.condition == Condition::Gone {
                 self.holdings().take_from(name, copy.host);
             } else if copy.is_whole {
-                continue;
+                self.unread
+                    .extend(receiver.filter(|it| it.has_all()).and(Some(name)));
             } else if is_level || has_last_bytes {
                 self.holdings().mark_whole(name, copy.host);
                 is_under_way = true;

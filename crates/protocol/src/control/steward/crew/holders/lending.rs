@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::super::Crew;
-use super::plan::Condition;
+use super::plan::{Condition, Holder};
 use super::stake_out;
 use crate::control::context::Context;
 use crate::control::message::{
@@ -24,8 +24,10 @@ impl Crew {
         (to, asked): (HostId, &Borrowing),
         mut lots: BTreeMap<HostId, Vec<FlowId>>,
     ) -> Answer {
-        let is_at_hand =
-            |name| (self.holders_of(cx, record, name).iter()).any(|it| it.0.host == to);
+        let is_at_hand = |name| {
+            (self.holders_of(cx, record, name).iter())
+                .any(|it| it.0.host == to && it.0.condition != Condition::Stuck)
+        };
         lots.retain(|&name, _| !asked.needs_share || !is_at_hand(name));
         // The flows are taken to be of the coflow's usual size.
         let saved = match record.verdict {
@@ -101,7 +103,14 @@ impl Crew {
         let error = match (supply.shortage, silent) {
             (Some(Shortage::Passing), _) | (None, None) => return,
             (None, Some(it)) if it.condition != Condition::Gone && !cx.is_lost(it.host) => return,
-            (Some(Shortage::Lasting(error)), None) => error,
+            (
+                Some(Shortage::Lasting(error)),
+                None
+                | Some(Holder {
+                    condition: Condition::Gone,
+                    ..
+                }),
+            ) => error,
             (_, Some(it)) => {
                 let message = format!("host {} holds the flow, and does not answer", it.host);
                 Error::new(Code::HostLost, message).at(it.host)

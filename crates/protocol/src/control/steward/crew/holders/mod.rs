@@ -16,6 +16,7 @@ mod standing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::departures::Leaver;
+use self::plan::{Condition, Holder, Stock};
 pub use self::review::too_few_hosts;
 use super::dealing::of_flows;
 use super::{Crew, Phase};
@@ -59,6 +60,8 @@ pub struct Holders {
     /// Some source has been opened twice, so a copy's disk may have had another version.
     may_have_versions: bool,
     orders: u32,
+    /// While the verdict waits only for that: since when every holder must have reported.
+    heard_since: Option<Nanos>,
     /// What readers have had of a failed coflow, once a copy has needed that.
     read: Option<BTreeMap<FlowId, Digest>>,
     /// The members that ask to go.
@@ -78,6 +81,18 @@ struct Lot {
     /// Holders that cannot send to another, and until when they are not asked to.
     cuts: Vec<(HostId, HostId, Nanos)>,
     setbacks: Option<Setbacks>,
+    /// When its receiver last reported.
+    heard_at: Nanos,
+    /// The holders of that roster that have been told to read their flows back, each with the serial of that order.
+    read_back: Vec<(HostId, u32)>,
+}
+
+impl Lot {
+    fn is_read_back(&self, holder: &Holder, reported_serial: u32) -> bool {
+        let mut told = self.read_back.iter();
+        holder.stock == Stock::Proved
+            && told.any(|it| it.0 == holder.host && it.1 <= reported_serial)
+    }
 }
 
 /// The failures of a lot's copies, since one last had all its flows.
@@ -100,6 +115,7 @@ struct CopyView {
     report: Option<Box<Report>>,
     fault: Option<Box<Error>>,
     knows_verdict: bool,
+    heard_at: Nanos,
     poll_at: Nanos,
     /// What it was last told since that share, if its host leaves.
     excuse: Option<Excuse>,
@@ -329,6 +345,7 @@ impl Crew {
                     report: None,
                     fault: None,
                     knows_verdict: false,
+                    heard_at: 0,
                     poll_at: cx.now(),
                     excuse: None,
                     helpers: BTreeSet::new(),
@@ -385,7 +402,11 @@ impl Crew {
                 fed.extend((told == 0).then_some(host));
             }
         }
-        if record.failure().is_some() {
+        let has_part = |it: &Holder| it.condition == Condition::Leaving && it.stock == Stock::Some;
+        if self.has_leaver
+            && record.verdict.is_some()
+            && self.bare_holders_of(cx, record, name).iter().any(has_part)
+        {
             self.poll_unfinished_copy(cx, record, name);
         }
         self.follow_roster(cx, record, name, &fed);
@@ -602,6 +623,7 @@ impl Crew {
         mut report: Report,
     ) {
         let coflow = self.ticket();
+        self.has_leaver |= report.departure.is_some();
         let Some(holders) = &mut self.holders else {
             return;
         };
@@ -615,13 +637,41 @@ impl Crew {
             if Some(report.saved) == flows && report.content.is_some() {
                 view.dismiss_helpers(cx, coflow);
             }
-            view.report = Some(Box::new(report));
+            (view.report, view.heard_at) = (Some(Box::new(report)), cx.now());
         }
         if let Some(fault) = fault.filter(|_| view.fault.is_none() && !view.copy.is_whole) {
             view.fault = Some(fault.clone());
             holders.note_setback(cx, name, from, *fault);
         }
         holders.stirred.insert(name);
+    }
+
+    /// Returns the order's serial.
+    fn order_holder(
+        &mut self,
+        cx: &mut Context,
+        host: HostId,
+        ticket: Ticket,
+        order: Order,
+    ) -> u32 {
+        match self.find(host).filter(|_| ticket == self.ticket()) {
+            Some(at) => {
+                self.members[at].order(cx, ticket, order);
+                self.members[at].serial
+            }
+            None => self.holders_mut().order(cx, host, ticket, order),
+        }
+    }
+
+    pub(super) fn hear_holder(&mut self, cx: &Context, receiver: HostId) {
+        if let Some(lot) = self
+            .holders
+            .as_mut()
+            .and_then(|it| it.lots.get_mut(&receiver))
+        {
+            lot.heard_at = cx.now();
+        }
+        self.stir(receiver);
     }
 
     /// Has a lot looked at before the present event ends.

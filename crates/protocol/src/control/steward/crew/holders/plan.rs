@@ -5,6 +5,8 @@
 //! 2. **No last byte goes.** A copy that never became whole is dropped only if it refused its share, or if
 //!    another holder has every flow now.
 //! 3. **A silent home keeps its lot,** since readers expect the flows there if it returns.
+//! 4. **An index proves no bytes.** In 1 and 2, one of those that stay must have got its flows later than the one that
+//!    goes, or have just read them back.
 
 use crate::request::HolderState;
 use crate::{Digest, HostId};
@@ -16,6 +18,7 @@ pub struct Holder {
     /// See [`LotCopy::is_whole`](crate::control::holdings::LotCopy::is_whole).
     pub is_whole: bool,
     pub stock: Stock,
+    pub is_read_back: bool,
     pub condition: Condition,
     /// How many flows it has, and their [sum](crate::control::message::Report::held).
     pub tally: Option<(u32, Digest)>,
@@ -70,7 +73,7 @@ impl Holder {
         matches!(self.condition, Condition::Leaving | Condition::Gone)
     }
 
-    fn has_all(&self) -> bool {
+    pub fn has_all(&self) -> bool {
         self.is_whole && self.stock >= Stock::All
     }
 }
@@ -88,6 +91,8 @@ pub struct Plan {
     /// Those that make up the wanted number, the best first.
     pub kept: Vec<HostId>,
     pub dropped: Vec<HostId>,
+    /// More would be, once others have read their flows back.
+    pub awaits_reading: bool,
     pub need: Need,
 }
 
@@ -127,10 +132,22 @@ pub fn plan(
         true => is_replaced,
         false => it.stock == Stock::Nothing || holders.iter().any(Holder::has_all),
     };
-    let dropped = Vec::from_iter(holders.iter().filter(may_go).map(|it| it.host));
+    let (mut dropped, mut awaits_reading) = (Vec::new(), false);
+    for (at, holder) in holders.iter().enumerate().filter(|it| may_go(&it.1)) {
+        let is_fresh = |(other_at, other): (usize, &Holder)| {
+            let stays = kept.contains(&other.host) || !holder.is_whole;
+            stays && other.has_all() && (other_at > at || other.is_read_back)
+        };
+        let is_empty = holder.stock == Stock::Nothing || holder.condition == Condition::Gone;
+        match is_empty || holders.iter().enumerate().any(is_fresh) {
+            true => dropped.push(holder.host),
+            false => awaits_reading = true,
+        }
+    }
     Plan {
         kept,
         dropped,
+        awaits_reading,
         need,
     }
 }
@@ -154,6 +171,7 @@ fn no_plan_drops_a_holder_that_is_not_replaced() {
                 is_home: host == home,
                 is_whole: stock != Stock::Nothing && rng.bool(),
                 stock,
+                is_read_back: stock == Stock::Proved && rng.bool(),
                 condition,
                 tally: None,
             }

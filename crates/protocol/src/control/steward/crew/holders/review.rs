@@ -9,6 +9,7 @@ use super::plan::{Condition, Holder, Need, Stock, plan};
 use super::{Holders, Lot};
 use crate::control::context::Context;
 use crate::control::holdings::{Holdings, LotCopy};
+use crate::control::message::Order;
 use crate::control::record::Record;
 use crate::request::{Code, Error, Verdict};
 use crate::{HostId, Nanos};
@@ -34,6 +35,8 @@ pub struct Review<'a> {
     /// Each is made when it is first needed.
     candidates: Option<Candidates>,
     holdings: Option<Holdings>,
+    /// The lots that have a holder which could go, if the others had read their flows back.
+    pub unread: Vec<HostId>,
 }
 
 /// What a lot waits for, after its review.
@@ -52,7 +55,7 @@ impl Crew {
     /// `record` must have been chosen.
     pub fn review_holdings(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         record: &Record,
     ) -> Result<Option<Holdings>, Error> {
         let is_due =
@@ -69,6 +72,7 @@ impl Crew {
             racks: Racks::of(cx.chain()),
             candidates: None,
             holdings: None,
+            unread: Vec::new(),
         };
         let lots = &review.holders.lots;
         names.sort_by_key(|name| Reverse(review.weigh(*name, lots[name].work)));
@@ -82,7 +86,10 @@ impl Crew {
             };
             outlooks.push((name, outlook));
         }
-        let holdings = review.holdings;
+        let (holdings, unread) = (review.holdings, review.unread);
+        unread
+            .into_iter()
+            .for_each(|name| self.have_read_back(cx, record, name));
         let holders = self.holders_mut();
         for (name, outlook) in outlooks {
             if outlook == Outlook::Safe {
@@ -93,6 +100,18 @@ impl Crew {
             }
         }
         Ok(holdings)
+    }
+
+    /// Has each holder of all a lot's flows read them, unless it has been told to since the holders last changed.
+    fn have_read_back(&mut self, cx: &mut Context, record: &Record, name: HostId) {
+        for (holder, ticket) in self.holders_of(cx, record, name) {
+            let mut told = self.holders_mut().lots[&name].read_back.iter();
+            if holder.has_all() && !told.any(|it| it.0 == holder.host) {
+                let serial = self.order_holder(cx, holder.host, ticket, Order::ReadBack);
+                let lot = self.holders_mut().lots.entry(name).or_default();
+                lot.read_back.push((holder.host, serial));
+            }
+        }
     }
 
     /// This write changes the holdings.
@@ -132,7 +151,8 @@ impl Review<'_> {
             match holders.last().map(|it| it.0.condition) {
                 _ if is_useless => {}
                 Some(Condition::Gone) => {}
-                Some(Condition::Sound) if crew.is_level(view) => return Ok(Outlook::Safe),
+                Some(Condition::Sound) if crew.is_copied(cx, name) => return Ok(Outlook::Safe),
+                Some(Condition::Sound) if crew.is_level(view) => return Ok(Outlook::Unsettled),
                 Some(Condition::Sound | Condition::Stuck) => return Ok(Outlook::Busy),
                 Some(Condition::Absent | Condition::Leaving) => {
                     if let Some(host) = self.choose(lot, &[name, view.copy.host], &[name], false) {
@@ -179,6 +199,7 @@ impl Review<'_> {
         let plan = plan(&holders, self.record.wanted_copies(), is_exposed, |a, b| {
             self.racks.are_apart(a, b)
         });
+        self.unread.extend(plan.awaits_reading.then_some(name));
         for &host in &plan.dropped {
             self.holdings().take_from(name, host);
         }

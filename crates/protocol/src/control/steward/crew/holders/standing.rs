@@ -1,9 +1,9 @@
 //! How each holder of a lot stands, and what clients are told of that.
 
 use super::super::Crew;
+use super::CopyView;
 use super::placement::Racks;
 use super::plan::{Condition, Holder, Stock};
-use super::{CopyView, Lot};
 use crate::control::context::Context;
 use crate::control::membership::Epoch;
 use crate::control::message::Order;
@@ -71,6 +71,7 @@ impl Yardstick {
         let mut holder = Holder {
             host,
             is_home: false,
+            is_read_back: false,
             is_whole,
             stock,
             tally,
@@ -126,6 +127,8 @@ impl Crew {
             });
             let is_whole = is_complete || member.is_saved() || record.hands_over();
             let mut holder = yardstick.judge(cx, (name, record.epoch), is_whole, word);
+            holder.is_read_back =
+                lot.is_some_and(|lot| lot.is_read_back(&holder, member.heard_serial));
             holder.is_home = copies.iter().all(|it| !it.copy.is_home);
             holders.push((holder, record.ticket));
         }
@@ -139,6 +142,8 @@ impl Crew {
             });
             let copy = view.copy;
             let mut holder = yardstick.judge(cx, (copy.host, copy.epoch), copy.is_whole, word);
+            let serial = view.report.as_ref().map_or(0, |it| it.serial);
+            holder.is_read_back = lot.is_some_and(|lot| lot.is_read_back(&holder, serial));
             holder.is_home = copy.is_home;
             if view.fault.is_some() && holder.answers() {
                 holder.condition = Condition::Stuck;
@@ -165,13 +170,36 @@ impl Crew {
         })
     }
 
-    fn is_copied(&self, name: HostId) -> bool {
-        let is_copied = |lot: &Lot| lot.copies.iter().any(|it| self.is_level(it));
-        self.lot(name).is_some_and(is_copied)
+    /// Whether two hosts that answer have all of a lot.
+    pub(super) fn is_copied(&self, cx: &Context, name: HostId) -> bool {
+        let answers = |host| cx.chain().is_member(host) && !cx.link().is_suspect(host);
+        let mut views = self.lot(name).into_iter().flat_map(|lot| &lot.copies);
+        answers(name) && views.any(|it| self.is_level(it) && answers(it.copy.host))
     }
 
-    /// Whether every flow is on as many hosts as a verdict needs.
-    pub fn has_all_copies(&self, record: &Record) -> bool {
+    /// Whether every flow is on as many hosts as a verdict needs. With two copies, each of those must have
+    /// spoken shortly before the last flow was copied, or since. The others are asked.
+    pub fn confirm_all_copies(&mut self, cx: &mut Context, record: &Record) -> bool {
+        let has_all = self.has_all_copies(cx, record);
+        let Some(holders) = self.holders.as_mut().filter(|_| record.wanted_copies() > 1) else {
+            return has_all;
+        };
+        let is_first = holders.heard_since.is_none();
+        let since = (holders.heard_since).unwrap_or(cx.now().saturating_sub(cx.link().patience()));
+        holders.heard_since = has_all.then_some(since);
+        let mut unheard = Vec::new();
+        for (&name, lot) in holders.lots.iter().filter(|it| has_all && it.1.flows > 0) {
+            unheard.extend((lot.heard_at < since).then_some((name, record.ticket)));
+            let views = lot.copies.iter().filter(|it| it.heard_at < since);
+            unheard.extend(views.map(|it| (it.copy.host, it.copy.ticket(record.ticket))));
+        }
+        for &(host, ticket) in unheard.iter().filter(|_| is_first) {
+            self.order_holder(cx, host, ticket, Order::Poll(Vec::new()));
+        }
+        has_all && unheard.is_empty()
+    }
+
+    fn has_all_copies(&self, cx: &Context, record: &Record) -> bool {
         let mut receivers = self.members.iter().filter(|it| it.receives > 0);
         // The views must be those of the copies that the verdict's write will list.
         let is_current = (self.holders.as_ref()).is_some_and(|it| Some(it.written) <= it.followed);
@@ -180,13 +208,16 @@ impl Crew {
             (Some(holders), 1) => {
                 is_current && !holders.views().any(|it| self.is_outdated(record, it))
             }
-            _ => record.flows == 0 || (is_current && receivers.all(|it| self.is_copied(it.host))),
+            _ => {
+                record.flows == 0 || (is_current && receivers.all(|it| self.is_copied(cx, it.host)))
+            }
         }
     }
 
     /// A receiver has work left until its lot is copied.
     pub(super) fn note_debt_of_copy(&mut self, cx: &Context, record: &Record, name: HostId) {
-        let owes = record.verdict.is_none() && record.wanted_copies() > 1 && !self.is_copied(name);
+        let owes =
+            record.verdict.is_none() && record.wanted_copies() > 1 && !self.is_copied(cx, name);
         if let Some(at) = self.find(name) {
             let member = &mut self.members[at];
             if owes {
