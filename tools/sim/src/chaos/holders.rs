@@ -102,8 +102,10 @@ impl Chaos<'_> {
         }
         // A host may have been down when its move was called off, or have had an old disk since.
         for host in 0..hosts {
-            let task = Alarm::Operator(Task::Move(host, false));
-            self.later(world, self.healed + SECOND / 2, task);
+            for pause in [1, SECOND / 2] {
+                let task = Alarm::Operator(Task::Move(host, false));
+                self.later(world, self.healed + pause, task);
+            }
         }
     }
 

@@ -184,16 +184,15 @@ impl Members {
             ordered_at: cx.now(),
         });
         // A new offer gives up the flow's credit, so it is only for a holder that may have restarted.
-        let has_forgotten = feeding.order.brief != order.brief;
+        // That may yet find damage in a flow that it does not ask for now.
+        if feeding.order.brief != order.brief {
+            (feeding.offered.values()).for_each(|&(outgoing, _)| net.send(outgoing));
+        }
         (feeding.order, feeding.steward, feeding.ordered_at) = (order, steward, cx.now());
         for flow in flows.into_iter().flat_map(Run::flows) {
-            match feeding.offered.get(&flow) {
-                Some(&(outgoing, _)) if has_forgotten => net.send(outgoing),
-                Some(_) => {}
-                None => {
-                    feeding.waiting.remove(&flow);
-                    feeding.unseen.insert(flow);
-                }
+            if !feeding.offered.contains_key(&flow) {
+                feeding.waiting.remove(&flow);
+                feeding.unseen.insert(flow);
             }
         }
         supplies.by_holding.insert((from, route.0));
@@ -275,6 +274,8 @@ impl Members {
             self.all.supplies.take_off_offer(cx, route, key.flow);
             if let Some(feeding) = self.all.supplies.all.get_mut(&route) {
                 feeding.unseen.insert(key.flow);
+                // The other holder is not to blame for the data that it did not get.
+                feeding.since = cx.now();
             }
             self.with(cx, net, route.1, |member, cx, _, _| {
                 member.on_unreadable_supply(cx, copy)
