@@ -91,6 +91,7 @@ These clusters took turns of 30 stages, 480 in all, on four Xeon cores with stor
 
 The last was not kept. It gained nothing under load, and a long pass would hold up every call.
 Fat LTO took as much CPU to build, but 8.7 minutes for 4.6 on four busy cores, since its last step has one thread.
+Thin LTO with one unit for each crate lies between them: 1.74 ms and 4.88 of CPU, beside 1.87 and 5.28 for thin and 1.69 and 4.68 for fat. Its chain of crates took over six minutes there.
 
 ## What failed
 

@@ -1,12 +1,14 @@
 # A short stage among many, at ordinary priority
 
 **Kept: the kernel chooses which worker wakes, a standby sleeps on a timer that the others put off, and a record's sync goes straight to a worker.
-The target was missed. No wait of a short stage is over a fifth of its time, and nothing that we tried took more than a tenth off the mean.**
+The target was missed. No wait of a short stage is over a fifth of its time, and nothing that we tried took more than a tenth off the mean of `volleys`.**
+
+The trace, the two C programs and the designs that lost are a patch in `48050d6b`, which `255a53e8` removes.
 
 In `volleys` the smallest stages took nearly three times as long as under pooled TCP. The mean was 14 to 16 ms, against an ideal of 6.2, of which the giants are 4.7.
 So the mean is about the ideal plus what a short stage takes, and a gain of 1.9 would need that under 3 ms.
 
-All runs are of seed 1, cut to 1.5 to 3 s, with memory for disks and no bytes read back. *Zen 3* is 32 quiet virtual cores with Linux 6.18, where equal runs differ by up to a tenth.
+Runs are of seed 1 unless another is named, cut to 1.5 to 3 s, with memory for disks and no bytes read back. *Zen 3* is 32 quiet virtual cores with Linux 6.18, where equal runs differ by up to a tenth.
 *Xeon* is 32 with Linux 7.3, beside other work. Both tick every 4 ms. The first run on each machine is left out, since its memory was cold.
 
 ## Where the time goes
@@ -83,7 +85,9 @@ A second worker listens only at ordinary priority with much to move, since it ta
 | | Before | After |
 |---|---|---|
 | `volleys`, ms | 13.0, 13.0 | 13.0, and 14.3 with 3% steal |
+| Seed 3, **which is worse** | 15.7, 14.5, 14.0 | 27.7 with 2% steal, 14.8, 14.4, for 3 to 4% more CPU |
 | `busy-plain` | 90, 86 | 80, 82 |
+| Seed 2 | 107, 120, 157 | 87, 89, 100 |
 | `busy`, with real-time priority | 32.8 | 32.2 |
 | Its workers' CPU-seconds, and their wake-ups | 2.7; 51,000 | 2.1; 30,000 |
 | Four hosts at 1 Gbps, with every byte checked | 61.7, 61.6 | 61.3, 61.1 |
@@ -93,4 +97,6 @@ A second worker listens only at ordinary priority with much to move, since it ta
 
 1. Fewer passes and fewer hops for a short stage. First bytes without a grant would save up to 1 ms of it here, and reports straight to the keepers about as much.
 2. A build that lays the control plane's code out by a profile. [cost-of-a-stage.md](cost-of-a-stage.md#how-the-program-is-built) shows how much the layout matters.
-3. The same runs on separate machines. Here a datagram wakes its receiver on the core of its sender, which no real network does.
+3. Queues that the test bed hides, since its hosts queue each port apart and its links pass 0.5 ms at once. The simulator has neither. With syncs and round trips of 50 µs, its smallest stages take 0.5 ms alone and 2.5 beside the giants.
+   With round trips of 400 µs, more first demand took 0.25 ms off the middle stages and gave it to the giants, and more window for short coflows changed nothing.
+4. The same runs on separate machines. Here a datagram wakes its receiver on the core of its sender, which no real network does.
