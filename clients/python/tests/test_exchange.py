@@ -295,3 +295,12 @@ def test_a_draining_host_gets_no_partition(cluster):
             check(shuffle, pieces(0), pieces(1))
     finally:
         subprocess.run([*drain, "--cancel"], check=True)
+
+
+def test_a_stand_in_is_found_though_the_idlest_host_has_had_the_flows(cluster):
+    with Exchange(2, 4, hosts=[1, 3, 2, 2]) as shuffle:
+        written = [shuffle.write(0, pieces(0))]
+        Client().reroute(shuffle.coflow, receivers=[Move(1, 3)])
+        with without(cluster, 3):
+            shuffle.finish([*written, shuffle.write(1, pieces(1))], timeout=40)
+            check(shuffle, pieces(0), pieces(1))

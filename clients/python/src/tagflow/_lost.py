@@ -1,7 +1,7 @@
 """How a shuffle goes on without a host. See docs/lost-hosts.md."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
 from ._client import Client
@@ -40,17 +40,30 @@ def mend(
             if senders[n] in silent or (silent and senders[n] is None)
         )
     loads = Counter({stock.host: stock.flows for stock in stocks if stock.answered})
-    loads = loads or Counter({client.host(timeout=deadline.left)["host"]: 0})
-    moves = []
     for stock in lost:
-        stand_in = min(loads, key=loads.__getitem__)
-        loads[stand_in] += stock.flows
-        moves.append(Move(stock.host, stand_in))
-    with suppress(ConflictError):
-        client.reroute(status.id, receivers=moves, timeout=deadline.left)
-        stand_ins = {move.old: move.new for move in moves}
-        receivers[:] = [stand_ins.get(host, host) for host in receivers]
+        for stand_in in _stand_ins(client, loads, deadline):
+            if stand_in == stock.host:
+                continue
+            # A host cannot take back what has been moved off it.
+            with suppress(ConflictError):
+                move = Move(stock.host, stand_in)
+                client.reroute(status.id, receivers=[move], timeout=deadline.left)
+                loads[stand_in] += stock.flows
+                receivers[:] = [
+                    stand_in if it == stock.host else it for it in receivers
+                ]
+                break
     return sorted(n for n, host in senders.items() if host in silent)
+
+
+def _stand_ins(
+    client: Client, loads: Counter[int], deadline: Deadline
+) -> Iterator[int]:
+    """The shuffle's receivers, the least loaded first, and then the other hosts."""
+    yield from sorted(loads, key=loads.__getitem__)
+    yield from sorted(
+        client.hosts(available=True, timeout=deadline.left).keys() - loads.keys()
+    )
 
 
 def take_over(
