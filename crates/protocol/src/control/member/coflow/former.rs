@@ -124,7 +124,11 @@ impl Member {
         if let Some(batches) = &mut self.batches {
             batches.unreadable.retain(|it| it.with_copy(0) != key);
         }
-        Availability::Lacking(Shortage::Passing)
+        Availability::Lacking(
+            self.failure()
+                .cloned()
+                .map_or(Shortage::Passing, Shortage::Lasting),
+        )
     }
 
     pub(super) fn on_former_reread(

@@ -9,7 +9,7 @@ use super::Crew;
 use super::dealing::parts_of;
 use crate::control::context::Context;
 use crate::control::fates::Fates;
-use crate::control::message::{Order, Supply, ToMember};
+use crate::control::message::{Order, Shortage, Supply, ToMember};
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::Plans;
 use crate::control::survey::Survey;
@@ -122,7 +122,18 @@ impl Crew {
         }
     }
 
+    /// Whether an order is an heir's, or a loan's after a failure that may have come before the heir had its flows.
+    pub(super) fn is_for_formers(&self, record: &Record, is_loan: bool) -> bool {
+        self.batches.is_some()
+            && if is_loan {
+                record.failure().is_some()
+            } else {
+                record.verdict.is_none()
+            }
+    }
+
     /// Gives each batch of an order to a former receiver that answers and has not had it, or else to the senders.
+    /// A loan goes to the present receiver too, and to no sender.
     pub(super) fn pass_to_former(
         &mut self,
         cx: &mut Context,
@@ -130,8 +141,13 @@ impl Crew {
         mut order: Supply,
     ) {
         let all = std::mem::take(&mut order.flows);
+        let has_refused = self
+            .batches
+            .as_ref()
+            .is_some_and(|it| it.refusal(order.lot).is_some());
+        let receiver = Some(order.lot).filter(|_| record.failure().is_some() && !has_refused);
         for runs in all.chunk_by(|a, b| a.first.batch == b.first.batch) {
-            let mut formers = self
+            let formers = self
                 .succession(runs[0].first.batch)
                 .into_iter()
                 .flat_map(|it| &it.formers);
@@ -139,13 +155,27 @@ impl Crew {
             // number, the last one tried, says where to go on.
             let is_next =
                 |&&host: &&HostId| order.tried.last() < Some(&host) && !cx.link().is_suspect(host);
-            if let Some(&former) = formers.find(is_next) {
+            if let Some(&former) = formers.chain(&receiver).filter(is_next).min() {
                 let supply = Supply {
                     flows: runs.to_vec(),
                     tried: vec![former],
                     ..order.clone()
                 };
                 cx.tell_member(former, record.ticket, ToMember::Supply(supply.into()));
+            } else if let Some(failure) = record.failure() {
+                let shortage = order
+                    .shortage
+                    .clone()
+                    .or(has_refused.then(|| Shortage::Lasting(failure.clone())));
+                self.refuse_loan(
+                    cx,
+                    record,
+                    Supply {
+                        flows: runs.to_vec(),
+                        shortage,
+                        ..order.clone()
+                    },
+                );
             } else {
                 let flows = runs.iter().copied().flat_map(Run::flows).collect();
                 let heir = (order.to, (order.to, record.ticket));

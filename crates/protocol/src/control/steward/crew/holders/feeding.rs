@@ -129,7 +129,7 @@ impl Crew {
         let (name, is_loan) = (supply.lot, supply.profile.ticket.is_loan_of(record.ticket));
         if !is_loan && self.holding(supply.to, supply.profile.ticket).is_none() {
             return;
-        } else if self.batches.is_some() && record.verdict.is_none() && !is_loan {
+        } else if self.is_for_formers(record, is_loan) {
             return self.pass_to_former(cx, (log, record), supply);
         } else if record.verdict != Some(Verdict::Complete) && (!is_loan || supply.tried.is_empty())
         {

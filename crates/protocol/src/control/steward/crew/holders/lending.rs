@@ -93,7 +93,7 @@ impl Crew {
     }
 
     /// No holder that answers has these flows of a loan now. Tells its host, unless it is worth waiting.
-    pub(super) fn refuse_loan(&self, cx: &mut Context, record: &Record, supply: Supply) {
+    pub(in super::super) fn refuse_loan(&self, cx: &mut Context, record: &Record, supply: Supply) {
         let holders = self
             .holders_of(cx, record, supply.lot)
             .into_iter()
