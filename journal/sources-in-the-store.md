@@ -18,3 +18,9 @@ The first two were dropped on paper. The price of the third is that the bytes pa
 
 Four shared cores. A file is taken over at 1,284 MB/s, and bytes in a call at 491 MB/s.
 At first a kept source was sent at 249 to 304 MB/s, against 628 to 1,164 from a cached file, because each read waited for the store. It now uses the files' read-ahead.
+
+## Wrong guesses
+
+- **A source named a flow on its own host only.** A drain then moved the flow, and the source was missing. Pinning the flow would have held the drain up for as long as the other coflow might need a repair,
+  and the pin would have had to survive restarts. The source now borrows a flow that is elsewhere, as a reader does.
+- **A source waited for its flow as a reader does.** That held the lease, so a coflow that sent its own late flow on outlived its owner for good.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tagflow_api::{CoflowId, FLOW_PREFIX};
+use tagflow_api::{CoflowId, FLOW_PREFIX, FlowRange};
 use tagflow_protocol::manifest::{MAX_SOURCE_BYTES, Source};
-use tagflow_protocol::request::{Call, Code, Error, Response};
+use tagflow_protocol::request::{Call, Caller, Code, Error, Response};
 use tagflow_protocol::{Digest, FlowId};
 use tagflow_store::crc;
 use tagflow_store::digest::Partial;
@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::BYTES_PREFIX;
 use crate::engine::fileless::Order;
+use crate::http::read::loan::Loan;
 use crate::http::shares::Client;
 use crate::http::{App, lease};
 use crate::source::{Blob, Pieces};
@@ -54,6 +55,7 @@ async fn keep_open(app: App, order: Order) {
         app: &app,
         order: &order,
         blobs: FxHashMap::default(),
+        loans: Vec::new(),
     };
     let found = loop {
         match opening.open().await {
@@ -61,6 +63,7 @@ async fn keep_open(app: App, order: Order) {
             found => break found,
         }
         opening.blobs.clear();
+        opening.loans.clear();
     };
     let mut coflows = Vec::from_iter(
         opening
@@ -70,11 +73,10 @@ async fn keep_open(app: App, order: Order) {
     );
     coflows.sort_unstable();
     coflows.dedup();
-    let hold = |id| {
-        app.engine
-            .request(lease::request(id, &order.caller, Call::Hold))
-    };
-    let _holds = Vec::from_iter(coflows.into_iter().map(hold));
+    let hold = |id, caller| app.engine.request(lease::request(id, caller, Call::Hold));
+    let loans = opening.loans;
+    let here = coflows.into_iter().map(|id| hold(id, &order.caller));
+    let _holds = Vec::from_iter(here.chain(loans.iter().map(|it| hold(it.0, &it.1))));
     app.engine.fill(order, found);
     std::future::pending().await
 }
@@ -104,6 +106,7 @@ struct Opening<'a> {
     order: &'a Order,
     /// By path.
     blobs: FxHashMap<String, Blob>,
+    loans: Vec<(CoflowId, Caller, Loan)>,
 }
 
 impl Opening<'_> {
@@ -330,27 +333,22 @@ impl Opening<'_> {
                 )
             })?)
         } else {
-            let patience = if self.order.late {
-                Duration::MAX
-            } else {
-                patience
-            };
-            let unsaved = || {
-                fault(
-                    Code::HostLost,
-                    path,
-                    format!("was not saved within {patience:?}, and is not late"),
-                )
-            };
-            timeout(patience, self.locate(path))
-                .await
-                .map_err(|_| unsaved())??
+            self.locate(
+                path,
+                if self.order.late {
+                    Duration::MAX
+                } else {
+                    patience
+                },
+            )
+            .await?
         };
         self.blobs.insert(path.into(), blob.clone());
         Ok(blob)
     }
 
-    async fn locate(&self, path: &str) -> Result<Blob, Error> {
+    /// A flow that is elsewhere is borrowed, so no source keeps its flows from being moved.
+    async fn locate(&mut self, path: &str, patience: Duration) -> Result<Blob, Error> {
         let has_body = matches!(self.blobs.values().next(), Some(Blob::Memory(_)));
         let Some((id, flow)) = flow_named(path).filter(|_| !has_body) else {
             return Err(fault(
@@ -361,8 +359,38 @@ impl Opening<'_> {
                 ),
             ));
         };
-        let request = lease::request(id, &self.order.caller, Call::Locate { flow });
-        let error = match self.app.engine.request(request).await {
+        let mut caller = Caller {
+            waits_idly: true,
+            loan: Some(Loan::next_number()),
+            ..self.order.caller.clone()
+        };
+        let ask = |caller: &Caller, call| self.app.engine.request(lease::request(id, caller, call));
+        let mut found = timeout(patience, ask(&caller, Call::Locate { flow })).await;
+        if matches!(&found, Ok(Response::Error(it)) if it.code == Code::WrongHost) {
+            // A decided coflow has saved all that it will, so the rest is a transfer, which may take long.
+            caller.waits_idly = !matches!(ask(&caller, Call::Status).await, Response::Status(it) if it.verdict.is_some());
+            let patience = if caller.waits_idly {
+                patience
+            } else {
+                Duration::MAX
+            };
+            let FlowId { batch, index } = flow;
+            let loan = Loan::new(
+                [FlowRange::single(tagflow_api::FlowId { batch, index })].into(),
+                false,
+            );
+            loan.open(self.app, id, &caller);
+            found = timeout(patience, ask(&caller, Call::Locate { flow })).await;
+            self.loans.push((id, caller, loan));
+        }
+        let unsaved = |_| {
+            fault(
+                Code::HostLost,
+                path,
+                format!("was not saved within {patience:?}, and is not late"),
+            )
+        };
+        let error = match found.map_err(unsaved)? {
             Response::Located(location) => return Ok(Blob::Flow(location)),
             Response::Error(error) => error,
             _ => unreachable!("a flow is located or refused"),

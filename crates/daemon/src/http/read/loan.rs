@@ -1,6 +1,6 @@
 //! A read's leave to fetch its flows from other hosts.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use futures_util::FutureExt;
@@ -30,6 +30,12 @@ impl Loan {
             passed: AtomicU32::new(0),
             call: OnceLock::new(),
         }
+    }
+
+    /// For [`Caller::loan`].
+    pub fn next_number() -> u64 {
+        static LOANS: AtomicU64 = AtomicU64::new(0);
+        LOANS.fetch_add(1, Relaxed)
     }
 
     pub fn is_open(&self) -> bool {

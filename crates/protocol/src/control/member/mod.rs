@@ -687,6 +687,9 @@ impl Members {
                 return cx.reply(request, Response::Error(error));
             }
             member.locate(cx, all, net, request, flow);
+            if caller.waits_idly {
+                all.readers.make_idle(request);
+            }
             member.note_reader(cx);
         });
         None

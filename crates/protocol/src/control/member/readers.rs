@@ -11,6 +11,8 @@ use crate::{FlowId, FlowKey, Ticket};
 pub struct Readers {
     by_flow: BTreeSet<(FlowKey, RequestId)>,
     by_request: BTreeMap<RequestId, FlowKey>,
+    /// Those that hold no lease.
+    idle: BTreeSet<RequestId>,
 }
 
 impl Readers {
@@ -22,6 +24,7 @@ impl Readers {
     pub fn abandon(&mut self, request: RequestId) {
         if let Some(key) = self.by_request.remove(&request) {
             self.by_flow.remove(&(key, request));
+            self.idle.remove(&request);
         }
     }
 
@@ -39,6 +42,17 @@ impl Readers {
 
     pub fn any_of(&self, ticket: Ticket) -> bool {
         self.first_of(&flows_of(ticket)).is_some()
+    }
+
+    pub fn make_idle(&mut self, request: RequestId) {
+        if self.by_request.contains_key(&request) {
+            self.idle.insert(request);
+        }
+    }
+
+    pub fn hold_lease_of(&self, ticket: Ticket) -> bool {
+        self.of(&flows_of(ticket))
+            .any(|it| !self.idle.contains(&it.1))
     }
 
     pub fn wait_for(&self, key: FlowKey) -> bool {
