@@ -1,5 +1,6 @@
 //! The coflows that this host takes part in: their progress, their ranks, and both links' queues.
 
+mod due;
 mod rush;
 
 use std::collections::VecDeque;
@@ -7,6 +8,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::due::Due;
 use self::rush::Rushes;
 pub(super) use self::rush::Way;
 use super::config::{Config, Policy};
@@ -80,6 +82,7 @@ pub(super) struct Coflows {
     pub uplink: Queue,
     pub downlink: Queue,
     rushes: Rushes,
+    due: Due,
     delayed: VecDeque<(Nanos, Ticket, HostId, Side, Report)>,
 }
 
@@ -93,6 +96,7 @@ impl Coflows {
             uplink: Queue::new(&config),
             downlink: Queue::new(&config),
             rushes: Rushes::default(),
+            due: Due::default(),
             delayed: VecDeque::new(),
             config,
         }
@@ -155,6 +159,7 @@ impl Coflows {
     pub fn close(&mut self, slot: Slot) {
         self.slots
             .remove(&self.all.remove(slot).progress.profile().ticket);
+        self.due.remove(slot);
         self.uplink.close(slot);
         self.downlink.close(slot);
         if self.all.is_empty() {

@@ -532,7 +532,7 @@ impl Port {
         uncount(&mut self.outdated, command.outdates());
         match command {
             Command::Open(profile) => net.open(now, *profile),
-            Command::Extend(ticket, stake) => net.extend(ticket, &stake),
+            Command::Extend(ticket, stake) => net.extend(now, ticket, &stake),
             Command::Restore(flow) => {
                 net.restore(flow);
                 // The port has counted it already, and the coflow has yet to take offers.

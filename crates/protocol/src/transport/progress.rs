@@ -218,6 +218,11 @@ impl Progress {
         &self.profile
     }
 
+    /// Whether some of this host's flows on a link have yet to end.
+    pub fn is_unfinished(&self, side: Side) -> bool {
+        self.sides[side as usize].is_unfinished()
+    }
+
     fn slowness_of(&self, side: Side) -> f64 {
         f64::from(self.slowness * self.slowed[side as usize])
     }

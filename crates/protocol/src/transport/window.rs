@@ -6,6 +6,9 @@ use super::paths::Paths;
 use super::unsynced::Unsynced;
 use crate::Nanos;
 
+/// What a coflow may have granted or unsynced, however much is due of better ones.
+const KEPT_QUANTA: u64 = 5;
+
 pub(super) struct Window {
     /// What outstanding credit counts for. That of senders which lag is kept `apart`, since it stands in
     /// no queue of this host's, and each of them has a window of its own.
@@ -52,6 +55,14 @@ impl Window {
     /// Whether another grant would leave so many bytes of the window unused. One is always allowed.
     pub fn can_spare(&self, paths: &Paths, bytes: u64) -> bool {
         self.granted == 0 || self.granted + paths.sizes.quantum / 2 + bytes < paths.window()
+    }
+
+    /// Whether there is room on the link and for the disks, beside that for bytes which are `due`.
+    pub fn has_room_beside(&self, paths: &Paths, due: u64) -> bool {
+        let (taken, window) = (self.granted + self.unsynced.bytes, paths.window());
+        // A long path's credit beyond a short one's is on the wire, and takes no host's time.
+        let kept = KEPT_QUANTA * paths.sizes.quantum + window.saturating_sub(paths.sizes.window);
+        taken < kept || (self.granted + due < window && taken + due < self.unsynced.limit(window))
     }
 
     /// Turns have room of their own, so that they never wait for the window.

@@ -87,7 +87,9 @@ impl Receiver {
             Some(Way::Crawls(until, spared)) if !self.window.can_spare(&common.paths, spared) => {
                 Some(until)
             }
-            _ => None,
+            _ => (common.coflows.due_before(now, flow.place.slot))
+                .filter(|&(due, _)| !self.window.has_room_beside(&common.paths, due))
+                .map(|(_, until)| until),
         };
         if self.next_grant.is_some() || !self.window.has_disk_room(&common.paths, headroom) {
             return None;

@@ -3,6 +3,7 @@
 mod brief;
 mod budget;
 mod bundles;
+mod due;
 mod golden;
 mod inlets;
 mod many;
@@ -132,6 +133,7 @@ impl Net {
             let transport = &mut self.hosts[host as usize];
             transport.open(self.now, profile);
             transport.extend(
+                self.now,
                 ticket,
                 &Stake {
                     loads,
