@@ -68,6 +68,6 @@ and those of 16 kB now move at 14, so the one disk probably limits both. That wa
 
 ## What is left
 
-A flow still has an entry in the store's index, in the member and in the transport's table of saved flows, and a listed flow is still a source of its own
-in the control plane. The receiver's profile is flat: searches of trees are the largest item, at a ninth. Coflows' sources are opened in short turns, and
+A flow still has an entry in the store's index, in the member and in the transport's table of saved flows, and a listed flow was still a source of its own
+in the control plane, until [sheaves](sheaves.md). The receiver's profile is flat: searches of trees are the largest item, at a ninth. Coflows' sources are opened in short turns, and
 not in rank order.

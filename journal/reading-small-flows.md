@@ -31,3 +31,24 @@ A look answers only what a locate would answer at once, so it needs no rules of 
 - **`vmsplice` is unsafe.** The socket keeps the pages, and a client that splices them onwards keeps them after the socket is empty. Nothing tells the daemon when a buffer may be used again.
   `sendfile` from a segment has the same fault, now that segments are reused.
 - **Large flows still cost 0.8 CPU-s/GB in the daemon** on this machine. The copy into the socket and its pages take a third of that, and the checksum of cold memory a sixth. Less needs memory that is shared with the client.
+
+## Once flows lay in the reducers' order
+
+[Bundles](bundles.md) store 16 mappers' flows in turn. A read in the manifest's order then wanted 1 kB of every 16, and since gaps of 16 kB were read through, it took long direct reads for them.
+90 MB of flows cost 1,030 MB from the disk. Three things changed:
+
+1. A call whose reads would be mostly gaps goes through the page cache. Such reads are exact, and pass gaps of only 4 KiB. Any read that is mostly wanted is handed over uncopied, since framing copies short runs anyway.
+2. An answer's first four loads end with the flow that takes them past 512 KiB, and the next window is looked for meanwhile. Unlike the eight loads above, that splits no flow, so a lost first flow is still refused outright.
+3. A read that finds its neighbourhood cached has the next one read in the background. A lone reader finds none cached, and wastes no more than before.
+
+| One run each, on four busy Xeon cores, ms | 90,000 of 1 kB | A million of 1 kB | 40,000 of 16 kB, a call for each reducer |
+|---|---|---|---|
+| Before | 1,633 | 3,223 | 945 |
+| With 1 and 2, which were not timed apart | 210 | 1,878 | 836, 875 |
+| And 3 | | 3,005, beside a build | 685 |
+
+On five quiet Zen 3 cores the three took 399, 2,039 and 719 ms before, and 139, 1,285 and 604 after. Those were two machines, and the later program had other changes too.
+So 16 kB flows are read at 8.5 Gbps, where the aim is 10. Each call of 3.2 MB waits for a look, for its first load, and for one thread to copy it all into the socket, while most cores idle.
+
+Two more tries gave little. Starting the writeback of `--into`'s files before their syncs took 98 to 113 ms for 1,000, against 96 to 124 for 64 syncs at once. And a second level of pages in the tables of flows, which
+was kept, saves a receiver only about 1 µs of 10 for each of a million flows. Those take 2.95 s until the verdict, where 2 would be needed, and no step has over an eighth of it. Less needs entries for bundles in place of flows.

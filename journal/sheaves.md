@@ -42,8 +42,18 @@ One program with a switch, on 32 virtual Xeon cores that other work also used. E
 | CPU-seconds of the workers; of opening and syncing | 5.3; 0.51 | 4.6; 0.14 |
 | 100,000 listed flows of 1 kB on four cores: senders' µs a flow; verdict, ms | 20.1; 1,122 | 8.3; 884 |
 
+On 32 quiet Zen 3 cores, after the changes to [receiving](receiving.md), the same switch gave these. Pooled TCP took 47.1 ms, and 26.1 for the smallest quarter.
+
+| | Without | With, twice |
+|---|---|---|
+| Mean stage, ms | 42.0 | 34.2, 34.1 |
+| Smallest quarter | 20.1 | 12.7, 13.0 |
+| CPU-s/GB | 2.93 | 2.83, 2.81 |
+
 ## What is left
 
+- A stage of 2 MB still takes 13 ms: 2.4 until the last share, 3.5 until its last flow is queued, 6.3 until its last byte, 8.8 until the verdict, and 11.7 until that is recorded. No step stands out.
+  A trace of the scheduler showed over half of all wake-ups landing on a busy core, and waiting 0.3 to 0.9 ms, though at least three cores were idle for 96% of the time.
 - An independent coflow has no sheaves, because each of its sources is given a sum when its batch is saved. A sheaf could hold those sums.
 - Parsing and cutting a manifest take 2 µs a flow, and 7 to 9 ms of a wide stage on busy cores.
 - A sender still stores a note for each flow, and a receiver has five tables with an entry for each.
