@@ -102,7 +102,8 @@ with Cluster(5) as c:
     sender.reroute("senders", 0, 5)
     receiver.reroute("receivers", 2, 5)
     receiver.receivers[5] = 3
-    rewritten.write(os.urandom(len(DATA)))
+    # Only flows 4 and 5 change, of which the first is saved.
+    rewritten.write(DATA[: STARTS[4]] + os.urandom(STARTS[6] - STARTS[4]))
     os.unlink(deleted.path)
     judge(*stages)
 
