@@ -196,6 +196,12 @@ impl Sender {
         common.counters.bytes_sent += u64::from(grant.length);
         let (slot, is_last) = (flow.place.slot, grant.end() == flow.spec.meta.length);
         if is_last {
+            let due = flow.refresh_due();
+            if let Some(at) = flow.refresh_at.as_mut().filter(|at| due < **at) {
+                self.standing
+                    .remove(&(std::mem::replace(at, due), grant.sender));
+                self.standing.insert((due, grant.sender));
+            }
             self.step_aside(grant.sender);
         }
         Burst {

@@ -138,3 +138,12 @@ fn a_source_that_hangs_holds_up_its_bundle_only_for_a_while() {
         [0, 2]
     );
 }
+
+#[test]
+fn a_sender_hears_within_seconds_of_flows_whose_acknowledgements_were_lost() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    net.network.loss = 0.05;
+    net.start(&[1], &[0; 200], 20_000);
+    net.run_until(5 * SECOND);
+    assert_eq!((net.saved_at.len(), net.hosts[1].sender.len()), (200, 0));
+}
