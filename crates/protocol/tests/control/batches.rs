@@ -221,12 +221,17 @@ fn a_wide_source_needs_no_word_from_its_sender_once_it_is_saved() {
     assert!(cluster.now < start + 5 * SECOND);
 }
 
-#[test]
-fn a_rerouted_receiver_hands_on_its_saved_batch_and_only_then_may_leave() {
+fn saved_only_on_host_6() -> (Cluster, CoflowId) {
     let (mut cluster, id) = opened(8);
     cluster.ok(0, id, add(0, &[3], &[6]));
     cluster.sleep(SECOND);
     cluster.files.insert("data-3".into(), None);
+    (cluster, id)
+}
+
+#[test]
+fn a_rerouted_receiver_hands_on_its_saved_batch_and_only_then_may_leave() {
+    let (mut cluster, id) = saved_only_on_host_6();
     cluster.kill(7);
     cluster.start(0, id, reroute(0, &[], &[(6, 7)]));
     cluster.sleep(SECOND);
@@ -245,4 +250,27 @@ fn a_rerouted_receiver_hands_on_its_saved_batch_and_only_then_may_leave() {
     assert_eq!(verdict(&mut cluster, id), Ok(1));
     assert_eq!(events(&mut cluster, id), [(0, None)]);
     assert_eq!(cluster.stored_bytes(7), FLOW_BYTES);
+}
+
+#[test]
+fn a_batch_that_is_being_handed_on_follows_a_second_reroute() {
+    let (mut cluster, id) = saved_only_on_host_6();
+    cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
+    cluster.ok(0, id, reroute(1, &[], &[(7, 5)]));
+    assert_eq!(verdict(&mut cluster, id), Ok(1));
+    assert_eq!(cluster.stored_bytes(5), FLOW_BYTES);
+}
+
+#[test]
+fn a_silent_former_receiver_has_the_host_timeout_to_return() {
+    for (away, outcome) in [(20, Ok(1)), (80, Err(Code::DataLost))] {
+        let (mut cluster, id) = saved_only_on_host_6();
+        cluster.kill(6);
+        cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
+        cluster.ok(0, id, Call::Seal);
+        assert_eq!(cluster.refusal(7, id, locate(0, 0)).code, Code::HostLost);
+        cluster.sleep(away * SECOND);
+        cluster.boot(6);
+        assert_eq!(verdict(&mut cluster, id), outcome);
+    }
 }

@@ -183,17 +183,29 @@ impl Members {
             since: cx.now(),
             ordered_at: cx.now(),
         });
+        // The new receivers of moved batches share a route. The others ask again for what is not on offer yet.
+        if feeding.order.to != order.to {
+            (feeding.unseen, feeding.waiting, feeding.since) =
+                (BTreeSet::new(), BTreeSet::new(), cx.now());
+        }
+        let mut misdirected = Vec::new();
         // A new offer gives up the flow's credit, so it is only for a holder that may have restarted.
         // That may yet find damage in a flow that it does not ask for now.
-        if feeding.order.brief != order.brief {
+        if (feeding.order.to, feeding.order.brief) != (order.to, order.brief) {
             (feeding.offered.values()).for_each(|&(outgoing, _)| net.send(outgoing));
         }
         (feeding.order, feeding.steward, feeding.ordered_at) = (order, steward, cx.now());
         for flow in flows.into_iter().flat_map(Run::flows) {
-            if !feeding.offered.contains_key(&flow) {
+            let offered = feeding.offered.get(&flow).map(|it| it.0);
+            if offered.is_none_or(|it| it.to != feeding.order.to) {
+                misdirected.extend(offered.map(|it| it.key));
                 feeding.waiting.remove(&flow);
                 feeding.unseen.insert(flow);
             }
+        }
+        for key in misdirected {
+            net.cancel(key);
+            supplies.take_off_offer(cx, route, key.flow);
         }
         supplies.by_holding.insert((from, route.0));
         supplies.due.insert(route);
@@ -307,8 +319,9 @@ impl Members {
                 continue;
             } else if silence.min(cx.now() - feeding.since) >= longest_cut(cx) {
                 if is_loan || member.is_independent_and_open() {
+                    let offered = feeding.offered.iter().filter(|(_, it)| it.0.to == to);
                     let flows =
-                        BTreeSet::from_iter(feeding.offered.keys().chain(&feeding.unseen).copied());
+                        BTreeSet::from_iter(offered.map(|it| it.0).chain(&feeding.unseen).copied());
                     let shortage = Shortage::Lasting(cut_off(cx.host(), to).at(cx.host()));
                     feeding.give_back(cx, member.id, Vec::from_iter(flows), shortage);
                 } else {

@@ -316,7 +316,9 @@ impl Member {
         let batches = self.batches.as_mut()?;
         let batch = batches.all.get_mut(&number)?;
         if batch.state != State::Saved || batch.lacking == 0 {
-            batches.wanting.remove(&number);
+            if batches.wanting.remove(&number) && batches.wanting.is_empty() {
+                self.silent_holder = None;
+            }
             batch.fault.take_if(|_| batch.state != State::Moving);
         } else if batches.wanting.insert(number) {
             batches.repair_at = Some(cx.now());
@@ -460,7 +462,10 @@ impl Member {
             host: cause.host,
             ..Error::new(code, message)
         };
-        batches.fail(batch, error.clone());
+        if self.silent_holder.is_none() {
+            batches.fail(batch, error.clone());
+        }
+        let error = self.unless_held_elsewhere(error);
         match self.content.aside(flow) {
             Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
             None => all.readers.refuse(cx, self.key_of(flow), &error),

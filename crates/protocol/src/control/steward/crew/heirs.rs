@@ -100,6 +100,14 @@ impl Crew {
         }
     }
 
+    /// A former receiver that may have flows which this heir lacks, and has been silent for under the host timeout.
+    pub fn silent_former(&self, cx: &Context, heir: HostId) -> Option<HostId> {
+        let moved = self.batches.as_ref()?.moved.values();
+        let owed = moved.filter(|it| it.heirs.get(&heir).is_some_and(|it| !it.has_all));
+        owed.flat_map(|it| it.formers.iter().copied())
+            .find(|&host| cx.link().is_suspect(host) && !cx.is_lost(host))
+    }
+
     /// Takes the flows of moved batches out of those that a receiver asks for, and finds them a supplier.
     pub(super) fn fetch_moved(
         &mut self,
