@@ -37,6 +37,18 @@ pub struct Holders {
 }
 
 impl Holders {
+    /// The hosts that have ever had one of these flows synced.
+    pub fn holders_of(
+        &self,
+        Ticket { host, salt, .. }: Ticket,
+        (first, last): (FlowId, FlowId),
+    ) -> impl Iterator<Item = HostId> {
+        self.synced
+            .range((host, salt, first)..=(host, salt, last))
+            .flat_map(|it| it.1)
+            .copied()
+    }
+
     /// How many hosts have ever had the flow synced.
     pub fn synced_by(&self, Ticket { host, salt, .. }: Ticket, flow: FlowId) -> usize {
         self.synced

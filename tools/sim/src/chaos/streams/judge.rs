@@ -225,7 +225,17 @@ impl Chaos<'_> {
             .holders
             .as_ref()
             .is_some_and(|it| !it.forgetful.is_empty());
-        let may_lack = has_forgotten || !self.misreading.is_empty() || stream.has_moved_receivers;
+        // The operator removes hosts without moving their flows.
+        let flows = (
+            *FlowId::all_of(batch.unwrap_or(0)).start(),
+            *FlowId::all_of(batch.unwrap_or(u32::MAX)).end(),
+        );
+        let has_left = (self.holders.as_ref().zip(stream.ticket)).is_some_and(|(all, ticket)| {
+            all.holders_of(ticket, flows)
+                .any(|it| !self.operator.is_member(it))
+        });
+        let may_lack =
+            has_forgotten || has_left || !self.misreading.is_empty() || stream.has_moved_receivers;
         let is_spoiled = |it: &Attempt| match it.kind {
             // Neither a restart nor the deletion of its file is an excuse.
             Kind::Kept(batch) => {
