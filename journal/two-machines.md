@@ -25,6 +25,8 @@ The first draft let a substitute fill up a quorum of promises, as an unsure vote
 
 If a quorum of a group are substitutes, their old machines are a quorum too. A machine that has the host's original disk shows that the old one has stopped. One with an empty or copied disk shows nothing, and is *bare*.
 No host can tell a quorum that was destroyed from one that is paused, so a quorum of bare substitutes waits for `tagflow restore accept`.
+A first version found a disk bare only at an address that the chain had yet to record. Among 16 hosts the root recorded four second machines of one group, and one of them then started empty again.
+It passed for the original disk, and a coflow was both cancelled and complete. So any substitute that starts empty or on a copy is bare.
 
 A first epoch has its addresses from each founder's own host list, and its tip leaves them out. So a second machine with a `founder` file took itself for the named one, and never asked to be recorded.
 An empty disk now takes the first epoch whole from a confirmed voter that has it elsewhere, and takes later epochs as a snapshot.

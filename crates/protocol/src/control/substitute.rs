@@ -44,14 +44,17 @@ impl Context {
         }
     }
 
-    /// A disk is bare from when it is found empty or copied at a new address, until all of its groups name that.
+    /// A disk is bare from when it is found empty or copied on a substitute, until all of its groups name its
+    /// machine. The chain may have recorded the address before the disk was there.
     pub fn review_bareness(&mut self) {
-        let is_named = |group| self.substitute(group).is_none();
-        if self.is_away_from_seat() && (!self.is_confirmed() || self.is_copy) {
-            self.set_bare(!self.is_accepted);
-        } else if self.is_bare && self.chain().groups_of(self.host()).all(is_named) {
-            self.set_bare(false);
+        let is_new = !self.is_confirmed() || self.is_copy;
+        if !is_new && !self.is_bare {
+            return;
         }
+        let is_unnamed = |group| self.substitute(group).is_some();
+        let stands_in =
+            self.is_away_from_seat() || self.chain().groups_of(self.host()).any(is_unnamed);
+        self.set_bare(stands_in && !self.is_accepted);
     }
 
     pub fn set_bare(&mut self, is_bare: bool) {
