@@ -82,16 +82,19 @@ pub enum Signal {
 impl Inbound {
     /// Notes that datagrams which have been opened came with an ECN mark. Nothing seals the mark, so
     /// it counts only beside authentic data of the same host.
-    pub fn mark(&mut self, from: HostId, bytes: usize) {
-        let is_data = |item: &Item| matches!(item, Item::Data { from: host, .. } if *host == from);
-        if self.items.iter().any(is_data) {
+    pub fn mark(&mut self, low_half: u16, bytes: usize) {
+        let sender = |item: &Item| match *item {
+            Item::Data { from, .. } if from as u16 == low_half => Some(from),
+            _ => None,
+        };
+        if let Some(from) = self.items.iter().rev().find_map(sender) {
             self.marked.push((from, bytes as u32));
         }
     }
 
-    /// The host that the datagram at this place names as its sender, before it is opened.
-    pub fn sender_at(&self, datagram: Range<usize>) -> Option<HostId> {
-        Some(Header::decode(&self.plain[datagram]).ok()?.from)
+    /// The low half of the number that the datagram at this place gives its sender, before it is opened.
+    pub fn sender_at(&self, datagram: Range<usize>) -> Option<u16> {
+        Some(Header::decode(&self.plain[datagram]).ok()?.from as u16)
     }
 
     pub fn clear(&mut self) {

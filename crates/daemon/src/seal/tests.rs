@@ -593,6 +593,15 @@ fn a_congestion_mark_counts_only_beside_authentic_data_of_its_host() {
     batch.mark(0, 100);
     batch.mark(2, 100);
     assert_eq!(batch.marked, [(0, 100)]);
+
+    let (from, header, bytes) = (65_538, data_header(0), 0..0);
+    batch.items.push(Item::Data {
+        from,
+        header,
+        bytes,
+    });
+    batch.mark(2, 50);
+    assert_eq!(batch.marked, [(0, 100), (from, 50)]);
 }
 
 #[test]
