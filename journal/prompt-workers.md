@@ -90,8 +90,12 @@ A second worker listens only at ordinary priority with much to move, since it ta
 | Seed 2 | 107, 120, 157 | 87, 89, 100 |
 | `busy`, with real-time priority | 32.8 | 32.2 |
 | Its workers' CPU-seconds, and their wake-ups | 2.7; 51,000 | 2.1; 30,000 |
+| `stolen`, with every byte checked | 39.9, 44.8, 38.9 | 43.4, 40.5, 41.4 |
 | Four hosts at 1 Gbps, with every byte checked | 61.7, 61.6 | 61.3, 61.1 |
 | A lone tiny stage until it is read, and its CPU | 2.49; 7.5 | 2.48; 7.5 |
+
+That build had a flaw that no run showed. The kernel keeps a timer on the core that set it, so a hypervisor that takes the first worker's core would take the standby's alarm too. `stolen` only imitates that, and leaves timers alone.
+So while there is much to move, the second worker also wakes by a timer of its own, every 1 or 2 ms. In `fast` the workers then wake 31,000 times and take 2.7 CPU-seconds, against 28,000 and 2.5 without it, and 50,000 and 3.0 before.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 //! Decides what each worker sleeps on, and when the [`Alarms`](super::alarms::Alarms) go off.
 //!
 //! The first worker always *listens*, for messages, the bell and the next timer. The others *stand by*, and
-//! wake only if no turn has ended for too long. They listen too while the first is late, and while it is
+//! wake if no turn has ended for too long. They listen too while the first is late, and while it is
 //! likely to be. See `journal/prompt-workers.md` and `journal/slow-links.md`.
 
 use tagflow_protocol::{MILLISECOND, Nanos};
@@ -19,7 +19,8 @@ pub enum Sleep {
     /// Until then, whatever arrives.
     Nap(Nanos),
     Listen,
-    StandBy,
+    /// Until then at the latest.
+    StandBy(Nanos),
 }
 
 /// What the links have left to move.
@@ -157,6 +158,13 @@ impl Rota {
         self.timing.hedges && self.outlook.load == Load::Heavy && !self.is_trickle()
     }
 
+    /// When the second worker looks unasked. An alarm goes off on the core that set it, which a
+    /// hypervisor may have taken away with the first worker.
+    fn own_look(&self, now: Nanos) -> Nanos {
+        let patience = self.patience().filter(|_| self.outlook.load == Load::Heavy);
+        patience.map_or(NEVER, |patience| now + 2 * patience)
+    }
+
     /// Ends a worker's turn. If it has `worked`, the first may have left that work for lack of a core.
     pub fn sleep(&mut self, worker: usize, now: Nanos, worked: bool) -> Sleep {
         self.reassure(now);
@@ -167,7 +175,8 @@ impl Rota {
             0 if gathers => Sleep::Nap(self.due()),
             0 => Sleep::Listen,
             _ if first_is_late || self.all_listen() => Sleep::Listen,
-            _ => Sleep::StandBy,
+            1 => Sleep::StandBy(self.own_look(now)),
+            _ => Sleep::StandBy(NEVER),
         };
         self.sleeps[worker] = Some(sleep);
         if worker == 0 {
@@ -175,9 +184,13 @@ impl Rota {
         }
         self.times.work = match sleep {
             Sleep::Nap(_) => NEVER,
-            Sleep::Listen | Sleep::StandBy => self.due(),
+            Sleep::Listen | Sleep::StandBy(_) => self.due(),
         };
-        if self.all_listen() && self.sleeps[1] == Some(Sleep::StandBy) {
+        // The third would wake itself again and again, for as long as the second has no core.
+        if worker == 0
+            && let Some(Sleep::StandBy(until)) = self.sleeps[1]
+            && (self.all_listen() || until > self.own_look(now))
+        {
             self.times.standby = now;
         }
         sleep
@@ -219,7 +232,7 @@ mod tests {
     #[test]
     fn a_quiet_host_sets_no_timer_and_has_one_listener() {
         let (rota, sleeps) = quiet();
-        assert_eq!(sleeps, [Listen, StandBy, StandBy]);
+        assert_eq!(sleeps, [Listen, StandBy(NEVER), StandBy(NEVER)]);
         assert_eq!((rota.times.work, rota.times.standby), (NEVER, NEVER));
     }
 
@@ -234,7 +247,7 @@ mod tests {
         assert_eq!(rota.times.standby, NEVER);
         assert_eq!(
             [0, 1].map(|it| rota.sleep(it, 4_000, true)),
-            [Listen, StandBy]
+            [Listen, StandBy(NEVER)]
         );
     }
 
@@ -244,13 +257,14 @@ mod tests {
         rota.sleep(0, 2_000, true);
         assert_eq!(
             [false, true].map(|it| rota.sleep(1, 2_400, it)),
-            [StandBy, Listen]
+            [StandBy(3_200), Listen]
         );
     }
 
     #[test]
     fn only_the_end_of_a_turn_puts_the_standby_off() {
         let mut rota = busy();
+        rota.begin_turn(1);
         rota.update(2_050, HEAVY);
         let alarms = [2_100, 2_101, 2_300, 2_302].map(|now| {
             rota.sleep(0, now, true);
@@ -271,6 +285,16 @@ mod tests {
     }
 
     #[test]
+    fn with_much_to_move_the_second_worker_is_woken_to_set_a_timer_of_its_own() {
+        let mut rota = busy();
+        rota.sleep(0, 2_100, true);
+        assert_eq!(rota.times.standby, 2_100);
+        rota.sleep(2, 2_105, false);
+        assert_eq!(rota.times.standby, 2_605);
+        assert_eq!(rota.sleep(1, 2_110, false), StandBy(2_110 + 2 * PATIENCE));
+    }
+
+    #[test]
     fn the_standby_looks_seldom_at_little_work() {
         let ((mut rota, _), load) = (quiet(), Load::Light);
         rota.update(2_000, Outlook { load, ..HEAVY });
@@ -282,6 +306,7 @@ mod tests {
     #[test]
     fn the_standby_looks_seldom_while_the_links_are_held_to_a_trickle() {
         let (mut rota, mut now, mut moved) = (busy(), 2_000, 0);
+        rota.begin_turn(1);
         rota.timing.trickle_bytes_per_nano = 1.0;
         let seldom = [10, 10, 5 * MILLISECOND].map(|bytes| {
             (now, moved) = (now + 4 * MILLISECOND, moved + bytes);
@@ -300,7 +325,7 @@ mod tests {
         assert_eq!(rota.times.standby, 2_100);
         assert_eq!(rota.sleep(1, 2_110, false), Listen);
         rota.outlook.load = Load::Light;
-        assert_eq!(rota.sleep(1, 2_120, true), StandBy);
+        assert_eq!(rota.sleep(1, 2_120, true), StandBy(NEVER));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::courier::Courier;
 use super::errands::{Errand, cost_of};
 use super::hub::{Hub, State};
 use super::node::Berth;
-use super::rota::{Load, Sleep};
+use super::rota::{Load, NEVER, Sleep};
 use super::sizing::Timing;
 use super::{QUIET, clock, crew};
 use crate::net::Reader;
@@ -154,7 +154,8 @@ impl Worker {
         match sleep {
             Sleep::Nap(until) => crew::park(Some(until)),
             Sleep::Listen => bell.sleep_unless_rung(|| self.ears.listening.wait(tidy_at)),
-            Sleep::StandBy => self.ears.standing_by.wait(tidy_at),
+            Sleep::StandBy(NEVER) => self.ears.standing_by.wait(tidy_at),
+            Sleep::StandBy(until) => self.ears.standing_by.wait(Some(until)),
         }
     }
 }
