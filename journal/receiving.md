@@ -105,6 +105,21 @@ That takes back more than the rise since 0.4.0, whose cause we did not find. On 
 - **One more sender only each 0.3 ms** gave 18.2 ms, against 18.6 and 20.8.
 - **The cipher crate's own way to decrypt to another place** wipes its state for each datagram, which took over half as long as decrypting. So the daemon calls the C function under it.
 
+## Other cases
+
+These are shortened runs on a shared Emerald Rapids machine, in turn, with all the other changes since `ae6609c8`. They are too noisy to show a change of 5%.
+
+| Mean, ms | Before | After |
+|---|---|---|
+| `stolen` | 51.9, 41.9 | 40.1, 40.6 |
+| `fast-1500` | 34.2, 38.4 | 34.1, 33.9 |
+| `slow-disk` | 58.2, 58.9, 58.2, 59.1 | 60.3, 63.5, 58.5, 58.4 |
+| `beside`, on two seeds | 263, 289; 186, 184, 203, 219, 248 | 289, 265; 209, 277, 180, 231, 251 |
+| `racks` | 102, 112, 120 | 211, 99, 115 |
+| `gray-link` | 656, 717 | 732, 676 |
+
+Another benchmark shared the cores during the first pairs of `racks` and `gray-link`.
+
 ## Two hosts, with a device that keeps nothing
 
 | | Gbps | Sender, CPU-s/GB | Receiver |
@@ -115,12 +130,13 @@ That takes back more than the rise since 0.4.0, whose cause we did not find. On 
 | MTU 1500 with no offloads | 19.6 | 2.44 | 2.78 |
 | 100 Gbps one way | 98.2 | 0.74 | 0.74 |
 | Each way at once. The second run was being sampled | 69.9, 61.3 | 0.94, 1.03 at each host | |
+| Each way at once on 32 Emerald Rapids cores, beside other load, twice | 86.6, 90.4 | 0.63 to 0.71 at each host | |
 | A bare pipeline with no protocol, one way | 200 | 0.62 | 0.50 |
 
 ## What is left
 
-1. **Each way at once misses 80 Gbps, and the hardware would allow it.** The kernel's three copies take a third of the CPU there, and nearly twice what they take in `hundred`.
-   We believe that a full window in the sockets pushes the bytes out of the caches. A window that shrinks under a lasting backlog has not been tried.
+1. **Each way at once misses 80 Gbps on Zen 3, where the hardware would allow it.** The kernel's three copies take a third of the CPU there, and nearly twice what they take in `hundred`.
+   We believe that a full window in the sockets pushes the bytes out of the caches. Half the window changed nothing on Emerald Rapids, and has not been tried on Zen 3.
 2. **`fast` takes an eighth more CPU than `pooled`.** Longer bursts would nearly close that, if they could be had without a coarser quantum.
 3. **The smallest stages of `hundred` still take 1.4 times as long as under TCP.** Before the offers of cores, the smaller half was open everywhere after 1.2 ms, offered after 2.3, sent after 3.7 and saved after 5.8.
    The call and the verdict took 2.9 more.

@@ -306,6 +306,21 @@ fn every_byte_is_stored_once_despite_loss_and_late_copies() {
 }
 
 #[test]
+fn only_a_light_coflows_bursts_are_short_and_only_under_tiers() {
+    for policy in Policy::ALL {
+        let are_short = [1_000, RATE].map(|length| {
+            let mut net = Net::new(policy, 1, 1);
+            net.start(&[0], &[0], length);
+            while let Some((_, bytes)) = net.hosts[0].poll_datagram(0) {
+                net.hosts[0].handle_datagram(0, 0, &bytes);
+            }
+            net.hosts[0].poll_burst(0).unwrap().is_short
+        });
+        assert_eq!(are_short, [policy == Policy::FifoTiers, false]);
+    }
+}
+
+#[test]
 fn a_light_coflow_passes_a_heavy_one_only_under_tiers() {
     let finish_ms = Policy::ALL.map(|policy| {
         let mut net = Net::new(policy, 6, 1);
