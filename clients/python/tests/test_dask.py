@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 from contextlib import contextmanager
 
 import dask.dataframe as dd
@@ -147,9 +148,25 @@ def test_a_killed_worker_changes_no_row(client, events, phase):
     assert len([event for event in events() if "coflow" in event]) >= 2
 
 
-@pytest.mark.parametrize("phase", ["map", "reduce"])
-def test_a_dead_daemon_changes_no_row(cluster, client, events, phase):
-    disturbed(client, phase, lambda: without(cluster, 2))
+def test_no_map_runs_again_for_a_daemon_that_is_away_from_readers(
+    cluster, client, events
+):
+    @contextmanager
+    def away():
+        cluster.run("kill", 2)
+        restart = threading.Timer(8, cluster.run, ["restart", 2])
+        restart.start()
+        try:
+            yield
+        finally:
+            restart.join()
+
+    disturbed(client, "reduce", away)
+    assert [set(event) for event in events()] == [{"shuffle", "coflow"}] * 2
+
+
+def test_a_dead_daemon_changes_no_row(cluster, client, events):
+    disturbed(client, "map", lambda: without(cluster, 2))
     assert any("fallback" in event for event in events())
 
 

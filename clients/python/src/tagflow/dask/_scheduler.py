@@ -18,12 +18,15 @@ logger = logging.getLogger("distributed.shuffle.tagflow")
 _MOST_FLOWS = 4_000_000
 # In the annotations of a shuffle's barrier, why a run on Tagflow failed.
 _FAILURE = "tagflow_failure"
+# Likewise the last run of which a partition has been read.
+_READ = "tagflow_read"
 
 
 def install(scheduler: Scheduler) -> None:
     scheduler.remove_plugin("shuffle")
     scheduler.extensions["shuffle"] = plugin = Plugin(scheduler)
     scheduler.handlers["tagflow_failed"] = plugin.failed
+    scheduler.handlers["tagflow_read"] = plugin.read
 
 
 class Plugin(ShuffleSchedulerPlugin):
@@ -71,14 +74,34 @@ class Plugin(ShuffleSchedulerPlugin):
         self.scheduler.log_event("tagflow", {"shuffle": shuffle_id, "fallback": reason})
         return run
 
-    def failed(self, id: ShuffleId, run_id: int, reason: str) -> None:
-        """Starts the shuffle again without Tagflow, by the steps that Dask takes when a worker leaves."""
+    def read(self, id: ShuffleId, run_id: int) -> bool:
+        """Whether the run's partitions may be used. If so, it no longer falls back."""
         shuffle = self.active_shuffles.get(id)
         if shuffle is None or shuffle.run_id != run_id:
-            return
+            return False
         barrier = self.scheduler.tasks[barrier_key(id)]
+        barrier.annotations = {**(barrier.annotations or {}), _READ: run_id}
+        return True
+
+    def failed(self, id: ShuffleId, run_id: int, reason: str) -> bool:
+        """Starts the shuffle again without Tagflow, by the steps that Dask takes when a worker leaves.
+
+        Returns whether the run is over. One that has been read goes on, as new maps could deal the rows differently.
+        """
+        shuffle = self.active_shuffles.get(id)
+        if shuffle is None or shuffle.run_id != run_id:
+            return True
+        barrier = self.scheduler.tasks[barrier_key(id)]
+        if (barrier.annotations or {}).get(_READ) == run_id:
+            return False
         barrier.annotations = {**(barrier.annotations or {}), _FAILURE: reason}
         stimulus = f"tagflow-failed-{run_id}"
         self._fail_on_workers(shuffle, reason)
         self._clean_on_scheduler(id, stimulus)
         self._restart_shuffle(id, self.scheduler, stimulus_id=stimulus)
+        # The other side of a join has the same readers, and could not fall back once some had read it.
+        for other in list(self.active_shuffles.values()):
+            readers = self.scheduler.tasks[barrier_key(other.id)].dependents
+            if isinstance(other.run_spec.spec, Spec) and readers & barrier.dependents:
+                self.failed(other.id, other.run_id, reason)
+        return True

@@ -1,6 +1,7 @@
 """A worker's part in a shuffle through Tagflow."""
 
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ from tornado.ioloop import PeriodicCallback
 
 from .._async import AsyncClient, in_thread
 from .._client import Client
+from .._deadline import Deadline
 from .._errors import TagflowError
 from .._exchange import Exchange
 from . import _frames
@@ -25,6 +27,8 @@ HOST_METRIC = "tagflow_host"
 _PROBE_SECONDS = 2.0
 # After this long without its daemon, a shuffle is better off on Dask's own transport.
 _PATIENCE_SECONDS = 5.0
+# A read cannot fall back, so it is tried for this long.
+_READ_SECONDS = 60.0
 
 
 async def install(worker: Worker) -> None:
@@ -93,32 +97,39 @@ class Run(DataFrameShuffleRun):
         self._place = {part: place for place, part in enumerate(spec.host_for)}
         self._opening = threading.Lock()
         self._opened: Exchange | None = None
+        self._is_read = False
+
+    def _open(self) -> Exchange:
+        with self._opening:
+            self.raise_if_closed()
+            self._opened = self._opened or Exchange(
+                self._spec.maps,
+                len(self._place),
+                hosts=list(self._spec.host_for.values()),
+                client=Client(patience=_PATIENCE_SECONDS),
+                coflow=self._spec.coflow,
+                label=f"dask {self.id}",
+            )
+            return self._opened
 
     @contextmanager
     def _exchange(self) -> Iterator[Exchange]:
         """Gives the shuffle. If its use fails, the scheduler starts it again without Tagflow."""
         try:
-            with self._opening:
-                self.raise_if_closed()
-                self._opened = self._opened or Exchange(
-                    self._spec.maps,
-                    len(self._place),
-                    hosts=list(self._spec.host_for.values()),
-                    client=Client(patience=_PATIENCE_SECONDS),
-                    coflow=self._spec.coflow,
-                    label=f"dask {self.id}",
-                )
-            yield self._opened
+            yield self._open()
         except (TagflowError, OSError) as error:
-            if not self.closed:
-                reason = f"{self.local_address}: {error}"
-                sync(
-                    self._loop,
-                    self.scheduler.tagflow_failed,
-                    id=self.id,
-                    run_id=self.run_id,
-                    reason=reason,
-                )
+            self._fall_back(error)
+            raise
+
+    def _ask(self, question: Any, **details: str) -> bool:
+        return bool(
+            sync(self._loop, question, id=self.id, run_id=self.run_id, **details)
+        )
+
+    def _fall_back(self, error: Exception) -> None:
+        """Ends the run, unless a partition of it has been read."""
+        reason = f"{self.local_address}: {error}"
+        if self.closed or self._ask(self.scheduler.tagflow_failed, reason=reason):
             raise ShuffleClosedError(str(error)) from error
 
     def add_partition(self, data: pd.DataFrame, partition_id: int) -> int:
@@ -155,8 +166,20 @@ class Run(DataFrameShuffleRun):
     def _get_output_partition(
         self, partition_id: int, key: Any, **_: Any
     ) -> pd.DataFrame:
-        with self._exchange() as exchange:
-            table = exchange.read_table(self._place[partition_id])
+        deadline = None
+        while True:
+            try:
+                table = self._open().read_table(self._place[partition_id])
+                break
+            except (TagflowError, OSError) as error:
+                self._fall_back(error)
+                deadline = deadline or Deadline(_READ_SECONDS)
+                if not deadline.left:
+                    raise
+                time.sleep(_PROBE_SECONDS / 10)
+        self._is_read = self._is_read or self._ask(self.scheduler.tagflow_read)
+        if not self._is_read:
+            raise ShuffleClosedError(f"{self} has been started again")
         meta = self.meta.drop(columns=self.column) if self.drop_column else self.meta
         return _frames.to_frame(table, meta)
 
