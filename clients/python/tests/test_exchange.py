@@ -304,3 +304,10 @@ def test_a_stand_in_is_found_though_the_idlest_host_has_had_the_flows(cluster):
         with without(cluster, 3):
             shuffle.finish([*written, shuffle.write(1, pieces(1))], timeout=40)
             check(shuffle, pieces(0), pieces(1))
+
+
+def test_a_host_that_is_not_in_the_cluster_loses_its_partitions(cluster):
+    with Exchange(1, 4, hosts=[1, 77]) as shuffle:
+        shuffle.finish([shuffle.write(0, pieces(0))])
+        assert shuffle.hosts == [1] * 4
+        check(shuffle, pieces(0))

@@ -20,7 +20,13 @@ from ._client import Client
 from ._deadline import Deadline
 from ._errors import CoflowFailedError, MapsLostError, TagflowError
 from ._read import B
-from ._refusals import ConflictError, HostLostError, SealedError, SourceForbiddenError
+from ._refusals import (
+    BadManifestError,
+    ConflictError,
+    HostLostError,
+    SealedError,
+    SourceForbiddenError,
+)
 from ._spool import Spool
 from ._types import Estimate, FlowRange, Path, Receiver, Sender, Shuffle, Source, Status
 
@@ -205,14 +211,8 @@ class Exchange:
             # A call that raises may still take effect, and then the files are needed.
             delete = unless_sent.pop_all()
         sender = Sender(spool.host, data, index=index, bytes=sum(sizes))
-        receivers = [Receiver(*pair) for pair in zip(self.hosts, sizes, strict=True)]
         try:
-            self._client.add(
-                self.coflow,
-                map,
-                shuffles=[Shuffle([sender], receivers)],
-                timeout=deadline.left,
-            )
+            self._add(map, sender, sizes, deadline)
         except (ConflictError, SealedError):
             source = Source(data, index=index, bytes=sender.bytes)
             if not _lost.take_over(
@@ -267,6 +267,28 @@ class Exchange:
         with suppress(SourceForbiddenError):
             spool = self._spool or Spool(self._client, self._directory, deadline.left)
             spool.delete(self.coflow)
+
+    def _add(
+        self, map: int, sender: Sender, sizes: list[int], deadline: Deadline
+    ) -> None:
+        """Gives the partitions of hosts that have left the cluster to the others."""
+        while True:
+            hosts = list(self.hosts)
+            receivers = [Receiver(*pair) for pair in zip(hosts, sizes, strict=True)]
+            shuffles = [Shuffle([sender], receivers)]
+            try:
+                self._client.add(
+                    self.coflow, map, shuffles=shuffles, timeout=deadline.left
+                )
+                return
+            except BadManifestError:
+                active = self._client.hosts(timeout=deadline.left).keys() | {
+                    sender.host
+                }
+                if active >= set(hosts):
+                    raise
+            rest = itertools.cycle(sorted(active & set(hosts)) or [sender.host])
+            self.hosts[:] = [it if it in active else next(rest) for it in hosts]
 
     def _read(
         self, partition: int, allocate: Callable[[int], B], timeout: float
