@@ -14,7 +14,7 @@ use tagflow_protocol::request::{Call, Caller, Code, Error, Response};
 use tagflow_protocol::{Digest, FlowId};
 use tagflow_store::crc;
 use tagflow_store::digest::Partial;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::BYTES_PREFIX;
 use crate::engine::fileless::Order;
@@ -57,9 +57,16 @@ async fn keep_open(app: App, order: Order) {
         blobs: FxHashMap::default(),
         loans: Vec::new(),
     };
+    let patience = Duration::from_nanos(app.engine.config().control().host_timeout);
+    let mut failing_since = None;
     let found = loop {
         match opening.open().await {
-            Err(error) if error.code == Code::Unavailable => sleep(PAUSE).await,
+            Err(error) if error.code == Code::Unavailable => {
+                if failing_since.get_or_insert_with(Instant::now).elapsed() >= patience {
+                    break Err(Error::new(Code::HostLost, error.message));
+                }
+                sleep(PAUSE).await
+            }
             found => break found,
         }
         opening.blobs.clear();
