@@ -48,18 +48,38 @@ None of these was built.
 The simulator found all of these. On busy real daemons, a read then took 3.4 s across a kill. A new steward waited its own second for a dead holder, after the reader had waited for the old steward.
 A loan now goes to the other holder as soon as the first has missed two repeats.
 
+## Reading ahead
+
+The store bypasses the page cache, and a supply read each burst by itself, two at a time. The table has shares of a 10 Gbps link, from one run each on a busy machine. The two figures are for flows of 16 MB and 64 kB.
+The disk wrote 0.92 GB/s and read 1.4 GB/s alone. So where all hosts share it, a repair can reach about 44% and a remote read 32%, if reads and writes do not overlap.
+
+| Storage | Change | Remote read | Repair | Move |
+|---|---|---|---|---|
+| tmpfs | None | 98%, 96% | 100%, 98% | 98%, 94% |
+| One disk for all | None | 23%, 26% | 20%, 27% | 20%, 27% |
+| One disk for all | Four blocks of 2 MiB ahead, and eight bursts at a time | 38%, 37% | 56%, 57% | 50%, 54% |
+| A disk for the holder alone | The same | 68%, 71% | 100%, 103% | 78%, 66% |
+| A disk for the holder alone | Eight blocks ahead | 66%, 74% | 100%, 99% | 94%, 74% |
+
+The blocks and the eight bursts were not measured apart. A repair's clock starts at its first byte, which is how it passes 100%.
+
+## The scan, and reads in little room
+
+The scan is a thread of the daemon that reads like a client, so the protocol gained nothing for it. Driving it from the control plane would have let the simulator cover it, but that reads a flow whole, and cannot pace one of 10 GB.
+
+A loan that is short of room deletes what its read has had. Cutting a read into several loans looked simpler, but the reading host does not know the flows' sizes. The first version stalled: the loan kept the room of deleted flows, and only
+new room was dealt out to those that waited.
+
+A read whose copy is moved opens a loan for the rest. Putting off the deletion would have let one slow client keep a host from leaving.
+
 ## What is left
 
 The parts are independent, except where a row says so.
 
 | Part | Plan | Where |
 |---|---|---|
-| The background scan | Read each saved flow again at a limited rate, oldest check first. Damage already leads to a repair | The daemon's `rereads` |
 | Sources that are taken over, and bytes with no file | Save them on the sending host as a member under a ticket of its own, and send them as supplies. The upload and its API are the new work | `member/supplies.rs`, `http` |
 | Long-lived coflows | A lot becomes a receiver's flows in a range of batches, whose sum is chosen in the log when that range is saved. Copies, moves and loans then wait for that sum and not for the verdict | `holders/plan.rs`, `holdings.rs` |
 | A feed of saved batches, and sources that go early | They follow from those sums | After the row above |
 | A batch that fails alone, and reads by partition | Neither needs copies | The steward, `http/read` |
-| Moving a failed coflow | Its lots have no sums. Prove each flow by its stamp, as a loan does | `holders/plan.rs` |
 | Splitting a lot | A lot goes whole to one host, which needs room for all of it. Ranges of batches would split it too | `holders/placement.rs` |
-| Faster supplies from a disk | Saved flows are read a burst at a time, with nothing read ahead | `source/saved.rs` |
-| Loans larger than the reader's room | Borrow a window of flows, and delete each once it is read | `member/loans.rs` |
