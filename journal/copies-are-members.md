@@ -74,12 +74,7 @@ A read whose copy is moved opens a loan for the rest. Putting off the deletion w
 
 ## What is left
 
-The parts are independent, except where a row says so.
-
 | Part | Plan | Where |
 |---|---|---|
-| Sources that are taken over, and bytes with no file | Save them on the sending host as a member under a ticket of its own, and send them as supplies. The upload and its API are the new work | `member/supplies.rs`, `http` |
 | Long-lived coflows | A lot becomes a receiver's flows in a range of batches, whose sum is chosen in the log when that range is saved. Copies, moves and loans then wait for that sum and not for the verdict | `holders/plan.rs`, `holdings.rs` |
-| A feed of saved batches, and sources that go early | They follow from those sums | After the row above |
-| A batch that fails alone, and reads by partition | Neither needs copies | The steward, `http/read` |
 | Splitting a lot | A lot goes whole to one host, which needs room for all of it. Ranges of batches would split it too | `holders/placement.rs` |

@@ -43,6 +43,9 @@ An independent tester found two losses in the older rules.
 - A spare copy was dropped for a receiver that had returned, on the word of its index, and one of that receiver's flows was damaged. Keeping the newest copy would have been simpler, but readers expect
   flows on their receiver. So an older holder reads its lot back before a newer one goes.
 
+Two more were in the new ones. A holder vouched by its index too, and now reads the leaver's flows back first. And a receiver that had left was shown as trouble, whose reroute deleted the copy that it had handed over.
+It is now no trouble, and that reroute is refused. Feeding the stand-in from that copy would be better, and is not built.
+
 The soak failed 10 of 3,000 seeds with copies, and about one in 1,000 after the first fix. These were the causes.
 
 | Symptom | Cause |

@@ -97,6 +97,16 @@ fn a_leaver_is_needed_again_for_a_new_batch_and_its_copy_goes_if_it_stays() {
 }
 
 #[test]
+fn a_receiver_that_has_left_is_no_trouble_and_no_reroute_drops_its_heir() {
+    let mut cluster = Cluster::new(12);
+    let id = opened(&mut cluster, 11);
+    leave_for_good(&mut cluster, 2);
+    assert_eq!(cluster.ok(11, id, Call::Status).troubles, []);
+    let reroute = crate::reroutes::reroute(0, &[], &[(2, 9)]);
+    assert_eq!(cluster.refusal(11, id, reroute).code, Code::Conflict);
+}
+
+#[test]
 fn a_handover_with_no_room_waits_and_fails_nothing() {
     let mut cluster = Cluster::new(12);
     let id = opened(&mut cluster, 11);

@@ -570,6 +570,18 @@ fn a_sender_does_not_leave_with_a_last_copy() {
 }
 
 #[test]
+fn a_sender_mends_damage_that_nobody_has_seen_before_it_leaves() {
+    let mut cluster = Cluster::new(8);
+    complete(&mut cluster, 1);
+    let damaged = *cluster.disks[&2].flows.keys().next().unwrap();
+    cluster.unreadable.insert(damaged);
+    leave(&mut cluster, 0);
+    cluster.sleep(SECOND);
+    assert!(!cluster.disks[&2].flows.contains_key(&damaged));
+    assert_eq!(holders(&cluster, 0), [2]);
+}
+
+#[test]
 fn a_sender_is_needed_again_once_its_receiver_dies_and_until_it_returns() {
     let mut cluster = Cluster::new(8);
     complete(&mut cluster, 1);

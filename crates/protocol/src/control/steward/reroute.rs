@@ -29,6 +29,17 @@ impl Steward {
         let unreadable = || Error::new(Code::BadManifest, "the reroute cannot be decoded");
         let reroute = entry.unpack_reroute().ok_or_else(unreadable)?;
         check_none_left(reroute.moves().map(|one| one.to), cx.chain())?;
+        for from in reroute.receivers.iter().map(|one| one.from) {
+            // A stand-in would need the sources, which may have left too.
+            if !cx.chain().is_member(from)
+                && self.crew.as_ref().is_some_and(|it| it.has_heir(cx, from))
+            {
+                let message = format!(
+                    "host {from} has handed its flows over, so reroute them after the verdict"
+                );
+                return Err(Error::new(Code::Conflict, message));
+            }
+        }
         let manifest_bytes = log.bytes_with(&entry);
         if log.reroutes().len() >= MAX_REROUTES
             || manifest_bytes > MAX_MANIFEST_BYTES as u64

@@ -91,13 +91,37 @@ impl Member {
         if self.term().is_none_or(|term| term.host != steward) {
             return;
         }
-        for flow in flows.into_iter().flat_map(Run::flows) {
-            let is_here = matches!(self.availability(cx, flow), Availability::Now(..));
-            if !is_here && !self.has_spoilt_source(flow) {
-                return;
+        let asked = self
+            .vouchings
+            .edit(|all| all.insert(of.sender, (of.number, flows.clone())));
+        if asked.is_none_or(|it| it.0 != of.number) {
+            for flow in flows.into_iter().flat_map(Run::flows) {
+                self.copy_of(flow)
+                    .inspect(|&copy| self.reread(cx, flow, copy));
             }
         }
-        cx.tell_steward(steward, self.id, ToSteward::Vouched(self.ticket, of));
+        self.answer_vouchings(cx);
+    }
+
+    /// An index proves no bytes, so each departure's flows are first read back.
+    pub(super) fn answer_vouchings(&mut self, cx: &mut Context) {
+        let Some(term) = self.term().filter(|_| !self.withholds_sum()) else {
+            return;
+        };
+        let mut vouchings = self.vouchings.take();
+        for (&sender, &mut (number, ref mut runs)) in
+            vouchings.iter_mut().filter(|it| !it.1.1.is_empty())
+        {
+            let is_safe = |flow| {
+                matches!(self.availability(cx, flow), Availability::Now(..))
+                    || self.has_spoilt_source(flow)
+            };
+            if runs.drain(..).flat_map(Run::flows).all(is_safe) {
+                let word = ToSteward::Vouched(self.ticket, Departure { sender, number });
+                cx.tell_steward(term.host, self.id, word);
+            }
+        }
+        self.vouchings.edit(|all| *all = vouchings);
     }
 
     pub fn is_loan(&self) -> bool {

@@ -68,6 +68,8 @@ pub struct Member {
     excuse: Option<Box<Excuse>>,
     /// The number of the last departure that it has read its flows for.
     prepared: Option<u32>,
+    /// By sender, the last departure that it was asked to vouch for, with the flows if it has yet to look at them.
+    vouchings: Sparse<BTreeMap<HostId, (u32, Vec<crate::Run>)>>,
     /// The host's running time when it joined.
     pub since_ms: u64,
     pub tie: Tie,
@@ -131,6 +133,7 @@ impl Member {
             is_relieved: false,
             excuse: None,
             prepared: None,
+            vouchings: Sparse::default(),
             silent_holder: None,
             since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },

@@ -23,6 +23,7 @@ impl MemberView {
 impl Crew {
     pub fn troubles<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (HostId, Trouble)> {
         let needed = self.members.iter().filter(|member| member.is_needed());
+        let needed = needed.filter(|member| !self.has_heir(cx, member.host));
         let usual = LazyCell::new(|| [0, 1].map(|way| self.usual_rate(way)));
         needed.filter_map(move |member| {
             // A link that fails is slow both ways as a rule, and a host is surer of its uplink.

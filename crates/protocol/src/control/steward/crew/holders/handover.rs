@@ -48,6 +48,13 @@ impl Crew {
         Vec::from_iter(self.holders_of(cx, record, name).into_iter().map(|it| it.0))
     }
 
+    /// Before the verdict, whether a receiver is finished and a host that answers has taken its flows over.
+    pub fn has_heir(&self, cx: &Context, name: HostId) -> bool {
+        let mut views = self.lot(name).into_iter().flat_map(|lot| &lot.copies);
+        views.any(|it| it.copy.is_whole && !cx.link().is_suspect(it.copy.host))
+            && self.member(name).is_some_and(|it| it.seems_finished())
+    }
+
     /// A verdict can do without a receiver only if that has all its flows.
     pub(super) fn donor_of(&self, cx: &Context, record: &Record, name: HostId) -> Option<Holder> {
         let holders = self.bare_holders_of(cx, record, name);
@@ -98,7 +105,7 @@ impl Review<'_> {
             } else if copy.is_whole {
                 self.unread
                     .extend(receiver.filter(|it| it.has_all()).and(Some(name)));
-            } else if is_level || has_last_bytes {
+            } else if is_level || (has_last_bytes && record.verdict.is_some()) {
                 self.holdings().mark_whole(name, copy.host);
                 is_under_way = true;
             } else if copy.condition == Condition::Sound && donor.is_some_and(is_behind) {

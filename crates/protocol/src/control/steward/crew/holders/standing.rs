@@ -9,7 +9,7 @@ use crate::control::membership::Epoch;
 use crate::control::message::Order;
 use crate::control::record::Record;
 use crate::control::sums::ContentSum;
-use crate::request::{HolderState, Holding, Holdup, Risk, Verdict};
+use crate::request::{Code, HolderState, Holding, Holdup, Risk, Verdict};
 use crate::{Digest, HostId, Nanos, Ticket};
 
 const MOST_RISKS: usize = 64;
@@ -257,9 +257,11 @@ impl Crew {
             holdups.push((view.copy.host, holdup.unwrap_or(Holdup::Transferring)));
         }
         let lots = self.holders.iter().flat_map(|it| it.lots.values());
-        let refusals = lots
-            .filter(|it| it.copies.is_empty())
-            .filter_map(|it| it.setbacks.as_ref());
+        let refusals = lots.filter_map(|lot| {
+            lot.setbacks
+                .as_ref()
+                .filter(|it| lot.copies.is_empty() || it.last.code != Code::HostLost)
+        });
         holdups.extend(refusals.filter_map(|it| Some((it.last.host?, Holdup::NoRoom))));
         holdups
     }
