@@ -97,6 +97,9 @@ A second worker listens only at ordinary priority with much to move, since it ta
 That build had a flaw that no run showed. The kernel keeps a timer on the core that set it, so a hypervisor that takes the first worker's core would take the standby's alarm too. `stolen` only imitates that, and leaves timers alone.
 So while there is much to move, the second worker also wakes by a timer of its own, every 1 or 2 ms. In `fast` the workers then wake 31,000 times and take 2.7 CPU-seconds, against 28,000 and 2.5 without it, and 50,000 and 3.0 before.
 
+A fault script found a worse one, in about one run of eight. A standby that the alarm had woken could hang in a source before it set the next alarm. The third worker then slept for good, and the host went silent.
+Each turn now sets an alarm that has gone off again, before it touches a source.
+
 ## What is left
 
 1. Fewer passes and fewer hops for a short stage. First bytes without a grant would save up to 1 ms of it here, and reports straight to the keepers about as much.

@@ -85,8 +85,12 @@ impl Rota {
         self.times
     }
 
-    pub fn begin_turn(&mut self, worker: usize) {
+    /// A turn can hang in a source, so none goes on without an alarm that has yet to go off.
+    pub fn begin_turn(&mut self, worker: usize, now: Nanos) {
         self.sleeps[worker] = None;
+        if self.times.standby <= now {
+            self.reassure(now);
+        }
     }
 
     fn due(&self) -> Nanos {
@@ -224,7 +228,7 @@ mod tests {
     /// Worker 0 has begun a turn at 2,000 with much to move.
     fn busy() -> Rota {
         let (mut rota, _) = quiet();
-        rota.begin_turn(0);
+        rota.begin_turn(0, 2_000);
         rota.update(2_000, HEAVY);
         rota
     }
@@ -252,6 +256,14 @@ mod tests {
     }
 
     #[test]
+    fn a_standby_that_hangs_in_its_first_turn_leaves_an_alarm_for_the_next() {
+        let (mut rota, now) = (busy(), 2_000 + PATIENCE);
+        rota.update(now, HEAVY);
+        rota.begin_turn(1, now);
+        assert_eq!(rota.times.standby, 2_900);
+    }
+
+    #[test]
     fn a_standby_that_finds_work_listens_in_place_of_a_first_that_never_woke() {
         let mut rota = busy();
         rota.sleep(0, 2_000, true);
@@ -264,7 +276,7 @@ mod tests {
     #[test]
     fn only_the_end_of_a_turn_puts_the_standby_off() {
         let mut rota = busy();
-        rota.begin_turn(1);
+        rota.begin_turn(1, 2_000);
         rota.update(2_050, HEAVY);
         let alarms = [2_100, 2_101, 2_300, 2_302].map(|now| {
             rota.sleep(0, now, true);
@@ -306,7 +318,7 @@ mod tests {
     #[test]
     fn the_standby_looks_seldom_while_the_links_are_held_to_a_trickle() {
         let (mut rota, mut now, mut moved) = (busy(), 2_000, 0);
-        rota.begin_turn(1);
+        rota.begin_turn(1, 2_000);
         rota.timing.trickle_bytes_per_nano = 1.0;
         let seldom = [10, 10, 5 * MILLISECOND].map(|bytes| {
             (now, moved) = (now + 4 * MILLISECOND, moved + bytes);

@@ -121,7 +121,7 @@ impl Worker {
             node.collect(now, &mut state);
         }
         let (own, called) = dispatch(now, hub, &mut state, controls, self.timing.own_bytes);
-        hub.release_with(now, state, |rota| rota.begin_turn(self.number));
+        hub.release_with(now, state, |rota| rota.begin_turn(self.number, now));
         hub.senders.wake(called);
         drop(fills);
 
