@@ -57,3 +57,18 @@ On 32 quiet Zen 3 cores, after the changes to [receiving](receiving.md), the sam
 - An independent coflow has no sheaves, because each of its sources is given a sum when its batch is saved. A sheaf could hold those sums.
 - Parsing and cutting a manifest take 2 µs a flow, and 7 to 9 ms of a wide stage on busy cores.
 - A sender still stores a note for each flow, and a receiver has five tables with an entry for each.
+
+## On fresh seeds
+
+71d06371, with default settings and no raised priority, on 32 virtual Zen 3 cores that lost under 1% of their time. Each figure is one run, with every byte checked. No older version ran in turn.
+
+| Seeds 3601, 3602, 3603 | Tagflow, ms | Pooled TCP | Gain | p99 over TCP's | Ideal |
+|---|---|---|---|---|---|
+| `blocks` | 40.0, 45.2, 43.1 | (268), 81.4, 75.2 | 1.80 and 1.74 | 1.09 and 1.01 | 20.7, 28.0, 28.4 |
+| `disk`, without `cubic` | 19.7, 22.9, 32.3 | 22.9, 23.7, 75.6 | 1.16, 1.03, 2.34 | 0.54, 1.04, 0.69 | |
+
+TCP's first run of `blocks` took 3.8 CPU-s/GB against its usual 2.7, probably on memory that was still cold, so it gives no gain. The short tuning seed had given only 1.46.
+`disk` misses its floor of 1.4. In a trace of it, 5 ms of 21 went from the last byte to its sync, and 2.3 on the verdict's record. The four daemons share one device, and cannot make way for each other there.
+
+On five of those cores, flows of 16 kB moved at 100,000 and 93,000 a second, and were read at 7.9 and 8.7 Gbps. A million of 1 kB took 4.3 s until read, and 90,000 at 10 Gbps 0.31 s until the verdict.
+`read --into` of 1,000 flows took 154 ms, and 485 when it ran again after the other rows. Its code had not changed, and the spread was not traced.
