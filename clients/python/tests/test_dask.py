@@ -165,6 +165,19 @@ def test_no_map_runs_again_for_a_daemon_that_is_away_from_readers(
     assert [set(event) for event in events()] == [{"shuffle", "coflow"}] * 2
 
 
+def test_a_query_fails_if_a_daemon_stays_away_from_readers(cluster, client, events):
+    def try_reads_for(seconds):
+        sys.modules["tagflow.dask._worker"]._READ_SECONDS = seconds
+
+    client.run(try_reads_for, 0)
+    try:
+        with pytest.raises(tagflow.UnreachableError):
+            disturbed(client, "reduce", lambda: without(cluster, 2))
+    finally:
+        client.run(try_reads_for, 60)
+    assert not any("fallback" in event for event in events())
+
+
 def test_a_dead_daemon_changes_no_row(cluster, client, events):
     disturbed(client, "map", lambda: without(cluster, 2))
     assert any("fallback" in event for event in events())
