@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 from argparse import ArgumentParser, Namespace
@@ -92,6 +93,10 @@ class Sample:
         maps = outcomes[0].events.maps
         first = min(stage for stage, _ in maps)
         rerun = sum(count - 1 for (stage, _), count in maps.items() if stage == first)
+        print(
+            f"{load}, {system}: {sum(each.seconds for each in outcomes):.2f} s",
+            file=sys.stderr,
+        )
         return Sample(
             load,
             system,

@@ -119,14 +119,17 @@ final class Keeper {
       LOG.info("Kept {} in {}", what, deposit.coflow());
       return;
     }
-    if (hasWarned) {
+    boolean isOfFiles = failure.code().startsWith("source_");
+    if (!order.shuffle.abandon(deposit, !isOfFiles)) {
+      return;
+    }
+    // Spark deletes a shuffle's files before it forgets the shuffle.
+    if (hasWarned || !scheduler.isInUse(deposit.shuffle())) {
       LOG.info("Could not keep {}: {}", what, failure.reason());
     } else {
       LOG.warn("Could not keep {}: {}", what, failure.reason());
       hasWarned = true;
     }
-    boolean isOfFiles = failure.code().startsWith("source_");
-    order.shuffle.abandon(deposit, !isOfFiles);
     if (!isOfFiles) {
       long seconds = Math.min(++sender.failures, AVOIDANCE.toSeconds());
       sender.pausedUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
