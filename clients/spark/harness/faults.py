@@ -101,8 +101,11 @@ def newest_stage(judge: Judge) -> str:
 
 def strangers_and_cancellation(judge: Judge) -> None:
     """Another key cannot touch a live coflow. Cancelling the job ends the coflow."""
+    known = len(judge.app.coflows())
     judge.app.start(("bulk_sort", 200))
     judge.await_transfer()
+    # That may have been a deposit.
+    await_true("the stage's coflow", lambda: len(judge.app.coflows()) > known)
     coflow = f"/v1/coflows/{judge.app.coflows()[-1]}"
     calls = [("GET", ""), ("GET", "/flows/0/0"), ("POST", "/seal"), ("POST", "/cancel")]
     for host in range(len(judge.bed.hosts)):
