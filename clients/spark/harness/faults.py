@@ -275,14 +275,18 @@ def drain_waits_for_a_stage(judge: Judge) -> None:
         drains = []
 
         def drain() -> None:
-            drains.append(thread.submit(judge.bed.command, 2, "drain", "--wait"))
+            # Kept maps would hold up a plain drain for as long as their shuffles.
+            options = ["--wait", "--move"] if judge.keeps else ["--wait"]
+            drains.append(thread.submit(judge.bed.command, 2, "drain", *options))
             await_true("the drain", lambda: judge.bed.host_info(2)["draining"])
             time.sleep(1)
             require(not drains[0].done(), "the drain ended before the stage")
 
         judge.on_tagflow(at_gate(judge, drain))
         said = drains[0].result()
-    require(newest_stage(judge) in said and "is drained" in said, f"it said: {said}")
+    # A move only counts its coflows.
+    is_named = newest_stage(judge) in said or judge.keeps
+    require(is_named and "is drained" in said, f"it said: {said}")
     judge.bed.command(2, "drain", "--cancel")
     await_return(judge)
 

@@ -579,6 +579,7 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     outliving.frozen_host_has_cached_rows: 4,
     outliving.last_copy_is_awaited: 4,
     outliving.draining_host_reads_kept_maps: 4,
+    outliving.host_crashes_after_a_move: 4,
     outliving.both_copies_are_lost: 4,
     outliving.hosts_are_decommissioned: 5,
     outliving.spare_copies_make_room: 4,

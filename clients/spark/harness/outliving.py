@@ -118,6 +118,18 @@ def draining_host_reads_kept_maps(ordeal: Ordeal) -> None:
     no_map_ran_again(app.finish())
 
 
+def host_crashes_after_a_move(ordeal: Ordeal) -> None:
+    """The daemons move another host's copies, and none may stay on the host of its source."""
+    bed, app = ordeal.bed, ordeal.application(1, ALWAYS | ONE_EACH)
+    with start_reducing(bed, app):
+        bed.command(1, "drain", "--move")
+        time.sleep(10)
+        bed.command(1, "drain", "--cancel")
+        time.sleep(10)
+        bed.crash(2)
+    no_map_ran_again(app.finish())
+
+
 def both_copies_are_lost(ordeal: Ordeal) -> None:
     """That is a fetch failure, long before a read would stop waiting for its last copy."""
     patient = {"spark.network.timeout": "600s"}

@@ -144,6 +144,7 @@ final class Keeping {
     leaving.removeIf(host -> host == null || down.contains(host));
     Plan plan = keeper.plan();
     for (Outputs shuffle : shuffles.all()) {
+      shuffle.backHome().forEach(deposit -> upkeep.move(shuffle, deposit, deposit.sender(), plan));
       for (int host : leaving) {
         shuffle.orphansOn(host).forEach(deposit -> upkeep.move(shuffle, deposit, host, plan));
         shuffle.spareOn(host).forEach(deposit -> upkeep.move(shuffle, deposit, host, plan));
@@ -153,8 +154,7 @@ final class Keeping {
         single(shuffle.spareOn(host)).forEach(each -> upkeep.move(shuffle, each, host, plan));
         // If its executor lives, the daemon may only be restarting, and readers wait for it.
         if (!executors.isRunning(sentry.pulse(host).executor())) {
-          String reason = "its sender and host " + host + " are both gone";
-          single(shuffle.orphansOn(host)).forEach(each -> upkeep.lose(shuffle, each, reason));
+          single(shuffle.orphansOn(host)).forEach(each -> upkeep.loseWith(shuffle, each, host));
         }
       }
     }

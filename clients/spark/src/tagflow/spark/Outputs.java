@@ -58,15 +58,15 @@ final class Outputs extends StatusBase {
     final Deposit deposit;
     final List<Output> outputs;
 
-    /** The deposit's receivers, as reroutes have left them. */
-    final Set<Integer> receivers;
+    /** The hosts that have its flows, as last seen. The daemons can move them too. */
+    Set<Integer> receivers;
 
     State state = State.UNDER_WAY;
 
     Holding(Deposit deposit, List<Output> outputs) {
       this.deposit = deposit;
       this.outputs = outputs;
-      receivers = new HashSet<>(deposit.receivers());
+      receivers = deposit.receivers();
     }
   }
 
@@ -243,11 +243,10 @@ final class Outputs extends StatusBase {
     return true;
   }
 
-  synchronized void noteMove(Deposit deposit, int from, int to) {
+  synchronized void noteHolders(Deposit deposit, Set<Integer> hosts) {
     Holding holding = holdings.get(deposit);
     if (holding != null) {
-      holding.receivers.remove(from);
-      holding.receivers.add(to);
+      holding.receivers = hosts;
     }
   }
 
@@ -268,6 +267,15 @@ final class Outputs extends StatusBase {
     return select(holding -> holding.state == State.ORPHAN && holding.receivers.contains(host));
   }
 
+  /** Those whose one copy of some flows has been moved to the host of their sources. */
+  synchronized List<Deposit> backHome() {
+    return select(
+        holding ->
+            holding.state == State.COMPLETE
+                && holding.deposit.copies() == 1
+                && holding.receivers.contains(holding.deposit.sender()));
+  }
+
   /** Those whose maps have all been rolled back or run again. */
   synchronized List<Deposit> unlisted() {
     return select(holding -> holding.outputs.stream().noneMatch(this::isListed));
@@ -279,7 +287,8 @@ final class Outputs extends StatusBase {
 
   /** The executors with a listed output that is not kept, or is kept on a doubted host. */
   synchronized Set<String> executorsNeeded(Predicate<Integer> isDoubted) {
-    var unsafe = Set.copyOf(select(holding -> holding.receivers.stream().anyMatch(isDoubted)));
+    var unsafe = new HashSet<>(backHome());
+    unsafe.addAll(select(holding -> holding.receivers.stream().anyMatch(isDoubted)));
     Set<String> needed = new HashSet<>();
     for (MapStatus status : withMapStatuses(MapStatus[]::clone)) {
       Output output = status == null ? null : byMap.get(status.mapId());

@@ -1,6 +1,9 @@
 package tagflow.spark;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,11 +61,50 @@ final class Upkeep {
     var moves = Map.of("receivers", List.of(Map.of("from", from, "to", to)));
     Chore reroute =
         () -> {
-          daemon.call("PUT", deposit.coflow(), "/reroutes/" + number, moves);
-          shuffle.noteMove(deposit, from, to);
-          LOG.info("Moving deposit {} from host {} to host {}", deposit.coflow(), from, to);
+          if (findHolders(shuffle, deposit).contains(from)) {
+            daemon.call("PUT", deposit.coflow(), "/reroutes/" + number, moves);
+            LOG.info("Moving deposit {} from host {} to host {}", deposit.coflow(), from, to);
+            findHolders(shuffle, deposit);
+          }
         };
     attend(moving, shuffle, deposit, reroute);
+  }
+
+  /** Gives up an orphan whose holder is gone, unless the daemons say that it had been moved. */
+  void loseWith(Outputs shuffle, Deposit orphan, int host) {
+    String reason = "its sender and host " + host + " are both gone";
+    Chore check =
+        () -> {
+          try {
+            if (findHolders(shuffle, orphan).contains(host)) {
+              lose(shuffle, orphan, reason);
+            }
+          } catch (Unserved e) {
+            // With no quorum, each of the others would take as long to find out.
+            var others = shuffle.orphansOn(host).stream().filter(each -> each.copies() == 1);
+            others.forEach(each -> lose(shuffle, each, reason));
+          }
+        };
+    attend(moving, shuffle, orphan, check);
+  }
+
+  /** A holder that is silent or leaving counts only while its lot has no other. */
+  private Set<Integer> findHolders(Outputs shuffle, Deposit deposit) throws Unserved {
+    Set<Integer> hosts = new HashSet<>();
+    for (JsonNode stock : daemon.call("GET", deposit.coflow(), "/flows", null).path("receivers")) {
+      Iterable<JsonNode> lots = stock.has("lots") ? stock.get("lots") : List.of(stock);
+      for (JsonNode lot : lots) {
+        List<Integer> staying = new ArrayList<>();
+        for (JsonNode holder : lot.path("holders")) {
+          if (!holder.path("state").asText().matches("silent|leaving")) {
+            staying.add(holder.path("host").asInt());
+          }
+        }
+        hosts.addAll(staying.isEmpty() ? List.of(lot.path("host").asInt()) : staying);
+      }
+    }
+    shuffle.noteHolders(deposit, hosts);
+    return hosts;
   }
 
   private void attend(Set<Deposit> busy, Outputs shuffle, Deposit deposit, Chore chore) {
