@@ -629,6 +629,24 @@ fn a_move_with_no_room_waits_says_so_and_deletes_nothing() {
     );
 }
 
+#[test]
+fn a_move_goes_to_the_only_sender_last() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[0], &[1, 2, 3, 4, 5]));
+    completes(&mut cluster, id);
+    start_moving(&mut cluster, 1);
+    cluster.sleep(10 * SECOND);
+    assert!(matches!(holders(&cluster, 0)[..], [2..=5]));
+
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[0], &[1, 2, 3, 4, 5]));
+    completes(&mut cluster, id);
+    set_capacities(&mut cluster, 2..6, FLOW_BYTES);
+    start_moving(&mut cluster, 1);
+    cluster.sleep(60 * SECOND);
+    assert_eq!(holders(&cluster, 0), [0]);
+}
+
 /// A copy is made, and then the receiver's lot is moved. After each event of that, one host loses its disk.
 #[test]
 fn no_single_loss_at_any_step_costs_a_flow() {

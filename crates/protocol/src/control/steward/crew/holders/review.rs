@@ -211,7 +211,8 @@ impl Review<'_> {
                 .set_home(name, *heir.expect("a lot keeps a holder"));
         }
         if plan.need != Need::Nothing && holders.len() < MOST_HOLDERS {
-            let mut host = self.choose(lot, &hosts, &plan.kept, false);
+            let mut host = (self.choose_apart_from_sender(lot, &hosts, &plan.kept))
+                .or_else(|| self.choose(lot, &hosts, &plan.kept, false));
             if plan.need == Need::Holder {
                 // Two copies in one rack are better than one, until another rack can take it.
                 host = host.or_else(|| self.choose(lot, &hosts, &[], false));
@@ -238,6 +239,23 @@ impl Review<'_> {
         let until =
             setbacks.and_then(|it| Some(it.last_at + pause(it.count.checked_sub(HASTY_TRIES)?)));
         until.unwrap_or(0)
+    }
+
+    /// A lone copy beside all its sources would die with them. So a coflow's only sender gets it only if
+    /// there is no other host, or others have refused it.
+    fn choose_apart_from_sender(
+        &mut self,
+        lot: &Lot,
+        holders: &[HostId],
+        kept: &[HostId],
+    ) -> Option<HostId> {
+        let mut senders = self.crew.members.iter().filter(|it| it.sends > 0);
+        let sender = senders.next()?.host;
+        let was_refused = (lot.setbacks.as_ref()).is_some_and(|it| it.count >= HASTY_TRIES);
+        if senders.next().is_some() || !kept.is_empty() || was_refused {
+            return None;
+        }
+        self.choose(lot, &[holders, &[sender]].concat(), &[], false)
     }
 
     /// A host for a lot's next copy that is none of `holders`, and in another rack than each of `apart`.
