@@ -40,9 +40,34 @@ Giving up a host that had only frozen [once changed a job's rows](bugs/spark-row
 
 I first meant to pass over shuffles that no running job has. That is wrong for `toLocalIterator`, which reads one shuffle in many jobs. So an old shuffle that was never kept leaves the host to Spark's timeout, and `auto` spends its spare allowance on old shuffles.
 
+## The default
+
+[The figures](../docs/performance/spark.md#kept-maps) are for `auto`. Against the goals:
+
+| Job | Goal | Measured |
+|---|---|---|
+| A crash | 1.6 | 1.55 |
+| Silence | 4 | 4.19, in one run |
+| Notice | 1.3 | 1.58 |
+| Slow maps on slow links | 1.5, and ahead of Spark's push | 1.33, against its 1.31 |
+| Congested links | 1.7 | 1.12, on a disturbed machine |
+| TPC-H, a sort, a skewed join, a wide stage | 0.97 | 1.02 in one round, 0.78, 0.79, 1.54 |
+| Random keys on 3.5, 50 crashes | Right rows | 50 of 50, with no map rerun |
+
+`auto` allows 8 MiB for each second of task time. That was an estimate, from about 2 CPU-seconds for each GB, of what costs under 2%. No other value was tried. The sort bears it out: in four runs in turn, in memory, stock shuffle took
+4.35, 3.43, 3.03 and 2.92 s, `never` 4.59, 3.71, 3.47 and 3.38, and `auto` 4.72, 3.80, 3.46 and 3.55. So keeping alone costs it about 2%, and the pull 11%, or more where nine hosts share a disk. Only a read that does not pass through the disk
+would mend that. `never` was not timed on the other jobs, nor `always` on any.
+
+On slow links each host sends 450 MB, which takes 12 s, so no order could reach 1.65. An eighth of that is the host's own run, which goes only for safety. Sending it last is untried.
+
+The congested run is unexplained. Deposits of the two large jobs fill the idle moments of the links and share the one disk, and may be the cause. It needs a run with `never` beside it.
+
 ## Wrong guesses
 
 - I replaced the tracker's table with a map that overrode `put`. That worked on Spark 3.5, and did nothing on 4.3, whose Scala calls `compute`. My first scenario passed all the same, as it only timed the job. It now requires the reason of the failure. A dynamic proxy of Scala 2.13's map interface cannot be made.
+- I took a deposit's holders to change only by the driver's reroutes. `drain --move` gives a lot to the host that holds least of the coflow, which was the deposit's own sender, and that host's crash then doubled 4,380 rows. A tester found it. The daemons now choose a
+  coflow's only sender last, and the driver asks them who the holders are, and moves a lot that is on its sender.
+- The harness counted reruns by stage, and so saw none of stock shuffle's: adaptive execution reruns a map in a new stage. It now counts by RDD. The timed runs show that no kept map ran again only by having no fetch failure.
 - Room was first judged by what had been deposited, so the first deposit always fitted, however large. A shuffle now needs room for all that it is expected to have.
 - While a map stage runs with no shuffle service, Spark reruns a lost executor's maps without asking its tracker. `Scheduler.neverResubmit` is for that.
 - The harness took an executor's "Successfully connected" line for its start. One executor in five never logged it.

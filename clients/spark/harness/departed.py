@@ -8,6 +8,8 @@ from harness.testbed import await_true, require
 SHUFFLE_SERVICE = {
     "spark.shuffle.service.enabled": "true",
     "spark.tagflow.patience": None,
+    # Kept blocks would come from their deposits, and not by stock shuffle.
+    "spark.tagflow.keep": "never",
 }
 HOST = 2
 

@@ -23,7 +23,7 @@ class Events:
     stages: list[Stage] = field(default_factory=list)
     task_ends: Counter[str] = field(default_factory=Counter)
     speculative_tasks: int = 0
-    # How often each stage's each map has written an output that is not empty.
+    # How often each map of each RDD has written an output that is not empty.
     maps: Counter[tuple[int, int]] = field(default_factory=Counter)
     # Of kept maps, from the reader's own host and from others.
     bytes_in_place: int = 0
@@ -59,8 +59,13 @@ class Events:
 def parse(lines: list[str]) -> Events:
     events = Events()
     stages: defaultdict[tuple[int, int], Stage] = defaultdict(Stage)
+    # Under adaptive execution, a map that runs again is in another stage.
+    rdds: dict[int, int] = {}
     for event in map(json.loads, lines):
-        if event["Event"] == "SparkListenerTaskEnd":
+        if event["Event"] == "SparkListenerStageSubmitted":
+            info = event["Stage Info"]
+            rdds[info["Stage ID"]] = max(rdd["RDD ID"] for rdd in info["RDD Info"])
+        elif event["Event"] == "SparkListenerTaskEnd":
             reason = event["Task End Reason"]["Reason"]
             events.task_ends[reason] += 1
             events.speculative_tasks += event["Task Info"]["Speculative"]
@@ -70,7 +75,8 @@ def parse(lines: list[str]) -> Events:
                 written = event["Task Metrics"]["Shuffle Write Metrics"]
                 if reason == "Success" and written["Shuffle Bytes Written"]:
                     events.maps[
-                        event["Stage ID"], event["Task Info"]["Partition ID"]
+                        rdds.get(event["Stage ID"], -1),
+                        event["Task Info"]["Partition ID"],
                     ] += 1
                 kept = read["Push Based Shuffle"]
                 events.bytes_in_place += kept["Merged Local Bytes Read"]
