@@ -56,7 +56,9 @@ def executor_pauses_with_no_daemon(judge: Judge) -> None:
     time.sleep(4)
     with stopped(others):
         time.sleep(14)
-    fell_back(judge, judge.finish(REREAD), "is silent")
+    # The other hosts can read its kept maps from their deposits.
+    reason = "no daemon answers" if judge.keeps else "is silent"
+    fell_back(judge, judge.finish(REREAD), reason)
     judge.bed.daemon("restart", HOST)
     await_return(judge)
 

@@ -121,10 +121,15 @@ final class Outputs extends StatusBase {
     return withMapStatuses(maps -> maps[output.index] == output.status);
   }
 
+  /** Spark calls this only for a fetch failure. */
   @Override
   public synchronized void removeMapOutput(int index, BlockManagerId address) {
     MapStatus status = withMapStatuses(maps -> maps[index]);
     if (status != null && status.location().equals(address)) {
+      Output output = byMap.get(status.mapId());
+      if (output != null && output.holding != null && output.holding.state == State.COMPLETE) {
+        Scheduler.forgiveReaders(ledger.shuffle);
+      }
       lose(index, status);
     }
   }

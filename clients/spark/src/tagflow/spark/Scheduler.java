@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkContext$;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
 import org.apache.spark.storage.StorageStatus;
@@ -57,6 +58,21 @@ record Scheduler(SparkContext spark, boolean givesBackFiles) {
         scala.collection.mutable.HashSet<Object> passedOver =
             Fields.get(stage, "killedByOtherAttempt");
         Arrays.stream(maps).filter(stage.taskInfos()::contains).forEach(passedOver::add);
+      }
+    }
+  }
+
+  /**
+   * Takes back the fetch failure that Spark's scheduler is handling, on its own thread. It reruns no
+   * kept map, so if the copies fail too, the stage would have an attempt fewer than without keeping.
+   */
+  static void forgiveReaders(int shuffle) {
+    var stages = SparkContext$.MODULE$.getActive().get().dagScheduler();
+    var maps = stages.shuffleIdToMapStage().get(shuffle);
+    for (var each = stages.stageIdToStage().valuesIterator(); each.hasNext(); ) {
+      var stage = each.next();
+      if (maps.isDefined() && stage.parents().contains(maps.get())) {
+        stage.failedAttemptIds().remove(stage.latestInfo().attemptNumber());
       }
     }
   }
