@@ -217,7 +217,12 @@ impl Member {
             }
             (taken, fitting) = (taken + length, fitting + 1);
         }
-        if fitting == 0 {
+        // A loan's flows that have their room get no credit either while any waits.
+        let has_stalled = self.room.retry_at.is_some()
+            && self.room.waiting_since + cx.link().patience() <= cx.now();
+        let holds_up_others =
+            self.is_loan() && has_stalled && self.room.charge.allowed > self.room.saved;
+        if fitting == 0 && (order.is_empty() || !holds_up_others) {
             return false;
         }
         for &(_, _, flow) in &order[fitting..] {
