@@ -17,8 +17,12 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [tenants.md](tenants.md) | Weights and priorities, and why weights are off by default |
 | Transport | [fast-links.md](fast-links.md) | Paced credit against matching, over UDP and over TCP |
 | | [bundles.md](bundles.md) | Small flows move in bundles that exist only on the wire |
+| | [sheaves.md](sheaves.md) | Where a wide stage's time goes; a file's small listed flows are opened as one source |
+| | [due-bytes.md](due-bytes.md) | Giants leave room for short coflows' bytes that are due |
+| | [receiving.md](receiving.md) | Where the CPU goes at 100 Gbps, how receivers take bytes without the transport's latch, and why fewer threads were faster |
 | | [senders-and-receivers.md](senders-and-receivers.md) | The threads that replaced the ticks, and what still slows short stages at 100 Gbps |
 | | [ordinary-priority.md](ordinary-priority.md) | Shared cores with no raised priority, and what did not help |
+| | [prompt-workers.md](prompt-workers.md) | A short stage among many, at ordinary priority: its timeline, why idle cores go unused, and how workers wake |
 | | [flows-in-order.md](flows-in-order.md) | A pair's flows go one after another |
 | | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
@@ -66,8 +70,13 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [groups.md](groups.md) | Groups that choose their own next voters |
 | | [the-chain.md](the-chain.md) | The agreed log of hosts: tokens, eviction, addresses and numbers |
 | | [founding.md](founding.md) | How a new cluster runs before all of its founders have |
+| | [one-key-two-machines.md](one-key-two-machines.md) | One key on two machines: generations name addresses, and a move fences the first |
 | | [inheritance.md](inheritance.md) | How records reach their groups in the upgrade |
 | | [copies-are-members.md](copies-are-members.md) | One mechanism for second copies, repairs, moves and remote reads |
+| | [leaving-with-the-last-copy.md](leaving-with-the-last-copy.md) | When a host may leave, and what the soak and a tester found in copies |
+| | [batches-have-fates.md](batches-have-fates.md) | Why a batch's fate is an entry in its coflow's log |
+| | [ranges-of-partitions.md](ranges-of-partitions.md) | Why the steward names the flows of a range of partitions |
+| | [sources-in-the-store.md](sources-in-the-store.md) | Why a source that is taken over is a flow from its host to itself |
 | | [cost-of-a-stage.md](cost-of-a-stage.md) | What a stage costs apart from its bytes |
 | | [overload.md](overload.md) | Refusing work by the time that coflows spend in transit |
 | | [released-records.md](released-records.md) | Last records in packed pages |
@@ -101,6 +110,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [operator-tools.md](operator-tools.md) | Installing, watching and maintaining |
 | | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
 | | [spark-width.md](spark-width.md), [spark-bad-hosts.md](spark-bad-hosts.md) | Wide stages and small blocks, and going round a bad host |
+| | [spark-keeping.md](spark-keeping.md) | Keeping Spark's map outputs on other hosts, and the automatic default |
+| | [python-shuffle.md](python-shuffle.md) | The Python client, the shuffle class and the Dask plug-in: no HTTP library, asyncio by threads, small pieces, and two missed targets |
 | Tools | [simulated-figures.md](simulated-figures.md) | The simulated results on fresh seeds, against 0.1.0, and what got worse |
 | | [simulator-speed.md](simulator-speed.md) | Sharding the simulator |
 | | [relay-timing.md](relay-timing.md) | How the fabric keeps time |

@@ -46,7 +46,7 @@ crates/protocol/src/control/{membership,chain}/mod.rs.
 1. `tagflow bench --only fleet-costs,fleet-life` has not run with 800 daemons. Its churn has only transient hosts.
 2. A client that keeps a host's number until it is lent again names the new holder. That takes 65,535 joins, and 38,000 after the host left. [the-chain.md](the-chain.md#numbers) has the mend, which is a wider number in the API.
    After a wrap, a very old open coflow fails if the new holder refuses a share.
-3. Two machines at one address are fenced only by the peers that have met both: [two-machines.md](two-machines.md#one-address). A refused machine still passes `/healthz`.
+3. Two machines at one address are fenced only by the peers that have met both: [one-key-two-machines.md](one-key-two-machines.md#one-address). A refused machine still passes `/healthz`.
 4. A founder that never runs holds up clients' own IDs and moves in its groups, and all such IDs and every change if it votes in the root. If all of the root's voters are wiped and found again from another list, they can admit an older ID again.
 5. Beside a dead stable host, `drain --wait` and `leave` still wait for the full eviction if fewer than three other stable hosts would be left.
 6. The root is not in the model checker with its chain. Nobody else has reviewed the gate's use of Noise, or `seal/contest.rs`.

@@ -70,7 +70,7 @@ If only the chain could change an address, a cluster whose hosts all restart at 
 Two machines with one key can then both get sessions. Each start asks the root for the latest epoch and claims the seat once, and a host that sees its seat taken afterwards stops. That ends the contest, but both can vote until it does.
 
 That also let a cloned image throw a live host out. The root could refuse the new address while the old one answers, but the clone votes before it has asked the root. So each peer now tries the old address itself, for half a second and
-three handshakes, before it gives the new one a session. What is left is an earlier machine that is paused or cut off just then. No peer can tell that from one that has died, and a host that has died must be able to return elsewhere. [two-machines.md](two-machines.md) closes that.
+three handshakes, before it gives the new one a session. What is left is an earlier machine that is paused or cut off just then. No peer can tell that from one that has died, and a host that has died must be able to return elsewhere. [one-key-two-machines.md](one-key-two-machines.md) closes that.
 
 ## The old procedures
 

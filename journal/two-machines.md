@@ -1,45 +1,56 @@
-# One key on two machines
+# One flow between two machines
+
+**Kept: a thread that receives a trickle of single datagrams lets them gather for 160 µs.**
 
 ## The problem
 
-The registers allow a voter to forget at every start, but they assume that its boots follow one another. Peers refused a second machine only while the first answered.
-`two_machines_with_one_key_both_vote.py` pauses host 2 of three, and starts its key elsewhere. That machine catches up, and cancels a coflow with host 1. The first wakes, still sure, and completes it with host 0.
+Between virtual machines, through a tunnel that is a process on each, one flow got as little as three quarters of cubic's rate. We had blamed the controller, since a tenth of the bytes were lost.
+On a pair with a fast tunnel, cubic took 1.6 Gbps:
+
+| Rate over cubic's | MTU 9000 | MTU 1500 |
+|---|---|---|
+| Defaults | 1.07 | 0.63, 0.66 |
+| A limit that regrows by 8 kB, not 48 | 1.04 | 0.69 |
+| `link.gbps = 2`, with which nothing was lost | | 0.73 |
+| `link.lanes = 1` | | 0.95 |
+| `link.realtime = false` | | 1.04 |
+
+So it was the threads. A tunnel joins no datagrams. Each one woke a receiving thread, which at real-time priority takes the core that it last had, even from the tunnel while another is idle.
 
 ## Options
 
-| Option | Why not |
+Two daemons and a process that copies packets between two `tun` devices, all on four cores of one machine, show the same more strongly. Gbps at MTU 1500, where cubic gets 1.5 to 2.6:
+
+| | |
 |---|---|
-| No vote until the root has recorded the address | A cluster whose hosts all have new addresses never reaches its root. Nor does a record fence anyone: the old machine and a steward that are cut off never see it |
-| Peers that have met the second machine refuse the first | A steward on a third host may have met neither, and counts both its vote and theirs |
-| Votes carry a digest of the addresses that their voters know | Of six voters, the old machine and two that never heard can still catch up a fourth that was restored. Four of the five others would have to know first |
-| Votes expire unless the root renews them | A verdict would rest on clocks, and coflows on the root |
-| **A generation names addresses, and only a move changes them** | Chosen. It is the removal of one voter and the joining of another, which is already modelled |
+| Before | 0.6 |
+| Small batches gather for 40, 80, 160 and 320 µs | 1.2, 1.4, 1.5, 1.5 to 1.6 |
+| **For 160 µs, once eight have come in a row** | 1.35 |
+| No real-time priority | 2.0 to 2.4 |
 
-## The argument
+The eight keep a short stage from waiting. Real-time priority stays, because without it busy cores cost the whole gain of the order ([workers.md](workers.md)).
 
-`Voters::addresses` is an epoch. A machine is *named* if its chain reaches that epoch, has its own address, and shows no later change of that. So at most one address is ever named for a voter in a generation.
-The epoch is that of the voters' last change of address, and not the mover's own. Otherwise each voter that was an epoch behind would be a substitute for a moment.
+## Between machines again
 
-A substitute counts only in a vote of all keepers. Every other voter then has that vote, so it is as if the named machine had voted and forgotten, and it counts against the keepers that may lose state.
-The first draft let a substitute fill up a quorum of promises, as an unsure voter does. That is wrong. Three sure voters and the substitute promise, one of the three is restored, and the named machine and the last two catch it up under the older term.
+Flows of 200 MiB, in turn with cubic. Cells are the median rate over cubic's, of three to five runs.
 
-If a quorum of a group are substitutes, their old machines are a quorum too. A machine that has the host's original disk shows that the old one has stopped. One with an empty or copied disk shows nothing, and is *bare*.
-No host can tell a quorum that was destroyed from one that is paused, so a quorum of bare substitutes waits for `tagflow restore accept`.
-A first version found a disk bare only at an address that the chain had yet to record. Among 16 hosts the root recorded four second machines of one group, and one of them then started empty again.
-It passed for the original disk, and a coflow was both cancelled and complete. So any substitute that starts empty or on a copy is bare.
+| Cubic, Gbps | MTU 1500, before | After | MTU 9000, after |
+|---|---|---|---|
+| 1.5 to 1.9 | 0.71, 0.65 | 0.96, 0.88 | 0.97 |
+| 0.35 to 0.39 | 0.72 | 0.77 | 0.91 |
+| 0.33 | 0.93 | 0.91 | 0.91 |
+| 0.30, with 150 MiB | | 0.86, 0.92 | |
 
-A first epoch has its addresses from each founder's own host list, and its tip leaves them out. So a second machine with a `founder` file took itself for the named one, and never asked to be recorded.
-An empty disk now takes the first epoch whole from a confirmed voter that has it elsewhere, and takes later epochs as a snapshot.
+## What is left
 
-## The cost
+A slow tunnel has some other cause, which we did not find. There the daemons are told 70 times the true rate. Each flow opens with a window of about 20 MB, a seventh to a third of its bytes are
+dropped, and the path is probed several times a second. Two changes were tried on the last pair:
 
-A new address costs a move of each of the host's groups. Meanwhile the host counts as down: among six voters with two dead, it used to catch up, and now waits. That wait is needed, since the two may be cut off together with its old machine.
+| | Rate over cubic's | Bytes sent again |
+|---|---|---|
+| Neither | 0.86, 0.92 | 14% |
+| A cut keeps no more than has come since the lost grant | 0.92 | 8% |
+| Probes are eight times as far apart as data took before the last | 0.90 | 24% |
+| Both | 0.92, 0.90 | 8% |
 
-## One address
-
-A second machine with a copy of the disk, at the first one's address, sends just what the first would after a restart. To fence it, every restart would need the root and a move of all of the host's groups.
-An empty disk could be told apart, but then each wiped host would count as down until its groups had moved, and 0.4.0 promises that it catches up from three of six.
-
-So for one address the fence is at the peers. Each run of a daemon has a number, and a peer that finds a run alive after another has taken its place gives it no session, and tells it to stop.
-Every quorum has a voter that the second machine caught up from. What is left is a steward that has not met the second machine, and that reaches the first at that address before any such voter does.
-It also takes a group of three, or a second fault, since larger quorums share two voters.
+The rates are within the noise, so neither was kept. On the fast pair, daemons with no real-time priority still get a fifth more. Taking that priority only while cores are busy is untried.

@@ -1,4 +1,4 @@
-//! Which of the machines with one key a generation means. `journal/two-machines.md` has the argument.
+//! Which of the machines with one key a generation means. `journal/one-key-two-machines.md` has the argument.
 //!
 //! A host that starts at another address may have left a machine behind that is only paused or cut off, and
 //! still sure of its votes. So **only the machine at the address that a generation names is ever sure in
