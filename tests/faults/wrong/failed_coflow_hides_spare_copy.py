@@ -136,7 +136,10 @@ with Cluster(4) as c:
             old = segments(disk)
             release()
             end = time.time() + 40
-            while time.time() < end and not old - segments(disk):
+            # A segment with nothing live goes at once, before any compaction has run.
+            while time.time() < end:
+                if old - segments(disk) and segments(disk) - old:
+                    break
                 time.sleep(0.1)
             time.sleep(1)
             compacted.append(bool(segments(disk) - old))
