@@ -16,6 +16,8 @@ ROUTES = {
     "issue": "POST /v1/ids",
     "submit": "PUT /v1/coflows/{id}",
     "add": "PUT /v1/coflows/{id}/batches/{batch}",
+    "withdraw": "DELETE /v1/coflows/{id}/batches/{batch}",
+    "follow": "GET /v1/coflows/{id}/batches?wait_ms=1000",
     "reroute": "PUT /v1/coflows/{id}/reroutes/{batch}",
     "watch": "GET /v1/coflows/{id}?wait_ms=300&until=trouble",
     "flows": "GET /v1/coflows/{id}/flows",
@@ -29,6 +31,8 @@ ROUTES = {
     "read": "GET /v1/coflows/{id}/flows/{batch}/{index}?offset={offset}",
     "read_many": "POST /v1/coflows/{id}/read",
     "host": "GET /v1/host?queue=100",
+    "move": "PUT /v1/host/drain?move=true",
+    "stay": "DELETE /v1/host/drain",
     "health": "GET /healthz",
 }
 UNREADABLE = 2**64 - 1
@@ -105,7 +109,9 @@ class Client:
     def _exchange(self, connection: http.client.HTTPConnection, call: Call) -> None:
         method, path = ROUTES[call.op].split()
         headers = {"Content-Type": "application/json"}
-        headers["Tagflow-Key"] = ("another-" if call.stranger else "owner-") + call.id
+        if call.id:
+            whose = "another" if call.stranger else "owner"
+            headers["Tagflow-Key"] = f"{whose}-{call.id}"
         if token := self.rationed_token if call.id in self.rationed else self.token:
             headers["Authorization"] = f"Bearer {token}"
         body = (
@@ -119,6 +125,8 @@ class Client:
                 path += f"&{name}={place[name]}"
         if call.wait_ms:
             path += f"?wait_ms={call.wait_ms}"
+        for name, value in call.query.items():
+            path += f"{'&' if '?' in path else '?'}{name}={json.dumps(value)}"
         connection.request(
             method, path.format(id=call.id, batch=call.batch, **place), body, headers
         )

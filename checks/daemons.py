@@ -33,9 +33,12 @@ def free_address() -> str:
 class Daemons:
     """Hosts on loopback, set up as docs/operating.md says."""
 
-    def __init__(self, binary: str, data: Path, root: Path) -> None:
+    def __init__(self, binary: str, data: Path, root: Path, racks: int = 0) -> None:
         self.data, self.root = data, root
-        self.addresses = [free_address() for _ in HOSTS]
+        self.addresses = [
+            free_address() + (f" rack=r{host % racks}" if racks else "")
+            for host in HOSTS
+        ]
         self.init(binary)
         self.homes = [data / f"host-{host}" for host in HOSTS]
         self.running: list[subprocess.Popen[bytes]] = []

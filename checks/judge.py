@@ -287,7 +287,10 @@ def report(record: Record) -> int:
         "faults:",
         dict(Counter(fault.how for fault in record.faults for _ in fault.hosts)),
     )
-    found = judge(record)
+    return print_findings(judge(record))
+
+
+def print_findings(found: dict[str, list[Finding]]) -> int:
     for name, findings in found.items():
         print(f"BROKEN {name}: {len(findings)}")
         for call, text in findings[:3]:

@@ -39,6 +39,7 @@ class Call:
     stall: float = 0.0
     # How long a submission goes on to wait for the verdict.
     wait_ms: int = 0
+    query: Json = field(default_factory=dict)
     start: float = 0.0
     end: float = 0.0
     http: int = 0

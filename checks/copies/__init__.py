@@ -1,0 +1,1 @@
+"""The check of two copies, moves, reads at any host and independent batches."""
