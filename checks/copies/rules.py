@@ -98,7 +98,7 @@ class History:
             case "draining":
                 faults = [fault for fault in faults if fault.how == "move"]
             case "host_lost":
-                least = self.record.host_timeout / 2
+                least = self.record.host_timeout / 4
                 faults = [fault for fault in faults if fault.end - fault.start > least]
             case _:
                 return False
