@@ -57,7 +57,7 @@ def forge(rule: str, record: Record) -> None:
 def sample(record: Record) -> Record:
     """A coflow with two copies and an independent one, which were both read at the end."""
     kept = [it for it in histories_of(record) if it.of("flows")]
-    kept = [it for it in kept if any(call.got for call in it.of("read_many"))]
+    kept = [it for it in kept if it.released > it.of("flows")[0].end]
     copied = next(it for it in kept if it.copies == 2)
     batched = next(it for it in kept if ["superseded"] in it.paths.values())
     others = [call for call in record.calls if call.op == "host"]

@@ -148,6 +148,10 @@ def saved_stays_readable(history: History) -> Findings:
             continue
         asked = [call.answer["flow"]] if "flow" in call.answer else call.asked
         flows = [(batch, index) for batch, index in asked if batch in history.kept]
+        if call.code == "wrong_host" and call.op == "read" and not call.query:
+            faults = history.faults(history.calls[0].start, call.end)
+            if any(it.how == "move" and call.host in it.hosts for it in faults):
+                continue
         excusable = history.copies == 1 and call.code in ("data_lost", "host_lost")
         if flows and not (excusable and history.explains(call.answer, flows, call.end)):
             yield call, f"copies={history.copies}, and a read gave {call.answer}"

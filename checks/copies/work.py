@@ -128,10 +128,9 @@ class Job:
         """It may be of a dropped batch."""
         batch = self.rng.choice(list(self.batches))
         index = self.rng.randrange(len(self.batches[batch]))
-        self.client.settle(self.reading(host, batch, index, anywhere=True))
+        self.read(self.reading(host, batch, index, anywhere=True))
 
     def read_all(self, host: int, tag: str = "") -> None:
-        """A read with a tag stays at its host until it is answered."""
         sizes = {batch: len(self.batches[batch]) for batch in sorted(self.kept)}
         asked = [[b, index] for b, count in sizes.items() for index in range(count)]
         body = {
@@ -141,7 +140,12 @@ class Job:
         }
         if asked:
             call = Call("read_many", host, self.id, request=body, asked=asked, tag=tag)
-            self.client.settle(call, roam=not tag)
+            self.read(call)
+
+    def read(self, call: Call) -> None:
+        """A read with a tag stays at its host. A coflow that has lost a flow is given up."""
+        if self.client.settle(call, roam=not call.tag).code == "data_lost":
+            self.ask("release")
 
     def release(self) -> None:
         self.ask("release")
