@@ -142,16 +142,23 @@ def complete_is_whole(history: History) -> Findings:
             yield call, f"it keeps {len(sizes)} flows of {sum(sizes)} bytes: {status}"
 
 
+def is_its_hosts_doing(history: History, read: Call) -> bool:
+    """Whether the reading host has moved the flow away, or was itself out of its holders' reach."""
+    faults = history.faults(history.calls[0].start, read.end)
+    own = [fault for fault in faults if read.host in fault.hosts]
+    if read.code == "wrong_host" and read.op == "read" and not read.query:
+        return any(fault.how == "move" for fault in own)
+    return read.code == "host_lost" and any(fault.end > read.start for fault in own)
+
+
 def saved_stays_readable(history: History) -> Findings:
     for call in history.reads:
         if not (call.settled and call.code) or call.end > history.released:
             continue
         asked = [call.answer["flow"]] if "flow" in call.answer else call.asked
         flows = [(batch, index) for batch, index in asked if batch in history.kept]
-        if call.code == "wrong_host" and call.op == "read" and not call.query:
-            faults = history.faults(history.calls[0].start, call.end)
-            if any(it.how == "move" and call.host in it.hosts for it in faults):
-                continue
+        if is_its_hosts_doing(history, call):
+            continue
         excusable = history.copies == 1 and call.code in ("data_lost", "host_lost")
         if flows and not (excusable and history.explains(call.answer, flows, call.end)):
             yield call, f"copies={history.copies}, and a read gave {call.answer}"
