@@ -189,7 +189,7 @@ impl Members {
     /// Those that need this host only if a copy which cannot be read now may be later.
     pub fn unreadable(&self, cx: &Context) -> usize {
         (self.members.values())
-            .filter(|it| it.has_unreadable_copies() && !it.needs_host(cx))
+            .filter(|it| it.may_have_unreadable_copies() && !it.needs_host(cx))
             .count()
     }
 

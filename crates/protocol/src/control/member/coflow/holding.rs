@@ -60,8 +60,9 @@ impl Member {
         }
     }
 
-    pub fn has_unreadable_copies(&self) -> bool {
-        (self.content.doubts.as_ref()).is_some_and(|it| !it.aside.is_empty())
+    /// Any flow that it lacks may be on a disk which this boot has never read.
+    pub fn may_have_unreadable_copies(&self) -> bool {
+        self.lacks_flows() || (self.failure().is_some() && self.has_given_up_flows())
     }
 
     pub(super) fn reread_all(&mut self, cx: &mut Context, wanted: impl Fn(&FlowCopy) -> bool) {
