@@ -7,7 +7,7 @@ It took a clock that jumped ahead, or one that was behind at the admission and w
 
 **Cause.** A coflow's age was the answering host's wall clock minus the time in its ticket.
 
-**Fix.** Each host counts its *running time*, over all its boots, by the monotonic clock (`control/running.rs`). Members and keepers store it with each coflow that they get, and
+**Fix.** Each host counts its *running time*, over all its boots, by the monotonic clock (`control/context/running.rs`). Members and keepers store it with each coflow that they get, and
 it is stored with the low-water mark once a minute. An age is a difference of the two. The stamps are additions, so 0.3.0 reads the disk. A record without one is stamped at the start.
 
 We ruled out the least of several wall-clock ages: it still fails when one slow clock dated both the ID and the ticket. The steward's own term alone would not do either, as every takeover would make the coflow young again.

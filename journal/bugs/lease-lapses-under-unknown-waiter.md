@@ -14,7 +14,7 @@
 There was a second cause. A daemon handles its peers' datagrams before its clients' calls. After a pause or a long pass it could answer the roll call, promptly, with the owner's call still in its mailbox or socket.
 I found that by reading. It fits the busy host, but the rare run was never traced, so either cause may have been at work.
 
-**Fix.** One rule: a lease lapses only when every host has said that it has no such call, or is lost. A host waits 50 ms before it says so (`control/presence.rs`), and so does the steward for its own.
+**Fix.** One rule: a lease lapses only when every host has said that it has no such call, or is lost. A host waits 50 ms before it says so (`control/front/presence.rs`), and so does the steward for its own.
 It first renews in the name of each caller whose call it has not sent to that steward, and the steward judges whether that is the owner. The kinds of host, and the keepers' notes of redirects, are gone. No format changes.
 
 | Other way | Why not |

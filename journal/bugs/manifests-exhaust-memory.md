@@ -18,7 +18,7 @@
 
 Nothing at all bounded the manifests that a host keeps, but the count of coflows.
 
-**Fix.** `control/footprint.rs` weighs flows and sources, and a member refuses what passes its budget. A steward refuses a manifest if it has too many, as steward or as keeper. A body is weighed before it is parsed. A coflow may expand to half as much as before.
+**Fix.** `control/shares/footprint.rs` weighs flows and sources, and a member refuses what passes its budget. A steward refuses a manifest if it has too many, as steward or as keeper. A body is weighed before it is parsed. A coflow may expand to half as much as before.
 
 | Considered | Why not |
 |---|---|

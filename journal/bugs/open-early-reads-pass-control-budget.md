@@ -4,7 +4,7 @@
 
 **Cause.** The [budget for readings](early-reads-pass-control-budget.md) forgot all debt past 4 s, so that no call would time out. And a write of one reading waited behind all of it.
 
-**Fix.** A host's stewards take turns (`control/turns.rs`). A turn is booked with its cost, is for about 0.1 s of the budget, and is refunded if the verdict comes first. Writes of up to 16 readings
+**Fix.** A host's stewards take turns (`control/context/turns.rs`). A turn is booked with its cost, is for about 0.1 s of the budget, and is refunded if the verdict comes first. Writes of up to 16 readings
 pass the queue, on a smaller budget that counts towards the whole. The steward tells waiting calls every 10 s that they are queued, so none times out or is sent again.
 
 One sum for many flows would take far fewer bytes. But a reroute can send any of them to another receiver, which could then check none.

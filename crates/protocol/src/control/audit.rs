@@ -6,7 +6,7 @@
 
 use super::Control;
 use super::context::Stewardship;
-use super::stewarded::Holding;
+use crate::control::context::stewarded::Holding;
 
 impl Control {
     /// An audit is followed by as many events without one as it had things to look at. So a small

@@ -8,8 +8,8 @@
 
 use super::chain::GroupId;
 use super::context::{Context, Records};
-use super::disk::Key;
 use super::register::{Memory, Substitute};
+use crate::control::stored::disk::Key;
 
 pub const WHILE_BARE: &str = "this machine has a host's key, but neither its address nor its disk. It votes \
     only together with all other voters, until its groups have moved. If most voters are new in this way, they \

@@ -13,12 +13,12 @@ use std::sync::Arc;
 use minicbor::Encode;
 
 use super::Context;
-use crate::control::disk::{self, Key};
+use crate::control::context::portion::Holders;
+use crate::control::context::stewarded::Stewarded;
+use crate::control::context::turns::Turns;
 use crate::control::link::Pace;
 use crate::control::membership::{Chain, Change};
-use crate::control::portion::Holders;
-use crate::control::stewarded::Stewarded;
-use crate::control::turns::Turns;
+use crate::control::stored::disk::{self, Key};
 use crate::io::Output;
 use crate::request::{Code, RequestId, Response, Verdict};
 use crate::{CoflowId, HostId, MICROSECOND, Nanos, Ticket};
@@ -136,7 +136,7 @@ pub trait Records {
     /// Writes a record, or with `None` deletes it. The driver returns the `token` once it is synced.
     fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>);
 
-    /// Writes a record with the [running time](crate::control::running) at which the host got it.
+    /// Writes a record with the [running time](crate::control::context::running) at which the host got it.
     fn store_since(&mut self, key: Key, value: &impl Encode<()>, since_ms: u64) {
         self.persist(key, Some(disk::encode_since(value, since_ms)), None);
     }

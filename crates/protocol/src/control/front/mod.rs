@@ -1,6 +1,12 @@
 //! Calls at the host that takes them: checked, carried to the coflow's steward, and answered.
 
+pub(super) mod borrower;
+pub(super) mod early;
 mod intake;
+pub(super) mod interviews;
+pub(super) mod issuer;
+pub(super) mod listing;
+pub(super) mod presence;
 mod reads;
 mod routing;
 
@@ -10,9 +16,9 @@ use super::Control;
 use super::context::{Clients, Context};
 use super::link::Watch;
 use super::message::{Borrowing, Op, Standing};
-use super::packed_call::Cut;
-use super::portion::{Holders, Overflow};
 use super::register::Ballot;
+use crate::control::context::portion::{Holders, Overflow};
+use crate::control::shares::packed_call::Cut;
 use crate::request::{Call, Caller, Code, Error, RequestId, Response, Troubles};
 use crate::transport::Port;
 use crate::{CoflowId, FlowId, HostId, Nanos, Ticket};

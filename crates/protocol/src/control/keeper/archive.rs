@@ -8,10 +8,10 @@ use super::quota::Usage;
 use super::tombstones::Tombstones;
 use crate::control::chain::{GroupId, Groups};
 use crate::control::context::{Context, Records, Timer};
-use crate::control::disk::Key;
 use crate::control::message::{Age, Final, Mark};
 use crate::control::record::Value;
 use crate::control::register::{Ballot, Slot};
+use crate::control::stored::disk::Key;
 use crate::{CoflowId, MILLISECOND, SECOND, Ticket};
 
 const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;

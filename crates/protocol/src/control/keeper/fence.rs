@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::Keeper;
 use crate::control::chain::{GroupId, Voters};
 use crate::control::context::Context;
-use crate::control::group_message::ToVoter;
+use crate::control::message::groups::ToVoter;
 use crate::control::message::{Message, ToKeeper};
 use crate::control::register::Ballot;
 use crate::{CoflowId, HostId};

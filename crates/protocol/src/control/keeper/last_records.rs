@@ -12,9 +12,9 @@ use super::last_page::{Last, LastPage};
 use super::quota::{Charge, Usage};
 use crate::control::chain::{GroupId, Groups};
 use crate::control::context::{Context, Records};
-use crate::control::disk::Key;
 use crate::control::message::Final;
-use crate::control::payer::Payer;
+use crate::control::record::payer::Payer;
+use crate::control::stored::disk::Key;
 use crate::{CoflowId, Ticket};
 
 /// More would save little, and a lookup decodes a whole page.

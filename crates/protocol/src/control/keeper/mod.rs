@@ -47,12 +47,12 @@ use self::tenure::Tenure;
 pub use self::tombstones::Page as TombstonePage;
 use super::chain::GroupId;
 use super::context::{Context, Records, Settings, Timer};
-use super::disk::{self, Key, StoredSlot};
 use super::link::Watch;
 use super::message::{Final, Message};
-use super::payer::Payer;
 use super::record::Log;
 use super::register::Ballot;
+use crate::control::record::payer::Payer;
+use crate::control::stored::disk::{self, Key, StoredSlot};
 use crate::{CoflowId, HostId, Ticket};
 
 /// A vote that waits for a sync.

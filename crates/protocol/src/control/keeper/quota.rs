@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::control::Config;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::Full;
-use crate::control::payer::Payer;
+use crate::control::record::payer::Payer;
 
 /// What [`Config::max_records`] allows for each. A last record that packs to more counts for more.
 pub const RECORD_BYTES: usize = 48;

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Keeper;
 use super::copy::Past;
 use crate::control::chain::GroupId;
-use crate::control::group_message::{Span, Summary};
+use crate::control::message::groups::{Span, Summary};
 use crate::{CoflowId, codec};
 
 /// The most registers in a span. Unreleased ones are larger, and change at any age.

@@ -13,7 +13,7 @@ use super::summary::Likeness;
 use super::tombstones::{Page, last_id_before};
 use crate::control::chain::GroupId;
 use crate::control::context::{Context, Timer};
-use crate::control::group_message::{Inventory, RecallAnswer, Sealed, Summary};
+use crate::control::message::groups::{Inventory, RecallAnswer, Sealed, Summary};
 use crate::control::message::{Message, ToKeeper};
 use crate::control::register::Ballot;
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};

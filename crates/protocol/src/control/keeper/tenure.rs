@@ -8,10 +8,10 @@ use super::copy::Past;
 use super::{Keeper, list_to_inherit};
 use crate::control::chain::{GroupId, Voters};
 use crate::control::context::{Context, Records, Timer};
-use crate::control::disk::{self, Key};
-use crate::control::group_message::Successor;
 use crate::control::message::Message;
+use crate::control::message::groups::Successor;
 use crate::control::register::{Ballot, Recall, Slot};
+use crate::control::stored::disk::{self, Key};
 use crate::{HostId, Nanos};
 
 /// The value under [`Key::Group`].
@@ -27,7 +27,7 @@ pub struct StoredTenure {
     pub has_copy: bool,
     #[n(3)]
     pub next: Slot<Successor>,
-    /// The copy is [partial](crate::control::group_message::Inventory::is_partial).
+    /// The copy is [partial](crate::control::message::groups::Inventory::is_partial).
     #[n(4)]
     pub is_partial: bool,
 }

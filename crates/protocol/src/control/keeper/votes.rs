@@ -7,7 +7,7 @@ use super::fence::{Fence, Request};
 use super::quota::Charge;
 use crate::control::context::Context;
 use crate::control::message::{Message, Prepare, Promise, ToKeeper, ToSteward};
-use crate::control::payer::Payer;
+use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
 use crate::{CoflowId, HostId};

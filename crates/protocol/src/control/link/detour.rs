@@ -220,7 +220,7 @@ impl Link {
 
 #[test]
 fn a_detour_that_leads_nowhere_is_left_though_strain_puts_off_every_tick() {
-    use crate::control::clock::Clock;
+    use crate::control::link::clock::Clock;
     use crate::{MILLISECOND, SECOND};
     let mut links = [0, 1].map(|host| {
         let mut link = Link::new(0, host, 1 << 30, 1_200, 60 * SECOND);

@@ -335,7 +335,7 @@ impl Link {
 
 #[test]
 fn links_that_only_linger_are_forgotten_after_one_sleep() {
-    use crate::control::clock::Clock;
+    use crate::control::link::clock::Clock;
     let mut links = [0, 1].map(|boot| Link::new(0, boot, 1 << 30, 1_200, 60 * SECOND));
     links[0].send(0, 1, b"message");
     let mut wakes = Vec::new();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::control::message::Decision;
-use crate::control::sums::{ContentSum, content_term};
+use crate::control::record::sums::{ContentSum, content_term};
 use crate::io::FlowCopy;
 use crate::request::Error;
 use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Nanos, Stamp};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::Ticket;
 use crate::control::context::Context;
-use crate::control::footprint::{FLOW_BYTES, Weights};
+use crate::control::shares::footprint::{FLOW_BYTES, Weights};
 use crate::request::Accounts;
 use crate::request::{Code, Error};
 
@@ -33,7 +33,7 @@ pub struct Charge {
     pub flows: u64,
     /// How many flows it has yet to save here.
     pub unsaved: u64,
-    /// The [memory](crate::control::footprint) of its sources, their names and its entries as a receiver.
+    /// The [memory](crate::control::shares::footprint) of its sources, their names and its entries as a receiver.
     pub source_bytes: u64,
     pub weights: Weights,
 }

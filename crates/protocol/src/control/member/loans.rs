@@ -1,4 +1,4 @@
-//! The members that hold flows for one read. See [`crate::control::borrower`].
+//! The members that hold flows for one read. See [`crate::control::front::borrower`].
 
 use super::room::Room;
 use super::{Borrowed, Members};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::control::record::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Summands, Sums};
 use crate::control::shares::Part;
-use crate::control::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Summands, Sums};
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId};
 

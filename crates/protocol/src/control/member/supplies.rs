@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Members;
 use super::coflow::Availability;
-use crate::control::borrower::PATIENCES_PER_RENEWAL;
 use crate::control::context::{Context, Flows, Timer};
-use crate::control::holdings::cut_off;
+use crate::control::front::borrower::PATIENCES_PER_RENEWAL;
 use crate::control::message::{Shortage, Supply, ToSteward};
+use crate::control::record::holdings::cut_off;
 use crate::io::{Output, SourceRef};
 use crate::request::Code;
 use crate::transport::{Outgoing, Port, Question};

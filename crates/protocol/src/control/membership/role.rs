@@ -17,8 +17,8 @@ use super::{
     Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Seat, Snapshot, Standing, Tip,
 };
 use crate::control::context::{Clients, Context, Epochs, Records, Timer};
-use crate::control::disk::{Key, StoredLists};
 use crate::control::mover::Movers;
+use crate::control::stored::disk::{Key, StoredLists};
 use crate::control::{Control, earlier};
 use crate::request::{RequestId, Response};
 use crate::transport::Port;

@@ -14,9 +14,9 @@ use super::message::{Message, ToSteward, ToVoter};
 use super::{Chain, Entry, GroupId, Tip};
 use crate::HostId;
 use crate::control::context::{Context, Records};
-use crate::control::disk::{self, Key};
 use crate::control::register::{Slot, Version};
 use crate::control::stored::Found;
+use crate::control::stored::disk::{self, Key};
 
 /// Tells the root's disk tokens from those of keepers and members.
 const TOKEN_MARK: u64 = 1 << 61;

@@ -4,9 +4,9 @@ use minicbor::{Decode, Encode};
 
 use super::{Brief, Share};
 use crate::codec;
-use crate::control::packed_call::Cut;
 use crate::control::record::{Entry, Leases, Reading};
 use crate::control::register::Ballot;
+use crate::control::shares::packed_call::Cut;
 use crate::request::{
     BatchNews, Caller, Column, Error, Estimate, Following, Inventory, PartitionQuery, Status,
     Troubles,
@@ -104,7 +104,7 @@ pub enum Op {
     Partitions(#[n(0)] PartitionQuery),
 }
 
-/// Has the asking host sent these flows, for a [loan](crate::control::borrower).
+/// Has the asking host sent these flows, for a [loan](crate::control::front::borrower).
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Borrowing {
     /// The time for its ticket, unless it has a `profile` already.

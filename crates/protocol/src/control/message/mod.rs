@@ -6,6 +6,7 @@
 //! `docs/upgrades.md` says how fields and variants are added.
 
 mod calls;
+pub(super) mod groups;
 mod to_keeper;
 mod to_member;
 mod to_steward;
@@ -15,13 +16,13 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 
 pub use self::calls::{Answer, Ask, Borrowing, Op, Readings, Route, Standing};
+use self::groups::{Bequest, RecallAnswer, RecallQuestion, Successor, ToMover, ToVoter};
 pub use self::to_keeper::{Age, Full, Prepare, ToKeeper};
 pub use self::to_member::{Brief, Decision, Order, Role, Share, ToMember};
 pub use self::to_steward::{
     Debt, Departure, DigestStage, Digesting, Excuse, Finding, Promise, Pulse, Report, Shortage,
     Supply, ToSteward, Wanted,
 };
-use super::group_message::{Bequest, RecallAnswer, RecallQuestion, Successor, ToMover, ToVoter};
 use super::membership::{GroupId, Voters};
 use super::packed::Packed;
 use super::record::SharedRecord;

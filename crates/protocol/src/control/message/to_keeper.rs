@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::control::payer::Payer;
+use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
 

@@ -4,11 +4,11 @@ use minicbor::{Decode, Encode};
 
 use super::{Departure, Excuse, Finding, Supply};
 use crate::codec;
-use crate::control::fates::Fates;
 use crate::control::record::Reading;
+use crate::control::record::fates::Fates;
+use crate::control::record::sums::{ContentSum, SourceSum};
 use crate::control::register::Ballot;
 use crate::control::shares::Part;
-use crate::control::sums::{ContentSum, SourceSum};
 use crate::request::{Error, Verdict};
 use crate::transport::Profile;
 use crate::{CoflowId, Digest, FlowId, HostId, Run, Ticket};
@@ -164,7 +164,7 @@ pub struct Brief {
     pub fates: Option<Box<Fates>>,
 }
 
-/// What the [holdings](crate::control::holdings) make of a member.
+/// What the [holdings](crate::control::record::holdings) make of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Role {

@@ -4,10 +4,10 @@ use minicbor::{Decode, Encode};
 
 use super::{Age, Full};
 use crate::codec;
-use crate::control::fates::BatchWord;
+use crate::control::record::fates::BatchWord;
+use crate::control::record::sums::{SourceSum, Sums};
 use crate::control::record::{Entry, Tip, Value};
 use crate::control::register::{Ballot, Memory, Slot, Version};
-use crate::control::sums::{SourceSum, Sums};
 use crate::request::{Error, Holdup, Stock};
 use crate::transport::{Gait, Profile, Stake};
 use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};

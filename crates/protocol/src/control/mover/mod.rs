@@ -21,12 +21,12 @@ use self::plan::Plan;
 use self::term::{End, Move};
 use super::chain::{Change, GroupId};
 use super::context::{Context, Timer};
-use super::group_message::ToMover;
 use super::keeper::Keeper;
 use super::link::Watch;
 use super::message::Message;
 use super::register::Ballot;
-use super::timers::Timers;
+use crate::control::link::timers::Timers;
+use crate::control::message::groups::ToMover;
 use crate::{HostId, Nanos};
 
 /// The most groups that one host moves at once. The calls of each wait while it moves.

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::plan::Plan;
 use crate::control::chain::{Change, GroupId, Voters};
 use crate::control::context::{Context, Timer};
-use crate::control::group_message::{
-    Carried, Inventory, Register, Sealed, Successor, Summary, ToMover, ToVoter,
-};
 use crate::control::keeper::{Keeper, Likeness, take_root};
 use crate::control::link::Watch;
+use crate::control::message::groups::{
+    Carried, Inventory, Register, Sealed, Successor, Summary, ToMover, ToVoter,
+};
 use crate::control::message::{Mark, Message};
 use crate::control::register::{Ballot, Census, Fate, Keepers, Version};
 use crate::{HostId, Nanos};

@@ -1,8 +1,12 @@
 //! Checks a batch, and cuts it into one part for each host.
 
+pub(super) mod footprint;
 #[cfg(test)]
 mod model;
+pub(super) mod packed_call;
 pub mod routes;
+pub(super) mod sizes;
+pub(super) mod survey;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,11 +14,11 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 
+use self::sizes::{declared, groups, total, width};
+use self::survey::Survey;
 use super::config::{MAX_EXPANDED_BATCH_BYTES, MAX_FLOWS};
 use super::membership::Chain;
 use super::positional;
-use super::sizes::{declared, groups, total, width};
-use super::survey::Survey;
 use crate::codec;
 use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error};

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::routes::{Plan, Routed};
 use super::{Part, ends, split};
+use crate::control::shares::survey::Survey;
 use crate::control::stored::golden::record;
-use crate::control::survey::Survey;
 use crate::manifest::{Batch, Group, Receiver, Sender, Source};
 use crate::reroute::{Move, Reroute, SenderMove};
 use crate::{FlowId, HostId};

@@ -1,4 +1,4 @@
-//! Decides the [fates](crate::control::fates) of an independent coflow's batches, and tells clients of them.
+//! Decides the [fates](crate::control::record::fates) of an independent coflow's batches, and tells clients of them.
 
 use std::collections::BTreeSet;
 
@@ -6,10 +6,11 @@ use super::Steward;
 use super::crew::Ruling;
 use crate::Run;
 use crate::control::context::Context;
-use crate::control::fates::{superseded, withdrawn};
 use crate::control::message::Answer;
+use crate::control::record::fates::{superseded, withdrawn};
 use crate::control::record::{Entry, Log, Record};
-use crate::control::{shares, sizes};
+use crate::control::shares;
+use crate::control::shares::sizes;
 use crate::request::{BatchNews, Code, Error, Verdict};
 
 /// No limit on manifests counts the drop of a batch that was never added.

@@ -3,11 +3,11 @@
 use super::Steward;
 use crate::control::config::MAX_REROUTES;
 use crate::control::context::Context;
-use crate::control::holdings::{Holdings, LotCopy};
+use crate::control::record::holdings::{Holdings, LotCopy};
+use crate::control::record::sums::SourceSums;
 use crate::control::record::{Entry, Record};
 use crate::control::shares::check_none_left;
 use crate::control::shares::routes::undecodable;
-use crate::control::sums::SourceSums;
 use crate::request::{Code, Error};
 
 impl Record {

@@ -5,7 +5,7 @@
 
 use super::Steward;
 use crate::control::context::Context;
-use crate::control::sums::SourceSums;
+use crate::control::record::sums::SourceSums;
 
 impl Steward {
     pub(super) fn record_missing_sums(&mut self, cx: &mut Context) {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::undecodable;
-use crate::control::sizes;
+use crate::control::shares::sizes;
 use crate::request::{Code, Column, Error, PartitionQuery};
 
 #[derive(Default)]

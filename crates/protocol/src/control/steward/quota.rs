@@ -2,10 +2,10 @@
 
 use super::Steward;
 use crate::Nanos;
+use crate::control::context::stewarded::Holding;
 use crate::control::context::{Context, Stewardship};
-use crate::control::footprint::SMALL_LOG_BYTES;
 use crate::control::record::Record;
-use crate::control::stewarded::Holding;
+use crate::control::shares::footprint::SMALL_LOG_BYTES;
 use crate::request::{Code, Error};
 
 /// Refuses to let a coflow that holds `old` have a manifest of this size, if its tenant may not.

@@ -6,11 +6,11 @@
 use super::Steward;
 use super::calls::Hold;
 use crate::Nanos;
+use crate::control::context::turns::{Turn, most_readings};
 use crate::control::context::{Context, Stewardship};
 use crate::control::earlier;
 use crate::control::message::Answer;
 use crate::control::record::{Entry, Reading};
-use crate::control::turns::{Turn, most_readings};
 use crate::request::{Code, Error};
 
 const PAGE_READINGS: usize = 65_536;

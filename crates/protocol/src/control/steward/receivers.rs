@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use crate::control::config::MAX_FLOWS;
 use crate::control::record::Log;
 use crate::control::shares::routes::{Plans, Routed};
-use crate::control::sizes;
+use crate::control::shares::sizes;
 use crate::{FlowId, HostId, Run};
 
 #[derive(Default)]

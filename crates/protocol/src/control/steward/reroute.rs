@@ -5,8 +5,8 @@ use super::quota::{check_memory, check_quota};
 use super::rights::has_root_rights;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTES};
 use crate::control::context::Context;
-use crate::control::footprint::SMALL_LOG_BYTES;
 use crate::control::record::{Entry, Record};
+use crate::control::shares::footprint::SMALL_LOG_BYTES;
 use crate::control::shares::{check_none_left, routes};
 use crate::request::{Caller, Code, Error};
 

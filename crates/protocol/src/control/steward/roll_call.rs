@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use super::crew::Crew;
 use super::term::Term;
 use crate::control::context::{Context, Stewardship};
+use crate::control::front::presence::ANSWER_PAUSE;
 use crate::control::link::Watch;
 use crate::control::message::Message;
-use crate::control::presence::ANSWER_PAUSE;
 use crate::{CoflowId, HostId, Nanos};
 
 /// In a cluster of up to so many hosts, all are asked.

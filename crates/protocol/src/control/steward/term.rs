@@ -8,7 +8,7 @@ use crate::control::earlier;
 use crate::control::keeper;
 use crate::control::link::Watch;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
-use crate::control::payer::Payer;
+use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Log, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Proposer, Slot, Version};
 use crate::sparse::Sparse;

@@ -1,12 +1,12 @@
-//! Times, for the [throttle](crate::control::throttle), the part of a new coflow's life that only overload
+//! Times, for the [throttle](crate::control::context::throttle), the part of a new coflow's life that only overload
 //! makes long. That lasts until its admission, or for a short coflow until its verdict: it passes
 //! others on the links, so it shows a host that admits coflows faster than it can move them.
 
 use super::Steward;
 use crate::control::context::Context;
-use crate::control::packed_call::Cut;
-use crate::control::payer::Payer;
 use crate::control::record::Record;
+use crate::control::record::payer::Payer;
+use crate::control::shares::packed_call::Cut;
 use crate::transport::Policy;
 use crate::{MILLISECOND, Nanos};
 

@@ -1,6 +1,8 @@
 //! What a host makes of its records when it starts: each is understood, or the host does not start.
 //! `docs/storage.md` says how they may change.
 
+pub(super) mod concern;
+pub(super) mod disk;
 #[cfg(test)]
 pub(super) mod golden;
 mod renew;
@@ -14,9 +16,9 @@ mod v3;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
+use self::disk::{Key, Stored, StoredCharge, StoredLists, StoredSlot};
 pub use self::returned::missed_records;
 use super::context::Records;
-use super::disk::{self, Key, Stored, StoredCharge, StoredLists, StoredSlot};
 use super::keeper::{LastPage, StoredTenure, TombstonePage};
 use super::member::{Fingerprint, NotePage, ProofPage};
 use super::membership;
@@ -95,7 +97,7 @@ impl Found {
         disk::decode(self.named.get(&Key::Hosts)?)
     }
 
-    /// The [running time](super::running) of each record that has one.
+    /// The [running time](crate::control::context::running) of each record that has one.
     pub fn stamps(&self) -> BTreeMap<Key, u64> {
         let stamped = |(key, value): (&Key, &Vec<u8>)| Some((*key, since_ms(value)?));
         self.named.iter().filter_map(stamped).collect()

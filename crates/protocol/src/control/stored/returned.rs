@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use super::Found;
 use crate::codec::Owned;
-use crate::control::disk::{self, Key, StoredLists, StoredSlot};
 use crate::control::keeper::{LastPage, StoredTenure, TombstonePage};
 use crate::control::membership::{GroupId, Groups, HostList, later_chain};
 use crate::control::message::{Final, Mark};
 use crate::control::record::{Entry, Record, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
+use crate::control::stored::disk::{self, Key, StoredLists, StoredSlot};
 use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, Ticket};
 

@@ -164,7 +164,7 @@ fn a_register_of_format_2_keeps_every_field() {
     assert_eq!((r.flows, r.bytes), (22, Some(23)));
     assert_eq!((r.saved.flows, r.saved.bytes), (24, 25));
     assert_eq!(r.verdict, Some(Verdict::Failed(error().into())));
-    let crcs = crate::control::sums::ContentSum::Crcs(127);
+    let crcs = crate::control::record::sums::ContentSum::Crcs(127);
     assert_eq!((r.contents[0], r.revised), ((126, crcs), None));
     assert!(r.sealed && !r.released && !slot.blank);
 

@@ -1,5 +1,5 @@
 //! This host's part in each batch of an independent coflow. It tells the steward when it has a batch's
-//! flows or cannot get them, and acts on the [fate](crate::control::fates) that is chosen.
+//! flows or cannot get them, and acts on the [fate](crate::control::record::fates) that is chosen.
 //!
 //! Before the coflow is complete, a flow is served only once its batch is saved.
 
@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::repair::refetch_interval;
 use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
-use crate::control::fates::{BatchWord, Dropped, Fates};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::message::{Shortage, ToSteward};
+use crate::control::record::fates::{BatchWord, Dropped, Fates};
 use crate::control::shares::{Part, Receives};
 use crate::io::Output;
 use crate::request::{Code, Error};

@@ -41,12 +41,12 @@ use super::source::too_short;
 use super::sources::Sources;
 use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::{Context, Flows, Records, Timer};
-use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::{Brief, Decision, Excuse, Finding, Order, Role, Share};
+use crate::control::record::sums::ContentSum;
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Receives};
-use crate::control::sums::ContentSum;
+use crate::control::stored::disk::Key;
 use crate::io::{FlowCopy, Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
@@ -57,7 +57,7 @@ use crate::{CoflowId, Digest, FlowId, FlowKey, HostId, Nanos, Ticket};
 pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
-    /// The coflow's own ticket, if this one names a [copy](crate::control::holdings) or a loan.
+    /// The coflow's own ticket, if this one names a [copy](crate::control::record::holdings) or a loan.
     pub copy_of: Option<Box<Ticket>>,
     /// See [`ToMember::AskAgain`](crate::control::message::ToMember::AskAgain).
     silent_holder: Option<HostId>,

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Member;
+use crate::control::context::turns::most_readings;
 use crate::control::context::{Context, Timer};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::message::Readings;
 use crate::control::record::Reading;
 use crate::control::register::Ballot;
-use crate::control::turns::most_readings;
 use crate::io::FlowCopy;
 use crate::request::{Code, Response};
 use crate::{Digest, FlowId};

@@ -12,7 +12,7 @@ use crate::control::context::Context;
 use crate::control::member::choice::choice_that_makes;
 use crate::control::member::content::{Aside, term};
 use crate::control::member::resources::Resources;
-use crate::control::sums::ContentSum;
+use crate::control::record::sums::ContentSum;
 use crate::io::FlowCopy;
 use crate::request::{Code, Error};
 use crate::{Digest, FlowId, MICROSECOND, Nanos};

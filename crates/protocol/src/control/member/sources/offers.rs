@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 
 use super::{Links, Note, Own, Phase, Sources};
 use crate::control::context::Context;
+use crate::control::record::sums::SourceSum;
 use crate::control::shares::Retarget;
-use crate::control::sums::SourceSum;
 use crate::io::MOST_WOVEN_SOURCES;
 use crate::transport::Port;
 use crate::{Digest, FlowId, FlowKey, HostId};

@@ -1,5 +1,5 @@
 //! A steward's view of an independent coflow's batches: what the members say of those that have no
-//! [fate](crate::control::fates) yet, and what they are told once a fate is chosen.
+//! [fate](crate::control::record::fates) yet, and what they are told once a fate is chosen.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,15 +7,15 @@ use super::dealing::{of_flows, parts_of, sources_of};
 use super::heirs::Succession;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
-use crate::control::fates::{BatchWord, Dropped, Fates};
 use crate::control::message::Order;
+use crate::control::record::fates::{BatchWord, Dropped, Fates};
+use crate::control::record::sums::SourceSum;
 use crate::control::record::{Log, Reading};
 use crate::control::register::Ballot;
 use crate::control::shares::Part;
 use crate::control::shares::routes::{Plans, Routed, undecodable};
-use crate::control::sizes;
-use crate::control::sums::SourceSum;
-use crate::control::survey::Survey;
+use crate::control::shares::sizes;
+use crate::control::shares::survey::Survey;
 use crate::manifest::Batch;
 use crate::request::{Code, Error};
 use crate::{Digest, FlowId, HostId, Nanos, Ticket};

@@ -11,7 +11,7 @@ use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::Log;
 use crate::control::shares::routes::{Plans, Routed};
-use crate::control::sizes;
+use crate::control::shares::sizes;
 use crate::{FlowId, HostId, Nanos, Run, Ticket};
 
 /// Each pause between two rounds is this many times the last.

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use super::Crew;
 use super::dealing::parts_of;
 use crate::control::context::Context;
-use crate::control::fates::Fates;
 use crate::control::message::{Order, Shortage, Supply, ToMember};
+use crate::control::record::fates::Fates;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::Plans;
-use crate::control::survey::Survey;
+use crate::control::shares::survey::Survey;
 use crate::{FlowId, HostId, Run};
 
 /// The hosts between which a batch has moved since it was saved.

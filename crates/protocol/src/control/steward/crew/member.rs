@@ -40,7 +40,7 @@ pub(super) struct MemberView {
     pub opened: u32,
     pub content: Option<Digest>,
     pub revised: bool,
-    /// See [`Finish::moved`](crate::control::receipt::Finish::moved).
+    /// See [`Finish::moved`](crate::control::record::receipt::Finish::moved).
     pub moved: u32,
     pub told: Option<Box<Told>>,
     pub speaker: Speaker,

@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 
 use super::{Crew, MemberView};
+use crate::control::context::turns::most_readings;
 use crate::control::context::{Context, Stewardship};
-use crate::control::receipt::{Finish, Receipt};
+use crate::control::record::receipt::{Finish, Receipt};
+use crate::control::record::sums::{SourceSum, Summand, Summands};
 use crate::control::record::{Log, Saved};
-use crate::control::sums::{SourceSum, Summand, Summands};
-use crate::control::turns::most_readings;
 use crate::sparse::Sparse;
 use crate::{HostId, Nanos};
 

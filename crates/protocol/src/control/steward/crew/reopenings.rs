@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use super::Crew;
 use crate::control::context::Context;
 use crate::control::message::Order;
-use crate::control::receipt::Reopening;
+use crate::control::record::receipt::Reopening;
+use crate::control::record::sums::SourceSum;
 use crate::control::record::{Log, Record};
-use crate::control::sums::SourceSum;
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, HostId};
 

@@ -10,8 +10,8 @@ use super::receipts::Receipts;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
-use crate::control::sizes::Fan;
-use crate::control::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Sums};
+use crate::control::record::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Sums};
+use crate::control::shares::sizes::Fan;
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, HostId, Nanos, Ticket};
 

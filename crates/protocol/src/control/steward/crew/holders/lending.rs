@@ -1,4 +1,4 @@
-//! Answers the calls of a [loan](crate::control::borrower), and keeps nothing of it.
+//! Answers the calls of a [loan](crate::control::front::borrower), and keeps nothing of it.
 
 use std::collections::BTreeMap;
 

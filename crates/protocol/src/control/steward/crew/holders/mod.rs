@@ -1,4 +1,4 @@
-//! A steward's view of the copies of its coflow's lots. See [`crate::control::holdings`].
+//! A steward's view of the copies of its coflow's lots. See [`crate::control::record::holdings`].
 //!
 //! To its holder, a copy is a coflow with one receiver and this coflow's verdict. A copy is chosen first
 //! and shared afterwards, and so is its dropping. [`review`] decides both, and [`feeding`] finds each
@@ -21,16 +21,16 @@ pub use self::review::too_few_hosts;
 use super::dealing::of_flows;
 use super::{Crew, Phase};
 use crate::control::context::Context;
-use crate::control::holdings::LotCopy;
 use crate::control::link::Watch;
 use crate::control::membership::Epoch;
 use crate::control::message::{
     Brief, Decision, Excuse, Message, Order, Report, Role, Share, ToMember,
 };
+use crate::control::record::holdings::LotCopy;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::{Plans, Routed};
+use crate::control::shares::sizes;
 use crate::control::shares::{Part, Receives};
-use crate::control::sizes;
 use crate::request::{Error, Verdict};
 use crate::transport::{Line, Load, Profile, Size, Stake};
 use crate::{Digest, FlowId, HostId, Nanos, Ticket};

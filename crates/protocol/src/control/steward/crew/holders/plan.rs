@@ -15,7 +15,7 @@ use crate::{Digest, HostId};
 pub struct Holder {
     pub host: HostId,
     pub is_home: bool,
-    /// See [`LotCopy::is_whole`](crate::control::holdings::LotCopy::is_whole).
+    /// See [`LotCopy::is_whole`](crate::control::record::holdings::LotCopy::is_whole).
     pub is_whole: bool,
     pub stock: Stock,
     pub is_read_back: bool,

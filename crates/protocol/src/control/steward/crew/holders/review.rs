@@ -8,9 +8,9 @@ use super::placement::{Candidates, Racks, Weight, weight};
 use super::plan::{Condition, Holder, Need, Stock, plan};
 use super::{Holders, Lot};
 use crate::control::context::Context;
-use crate::control::holdings::{Holdings, LotCopy};
 use crate::control::message::Order;
 use crate::control::record::Record;
+use crate::control::record::holdings::{Holdings, LotCopy};
 use crate::request::{Code, Error, Verdict};
 use crate::{HostId, Nanos};
 

@@ -8,7 +8,7 @@ use crate::control::context::Context;
 use crate::control::membership::Epoch;
 use crate::control::message::Order;
 use crate::control::record::Record;
-use crate::control::sums::ContentSum;
+use crate::control::record::sums::ContentSum;
 use crate::request::{Code, HolderState, Holding, Holdup, Risk, Verdict};
 use crate::{Digest, HostId, Nanos, Ticket};
 

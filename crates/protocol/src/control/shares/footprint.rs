@@ -1,11 +1,11 @@
 //! The memory that manifests take on a host, and how much they may. Counts do not bound it: a source
 //! costs several flows, and names have any length. `journal/bugs/manifests-exhaust-memory.md` has the measurements.
 
-use super::config::{Config, HOST_FLOWS};
-use super::context::Context;
-use super::message::Op;
-use super::portion::Holders;
-use super::shares::Part;
+use crate::control::config::{Config, HOST_FLOWS};
+use crate::control::context::Context;
+use crate::control::context::portion::Holders;
+use crate::control::message::Op;
+use crate::control::shares::Part;
 use crate::manifest::Source;
 use crate::request::{Code, Error};
 
@@ -28,15 +28,15 @@ const CALLS_BYTES: u64 = 64 << 20;
 pub const SMALL_LOG_BYTES: u64 = 1 << 10;
 
 impl Config {
-    pub(super) fn members_bytes(&self) -> u64 {
+    pub(in crate::control) fn members_bytes(&self) -> u64 {
         self.in_step_with_flows(MEMBERS_BYTES)
     }
 
-    pub(super) fn sources_bytes(&self) -> u64 {
+    pub(in crate::control) fn sources_bytes(&self) -> u64 {
         self.in_step_with_flows(SOURCES_BYTES)
     }
 
-    pub(super) fn logs_bytes(&self) -> u64 {
+    pub(in crate::control) fn logs_bytes(&self) -> u64 {
         self.in_step_with_flows(LOGS_BYTES)
     }
 
@@ -49,7 +49,7 @@ impl Config {
 
 impl Op {
     /// The compressed size of its batch or reroute, unless that is small.
-    pub(super) fn large_manifest(&self) -> Option<u64> {
+    pub(in crate::control) fn large_manifest(&self) -> Option<u64> {
         let entry = match self {
             Self::Submit { whole, .. } => whole.as_ref()?,
             Self::Add(entry) | Self::Reroute(entry) => entry,
@@ -59,7 +59,7 @@ impl Op {
     }
 
     /// Refuses a large manifest while the tenant's calls in progress have their portion of such bytes.
-    pub(super) fn check_memory(
+    pub(in crate::control) fn check_memory(
         self,
         cx: &Context,
         calls: &Holders,

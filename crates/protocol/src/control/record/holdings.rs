@@ -5,9 +5,9 @@
 
 use minicbor::{Decode, Encode};
 
-use super::context::Context;
-use super::membership::Epoch;
-use super::record::Record;
+use crate::control::context::Context;
+use crate::control::membership::Epoch;
+use crate::control::record::Record;
 use crate::request::{Code, Error};
 use crate::{HostId, Ticket};
 
@@ -42,7 +42,7 @@ pub struct LotCopy {
     /// The chain's epoch when it was placed.
     #[n(3)]
     pub epoch: Epoch,
-    /// Which flows the lot had then: see [`Finish::moved`](super::receipt::Finish::moved).
+    /// Which flows the lot had then: see [`Finish::moved`](crate::control::record::receipt::Finish::moved).
     #[n(4)]
     pub moved: u32,
     /// Its holder has had all the lot's flows synced, with the verdict's sum. In a coflow that is not complete,

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::iter::Sum;
 
-use super::payer::Payer;
+use crate::control::record::payer::Payer;
 use crate::request::Decided;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::membership::{Epoch, GroupId, HostList, RootCopy, Voters};
-use super::message::Mark;
-use super::register::{Ballot, Holdings, Memory, Slot, Version};
+use crate::control::membership::{Epoch, GroupId, HostList, RootCopy, Voters};
+use crate::control::message::Mark;
+use crate::control::register::{Ballot, Holdings, Memory, Slot, Version};
 use crate::{CoflowId, HostId};
 
 /// A generation as its predecessor chose it: the value of a `next` register.

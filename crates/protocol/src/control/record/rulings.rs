@@ -1,9 +1,9 @@
 //! What a record says to a call, and to a member.
 
-use super::fates::not_independent;
-use super::message::{Decision, Op};
-use super::record::{Entry, Record, not_found, permit_owner, released};
 use crate::HostId;
+use crate::control::message::{Decision, Op};
+use crate::control::record::fates::not_independent;
+use crate::control::record::{Entry, Record, not_found, permit_owner, released};
 use crate::request::{Caller, Code, Error};
 
 impl Record {

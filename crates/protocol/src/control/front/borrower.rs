@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use super::Control;
-use super::context::{Clients, Stewardship, Timer};
-use super::member::Borrowed;
-use super::message::{Borrowing, Brief, Share};
+use crate::control::Control;
+use crate::control::context::{Clients, Stewardship, Timer};
+use crate::control::member::Borrowed;
+use crate::control::message::{Borrowing, Brief, Share};
 use crate::request::{Caller, Code, Error, RequestId, Response};
 use crate::transport::{Port, Profile};
 use crate::{CoflowId, FlowId, HostId, Nanos, Run};
@@ -48,7 +48,7 @@ struct Loan {
 }
 
 impl Control {
-    pub(super) fn allow_loan(
+    pub(in crate::control) fn allow_loan(
         &mut self,
         request: RequestId,
         id: CoflowId,
@@ -73,7 +73,7 @@ impl Control {
     }
 
     /// Deletes the loan of a read that has ended.
-    pub(super) fn end_loan(&mut self, net: &mut Port, request: RequestId) {
+    pub(in crate::control) fn end_loan(&mut self, net: &mut Port, request: RequestId) {
         if let Some(number) = self.loans.by_request.remove(&request) {
             self.cx.set_timer(Timer::Loan(number), None);
             if let Some(profile) = self.loans.all.remove(&number).and_then(|it| it.profile) {
@@ -82,7 +82,7 @@ impl Control {
         }
     }
 
-    pub(super) fn spend_loan(&mut self, caller: &Caller, flows: Vec<FlowId>) {
+    pub(in crate::control) fn spend_loan(&mut self, caller: &Caller, flows: Vec<FlowId>) {
         if let Some(number) = caller.loan
             && let Some(profile) = self.loans.all.get(&number).and_then(|it| it.profile)
             && self.members.spend(profile.ticket, flows)
@@ -93,13 +93,18 @@ impl Control {
     }
 
     /// Whether some reader of the caller's already waits for its loan to begin.
-    pub(super) fn awaits_loan(&self, caller: &Caller) -> bool {
+    pub(in crate::control) fn awaits_loan(&self, caller: &Caller) -> bool {
         let loan = caller.loan.and_then(|number| self.loans.all.get(&number));
         loan.is_some_and(|loan| !loan.parked.is_empty())
     }
 
     /// Has a reader's flow fetched from another host. Returns false if its read does not allow that.
-    pub(super) fn borrow_for(&mut self, request: RequestId, caller: &Caller, flow: FlowId) -> bool {
+    pub(in crate::control) fn borrow_for(
+        &mut self,
+        request: RequestId,
+        caller: &Caller,
+        flow: FlowId,
+    ) -> bool {
         let found = (caller.loan).and_then(|it| Some((it, self.loans.all.get_mut(&it)?)));
         let Some((number, loan)) = found else {
             return false;
@@ -109,7 +114,7 @@ impl Control {
         true
     }
 
-    pub(super) fn ask_for_loan(&mut self, number: u64) {
+    pub(in crate::control) fn ask_for_loan(&mut self, number: u64) {
         let Some(loan) = self.loans.all.get_mut(&number).filter(|it| !it.is_calling) else {
             return;
         };
@@ -140,7 +145,7 @@ impl Control {
         self.start_borrowing(number, id, caller, borrowing);
     }
 
-    pub(super) fn on_lent(
+    pub(in crate::control) fn on_lent(
         &mut self,
         net: &mut Port,
         number: u64,
@@ -173,7 +178,12 @@ impl Control {
         }
     }
 
-    pub(super) fn on_loan_refused(&mut self, net: &mut Port, number: u64, error: &Error) {
+    pub(in crate::control) fn on_loan_refused(
+        &mut self,
+        net: &mut Port,
+        number: u64,
+        error: &Error,
+    ) {
         let Some(loan) = self.loans.all.get_mut(&number) else {
             return;
         };

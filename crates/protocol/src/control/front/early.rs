@@ -1,8 +1,8 @@
 //! Calls that wait at their front for a chain, or for the epoch in which a host that they name has joined.
 
-use super::Control;
-use super::context::{Clients, Timer};
-use super::membership::{Chain, no_chain};
+use crate::control::Control;
+use crate::control::context::{Clients, Timer};
+use crate::control::membership::{Chain, no_chain};
 use crate::manifest::Batch;
 use crate::request::{Call, Request, RequestId, Response};
 use crate::transport::Port;
@@ -36,7 +36,7 @@ fn needs_chain(call: &Call) -> bool {
 /// Whether it names a number that has no seat, and may have one in a later epoch.
 fn names_stranger(call: &Call, chain: &Chain) -> bool {
     let is_stranger = |host: HostId| chain.seat(host).is_none();
-    let has_stranger = |batch: &Batch| super::shares::hosts(batch).any(is_stranger);
+    let has_stranger = |batch: &Batch| crate::control::shares::hosts(batch).any(is_stranger);
     match call {
         Call::ThenWait { first, .. } | Call::ThenWatch { first, .. } => {
             names_stranger(first, chain)
@@ -51,7 +51,12 @@ fn names_stranger(call: &Call, chain: &Chain) -> bool {
 
 impl Control {
     /// An epoch reaches every host within moments, and so does the chain an empty disk, unless it is cut off.
-    pub(super) fn take_or_hold(&mut self, net: &mut Port, request: RequestId, call: Request) {
+    pub(in crate::control) fn take_or_hold(
+        &mut self,
+        net: &mut Port,
+        request: RequestId,
+        call: Request,
+    ) {
         let cx = &mut self.cx;
         let patience = if cx.chain().epoch() == 0 && needs_chain(&call.call) {
             cx.config().call_timeout
@@ -75,7 +80,7 @@ impl Control {
     }
 
     /// Takes the calls that need wait no longer, or have waited too long.
-    pub(super) fn take_early_calls(&mut self, net: &mut Port) {
+    pub(in crate::control) fn take_early_calls(&mut self, net: &mut Port) {
         for early in std::mem::take(&mut self.early) {
             let cx = &mut self.cx;
             let (has_chain, is_late) = (cx.chain().epoch() > 0, cx.now() >= early.deadline);

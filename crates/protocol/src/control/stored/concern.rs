@@ -1,6 +1,6 @@
 //! Which flow bytes must wait for a record.
 
-use super::disk::Key;
+use crate::control::stored::disk::Key;
 use crate::io::Concern;
 
 impl Concern {

@@ -6,9 +6,9 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Control;
-use super::context::{Clients, Timer};
-use super::message::ToKeeper;
+use crate::control::Control;
+use crate::control::context::{Clients, Timer};
+use crate::control::message::ToKeeper;
 use crate::request::{Code, Error, RequestId, Response};
 use crate::{CoflowId, HostId, Nanos};
 
@@ -47,12 +47,12 @@ pub struct Unissued {
 }
 
 impl Control {
-    pub(super) fn issue(&mut self, request: RequestId, id: CoflowId) {
+    pub(in crate::control) fn issue(&mut self, request: RequestId, id: CoflowId) {
         let until = self.cx.now() + self.cx.link().patience();
         self.try_issue(Unissued { request, id, until });
     }
 
-    pub(super) fn issue_waiting(&mut self) {
+    pub(in crate::control) fn issue_waiting(&mut self) {
         for unissued in std::mem::take(&mut self.unissued) {
             self.try_issue(unissued);
         }

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use super::sums::{SourceSum, Summands};
+use crate::control::record::sums::{SourceSum, Summands};
 use crate::{Digest, HostId};
 
 /// What a verdict needs to know of a receiver that has saved all its flows.
@@ -16,7 +16,7 @@ pub struct Finish {
     pub flows: u32,
     #[n(2)]
     pub content: Digest,
-    /// See [`Report::revised`](super::message::Report::revised).
+    /// See [`Report::revised`](crate::control::message::Report::revised).
     #[n(3)]
     pub revised: bool,
     #[n(4)]

@@ -3,26 +3,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::Entry;
-use super::shares::{self, Part};
-use super::sizes::{self, Fan};
-use super::survey::Survey;
 use crate::HostId;
+use crate::control::record::Entry;
+use crate::control::shares::sizes::{self, Fan};
+use crate::control::shares::survey::Survey;
+use crate::control::shares::{self, Part};
 use crate::manifest::Batch;
 use crate::request::{Call, Error, Estimate};
 
 /// A call whose batch has been checked and compressed.
 #[derive(Clone, Debug)]
 pub struct PackedCall {
-    pub(super) entry: Entry,
+    pub(in crate::control) entry: Entry,
     /// Those that it names, which only the chain can check.
-    pub(super) hosts: BTreeSet<HostId>,
-    pub(super) expanded_bytes: u64,
-    pub(super) purpose: Purpose,
+    pub(in crate::control) hosts: BTreeSet<HostId>,
+    pub(in crate::control) expanded_bytes: u64,
+    pub(in crate::control) purpose: Purpose,
 }
 
 #[derive(Clone, Debug)]
-pub(super) enum Purpose {
+pub(in crate::control) enum Purpose {
     Submit {
         estimate: Option<Estimate>,
         lease_ms: Option<u64>,

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Config;
+use crate::control::Config;
 
 /// The tenant of root and of the daemon's own user, which every host has.
 pub const DEFAULT_TENANT: &str = "default";
@@ -14,7 +14,7 @@ const SET_ASIDE: u128 = 16;
 const GREED: u128 = 7;
 
 impl Config {
-    pub(super) fn tenants(&self) -> u64 {
+    pub(in crate::control) fn tenants(&self) -> u64 {
         self.quotas.len() as u64 + u64::from(!self.quotas.contains_key(DEFAULT_TENANT))
     }
 
@@ -32,7 +32,7 @@ impl Config {
 
     /// The portion of a limit that others may have passed, with what this host could not refuse.
     /// A tenant has its set-aside part even then.
-    pub(super) fn assured_portion(&self, limit: u64, others: u64) -> u64 {
+    pub(in crate::control) fn assured_portion(&self, limit: u64, others: u64) -> u64 {
         let part = limit / SET_ASIDE as u64 / self.tenants();
         self.portion(limit, others).max(part)
     }

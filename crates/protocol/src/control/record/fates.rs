@@ -3,9 +3,9 @@
 
 use minicbor::{Decode, Encode};
 
-use super::record::{Log, Reading};
-use super::sums::SourceSum;
 use crate::Run;
+use crate::control::record::sums::SourceSum;
+use crate::control::record::{Log, Reading};
 use crate::request::{BatchEvent, Code, Error};
 
 /// The most events in one answer.
@@ -35,7 +35,7 @@ pub struct Fates {
     pub read: Vec<Reading>,
     #[n(3)]
     pub dropped: Vec<Dropped>,
-    /// With a share, [`Report::routed`](super::message::Report::routed) as far as the dropped batches take it.
+    /// With a share, [`Report::routed`](crate::control::message::Report::routed) as far as the dropped batches take it.
     #[n(4)]
     pub routed: u32,
     /// Those of the saved batches that a reroute has moved to a host which does not have them yet.

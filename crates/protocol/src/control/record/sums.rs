@@ -83,7 +83,7 @@ impl Summands {
 /// What a member has found of its sources' sums, and of its flows' terms.
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Sums {
-    /// See [`Report::routed`](super::message::Report::routed).
+    /// See [`Report::routed`](crate::control::message::Report::routed).
     #[n(0)]
     pub routed: u32,
     #[n(1)]

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::record::Record;
-use super::sizes::{self, declared, groups, total};
+use crate::control::record::Record;
+use crate::control::shares::sizes::{self, declared, groups, total};
 use crate::manifest::Batch;
 use crate::request::Estimate;
 use crate::transport::{Basis, Line, Load, Profile, Size, Stake};

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use super::Control;
-use super::context::Timer;
-use super::message::Message;
-use super::register::Ballot;
+use crate::control::Control;
+use crate::control::context::Timer;
+use crate::control::message::Message;
+use crate::control::register::Ballot;
 use crate::{CoflowId, MILLISECOND, Nanos};
 
 /// A host that was paused or busy may see the question before calls that reached its machine long
@@ -16,13 +16,13 @@ pub const ANSWER_PAUSE: Nanos = 50 * MILLISECOND;
 pub type RollCalls = VecDeque<(Nanos, CoflowId, Ballot)>;
 
 impl Control {
-    pub(super) fn on_roll_call(&mut self, id: CoflowId, term: Ballot) {
+    pub(in crate::control) fn on_roll_call(&mut self, id: CoflowId, term: Ballot) {
         let at = self.cx.now() + ANSWER_PAUSE;
         self.roll_calls.push_back((at, id, term));
         self.cx.hasten_timer(Timer::RollCalls, at);
     }
 
-    pub(super) fn answer_roll_calls(&mut self) {
+    pub(in crate::control) fn answer_roll_calls(&mut self) {
         let now = self.cx.now();
         while let Some((_, id, term)) = self.roll_calls.pop_front_if(|it| it.0 <= now) {
             self.answer_roll_call(id, term);

@@ -7,8 +7,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::link::Pace;
-use super::payer::Payer;
+use crate::control::link::Pace;
+use crate::control::record::payer::Payer;
 use crate::{MILLISECOND, Nanos};
 
 /// How long a transit may take, beyond its waits in the queues of slow links.

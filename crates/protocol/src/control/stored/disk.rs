@@ -5,13 +5,13 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::keeper::PageNumber;
-use super::member::Reservation;
-use super::membership::{Epoch, GroupId, HostList};
-use super::positional;
-use super::record::Value;
-use super::register::Slot;
 use crate::codec::{self, Owned};
+use crate::control::keeper::PageNumber;
+use crate::control::member::Reservation;
+use crate::control::membership::{Epoch, GroupId, HostList};
+use crate::control::positional;
+use crate::control::record::Value;
+use crate::control::register::Slot;
 use crate::{CoflowId, FlowId, Ticket};
 
 /// Starts every key of format 4. Those of earlier formats start with a lower byte.
@@ -62,7 +62,7 @@ pub enum Key {
     Finals(PageNumber),
     /// The host has asked for its saved flows to be moved to others.
     Moving,
-    /// The disk is that of a [bare](super::register::Substitute::Bare) substitute.
+    /// The disk is that of a [bare](crate::control::register::Substitute::Bare) substitute.
     Bare,
 }
 
@@ -113,7 +113,7 @@ pub struct StoredCharge {
 pub struct Stored<T> {
     #[n(0)]
     pub value: T,
-    /// The [running time](super::running) at which the host got it, if its age matters.
+    /// The [running time](crate::control::context::running) at which the host got it, if its age matters.
     #[n(1)]
     pub since_ms: Option<u64>,
 }

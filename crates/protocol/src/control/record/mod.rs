@@ -1,5 +1,13 @@
 //! What a coflow's register holds: a small record, and a log of batches that it names by hash.
 
+pub(super) mod fates;
+pub(super) mod holdings;
+pub(super) mod pages;
+pub(super) mod payer;
+pub(super) mod receipt;
+pub(super) mod rulings;
+pub(super) mod sums;
+
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::ops::{Deref, DerefMut};
@@ -10,14 +18,14 @@ use minicbor::{Decode, Decoder, Encode, Encoder, decode};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::fates::Deductions;
+use self::holdings::Holdings;
+use self::receipt::{Receipt, Reopening};
+use self::sums::{ContentSum, SourceSum, SourceSums};
 use super::config::MAX_BATCH_BYTES;
-use super::fates::Deductions;
-use super::holdings::Holdings;
 use super::membership::Epoch;
 use super::packed::Packed;
 use super::positional;
-use super::receipt::{Receipt, Reopening};
-use super::sums::{ContentSum, SourceSum, SourceSums};
 use crate::codec::{self, LaterFields, Owned};
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Fate, Status, Verdict};
@@ -154,7 +162,7 @@ pub struct Record {
     /// `None` while each flow is only on its receiver, and is meant to be.
     #[n(27)]
     pub holdings: Option<Box<Holdings>>,
-    /// Set if its batches have [fates](super::fates) of their own.
+    /// Set if its batches have [fates](crate::control::record::fates) of their own.
     #[n(28)]
     pub independent: Option<Box<Deductions>>,
     #[cbor(skip)]
@@ -317,16 +325,16 @@ impl Tip {
 const REROUTE: u64 = 1 << 32;
 /// The same for a page of [`SourceSums`].
 const SUMS: u64 = 2 << 32;
-/// The same for the kinds of notes: readings, reopenings and [receipts](super::receipt).
+/// The same for the kinds of notes: readings, reopenings and [receipts](crate::control::record::receipt).
 const READINGS: u64 = 3 << 32;
 const REOPENINGS: u64 = 4 << 32;
 const RECEIPTS: u64 = 5 << 32;
-/// The same for the kinds of [fates](super::fates), which have their batch's number.
+/// The same for the kinds of [fates](crate::control::record::fates), which have their batch's number.
 const SAVED: u64 = 6 << 32;
 const LOST: u64 = 7 << 32;
 const DROPPED: u64 = 8 << 32;
 
-/// A flow that was read before the verdict, with its [`content_term`](super::sums::content_term).
+/// A flow that was read before the verdict, with its [`content_term`](crate::control::record::sums::content_term).
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
 

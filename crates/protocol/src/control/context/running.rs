@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::disk::Key;
+use crate::control::stored::disk::Key;
 use crate::{MILLISECOND, Nanos};
 
 pub struct Running {

@@ -4,9 +4,9 @@
 
 use std::collections::VecDeque;
 
-use super::context::{Clients, Context};
-use super::message::Message;
 use crate::HostId;
+use crate::control::context::{Clients, Context};
+use crate::control::message::Message;
 use crate::request::{Code, Error, Interview, Note, RequestId, Response};
 
 /// Past this, the oldest question goes unanswered.

@@ -1,7 +1,7 @@
 //! When each of a host's stewards may next write readings or call the roll, so that all of them
 //! keep to one budget for each.
 
-use super::link::Pace;
+use crate::control::link::Pace;
 use crate::{Nanos, SECOND};
 
 /// Readings take one part in so many of the link. Short writes need not queue while they keep to less.

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use super::Control;
-use super::context::{Clients, Stewardship};
 use crate::CoflowId;
+use crate::control::Control;
+use crate::control::context::{Clients, Stewardship};
 use crate::request::Accounts;
 use crate::request::{Listed, Selection};
 
 impl Control {
-    pub(super) fn accounts(&self) -> Accounts {
+    pub(in crate::control) fn accounts(&self) -> Accounts {
         let mut accounts = Accounts::default();
         self.members.account(&mut accounts);
         for (tenant, calls) in self.cx.requesters().all() {
@@ -26,7 +26,7 @@ impl Control {
     }
 
     /// The unreleased coflows that this host takes part in or is steward of.
-    pub(super) fn list(&self, selection: Selection) -> Vec<Listed> {
+    pub(in crate::control) fn list(&self, selection: Selection) -> Vec<Listed> {
         let describe = |id| {
             let stewarded = (self.stewards.get(&id)).and_then(|it| it.describe(&self.cx));
             let (all_bytes, stewarded_ms) =

@@ -1,8 +1,8 @@
 //! Puts a coflow's [`SourceSums`] into its register, and finds them there.
 
-use super::record::{Entry, Log};
-use super::sums::{SourceSum, SourceSums};
 use crate::FlowId;
+use crate::control::record::sums::{SourceSum, SourceSums};
+use crate::control::record::{Entry, Log};
 
 /// The record goes out with every write, so more sums than this go into the log, which is sent once.
 const MOST_INLINE: usize = 64;
