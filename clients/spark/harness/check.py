@@ -244,7 +244,7 @@ def main() -> None:
     parser.add_argument(
         "--keep",
         choices=["always", "auto", "never"],
-        default="auto",
+        default="never",
         help="unless a scenario says",
     )
     parser.add_argument("only", nargs="*", metavar="SCENARIO", help="run only these")
