@@ -170,10 +170,9 @@ def test_finish_names_the_maps_of_a_lost_host(cluster):
         written = [
             shuffle.via(Client(host=n + 2)).write(n, pieces(n)) for n in range(2)
         ]
+        until(lambda: Client().status(shuffle.coflow).flows_saved == 8)
         with without(cluster, 3):
             until(lambda: Client().status(shuffle.coflow).troubles)
-            # Its receiver is replaced before the seal, so the verdict cannot come first.
-            Client().reroute(shuffle.coflow, receivers=[Move(3, 1)])
             with pytest.raises(MapsLostError) as lost:
                 shuffle.finish(written)
             assert lost.value.maps == [1]

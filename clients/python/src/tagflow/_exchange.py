@@ -235,17 +235,22 @@ class Exchange:
         """
         deadline = Deadline(timeout)
         senders = dict.fromkeys(range(self.maps)) | dict(written)
-        found = self._unless_failed(deadline).flows // self.partitions
-        if found != self.maps:
+        status = self._unless_failed(deadline)
+        if (found := status.flows // self.partitions) != self.maps:
             raise ValueError(f"{found} of the shuffle's {self.maps} maps are written")
-        status = self._client.seal(self.coflow, timeout=deadline.left)
         while status.state != "complete":
-            slow = [trouble for trouble in status.troubles if trouble.kind != "silent"]
-            status = self._client.watch(self.coflow, known=slow, timeout=deadline.left)
             if maps := _lost.mend(self._client, status, senders, self.hosts, deadline):
                 raise MapsLostError(maps)
             if _lost.silent_hosts(status):
+                # A seal now could complete on a dead receiver's word, and no map can be run again after that.
                 time.sleep(_PAUSE_SECONDS)
+                status = self._unless_failed(deadline)
+            elif status.state == "open":
+                status = self._client.seal(self.coflow, timeout=deadline.left)
+            else:
+                status = self._client.watch(
+                    self.coflow, known=status.troubles, timeout=deadline.left
+                )
         return status
 
     def read(self, partition: int, *, timeout: float = math.inf) -> list[bytearray]:
