@@ -25,6 +25,8 @@ def case(script):
         marks.append(known)
     if "# Needs a quiet machine" in lines:
         marks.append(pytest.mark.quiet)
+    if any(line.startswith("# Mechanism: ") for line in lines):
+        marks.append(pytest.mark.mechanism)
     return pytest.param(script, id=f"{script.parent.name}/{script.stem}", marks=marks)
 
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """Readers on two hosts keep reading coflows that have two copies and no sources, while new ones are made. Round after
 round, another host or a whole rack is destroyed, in half of the rounds during a move, and comes back empty. In a third it is
 destroyed again while it is being refilled. Every read must be right, and none may stall for over 3 s.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """Both copies of flows that nobody reads rot, one after the other, and there is no source. The scan must mend the first before the second goes."""
 
 import time

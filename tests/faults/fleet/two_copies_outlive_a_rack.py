@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """With two copies and no sources, a rack is destroyed just after the verdict. Every flow must still be read, the
 status must show the risk, and the copies must be made again in two racks. Then a holder's disk is damaged, and
 another's is emptied, and each must be mended from the other copy."""

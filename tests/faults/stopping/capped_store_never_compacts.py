@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "Released space is freed within about 5 s, and live flows hold at most about twice their size".
 
 A receiver has small coflows in segments that were written before `storage.max_bytes` was set (or, with `--old PATH`, under

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A flow whose copy is damaged and whose source has changed gives `data_lost`. Here the source, of two flows, is rewritten with
 more than the tenant's quota (with `--control`, with as much as before). Reads must not stay `unavailable`, and must succeed
 once the source is put right."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """After the last release no host holds a coflow, a byte or a reservation.
 Host 0 dies during a submission that has no quorum yet, but whose flow host 1 has saved. Host 1 restarts with a damaged journal (not with --control).
 The client repeats its submission, which completes, and releases it. The host timeout is 3 s.

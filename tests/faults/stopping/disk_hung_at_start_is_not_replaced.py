@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A new disk that is mounted at a hung one's path is taken up with no restart.
 
 A receiver starts while one of its two disks hangs, with nothing of that disk cached. It goes on without it. The disk is unmounted, and an empty one is mounted.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """As damaged_journal_keeps_draft_for_ever.py, where the draft's sender restarts too."""
 
 import os

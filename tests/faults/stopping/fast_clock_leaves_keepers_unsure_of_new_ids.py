@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: fault switches
 """A wrong clock "does no harm once put right", and calls go on with one host of six down.
 
 Host 0's clock is three hours fast while 5,000 coflows are released under IDs that a client there dates by it. One host restarts. The clock is put right, and

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: a lone host whose `segment-*` files were taken away waits "until it starts with the files moved back".
 
 Its files are moved from a to b, where it runs and is killed. They are moved back.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """On a full disk "reads, records and deletions go on".
 
 A receiver keeps a complete coflow of 20 MiB on Btrfs, and its records are few. Another program fills the disk. A release

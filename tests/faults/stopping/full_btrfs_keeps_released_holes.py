@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Expected to fail
 """storage.md: shared segments are "punched out within about 5 s".
 

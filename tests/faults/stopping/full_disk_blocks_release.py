@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """On a full disk "reads, records and deletions go on".
 
 A host has a complete coflow of 20 MiB. Another program fills its disk. Then records outgrow the journal's files, through a

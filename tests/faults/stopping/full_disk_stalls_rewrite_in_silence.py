@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 """storage.md: the first start after 0.3.0 ($TAGFLOW_OLD) has the segments that it punched rewritten. Until then their flows need the journal.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """When one of several disks hangs, "after 10 s, a read of it starts a refetch", and it costs only its own bytes.
 
 A receiver has two disks. One stops answering, as a dying device does, while 16 reducers read flows that lie on it. All

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A new disk that is mounted at a dead one's path is taken up with no restart.
 
 One of a receiver's two disks hangs for good while coflows arrive. It is unmounted, and an empty one is mounted there.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: a lone host waits "until it starts with the files moved back". No fault.
 
 Its files move from a to d. It is started on a, whose files then move to b, and on a again. Then a's and b's files are all moved to d.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Expected to fail
 """A disk that hangs holds up no start.
 

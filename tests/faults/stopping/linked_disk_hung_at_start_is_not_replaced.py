@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """As disk_hung_at_start_is_not_replaced.py, where the configured path reaches the disk through a link."""
 
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before, and the move may come after a start on it."
 
 No fault. A lone host that has used disk a is started on an empty b, whose files are then moved to an empty c. It must start on a and c,

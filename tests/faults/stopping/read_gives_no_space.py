@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files and fault switches
 """On a full disk reads go on, and 429 means that nothing was admitted. The receiver of a complete coflow has a full
 disk (not with `--control`), and reads of its segments fail. Both are the documented fault switches. The read must not give `no_space`."""
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """docs/storage.md: when one of several disks hangs, "A read that has waited 10 s starts a refetch".
 
 A reducer reads its 200 flows of 4 kB in one call, and the disk that has them hangs. The sources are intact, and the other disk works.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """Declared bytes are reserved at admission, and "segments never pass `storage.max_bytes`".
 
 A receiver is near its `max_bytes`, with the small flows of two coflows interleaved. A third coflow declares 1 MiB, is

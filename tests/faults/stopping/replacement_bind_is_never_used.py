@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A dead disk that is replaced by a bind of another disk's directory must be used. Needs root."""
 
 import os

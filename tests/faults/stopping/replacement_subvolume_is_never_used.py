@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """docs/storage.md: "Replace a dead disk: unmount it, and mount the new one at the same path. The daemon takes it up within a second or two."
 
 A host has two disks. It stops, the second is replaced by a Btrfs subvolume, mounted at the same path, and it starts. The new disk must

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A lost flow whose source has changed gives `data_lost`, and takes no room.
 A source of two flows is rewritten so that each fits the quota, and both do not. The receiver loses its disk, and is killed while
 it asks for them again (not with `--control`). The next reads must give `data_lost`, and not `unavailable`."""

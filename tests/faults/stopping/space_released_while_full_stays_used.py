@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "Released space is freed within about 5 s, and live flows hold at most about twice their size by `du`."
 
 The small flows of two coflows lie interleaved. Another program fills the disk, the larger coflow is released, and 12 s later

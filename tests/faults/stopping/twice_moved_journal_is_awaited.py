@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before, and the move may come after a start on it."
 
 No fault. A lone host's files move from a to b, and later on to c. It is started once on a, where it rightly waits, and a is then removed

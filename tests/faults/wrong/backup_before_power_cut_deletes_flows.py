@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """As backup_just_before_crash_deletes_flows.py, where the power is cut some seconds after the coflow."""
 
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """guarantees.md: "With its record lost, its receivers keep the bytes".
 
 A running lone host is backed up, completes a coflow and crashes, all within a second. The backup is copied over its directory, which leaves

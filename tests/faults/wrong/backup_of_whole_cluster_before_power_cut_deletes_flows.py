@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """guarantees.md: "With its record lost, its receivers keep the bytes".
 
 Three running hosts are backed up and complete a coflow. At once their XFS disks are shut down with no flush. The backups are copied over their

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """guarantees.md: "With its record lost, its receivers keep the bytes".
 
 A lone host is stopped and backed up, and then completes a coflow. The backup is copied over its directory, which leaves the newer segments there.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """The case of backup_just_before_crash_deletes_flows.py in which the backup lacks the newest segment."""
 
 import runpy

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: fault switches
 """An ID is admitted once, and three keepers of six may lose their state at once.
 
 Hosts 4 and 5 are down when a coflow completes under an ID that its client made. Hosts 1 to 3 are then restored from

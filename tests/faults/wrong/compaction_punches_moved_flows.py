@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """With no fault, releasing some coflows during a compaction has holes punched in other coflows' saved flows.
 
 Small coflows complete on a receiver with little free space, and most are released over a few seconds. The rest must still be read.

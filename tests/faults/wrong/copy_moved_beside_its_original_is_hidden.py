@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """The case of moved_copy_hides_its_original.py in which the copy's files go to a new directory that is listed beside the original."""
 
 import runpy

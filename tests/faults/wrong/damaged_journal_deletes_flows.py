@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """Saved bytes are deleted only on proof of a release.
 
 One bit flips early in the journal of a receiver with one disk. A complete flow, whose segment is whole and whose source has

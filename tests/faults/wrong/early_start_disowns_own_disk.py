@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before, and the move may come after a start on it."
 
 No fault. Host 1 of three moves from disk a to the new disk b, and is started on b before the move. Later it gains disk c, and then c is removed by moving

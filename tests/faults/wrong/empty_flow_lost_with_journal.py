@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """After a flipped bit in the journal, saved flows are found in the segments.
 
 A receiver's partitions of a complete shuffle are empty. The source is cleaned up, and a neighbour is released. Then one bit flips

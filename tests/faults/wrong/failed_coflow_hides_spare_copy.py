@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """The saved flows of a failed coflow can be read until its release, and disks that take turns lose nothing.
 
 As in compaction_in_turns_loses_flow, saved flows have bytes on both of a receiver's disks, which take turns, and each turn compacts a segment. Here their

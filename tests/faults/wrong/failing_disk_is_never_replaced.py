@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A confirmed flow outlasts a restart, so nothing is confirmed on a disk that has been detached.
 
 One of a receiver's two disks has damaged its segments, and still takes writes. It is detached with `umount --lazy`, and

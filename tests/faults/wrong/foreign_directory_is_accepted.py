@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A daemon refuses to start on "another store's directory", and names it.
 
 A host of two disks is first started while one cannot be used, and saves a flow on the other. The missing disk is then replaced

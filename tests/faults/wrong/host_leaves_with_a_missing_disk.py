@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A host restarts without the disk that has a failed coflow's only flow. `tagflow leave` must wait for that disk."""
 
 import os

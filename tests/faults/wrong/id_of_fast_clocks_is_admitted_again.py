@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: fault switches
 """After a release and the retention time "the ID answers `expired`, and cannot be used again", whatever the clocks say.
 
 A client releases 132,000 unused IDs that are dated a year ahead. The host's clock is then two days fast while a coflow completes and is

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files and fault switches
 """ "Disks may leave and return in any order ... One that was only missing loses nothing", and saved data "is deleted
 only when its owner or an operator asked for that".
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "After a flipped bit in the journal, the host starts from the state before it, logs that, and catches up."
 
 A cluster of one host completes a coflow, idles, and is stopped cleanly. One bit flips in the journal's last frame. The next

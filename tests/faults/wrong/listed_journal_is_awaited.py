@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: a lone host waits for `segment-*` files that were taken away, until they are back or their new directory is listed.
 
 No fault. A lone host moves from a to b, where a coflow is opened. It is started twice on a alone, and then on a and b, where that must be open.

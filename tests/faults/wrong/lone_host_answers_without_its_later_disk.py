@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: fault switches
 """P2: a coflow is reported complete or failed, "and never both". P5: a fault "may cost time, never a right answer".
 
 A cluster of one host has two disks, and one open and one complete coflow. While the second disk fails, the first coflow completes, the other is

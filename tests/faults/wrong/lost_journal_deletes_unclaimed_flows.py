@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """Saved bytes are deleted only when their owner or an operator asks.
 
 A cluster of one host completes a coflow, and loses its journal, so that no host knows the coflow. Its bytes must outlast

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before, and the move may come after a start on it."
 
 A receiver crashes just as it has begun a segment, and moves from disk a to disk b, with a copy of its journal. Later it is started on a again,

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "Stop the daemon cleanly, move its `segment-*` files to another directory of the list, run `sync`, and take it off the list."
 
 A lone host has complete coflows. Another program fills its disk, and clients go on submitting until the journal has outgrown its files. The operator

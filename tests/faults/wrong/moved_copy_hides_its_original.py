@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before".
 
 A stopped lone host's directory is backed up with `cp -a`. The host runs on the original, and then on the copy. The copy's `segment-*` files

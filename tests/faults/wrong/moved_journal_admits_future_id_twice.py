@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """As moved_journal_admits_id_twice.py, where the client's clock is ahead."""
 
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "the move may come after a start on it."
 
 No fault. A lone host moves from a to b, where a coflow completes. It is started on a before the files are moved back. A client

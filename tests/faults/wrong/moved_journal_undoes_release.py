@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """guarantees.md: "A release is never undone while a keeper remembers it."
 
 No fault. A lone host completes two coflows and moves from a to b, where one is released. It is started on a before the files are moved back.

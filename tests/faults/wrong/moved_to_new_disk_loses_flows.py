@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "Adding a directory anywhere in the list, or removing one after moving its `segment-*` files to another, keeps
 all data."
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 """Saved flows, empty ones included, are found without the journal once the upgrade has rewritten the segments of 0.3.0 ($TAGFLOW_OLD).
 

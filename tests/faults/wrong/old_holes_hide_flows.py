@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 """Saved flows are found without the journal, also where 0.3.0 ($TAGFLOW_OLD) has freed space around them.
 

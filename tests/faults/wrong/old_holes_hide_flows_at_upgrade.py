@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 """Flows that 0.3.0 has punched around or compacted are kept if the journal is lost in the stop for the upgrade, in case it is found."""
 

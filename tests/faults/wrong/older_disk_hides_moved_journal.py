@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: "A lone host that starts on a directory whose `segment-*` files were taken away ... Calls on those answer `unavailable`".
 
 No fault. A lone host has disks a and c, and c is removed. With a coflow open it moves from a to b, where that completes. It is then

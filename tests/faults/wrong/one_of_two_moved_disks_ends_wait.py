@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: a lone host whose `segment-*` files were taken away waits "until it starts with the files moved back".
 
 No fault. The files of its disks a and b are moved to c and d, and it completes a coflow on c alone. Only d's are moved back, and it starts

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """`data_lost` needs the copy to be gone, and a bad spot costs only the flow that lies on it.
 
 On one of a receiver's two disks, the read of one block never ends, as on a network volume that has lost one shard. All its other

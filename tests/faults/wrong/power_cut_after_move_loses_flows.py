@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A power cut loses no saved flow. Removing a disk as storage.md says keeps all data.
 
 Host 0 of three is stopped cleanly, its first disk's `segment-*` files are moved to its second with `mv`, and it starts without the first. It serves its

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: "Segments describe themselves, through punches and compactions. So a start whose journal is damaged, absent, or behind ... finds the flows in them."
 
 Host 0 of three has `direct_io = false`. One coflow is released, and its space is punched out. The power is then cut, and the host starts and serves a later coflow's flows.

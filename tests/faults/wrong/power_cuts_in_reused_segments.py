@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """Bundled small flows keep their bytes and verdicts in segments that overwrite freed ones.
 
 Clients send stages of small flows, delete each one's sources once it is complete, and read and release it two stages later. Hosts

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the file of mounts
 """docs/guarantees.md: "A power cut on a sender fails the coflows whose unsaved sources were not synced."
 
 This is power_cut_unseen_behind_other_shares.py with a boot, as every real power cut has. The record beside the socket is gone with /run, and the daemon

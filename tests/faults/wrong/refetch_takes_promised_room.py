@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A flow that is fetched again takes no room that another coflow was promised, and is served if it fits.
 
 A receiver has 32 declared flows of 1 MiB of a complete coflow, and has promised 16 MiB to another. It returns without its

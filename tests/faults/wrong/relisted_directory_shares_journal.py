@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """Adding and removing directories keeps all data, and clean restarts lose nothing.
 
 A lone host's `segment-*` files are moved to a new directory on the same file system. Later the old directory is listed again, beside it. The host then works and restarts

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "removing [a directory] after moving its `segment-*` files to another keeps all data".
 
 Every host has two directories. A coflow completes, the daemons are stopped cleanly with SIGTERM, and the first directory

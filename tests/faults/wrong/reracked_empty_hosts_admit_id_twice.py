@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: fault switches
 """More keepers losing state "costs time only, while any keeper of the coflow remembers it, up or down", whatever the clocks say.
 
 The racks of nine hosts make host 8 a keeper of every ID. Coflows complete under a client's own IDs. All hosts stop, the racks' names

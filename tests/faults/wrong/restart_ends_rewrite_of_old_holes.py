@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 """After the upgrade each host rewrites the segments that 0.3.0 ($TAGFLOW_OLD) punched, so that their flows can be found without the journal.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: whatever a disk has that the others do not know of is kept as a spare.
 
 A host with two disks saves small flows between larger ones, and is backed up. The larger are released, so the small ones are compacted.

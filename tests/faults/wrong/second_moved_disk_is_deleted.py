@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before, and the move may come after a start on it."
 
 A receiver crashes and moves from disk a to disks b and c, where it saves more. It crashes again, and the segments are moved back without

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 # By way of b0b15fdf
 """As restart_ends_rewrite_of_old_holes.py, where the receiver had run 0.4.0, and had gone back."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "a segment that is put back in time is read again".
 
 A receiver starts while its segment is elsewhere, and the log names it. The operator puts it back, whole, before anything

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md: to remove a disk, stop cleanly and "move its `segment-*` files to another directory of the list".
 
 With no fault, a cluster of one host moves its data from disk a to disk b in that way, completes one coflow and releases another, and later moves back to a, which still has

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A plain `tagflow leave` loses nothing. The receiver of a complete coflow has lost its disk, and is fetching the flow again when its sender is told to leave."""
 
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: fault switches
 """ "a wait or a read renews [the lease] for as long as it lasts. A lease can run long but never short: it starts
 afresh after ... a lack of quorum."
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """As moved_journal_admits_id_twice.py, where the files of the host that waits are moved on to a third disk."""
 
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """docs/storage.md: "Removing a disk" after moving its `segment-*` files to another directory keeps all data. "That directory may be new."
 
 An operator moves a lone host to a new disk, and starts it once on the new directory before moving the files. The coflow that was

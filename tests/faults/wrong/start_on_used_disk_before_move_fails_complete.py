@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before, and the move may come after a start on it."
 
 No fault. A lone host has an open coflow, and is moved from disk a to disk b. The coflow is sealed and completes, and its source is cleaned up. The host is then

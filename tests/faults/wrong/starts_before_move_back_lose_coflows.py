@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """storage.md, Remove a disk: "That directory may be new or one that was used before, and the move may come after a start on it."
 
 No fault. A lone host moves from disk a to disk b, and completes a coflow there. It is started on a again, once or twice, and completes another

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "Nothing is written beneath an unmounted disk that ... the daemon has seen mounted."
 
 A host's second disk is mounted on a subvolume of a Btrfs disk that is not the system's. As in a container, the host sees only a volume that is

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 # Needs a quiet machine
 """A compaction that stops at its limit must offer all its segments again, and not leave that to a punch, which comes late or never."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """ "Nothing is written beneath an unmounted disk that ... the daemon has seen mounted."
 
 The system's disk is Btrfs, and a host's second disk is mounted on a subvolume of it. The host restarts with that disk unmounted. It is

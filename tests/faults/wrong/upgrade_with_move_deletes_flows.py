@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 # Upgrades from c847ee3
 """storage.md, Remove a disk: "That directory may be new ..., and the move may come after a start on it."
 
