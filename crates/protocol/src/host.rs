@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
-use crate::control::{self, HostConfig, Plane};
+use crate::control::{HostConfig, Plane};
 use crate::io::{Boot, Burst, Fresh, Output, Piece, kind};
 use crate::transport::{DataHeader, Transport};
-use crate::{Checksums, FlowKey, HostId, Nanos};
+use crate::{Checksums, FlowKey, HostId, Nanos, earlier};
 
 /// One host's protocol state, for a driver with one thread. The daemon runs the two halves apart.
 ///
@@ -131,8 +131,8 @@ impl Host {
         let undrained = self.plane.has_output() || self.plane.port.has_requests();
         let own = self.meeting.filter(|_| self.cleared.is_empty());
         let own = own.or((undrained || !self.cleared.is_empty()).then(|| self.plane.now()));
-        let halves = control::earlier(self.transport.next_deadline(), self.plane.next_deadline());
-        control::earlier(halves, own)
+        let halves = earlier(self.transport.next_deadline(), self.plane.next_deadline());
+        earlier(halves, own)
     }
 
     /// Counters and queues, for metrics.

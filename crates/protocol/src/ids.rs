@@ -149,3 +149,12 @@ impl FlowMeta {
         }
     }
 }
+
+/// The earlier of two deadlines.
+#[inline]
+pub(crate) fn earlier(a: Option<Nanos>, b: Option<Nanos>) -> Option<Nanos> {
+    match (a, b) {
+        (Some(a), Some(b)) => Some(a.min(b)),
+        _ => a.or(b),
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::membership::{Chain, Groups, SharedChains};
+use super::chain::{Chain, Groups, SharedChains};
 use crate::{HostId, Nanos, SECOND, transport};
 
 /// The most flows in one coflow.

@@ -4,13 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::Control;
+use super::chain::{Chain, Machine, Proposal};
 use super::context::Pump;
-use super::membership::{Chain, Machine, Proposal};
-use crate::control;
 use crate::io::{Boot, Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
-use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
+use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket, control};
 
 /// One host's control plane. After any `handle_*` call, drain [`Plane::poll_output`] and
 /// [`Plane::poll_datagram`]. Whenever its port or the transport has something for the other, let
@@ -157,7 +156,7 @@ impl Plane {
 
     /// What to tell an operator while this machine stands in for one that had another disk.
     pub fn while_bare(&self) -> Option<&'static str> {
-        (self.control.cx.is_bare).then_some(super::substitute::WHILE_BARE)
+        (self.control.cx.is_bare).then_some(super::context::substitute::WHILE_BARE)
     }
 
     /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.

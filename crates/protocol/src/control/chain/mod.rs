@@ -1,5 +1,7 @@
 //! The chain as a value: its entries, what they add up to, and which changes it allows.
 //!
+//! Invariants:
+//!
 //! 1. **The same entries give the same chain.** Applying one reads no clock and draws nothing.
 //! 2. **Each epoch is sound.** [`Chain::check`] lists what holds in every one.
 //! 3. **A host that any generation may name is a peer**, unless it is declared destroyed.

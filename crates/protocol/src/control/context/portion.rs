@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::control::Config;
+use crate::control::config::Config;
 
 /// The tenant of root and of the daemon's own user, which every host has.
 pub const DEFAULT_TENANT: &str = "default";

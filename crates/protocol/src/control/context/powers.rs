@@ -13,12 +13,12 @@ use std::sync::Arc;
 use minicbor::Encode;
 
 use super::Context;
+use crate::control::chain::{Chain, Change};
 use crate::control::context::portion::Holders;
 use crate::control::context::stewarded::Stewarded;
 use crate::control::context::turns::Turns;
+use crate::control::disk::{self, Key};
 use crate::control::link::Pace;
-use crate::control::membership::{Chain, Change};
-use crate::control::stored::disk::{self, Key};
 use crate::io::Output;
 use crate::request::{Code, RequestId, Response, Verdict};
 use crate::{CoflowId, HostId, MICROSECOND, Nanos, Ticket};

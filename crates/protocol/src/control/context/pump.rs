@@ -1,10 +1,11 @@
 //! The context's other side: what comes in from the driver, and what goes out to it.
 
 use super::{Context, Timer};
+use crate::control::config::{Config, Stats};
+use crate::control::link;
 use crate::control::message::Message;
-use crate::control::{Config, Stats, earlier, link};
 use crate::io::{ENVELOPE_BYTES, Output};
-use crate::{HostId, Nanos};
+use crate::{HostId, Nanos, earlier};
 
 /// For [`Control`](crate::control::Control) alone. No role moves time or takes another's message.
 pub trait Pump {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::control::stored::disk::Key;
+use crate::control::disk::Key;
 use crate::{MILLISECOND, Nanos};
 
 pub struct Running {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use crate::control::Control;
 use crate::control::context::{Clients, Stewardship, Timer};
-use crate::control::member::Borrowed;
+use crate::control::member::{Borrowed, PATIENCES_PER_RENEWAL};
 use crate::control::message::{Borrowing, Brief, Share};
 use crate::request::{Caller, Code, Error, RequestId, Response};
 use crate::transport::{Port, Profile};
@@ -16,8 +16,6 @@ use crate::{CoflowId, FlowId, HostId, Nanos, Run};
 
 /// A loan asks for the flows that its read waits for so many times in the link's patience.
 const ASKS_PER_PATIENCE: u64 = 4;
-/// It asks for all that it lacks once in so many patiences, which keeps them on offer.
-pub const PATIENCES_PER_RENEWAL: u64 = 4;
 
 /// By [`Caller::loan`].
 #[derive(Default)]

@@ -1,8 +1,9 @@
 //! Calls that wait at their front for a chain, or for the epoch in which a host that they name has joined.
 
 use crate::control::Control;
+use crate::control::chain::Chain;
 use crate::control::context::{Clients, Timer};
-use crate::control::membership::{Chain, no_chain};
+use crate::control::membership::no_chain;
 use crate::manifest::Batch;
 use crate::request::{Call, Request, RequestId, Response};
 use crate::transport::Port;

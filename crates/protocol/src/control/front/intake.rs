@@ -65,7 +65,11 @@ impl Control {
                 return self.cx.reply(request, Response::Accounts(accounts));
             }
             Call::Interview(step) => return self.interviews.take(&mut self.cx, request, step),
-            Call::Propose(proposal) => return self.take_proposal(request, proposal),
+            Call::Propose(proposal) => {
+                return self
+                    .membership
+                    .take_proposal(&mut self.cx, request, proposal);
+            }
             Call::ThenWait { first, wait_ms } => (*first, waiter(wait_ms), None),
             Call::ThenWatch {
                 first,

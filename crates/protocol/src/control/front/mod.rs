@@ -1,4 +1,10 @@
-//! Calls at the host that takes them: checked, carried to the coflow's steward, and answered.
+//! The front's role: check each call at the host that takes it, carry it to the coflow's steward, and answer it.
+//!
+//! Invariants:
+//!
+//! 1. **A request is answered at most once,** and never after its client has abandoned it.
+//! 2. **A front stores nothing and chooses nothing.** A crash costs only its calls in progress, which
+//!    their clients may repeat at any host.
 
 pub(super) mod borrower;
 pub(super) mod early;
@@ -6,6 +12,7 @@ mod intake;
 pub(super) mod interviews;
 pub(super) mod issuer;
 pub(super) mod listing;
+mod manifests;
 pub(super) mod presence;
 mod reads;
 mod routing;

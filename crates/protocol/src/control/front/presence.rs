@@ -6,11 +6,8 @@ use crate::control::Control;
 use crate::control::context::Timer;
 use crate::control::message::Message;
 use crate::control::register::Ballot;
-use crate::{CoflowId, MILLISECOND, Nanos};
-
-/// A host that was paused or busy may see the question before calls that reached its machine long
-/// ago. It takes this long to answer, so that those come in first.
-pub const ANSWER_PAUSE: Nanos = 50 * MILLISECOND;
+use crate::control::steward::ANSWER_PAUSE;
+use crate::{CoflowId, Nanos};
 
 /// The questions that have yet to be answered, and when each is due.
 pub type RollCalls = VecDeque<(Nanos, CoflowId, Ballot)>;

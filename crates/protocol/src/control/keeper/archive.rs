@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::last_page::{Last, LastPage};
-use super::last_records::{LastRecords, PageNumber};
+use super::last_records::LastRecords;
 use super::quota::Usage;
 use super::tombstones::Tombstones;
 use crate::control::chain::{GroupId, Groups};
 use crate::control::context::{Context, Records, Timer};
+use crate::control::disk::{Key, PageNumber};
 use crate::control::message::{Age, Final, Mark};
 use crate::control::record::Value;
 use crate::control::register::{Ballot, Slot};
-use crate::control::stored::disk::Key;
 use crate::{CoflowId, MILLISECOND, SECOND, Ticket};
 
 const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;

@@ -9,9 +9,9 @@ use smallvec::SmallVec;
 
 use super::quota::Charge;
 use crate::control::context::{Context, Records};
+use crate::control::disk::{self, Key, StoredSlot};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};
-use crate::control::stored::disk::{self, Key, StoredSlot};
 use crate::{CoflowId, Nanos, Ticket};
 
 /// A copy that more terms than this are racing for is left to expire.

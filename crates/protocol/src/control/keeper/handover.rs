@@ -17,10 +17,10 @@ use super::{Estate, Keeper};
 use crate::HostId;
 use crate::control::chain::{Epoch, GroupId, Voters};
 use crate::control::context::Context;
-use crate::control::membership::RootCopy;
 use crate::control::message::groups::{
     Carried, Inventory, Register, Sealed, Successor, Summary, ToMover, ToVoter,
 };
+use crate::control::message::membership::RootCopy;
 use crate::control::message::{Mark, Message};
 use crate::control::register::{Ballot, Holding, Holdings, Version};
 

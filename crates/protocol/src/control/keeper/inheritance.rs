@@ -16,10 +16,10 @@ use super::fence::Fence;
 use super::supply::{Closing, Part, Transfer};
 use crate::control::chain::{GroupId, HostList};
 use crate::control::context::{Context, Timer};
+use crate::control::disk::StoredLists;
 use crate::control::link::Watch;
 use crate::control::message::groups::{Bequest, Lineage};
 use crate::control::message::{Final, Message};
-use crate::control::stored::disk::StoredLists;
 use crate::{CoflowId, HostId};
 
 /// The most live forebears that a voter waits for at a time.

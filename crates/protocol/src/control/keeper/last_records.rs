@@ -12,16 +12,13 @@ use super::last_page::{Last, LastPage};
 use super::quota::{Charge, Usage};
 use crate::control::chain::{GroupId, Groups};
 use crate::control::context::{Context, Records};
+use crate::control::disk::{Key, PageNumber};
 use crate::control::message::Final;
 use crate::control::record::payer::Payer;
-use crate::control::stored::disk::Key;
 use crate::{CoflowId, Ticket};
 
 /// More would save little, and a lookup decodes a whole page.
 const PAGE_RECORDS: usize = 32;
-
-/// Pages are numbered from 1, which leaves room for `None` in the index.
-pub type PageNumber = std::num::NonZeroU32;
 
 struct Page {
     packed: LastPage,

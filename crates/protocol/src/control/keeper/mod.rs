@@ -38,7 +38,6 @@ use self::copy::{Past, RegisterCopy, StoredBatches};
 pub use self::handover::take_root;
 pub use self::inheritance::{Estate, list_to_inherit};
 pub use self::last_page::{Last, LastPage};
-pub use self::last_records::PageNumber;
 use self::memory::Boot;
 use self::quota::{Charge, Usage};
 pub use self::summary::Likeness;
@@ -51,8 +50,8 @@ use super::link::Watch;
 use super::message::{Final, Message};
 use super::record::Log;
 use super::register::Ballot;
+use crate::control::disk::{self, Key, StoredSlot};
 use crate::control::record::payer::Payer;
-use crate::control::stored::disk::{self, Key, StoredSlot};
 use crate::{CoflowId, HostId, Ticket};
 
 /// A vote that waits for a sync.

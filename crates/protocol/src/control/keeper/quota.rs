@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::control::Config;
+use crate::control::config::Config;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::Full;
 use crate::control::record::payer::Payer;

@@ -8,10 +8,10 @@ use super::copy::Past;
 use super::{Keeper, list_to_inherit};
 use crate::control::chain::{GroupId, Voters};
 use crate::control::context::{Context, Records, Timer};
+use crate::control::disk::{self, Key};
 use crate::control::message::Message;
 use crate::control::message::groups::Successor;
 use crate::control::register::{Ballot, Recall, Slot};
-use crate::control::stored::disk::{self, Key};
 use crate::{HostId, Nanos};
 
 /// The value under [`Key::Group`].

@@ -10,7 +10,7 @@ use super::archive::old_until_ms;
 use super::by_group::ByGroup;
 use crate::control::chain::{GroupId, Groups};
 use crate::control::context::{Context, Records};
-use crate::control::stored::disk::Key;
+use crate::control::disk::Key;
 use crate::{CoflowId, Ticket};
 
 /// They are stored in about so many records.

@@ -1,12 +1,20 @@
 //! The member's role: send and receive this host's share of each coflow, and report on it.
 //!
-//! A member stores only which coflows it is in, their room, and what its sources looked like. After
-//! a restart it asks each steward for its share again, so an old disk and a current one take the
+//! Invariants:
+//!
+//! 1. **Only admitted bytes are served.** Bytes may arrive before the admission. They are stored under the
+//!    ticket, and no reader gets them until that ticket is chosen.
+//! 2. **A member obeys one term.** It takes orders only from the steward that last briefed it, and no
+//!    brief of an earlier term while that one leads.
+//! 3. **No flow gets credit before its whole length has room.**
+//! 4. **Saved bytes are deleted only on proof.** That a steward or keeper does not know them is none.
+//!
+//! A member stores only which coflows it is in, their room, its proofs, and what its sources looked like.
+//! After a restart it asks each steward for its share again, so an old disk and a current one take the
 //! same path.
 //!
-//! There are three layers, and each uses only those below it. [`Members`] is all of a host's
-//! coflows, and `lease`, `restart`, `shortfall` and `unclaimed` extend it. `coflow` is one of them.
-//! The other modules are its parts, and know of neither.
+//! [`Members`] is all of a host's coflows, and several modules here add methods to it. `coflow` is one
+//! coflow. The other modules are its parts.
 
 mod choice;
 mod coflow;
@@ -43,18 +51,17 @@ pub use self::coflow::{Borrowed, ProofPage};
 pub use self::notes::Note;
 pub use self::notes::NotePage;
 use self::resources::Resources;
-pub use self::room::Reservation;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::state::{Admission, Tie};
+pub use self::supplies::PATIENCES_PER_RENEWAL;
 use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::message::{Brief, Readings, Report, Role, Share, Standing, ToMember, ToSteward};
-use super::record;
 use super::register::Ballot;
-use super::shares;
+use super::{record, shares};
+use crate::control::disk::{self, Key, StoredCharge};
 use crate::control::shares::footprint::Weights;
-use crate::control::stored::disk::{self, Key, StoredCharge};
 use crate::io::{Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Caller, Code, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port, Question};

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 
 use super::source::Fingerprint;
 use crate::control::context::{Context, Records};
-use crate::control::stored::disk::Key;
+use crate::control::disk::Key;
 use crate::io::Footing;
 use crate::sparse::Sparse;
 use crate::{FlowId, Ticket};

@@ -2,32 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use minicbor::{Decode, Encode};
-
 use super::ledger::{Charge, Demand};
 use super::reserves::{Reserves, Sums};
-use crate::control::earlier;
+use crate::control::disk::Reservation;
 use crate::control::shares::Part;
 use crate::sparse::Sparse;
-use crate::{FlowId, Nanos, SECOND};
+use crate::{FlowId, Nanos, SECOND, earlier};
 
 /// Bytes that are being written have left the free space, and are not yet known to be durable.
 pub const MOST_IN_FLIGHT: u64 = 32 << 20;
 
 /// How long the disk may be short of what is promised, since deleted bytes take time to show.
 pub const SHORTFALL_GRACE: Nanos = 2 * SECOND;
-
-/// What is stored of a charge. The flows on disk may show more bytes.
-#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
-pub struct Reservation {
-    /// The room that it had been given, for whatever bytes.
-    #[n(0)]
-    pub declared: u64,
-    #[n(1)]
-    pub flows: u64,
-    #[n(2)]
-    pub source_bytes: u64,
-}
 
 /// One coflow's room on this host.
 #[derive(Default)]

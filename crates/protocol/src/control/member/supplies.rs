@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Members;
 use super::coflow::Availability;
 use crate::control::context::{Context, Flows, Timer};
-use crate::control::front::borrower::PATIENCES_PER_RENEWAL;
 use crate::control::message::{Shortage, Supply, ToSteward};
 use crate::control::record::holdings::cut_off;
 use crate::io::{Output, SourceRef};
@@ -17,6 +16,8 @@ use crate::request::Code;
 use crate::transport::{Outgoing, Port, Question};
 use crate::{CoflowId, FlowId, FlowKey, HostId, Nanos, Run, Ticket};
 
+/// A loan asks for all that it lacks once in so many patiences, which keeps them on offer.
+pub const PATIENCES_PER_RENEWAL: u64 = 4;
 /// The most flows that one supply has on offer. The rest wait here, where they cost less.
 const MOST_OFFERED: usize = 2_048;
 /// The most flows that share a token. If one cannot be read, all of them are read again.

@@ -11,28 +11,11 @@
 
 use std::collections::BTreeMap;
 
-use minicbor::{Decode, Encode};
-
-use super::message::Message;
-use super::root::Head;
-use super::{GroupId, Tip};
+use super::GroupId;
 use crate::control::context::Context;
+use crate::control::message::membership::{Head, Message, Testimony};
 use crate::control::register::Keepers;
 use crate::{HostId, Nanos};
-
-/// What one of the root's first voters says of its past.
-#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
-pub struct Testimony {
-    #[n(0)]
-    number: u64,
-    #[n(1)]
-    pub tip: Tip,
-    /// Its disk has accepted no write.
-    #[n(2)]
-    is_untouched: bool,
-    #[n(3)]
-    vouches: bool,
-}
 
 /// One boot's question to the root's first voters, and their answers.
 pub struct Founding {

@@ -1,6 +1,8 @@
 //! Who is in the cluster: one agreed chain of changes, off the path of coflows.
 //! `docs/membership.md` describes it.
 //!
+//! Invariants:
+//!
 //! 1. **One chain.** An entry is adopted only once the root has chosen it, so any two hosts' chains
 //!    are the same up to the lesser epoch.
 //! 2. **Nothing but a change waits for the root.** A host acts on the chain that it has, and takes
@@ -9,22 +11,18 @@
 //! 3. **Suspicion changes no quorum.** An eviction only changes which voters a group wants.
 
 mod founding;
-mod message;
 mod neighbours;
 mod proposals;
 mod pull;
 mod replica;
 mod role;
-mod root;
 mod steward;
 #[cfg(test)]
 mod tests;
 mod upgrade;
 
-pub(super) use self::message::Message;
 pub(super) use self::proposals::no_chain;
 pub(super) use self::replica::{Replica, later_chain, unpack};
-pub(super) use self::role::Membership;
-pub(super) use self::root::{RootCopy, RootVoter};
+pub(super) use self::role::{Membership, News};
 pub use self::upgrade::lacks_hosts;
 pub use super::chain::*;

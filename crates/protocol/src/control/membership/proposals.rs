@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::message::{Message, Numbered};
 use super::{Change, Epoch, GroupId, Proposal};
 use crate::control::context::{Clients, Context};
-use crate::control::earlier;
+use crate::control::message::membership::{Message, Numbered};
 use crate::request::{Code, Error, RequestId, Response};
-use crate::{HostId, Nanos};
+use crate::{HostId, Nanos, earlier};
 
 /// The wait for an answer doubles at most so often.
 const MOST_DOUBLINGS: u32 = 3;

@@ -1,8 +1,8 @@
 //! Asks one peer at a time for the epochs that this host lacks.
 
-use super::message::Message;
 use super::{Epoch, Tip};
 use crate::control::context::Context;
+use crate::control::message::membership::Message;
 use crate::{HostId, Nanos};
 
 /// After so many peers have had nothing, a later epoch is forgotten until it is heard of again.

@@ -6,13 +6,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::message::Message;
 use super::{Chain, Entry, Epoch, GroupId, SharedChains, Snapshot, Tip};
 use crate::codec;
 use crate::control::context::{Context, Epochs, Records};
+use crate::control::disk::{self, Found, Key};
+use crate::control::message::membership::Message;
 use crate::control::packed::Packed;
-use crate::control::stored::Found;
-use crate::control::stored::disk::{self, Key};
 
 /// The disk gets a new snapshot after so many changes. Memory holds at least as many.
 const CHANGES_PER_SNAPSHOT: usize = 2_048;

@@ -5,24 +5,23 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::founding::Founding;
-use super::message::{Message, ToVoter};
 use super::neighbours::{BEATS_TO_EVICT, Neighbours};
 use super::proposals::{Proposals, root_advice};
 use super::pull::Pull;
-use super::replica;
-use super::root::{self, Head};
 use super::steward::RootSteward;
 use super::upgrade::{Seconders, lacks_hosts};
 use super::{
     Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Seat, Snapshot, Standing, Tip,
+    replica,
 };
-use crate::control::context::{Clients, Context, Epochs, Records, Timer};
+use crate::control::context::{Clients, Context, Epochs, Records, Timer, root};
+use crate::control::disk::{Key, StoredLists};
+use crate::control::keeper::Keeper;
+use crate::control::message::membership::{Head, Message, ToVoter};
 use crate::control::mover::Movers;
-use crate::control::stored::disk::{Key, StoredLists};
-use crate::control::{Control, earlier};
 use crate::request::{RequestId, Response};
 use crate::transport::Port;
-use crate::{HostId, Nanos};
+use crate::{HostId, Nanos, earlier};
 
 pub struct Membership {
     replica: Replica,
@@ -54,7 +53,7 @@ pub struct Membership {
 }
 
 /// What the chain has gained.
-enum News {
+pub enum News {
     Changes(Vec<Change>),
     Anything,
 }
@@ -285,76 +284,74 @@ impl Membership {
             }
         }
     }
-}
 
-impl Control {
-    pub(in crate::control) fn on_membership(
+    pub fn handle(
         &mut self,
-        net: &mut Port,
+        cx: &mut Context,
+        keeper: &mut Keeper,
         from: HostId,
         message: Message,
-    ) {
-        let (cx, this) = (&mut self.cx, &mut self.membership);
+    ) -> Option<News> {
         let mut news = None;
         match message {
             Message::At(tip) | Message::Beat(tip) => {
-                this.neighbours
+                self.neighbours
                     .on_heard(from, matches!(message, Message::Beat(_)));
-                this.proposals.spare(from);
-                news = this.join_upgrade(cx, tip);
-                if let Some(seconders) = &mut this.seconders {
+                self.proposals.spare(from);
+                news = self.join_upgrade(cx, tip);
+                if let Some(seconders) = &mut self.seconders {
                     seconders.hear(cx, from, tip);
                 }
-                this.pull.hear(cx, from, tip);
+                self.pull.hear(cx, from, tip);
                 if matches!(message, Message::Beat(_)) {
                     cx.send(from, Message::At(cx.chain().tip()).into());
                 }
             }
             Message::Pull(tip) => {
-                let answer = this.replica.since(cx.chain(), tip);
+                let answer = self.replica.since(cx.chain(), tip);
                 cx.send(from, answer.into());
             }
             Message::Entries(entries) => {
-                news = this.append(cx, entries);
-                this.pull.on_answer(from, news.is_some());
+                news = self.append(cx, entries);
+                self.pull.on_answer(from, news.is_some());
             }
             Message::Snapshot(packed) => {
-                news = replica::expand(&packed).and_then(|it| this.replace(cx, it));
-                this.pull.on_answer(from, news.is_some());
+                news = replica::expand(&packed).and_then(|it| self.replace(cx, it));
+                self.pull.on_answer(from, news.is_some());
             }
-            Message::Propose(proposals) => this.steward.take(cx, from, proposals),
+            Message::Propose(proposals) => self.steward.take(cx, from, proposals),
             Message::Decided(tip, answers) => {
-                this.pull.hear(cx, from, tip);
+                self.pull.hear(cx, from, tip);
                 if tip.epoch != cx.chain().epoch() || tip == cx.chain().tip() {
-                    this.proposals.on_decided(tip.epoch, answers);
+                    self.proposals.on_decided(tip.epoch, answers);
                 }
             }
             Message::IsNew(number, address) => {
                 // A first epoch has its addresses from a host list, and that of a second machine names itself.
                 let is_elsewhere = |seat: &Seat| seat.machine.address != address;
                 if cx.is_confirmed() && cx.chain().seat(from).is_some_and(is_elsewhere) {
-                    let whole = this.replica.since(cx.chain(), Tip::default());
+                    let whole = self.replica.since(cx.chain(), Tip::default());
                     cx.send(from, whole.into());
                 }
-                let tenure = self.keeper.office(GroupId::ROOT);
+                let tenure = keeper.office(GroupId::ROOT);
                 let is_open = tenure.is_some_and(|it| !it.is_sealed())
                     && !cx.is_copy
                     && cx.substitute(GroupId::ROOT).is_none();
-                let answer = match &this.founding {
+                let answer = match &self.founding {
                     Some(founding) => Message::Testimony(founding.testify(cx, number, is_open)),
                     None => Message::At(cx.chain().tip()),
                 };
                 cx.send(from, answer.into());
             }
             Message::Testimony(testimony) => {
-                if let Some(founding) = &mut this.founding {
+                if let Some(founding) = &mut self.founding {
                     founding.hear(cx, from, testimony);
                 }
-                return self.on_membership(net, from, Message::At(testimony.tip));
+                return self.handle(cx, keeper, from, Message::At(testimony.tip));
             }
-            Message::Voter(request) => self.vote_on_root(from, request),
+            Message::Voter(request) => self.vote_on_root(cx, keeper, from, request),
             Message::Steward(vote) => {
-                if let Some(Head::Next(entry)) = this.steward.on_vote(cx, from, vote) {
+                if let Some(Head::Next(entry)) = self.steward.on_vote(cx, from, vote) {
                     let voters = cx.generation(GroupId::ROOT).map(|it| it.hosts.clone());
                     let named = entry.changes.iter().filter_map(|change| match change {
                         Change::Join { .. } => None,
@@ -364,38 +361,35 @@ impl Control {
                     for host in Vec::from_iter(named.chain(voters.into_iter().flatten())) {
                         cx.send(host, Message::At(entry.tip()).into());
                     }
-                    news = this.append(cx, vec![entry]);
+                    news = self.append(cx, vec![entry]);
                 }
             }
         }
-        match news {
-            Some(News::Changes(changes)) => self.on_epoch(net, Some(&changes)),
-            Some(News::Anything) => self.on_epoch(net, None),
-            None => {}
-        }
-        self.cx.hasten_timer(Timer::Membership, self.cx.now());
+        news
     }
 
     /// Whether the founders all seem to run, and this host has yet to become sure among them.
-    pub(in crate::control) fn is_meeting(&self) -> bool {
-        let (cx, this) = (&self.cx, &self.membership);
+    pub fn is_meeting(&self, cx: &Context, keeper: &Keeper) -> bool {
         let is_unsure = || {
-            let is_voter = self.keeper.office(GroupId::ROOT).is_some();
-            !this.has_heard_root
-                || is_voter && !cx.is_sure_of_root()
-                || self.keeper.recalls_left(cx) > 0
+            let is_voter = keeper.office(GroupId::ROOT).is_some();
+            !self.has_heard_root || is_voter && !cx.is_sure_of_root() || keeper.recalls_left(cx) > 0
         };
-        (this.founding.as_ref()).is_some_and(|it| it.was_empty && is_unsure() && !it.misses_one(cx))
+        (self.founding.as_ref()).is_some_and(|it| it.was_empty && is_unsure() && !it.misses_one(cx))
     }
 
-    fn vote_on_root(&mut self, from: HostId, request: ToVoter) {
-        let (cx, this) = (&mut self.cx, &mut self.membership);
+    fn vote_on_root(
+        &mut self,
+        cx: &mut Context,
+        keeper: &mut Keeper,
+        from: HostId,
+        request: ToVoter,
+    ) {
         if let ToVoter::Accept { head, .. } = &request
             && !head.follows(cx.chain())
         {
-            this.pull.hear(cx, from, head.base());
-            this.early_write = Some((from, request));
-        } else if (self.keeper).admits(cx, from, GroupId::ROOT, request.ballot().generation) {
+            self.pull.hear(cx, from, head.base());
+            self.early_write = Some((from, request));
+        } else if keeper.admits(cx, from, GroupId::ROOT, request.ballot().generation) {
             root::vote(cx, from, request);
         } else {
             cx.send(from, Message::Beat(cx.chain().tip()).into());
@@ -403,77 +397,82 @@ impl Control {
     }
 
     /// The chain has gained these changes, or with `None` any at all.
-    pub(in crate::control) fn on_epoch(&mut self, net: &mut Port, changes: Option<&[Change]>) {
-        let (cx, this) = (&mut self.cx, &mut self.membership);
+    pub fn on_epoch(&mut self, cx: &mut Context, net: &mut Port, changes: Option<&[Change]>) {
         let (own, chain) = (cx.host(), cx.chain().clone());
         cx.publish_chain();
         cx.review_bareness();
-        this.steward.forget_defeats(cx);
-        for steward in std::mem::take(&mut this.put_off) {
+        self.steward.forget_defeats(cx);
+        for steward in std::mem::take(&mut self.put_off) {
             cx.ask_again(steward);
         }
-        for host in this.neighbours.update(&chain, own, changes) {
+        for host in self.neighbours.update(&chain, own, changes) {
             cx.send_casually(host, Message::At(chain.tip()).into());
         }
-        let is_near = |host| chain.share_a_rack(own, host) || this.rack_mates.contains(&host);
+        let is_near = |host| chain.share_a_rack(own, host) || self.rack_mates.contains(&host);
         if changes.is_none_or(|all| all.iter().filter_map(Change::host).any(is_near)) {
             let mates = chain.rack_mates(own);
-            if mates != this.rack_mates {
+            if mates != self.rack_mates {
                 net.set_rack(mates.clone());
-                this.rack_mates = mates;
+                self.rack_mates = mates;
             }
         }
-        this.catch_up_at = this.catch_up_at.min(cx.now() + cx.link().patience() / 10);
+        self.catch_up_at = self.catch_up_at.min(cx.now() + cx.link().patience() / 10);
         cx.hasten_timer(Timer::Membership, cx.now());
-        self.follow_chain(net, changes);
-        if let Some((from, request)) = self.membership.early_write.take() {
-            self.vote_on_root(from, request);
+    }
+
+    /// Call it once the keeper has followed a longer chain.
+    pub fn retry_early_write(&mut self, cx: &mut Context, keeper: &mut Keeper) {
+        if let Some((from, request)) = self.early_write.take() {
+            self.vote_on_root(cx, keeper, from, request);
         }
     }
 
-    pub(in crate::control) fn on_membership_timer(&mut self, net: &mut Port) {
-        self.membership.has_heard_root |= self.membership.proposals.settle(&mut self.cx);
-        let is_seconded =
-            (self.membership.seconders.as_ref()).is_some_and(|it| it.are_enough(&self.cx));
-        let has_heard_root = self.membership.has_heard_root;
-        let is_young = |it: &Founding| {
-            it.shows_youth(&self.cx) || has_heard_root && self.cx.chain().epoch() == 1
-        };
-        if !self.cx.is_young() && self.membership.founding.as_ref().is_some_and(is_young) {
-            self.cx.be_young();
-            self.keeper.on_young(&mut self.cx);
+    /// Returns whether this boot has just been confirmed, if only provisionally.
+    pub fn confirm_if_due(&mut self, cx: &mut Context, keeper: &mut Keeper) -> bool {
+        self.has_heard_root |= self.proposals.settle(cx);
+        let is_seconded = (self.seconders.as_ref()).is_some_and(|it| it.are_enough(cx));
+        let has_heard_root = self.has_heard_root;
+        let is_young =
+            |it: &Founding| it.shows_youth(cx) || has_heard_root && cx.chain().epoch() == 1;
+        if !cx.is_young() && self.founding.as_ref().is_some_and(is_young) {
+            cx.be_young();
+            keeper.on_young(cx);
         }
-        let is_open = !self.cx.is_confirmed() || self.cx.is_provisional;
+        let is_open = !cx.is_confirmed() || cx.is_provisional;
         if (has_heard_root || is_seconded) && is_open {
-            self.cx.is_provisional = false;
-            self.membership.seconders = None;
-            self.cx.confirm();
-            self.cx.erase(Key::Unconfirmed);
-            self.on_epoch(net, None);
-        } else if self.cx.is_young() && !self.cx.is_confirmed() {
-            self.cx.is_provisional = true;
-            self.cx.confirm();
-            self.on_epoch(net, None);
+            cx.is_provisional = false;
+            self.seconders = None;
+            cx.confirm();
+            cx.erase(Key::Unconfirmed);
+            true
+        } else if cx.is_young() && !cx.is_confirmed() {
+            cx.is_provisional = true;
+            cx.confirm();
+            true
+        } else {
+            false
         }
-        let (cx, this) = (&mut self.cx, &mut self.membership);
-        if cx.now() >= this.beat_at {
-            this.beat(cx);
+    }
+
+    /// Does what is due, and sets the timer.
+    pub fn advance(&mut self, cx: &mut Context) {
+        if cx.now() >= self.beat_at {
+            self.beat(cx);
         }
         let due = [
-            this.propose_own(cx),
-            this.seconders.as_mut().and_then(|it| it.advance(cx)),
-            this.founding.as_mut().and_then(|it| it.advance(cx)),
-            this.pull.advance(cx),
-            this.proposals.advance(cx),
-            this.steward.advance(cx),
+            self.propose_own(cx),
+            self.seconders.as_mut().and_then(|it| it.advance(cx)),
+            self.founding.as_mut().and_then(|it| it.advance(cx)),
+            self.pull.advance(cx),
+            self.proposals.advance(cx),
+            self.steward.advance(cx),
         ];
-        let next = due.into_iter().fold(Some(this.beat_at), earlier);
+        let next = due.into_iter().fold(Some(self.beat_at), earlier);
         cx.set_timer(Timer::Membership, next);
     }
 
     /// Answers with the chain, once it shows what came of the proposal.
-    pub(in crate::control) fn take_proposal(&mut self, request: RequestId, proposal: Proposal) {
-        let cx = &mut self.cx;
+    pub fn take_proposal(&mut self, cx: &mut Context, request: RequestId, proposal: Proposal) {
         // The root may need this declaration before it can record it.
         if let Proposal::Change(Change::Destroyed(host)) = proposal {
             if let Err(error) = cx.chain().check_destroyed(&[host], cx.chain().epoch()) {
@@ -481,7 +480,7 @@ impl Control {
             }
             Movers::declare_destroyed(cx, &[host]);
         }
-        self.membership.proposals.add(cx, proposal, Some(request));
+        self.proposals.add(cx, proposal, Some(request));
         cx.hasten_timer(Timer::Membership, cx.now());
     }
 }

@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use super::message::{Message, Numbered, ToSteward, ToVoter};
-use super::root::Head;
 use super::{Chain, Change, Entry, GroupId, Proposal, Tip};
 use crate::control::context::Context;
+use crate::control::message::membership::{Head, Message, Numbered, ToSteward, ToVoter};
 use crate::control::register::{Ballot, Proposer, Version};
 use crate::request::{Code, Error};
 use crate::{HostId, MILLISECOND, Nanos, SECOND};

@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 
 use super::Tip;
-use super::message::Message;
 use crate::control::context::Context;
+use crate::control::message::membership::Message;
 use crate::{HostId, Nanos};
 
 const MOST_NAMED: usize = 16;

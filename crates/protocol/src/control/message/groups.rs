@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use crate::control::membership::{Epoch, GroupId, HostList, RootCopy, Voters};
+use crate::control::chain::{Epoch, GroupId, HostList, Voters};
 use crate::control::message::Mark;
+use crate::control::message::membership::RootCopy;
 use crate::control::register::{Ballot, Holdings, Memory, Slot, Version};
 use crate::{CoflowId, HostId};
 

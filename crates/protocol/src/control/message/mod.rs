@@ -1,12 +1,15 @@
 //! What the control planes of two hosts say to each other.
 //!
-//! Messages to one peer arrive in order. They may be repeated, and if any may have been lost both
-//! ends are told (see [`super::link`]), so every handler can run twice.
+//! Invariants:
 //!
-//! `docs/upgrades.md` says how fields and variants are added.
+//! 1. **Every handler can run twice.** Messages to one peer arrive in order, but if any may have been lost,
+//!    both ends are told (see [`super::link`]) and repeat them.
+//! 2. **A released tag never changes its meaning.** `docs/upgrades.md` says how fields and variants are added.
 
 mod calls;
 pub(super) mod groups;
+pub(super) mod membership;
+mod rulings;
 mod to_keeper;
 mod to_member;
 mod to_steward;
@@ -23,12 +26,11 @@ pub use self::to_steward::{
     Debt, Departure, DigestStage, Digesting, Excuse, Finding, Promise, Pulse, Report, Shortage,
     Supply, ToSteward, Wanted,
 };
-use super::membership::{GroupId, Voters};
+use super::chain::{GroupId, Voters};
 use super::packed::Packed;
 use super::record::SharedRecord;
 use super::register::Ballot;
-use crate::codec;
-use crate::{CoflowId, HostId, Ticket};
+use crate::{CoflowId, HostId, Ticket, codec};
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -94,7 +96,7 @@ pub enum Message {
     #[n(21)]
     Present(#[n(0)] CoflowId, #[n(1)] Ballot),
     #[n(29)]
-    Membership(#[n(0)] Box<super::membership::Message>),
+    Membership(#[n(0)] Box<membership::Message>),
     /// The group has chosen this generation. It also answers any request of an earlier one.
     #[n(30)]
     Generation(#[n(0)] GroupId, #[n(1)] Successor),
@@ -117,7 +119,7 @@ pub enum Message {
     #[n(37)]
     IsOriginal,
     #[n(38)]
-    Original(#[n(0)] super::membership::Tip),
+    Original(#[n(0)] super::chain::Tip),
 }
 
 impl Message {

@@ -5,8 +5,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::control::context::Context;
-use crate::control::membership::Epoch;
+use crate::control::chain::Epoch;
 use crate::control::record::Record;
 use crate::request::{Code, Error};
 use crate::{HostId, Ticket};
@@ -56,13 +55,13 @@ pub struct LotCopy {
 
 impl LotCopy {
     /// A copy that the verdict waits for has the coflow's place in the order. A later one has a newcomer's.
-    pub fn new(cx: &Context, record: &Record, lot: HostId, host: HostId) -> Self {
-        let now = record.verdict.as_ref().map_or(0, |_| cx.wall_ms() * 1_000);
+    pub fn new(record: &Record, lot: HostId, host: HostId, epoch: Epoch, wall_ms: u64) -> Self {
+        let now = record.verdict.as_ref().map_or(0, |_| wall_ms * 1_000);
         Self {
             lot,
             host,
             micros: now.max(record.ticket.micros + 1),
-            epoch: cx.chain().epoch(),
+            epoch,
             moved: 0,
             is_whole: false,
             is_home: false,

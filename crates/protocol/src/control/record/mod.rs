@@ -1,11 +1,17 @@
 //! What a coflow's register holds: a small record, and a log of batches that it names by hash.
+//!
+//! Invariants:
+//!
+//! 1. **A tip names a whole log.** Its hash is chained over every entry, so a write need send only new ones.
+//! 2. **A later release's fields survive.** A host passes on the fields and notes that it cannot read.
+//!
+//! These are values. Stewards change them, and keepers store them.
 
 pub(super) mod fates;
 pub(super) mod holdings;
 pub(super) mod pages;
 pub(super) mod payer;
 pub(super) mod receipt;
-pub(super) mod rulings;
 pub(super) mod sums;
 
 use std::collections::BTreeMap;
@@ -22,8 +28,8 @@ use self::fates::Deductions;
 use self::holdings::Holdings;
 use self::receipt::{Receipt, Reopening};
 use self::sums::{ContentSum, SourceSum, SourceSums};
+use super::chain::Epoch;
 use super::config::MAX_BATCH_BYTES;
-use super::membership::Epoch;
 use super::packed::Packed;
 use super::positional;
 use crate::codec::{self, LaterFields, Owned};

@@ -2,12 +2,8 @@
 //! costs several flows, and names have any length. `journal/bugs/manifests-exhaust-memory.md` has the measurements.
 
 use crate::control::config::{Config, HOST_FLOWS};
-use crate::control::context::Context;
-use crate::control::context::portion::Holders;
-use crate::control::message::Op;
 use crate::control::shares::Part;
 use crate::manifest::Source;
-use crate::request::{Code, Error};
 
 pub const FLOW_BYTES: u64 = 320;
 /// Beside its names and its flows.
@@ -22,8 +18,6 @@ const MEMBERS_BYTES: u64 = 640 << 20;
 const SOURCES_BYTES: u64 = 512 << 20;
 /// For the compressed manifests that it is steward of, and again for those that it keeps.
 const LOGS_BYTES: u64 = 96 << 20;
-/// For those of its calls in progress. The last call may pass it.
-const CALLS_BYTES: u64 = 64 << 20;
 /// The count of coflows bounds logs up to this size, so large ones never shut them out.
 pub const SMALL_LOG_BYTES: u64 = 1 << 10;
 
@@ -41,41 +35,9 @@ impl Config {
     }
 
     /// An operator who raises the limit on flows has allowed that much more memory.
-    fn in_step_with_flows(&self, bytes: u64) -> u64 {
+    pub(in crate::control) fn in_step_with_flows(&self, bytes: u64) -> u64 {
         let scaled = u128::from(bytes) * u128::from(self.max_host_flows) / u128::from(HOST_FLOWS);
         bytes.max(scaled.try_into().unwrap_or(u64::MAX))
-    }
-}
-
-impl Op {
-    /// The compressed size of its batch or reroute, unless that is small.
-    pub(in crate::control) fn large_manifest(&self) -> Option<u64> {
-        let entry = match self {
-            Self::Submit { whole, .. } => whole.as_ref()?,
-            Self::Add(entry) | Self::Reroute(entry) => entry,
-            _ => return None,
-        };
-        Some(entry.manifest_bytes() as u64).filter(|&bytes| bytes > SMALL_LOG_BYTES)
-    }
-
-    /// Refuses a large manifest while the tenant's calls in progress have their portion of such bytes.
-    pub(in crate::control) fn check_memory(
-        self,
-        cx: &Context,
-        calls: &Holders,
-        tenant: &str,
-    ) -> Result<Self, Error> {
-        let (config, host) = (cx.config(), cx.host());
-        let limit = config.in_step_with_flows(CALLS_BYTES);
-        if self.large_manifest().is_none() || !calls.is_over(config, tenant, limit) {
-            return Ok(self);
-        }
-        let message = format!(
-            "host {host} has no memory for more manifests of tenant {tenant:?} until some of its calls end"
-        );
-        Err(Error::new(Code::Overloaded, message)
-            .at(host)
-            .retry_after(200))
     }
 }
 

@@ -1,4 +1,10 @@
 //! Checks a batch, and cuts it into one part for each host.
+//!
+//! Invariants:
+//!
+//! 1. **The same log gives the same parts.** Cutting reads no clock and draws nothing, so a steward that takes
+//!    over hands out what the last one did.
+//! 2. **Each flow has one sender and one receiver** at each length of the log. Only a [reroute](routes) changes them.
 
 pub(super) mod footprint;
 #[cfg(test)]
@@ -16,14 +22,13 @@ use rustc_hash::FxHashMap;
 
 use self::sizes::{declared, groups, total, width};
 use self::survey::Survey;
+use super::chain::Chain;
 use super::config::{MAX_EXPANDED_BATCH_BYTES, MAX_FLOWS};
-use super::membership::Chain;
 use super::positional;
-use crate::codec;
 use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error};
 use crate::transport::{Level, Stake};
-use crate::{FlowId, HostId, Run};
+use crate::{FlowId, HostId, Run, codec};
 
 /// What one host does in one batch.
 #[derive(Clone, Debug, Default, Encode, Decode)]

@@ -9,10 +9,9 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::control::membership::Chain;
+use crate::control::chain::Chain;
 use crate::control::record::Log;
-use crate::control::shares::sizes;
-use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets};
+use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets, sizes};
 use crate::manifest::{Batch, Group, Source};
 use crate::request::{Code, Error};
 use crate::reroute::{Move, Reroute, SenderMove};

@@ -94,7 +94,13 @@ impl Steward {
                 continue;
             };
             if !holdings.is_held_by(lot, one.to) {
-                holdings.add(LotCopy::new(cx, record, lot, one.to));
+                holdings.add(LotCopy::new(
+                    record,
+                    lot,
+                    one.to,
+                    cx.chain().epoch(),
+                    cx.wall_ms(),
+                ));
             }
             holdings.set_home(lot, one.to);
         }

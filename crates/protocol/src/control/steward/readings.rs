@@ -5,13 +5,12 @@
 
 use super::Steward;
 use super::calls::Hold;
-use crate::Nanos;
 use crate::control::context::turns::{Turn, most_readings};
 use crate::control::context::{Context, Stewardship};
-use crate::control::earlier;
 use crate::control::message::Answer;
 use crate::control::record::{Entry, Reading};
 use crate::request::{Code, Error};
+use crate::{Nanos, earlier};
 
 const PAGE_READINGS: usize = 65_536;
 /// An entry takes ten times the memory of a reading. So a log that has so many pages of them takes

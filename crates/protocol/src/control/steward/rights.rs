@@ -2,7 +2,7 @@
 //! log takes only sources for which those give the rights of whoever made the call.
 
 use super::Steward;
-use crate::control::DEFAULT_TENANT;
+use crate::control::context::portion::DEFAULT_TENANT;
 use crate::control::record::{Entry, Record};
 use crate::control::shares::routes::undecodable;
 use crate::manifest::{ROOT_RIGHTS, Source};

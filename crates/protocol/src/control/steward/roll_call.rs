@@ -10,11 +10,13 @@ use std::collections::BTreeMap;
 use super::crew::Crew;
 use super::term::Term;
 use crate::control::context::{Context, Stewardship};
-use crate::control::front::presence::ANSWER_PAUSE;
 use crate::control::link::Watch;
 use crate::control::message::Message;
-use crate::{CoflowId, HostId, Nanos};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
+/// A host that was paused or busy may see the question before calls that reached its machine long
+/// ago. It takes this long to answer, so that those come in first.
+pub const ANSWER_PAUSE: Nanos = 50 * MILLISECOND;
 /// In a cluster of up to so many hosts, all are asked.
 const MOST_ASKED: usize = 24;
 

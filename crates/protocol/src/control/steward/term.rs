@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use super::spared::Spared;
 use crate::control::context::Context;
-use crate::control::earlier;
 use crate::control::keeper;
 use crate::control::link::Watch;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
@@ -12,7 +11,7 @@ use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Log, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Proposer, Slot, Version};
 use crate::sparse::Sparse;
-use crate::{CoflowId, HostId, Nanos};
+use crate::{CoflowId, HostId, Nanos, earlier};
 
 /// A log that takes longer to send than a round trip to ask whether it is still wanted.
 const LONG_LOG_BYTES: u64 = 64 << 10;

@@ -4,10 +4,11 @@
 use minicbor::Encode;
 
 use super::*;
-use crate::codec::LaterFields;
+use crate::codec::{self, LaterFields, Skipped};
+use crate::control::chain::{GroupId, HostList, Voters};
+use crate::control::disk::Reservation;
 use crate::control::keeper::{Last, LastPage, StoredTenure};
-use crate::control::member::{Note, Reservation};
-use crate::control::membership::{GroupId, HostList, Voters};
+use crate::control::member::Note;
 use crate::control::message::groups::Successor;
 use crate::control::positional;
 use crate::control::record::holdings::{Holdings, LotCopy};

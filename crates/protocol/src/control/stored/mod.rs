@@ -1,8 +1,12 @@
-//! What a host makes of its records when it starts: each is understood, or the host does not start.
+//! What a host makes of its records when it starts, in the present format or an earlier one.
 //! `docs/storage.md` says how they may change.
+//!
+//! Invariants:
+//!
+//! 1. **Every record is understood, or the host does not start.** To drop one could forget a vote or a verdict.
+//! 2. **A conversion depends on nothing but the record,** so all keepers convert their copies alike.
+//! 3. **A crash during a conversion loses nothing.** Every new record is written before an old one is deleted.
 
-pub(super) mod concern;
-pub(super) mod disk;
 #[cfg(test)]
 pub(super) mod golden;
 mod renew;
@@ -14,25 +18,25 @@ mod v2;
 mod v3;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::{BTreeSet, btree_map};
 
-use self::disk::{Key, Stored, StoredCharge, StoredLists, StoredSlot};
 pub use self::returned::missed_records;
 use super::context::Records;
+use super::disk::{self, Found, Key, StoredCharge, StoredLists, StoredSlot, since_ms};
 use super::keeper::{LastPage, StoredTenure, TombstonePage};
 use super::member::{Fingerprint, NotePage, ProofPage};
-use super::membership;
+use super::message::membership::RootCopy;
 use super::message::{Final, Mark};
 use super::record::Entry;
+use super::{chain, membership};
 use crate::CoflowId;
-use crate::codec::{self, Owned, Skipped};
-
+use crate::codec::Owned;
 use crate::request::{Code, Error};
 
-/// A disk's records, all in the present format.
+/// A disk's records, and what must be rewritten to bring it to the present format.
 #[derive(Default)]
-pub struct Found {
-    named: BTreeMap<Key, Vec<u8>>,
+pub struct Converted {
+    pub found: Found,
     /// Those that the disk has only in an earlier format.
     renewed: Vec<Key>,
     old_keys: Vec<Vec<u8>>,
@@ -41,12 +45,13 @@ pub struct Found {
 
 /// The store has checked these bytes, so a record that does not decode is not damage. Another
 /// version wrote it, and dropping it would forget a verdict or a vote.
-pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<Found, Error> {
-    let found = Found::new(records.iter().cloned());
-    let mut named = found.named.iter();
+pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<Converted, Error> {
+    let converted = Converted::new(records.iter().cloned());
+    let mut named = converted.found.named.iter();
     let unread = named.find(|(key, value)| !is_understood(**key, value));
-    let Some(key) = (found.unknown_key.clone()).or(unread.map(|(key, _)| key.to_bytes())) else {
-        return Ok(found);
+    let Some(key) = (converted.unknown_key.clone()).or(unread.map(|(key, _)| key.to_bytes()))
+    else {
+        return Ok(converted);
     };
     let message = format!(
         "the disk has a sound record that this version cannot decode, with the key {key:02x?}; \
@@ -55,59 +60,34 @@ pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<Found, Error> {
     Err(Error::new(Code::Conflict, message))
 }
 
-impl Found {
+impl Converted {
     /// Where a crash has left a record in two formats, the later one counts.
     pub fn new(records: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Self {
         // A later format's key for the same record starts with a higher byte.
         let mut records = Vec::from_iter(records);
         records.sort_by_key(|(key, _)| Reverse(key.first().copied()));
-        let mut found = Self::default();
+        let mut converted = Self::default();
         for (stored_key, value) in records {
             if let Some(key) = Key::from_bytes(&stored_key) {
-                found.named.insert(key, value);
+                converted.found.named.insert(key, value);
             } else if let Some((key, value)) = upgrade(&stored_key, &value) {
-                if let btree_map::Entry::Vacant(place) = found.named.entry(key) {
+                if let btree_map::Entry::Vacant(place) = converted.found.named.entry(key) {
                     place.insert(value);
-                    found.renewed.push(key);
+                    converted.renewed.push(key);
                 }
-                found.old_keys.push(stored_key);
+                converted.old_keys.push(stored_key);
             } else {
-                found.unknown_key = Some(stored_key);
+                converted.unknown_key = Some(stored_key);
             }
         }
-        found
-    }
-
-    pub fn value(&self, key: Key) -> Option<&[u8]> {
-        self.named.get(&key).map(Vec::as_slice)
-    }
-
-    /// The chain's entries, in order.
-    pub fn entries(&self) -> impl Iterator<Item = membership::Entry> {
-        let all = self.named.range(Key::Epoch(0)..=Key::Epoch(u64::MAX));
-        all.filter_map(|(_, value)| disk::decode(value))
-    }
-
-    pub fn is_unconfirmed(&self) -> bool {
-        self.named.contains_key(&Key::Unconfirmed)
-    }
-
-    /// `None` unless the disk has had one of formats 1 to 3.
-    pub fn lists(&self) -> Option<StoredLists> {
-        disk::decode(self.named.get(&Key::Hosts)?)
-    }
-
-    /// The [running time](crate::control::context::running) of each record that has one.
-    pub fn stamps(&self) -> BTreeMap<Key, u64> {
-        let stamped = |(key, value): (&Key, &Vec<u8>)| Some((*key, since_ms(value)?));
-        self.named.iter().filter_map(stamped).collect()
+        converted
     }
 
     /// Rewrites the records of earlier formats. All the new ones are written before any old one is
     /// deleted, and the disk keeps that order, so a crash at any point loses none.
     pub fn load(self, cx: &mut impl Records, running_ms: u64) -> Vec<(Key, Vec<u8>)> {
         let renewed = BTreeSet::from_iter(self.renewed);
-        for (&key, value) in &self.named {
+        for (&key, value) in &self.found.named {
             if let Some(value) = stamped(key, value, running_ms) {
                 cx.persist(key, Some(value), None);
             } else if renewed.contains(&key) {
@@ -117,7 +97,7 @@ impl Found {
         for key in self.old_keys {
             cx.erase_old(key);
         }
-        self.named.into_iter().collect()
+        self.found.named.into_iter().collect()
     }
 }
 
@@ -137,8 +117,8 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Draining | Key::Moving | Key::Bare | Key::Gap | Key::Unconfirmed => is::<()>(value),
 
         Key::Chain => membership::unpack(value).is_some(),
-        Key::Epoch(_) => is::<membership::Entry>(value),
-        Key::Root => is::<membership::RootCopy>(value),
+        Key::Epoch(_) => is::<chain::Entry>(value),
+        Key::Root => is::<RootCopy>(value),
         Key::Group(_) => is::<StoredTenure>(value),
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<StoredSlot>(value),
@@ -152,10 +132,6 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Stamp(..) => is::<Fingerprint>(value),
         Key::Proofs(..) => is::<ProofPage>(value),
     }
-}
-
-fn since_ms(value: &[u8]) -> Option<u64> {
-    codec::decode::<Stored<Skipped>>(value)?.since_ms
 }
 
 /// The record with a running time, if it has none and operators are told the age of its coflow.

@@ -5,16 +5,16 @@
 use super::v1;
 use super::v3::{self, Body, Stored};
 use crate::codec::{self, LaterFields};
-use crate::control::member::{Fingerprint, Reservation};
-use crate::control::membership::HostList;
+use crate::control::chain::HostList;
+use crate::control::disk::{
+    Key, Reservation, StoredCharge, StoredLists, StoredSlot, encode, encode_since,
+};
+use crate::control::member::Fingerprint;
 use crate::control::message::{Final, Mark};
 use crate::control::packed::Packed;
 use crate::control::record::sums::{ContentSum, SourceSums};
 use crate::control::record::{Entry, Leases, Record, Saved, SharedRecord, Tip};
 use crate::control::register::{Ballot, Slot, Version};
-use crate::control::stored::disk::{
-    Key, StoredCharge, StoredLists, StoredSlot, encode, encode_since,
-};
 use crate::request::{Code, Error, Estimate, Verdict};
 use crate::transport::Basis;
 

@@ -6,14 +6,15 @@
 
 use std::collections::BTreeSet;
 
-use super::Found;
+use super::Converted;
 use crate::codec::Owned;
+use crate::control::chain::{GroupId, Groups, HostList};
+use crate::control::disk::{self, Found, Key, StoredLists, StoredSlot};
 use crate::control::keeper::{LastPage, StoredTenure, TombstonePage};
-use crate::control::membership::{GroupId, Groups, HostList, later_chain};
+use crate::control::membership::later_chain;
 use crate::control::message::{Final, Mark};
 use crate::control::record::{Entry, Record, SharedRecord, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
-use crate::control::stored::disk::{self, Key, StoredLists, StoredSlot};
 use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, Ticket};
 
@@ -27,7 +28,7 @@ impl Records {
     /// A disk that was away during an upgrade still has the earlier format.
     fn new<'a>(records: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
         let owned = records.map(|(key, value)| (key.to_vec(), value.to_vec()));
-        Self(Found::new(owned))
+        Self(Converted::new(owned).found)
     }
 
     fn get<T: Owned>(&self, key: Key) -> Option<T> {
@@ -334,7 +335,7 @@ mod tests {
             let mut records = disk_with_log(ours);
             records.extend(missed_with_values(&records, &disk_with_log(theirs)));
             let records = records.into_iter().map(|(key, it)| (key.to_bytes(), it));
-            let records = Records(Found::new(records));
+            let records = Records(Converted::new(records).found);
             let record = records.slot(ID).unwrap().accepted.unwrap().1.unwrap();
             (record.verdict.is_none()).then(|| records.told(ID, record.tip).len())
         };

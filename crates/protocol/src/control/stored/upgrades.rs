@@ -1,5 +1,7 @@
 //! Records that a released format wrote keep their meaning. `format-2.txt` and `format-3.txt` never change.
 
+use std::collections::BTreeMap;
+
 use super::golden::{self, BALLOT, ID, TICKET, VERSION, error, roster, unhex};
 use super::*;
 use crate::control::positional;
@@ -74,7 +76,7 @@ fn every_record_of_release_0_3_0_is_understood_and_only_whole() {
 #[test]
 fn the_latest_format_counts_where_a_crash_has_left_several() {
     let now = (Key::Mark.to_bytes(), disk::encode(&Mark::default()));
-    let mark = |records: Vec<_>| disk::decode(&Found::new(records).named[&Key::Mark]);
+    let mark = |records: Vec<_>| disk::decode(&Converted::new(records).found.named[&Key::Mark]);
     assert_eq!(
         mark(vec![old(2, "mark"), old(3, "mark")]),
         Some(golden::MARK)
@@ -110,7 +112,7 @@ impl Records for History {
 fn a_crash_after_any_write_of_the_upgrade_leads_to_the_same_disk() {
     let start = |disk: &BTreeMap<_, _>| {
         let mut history = History(vec![disk.clone()]);
-        Found::new(disk.clone()).load(&mut history, 7);
+        Converted::new(disk.clone()).load(&mut history, 7);
         history.0
     };
     let kinds = [
@@ -174,7 +176,7 @@ fn a_register_of_format_2_keeps_every_field() {
 
 #[test]
 fn racks_of_format_2_stay() {
-    let lists = Found::new([old(2, "hosts")]).lists().unwrap();
+    let lists = Converted::new([old(2, "hosts")]).found.lists().unwrap();
     assert_eq!(lists.current, roster(&[0, 1, 300]));
     assert_eq!(lists.previous, Some(roster(&[0, 1])));
 }

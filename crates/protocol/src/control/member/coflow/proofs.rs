@@ -9,11 +9,11 @@ use std::mem::take;
 
 use super::Member;
 use crate::control::context::{Context, Records};
+use crate::control::disk::{self, Key};
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::record::Reading;
 use crate::control::record::sums::ContentSum;
-use crate::control::stored::disk::{self, Key};
 use crate::{Digest, FlowId, Nanos};
 
 const PAGE_TERMS: usize = 4_096;

@@ -8,13 +8,13 @@
 
 use super::Member;
 use crate::control::context::{Context, Records};
+use crate::control::disk::{Key, Reservation, StoredCharge};
 use crate::control::member::ledger::{Charge, Demand};
 use crate::control::member::resources::Resources;
-use crate::control::member::room::{MOST_IN_FLIGHT, Reservation, SHORTFALL_GRACE};
+use crate::control::member::room::{MOST_IN_FLIGHT, SHORTFALL_GRACE};
 use crate::control::message::Share;
 use crate::control::shares::Part;
 use crate::control::shares::footprint::Weights;
-use crate::control::stored::disk::{Key, StoredCharge};
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{FlowId, MILLISECOND, Nanos, SECOND};

@@ -4,8 +4,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
 use crate::codec;
-use crate::control::membership::message::{Numbered, ToSteward, ToVoter};
-use crate::control::membership::root::Head;
+use crate::control::message::membership::{Head, Message, Numbered, ToSteward, ToVoter};
 use crate::control::register::{Ballot, Memory, Slot, Version};
 use crate::control::stored::golden::{assert_golden, hex};
 

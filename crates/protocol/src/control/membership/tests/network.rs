@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::*;
-use crate::control::{Config, HostConfig, Plane};
+use crate::control::config::Config;
+use crate::control::{HostConfig, Plane};
 use crate::io::{Boot, Output};
 use crate::request::{Call, Caller, Error, Request, Response};
 use crate::{CoflowId, MILLISECOND, Nanos, SECOND};

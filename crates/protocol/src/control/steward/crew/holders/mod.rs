@@ -20,17 +20,16 @@ use self::plan::{Condition, Holder, Stock};
 pub use self::review::too_few_hosts;
 use super::dealing::of_flows;
 use super::{Crew, Phase};
+use crate::control::chain::Epoch;
 use crate::control::context::Context;
 use crate::control::link::Watch;
-use crate::control::membership::Epoch;
 use crate::control::message::{
     Brief, Decision, Excuse, Message, Order, Report, Role, Share, ToMember,
 };
 use crate::control::record::holdings::LotCopy;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::{Plans, Routed};
-use crate::control::shares::sizes;
-use crate::control::shares::{Part, Receives};
+use crate::control::shares::{Part, Receives, sizes};
 use crate::request::{Error, Verdict};
 use crate::transport::{Line, Load, Profile, Size, Stake};
 use crate::{Digest, FlowId, HostId, Nanos, Ticket};

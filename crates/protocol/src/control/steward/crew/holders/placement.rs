@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::control::membership::Chain;
+use crate::control::chain::Chain;
 use crate::ids::hash_host;
 use crate::{HostId, Nanos};
 

@@ -295,7 +295,13 @@ impl Review<'_> {
     pub fn place(&mut self, lot: HostId, host: HostId) {
         let copy = LotCopy {
             moved: self.crew.member(lot).map_or(0, |it| it.moved),
-            ..LotCopy::new(self.cx, self.record, lot, host)
+            ..LotCopy::new(
+                self.record,
+                lot,
+                host,
+                self.cx.chain().epoch(),
+                self.cx.wall_ms(),
+            )
         };
         self.holdings().add(copy);
     }

@@ -8,54 +8,15 @@
 
 use std::collections::VecDeque;
 
-use minicbor::{Decode, Encode};
-
-use super::message::{Message, ToSteward, ToVoter};
-use super::{Chain, Entry, GroupId, Tip};
+use super::{Context, Records};
 use crate::HostId;
-use crate::control::context::{Context, Records};
+use crate::control::chain::GroupId;
+use crate::control::disk::{self, Found, Key};
+use crate::control::message::membership::{Head, Message, RootCopy, ToSteward, ToVoter};
 use crate::control::register::{Slot, Version};
-use crate::control::stored::Found;
-use crate::control::stored::disk::{self, Key};
 
 /// Tells the root's disk tokens from those of keepers and members.
 const TOKEN_MARK: u64 = 1 << 61;
-
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(flat)]
-pub enum Head {
-    /// The chain was chosen up to here.
-    #[n(0)]
-    At(#[n(0)] Tip),
-    /// It was chosen up to this entry's parent, and goes on with the entry.
-    #[n(1)]
-    Next(#[n(0)] Entry),
-}
-
-impl Head {
-    pub fn base(&self) -> Tip {
-        match self {
-            Self::At(tip) => *tip,
-            Self::Next(entry) => entry.parent,
-        }
-    }
-
-    /// Whether the chain has all that comes before this head.
-    pub fn follows(&self, chain: &Chain) -> bool {
-        self.base().epoch < chain.epoch() || self.base() == chain.tip()
-    }
-}
-
-/// What a move of the root carries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-#[cbor(transparent)]
-pub struct RootCopy(#[n(0)] Slot<Head>);
-
-impl RootCopy {
-    pub fn version(&self) -> Option<Version> {
-        self.0.version()
-    }
-}
 
 pub struct RootVoter {
     slot: Slot<Head>,
@@ -84,7 +45,7 @@ impl RootVoter {
         RootCopy(self.slot.clone())
     }
 
-    pub(super) fn slot(&self) -> &Slot<Head> {
+    pub fn slot(&self) -> &Slot<Head> {
         &self.slot
     }
 }

@@ -1,12 +1,10 @@
-//! What hosts say to each other about the chain. Every handler can run twice.
+//! What hosts say to each other about the chain.
 
 use std::net::SocketAddr;
 
 use minicbor::{Decode, Encode};
 
-use super::founding::Testimony;
-use super::root::Head;
-use super::{Entry, Epoch, Proposal, Tip};
+use crate::control::chain::{Chain, Entry, Epoch, Proposal, Tip};
 use crate::control::packed::Packed;
 use crate::control::register::{Ballot, Memory, Slot, Version};
 use crate::request::Error;
@@ -121,8 +119,58 @@ pub enum ToSteward {
     },
 }
 
-impl From<Message> for crate::control::message::Message {
+impl From<Message> for super::Message {
     fn from(message: Message) -> Self {
         Self::Membership(Box::new(message))
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum Head {
+    /// The chain was chosen up to here.
+    #[n(0)]
+    At(#[n(0)] Tip),
+    /// It was chosen up to this entry's parent, and goes on with the entry.
+    #[n(1)]
+    Next(#[n(0)] Entry),
+}
+
+impl Head {
+    pub fn base(&self) -> Tip {
+        match self {
+            Self::At(tip) => *tip,
+            Self::Next(entry) => entry.parent,
+        }
+    }
+
+    /// Whether the chain has all that comes before this head.
+    pub fn follows(&self, chain: &Chain) -> bool {
+        self.base().epoch < chain.epoch() || self.base() == chain.tip()
+    }
+}
+
+/// What a move of the root carries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct RootCopy(#[n(0)] pub Slot<Head>);
+
+impl RootCopy {
+    pub fn version(&self) -> Option<Version> {
+        self.0.version()
+    }
+}
+
+/// What one of the root's first voters says of its past.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub struct Testimony {
+    #[n(0)]
+    pub number: u64,
+    #[n(1)]
+    pub tip: Tip,
+    /// Its disk has accepted no write.
+    #[n(2)]
+    pub is_untouched: bool,
+    #[n(3)]
+    pub vouches: bool,
 }

@@ -1,6 +1,6 @@
 //! Which flow bytes must wait for a record.
 
-use crate::control::stored::disk::Key;
+use crate::control::disk::Key;
 use crate::io::Concern;
 
 impl Concern {

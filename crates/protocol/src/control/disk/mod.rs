@@ -1,14 +1,22 @@
-//! The control plane's records on disk: their keys, and the values that exist only to be stored.
+//! The control plane's records on disk: their keys, and the envelope around each value.
+//! The roles define most of the values, and `stored` reads those of earlier formats.
+//!
+//! Invariants:
+//!
+//! 1. **A key's bytes never change.** A new kind of record is a new last variant of [`Key`].
+//! 2. **No key of an earlier format is taken for a present one,** since their first bytes differ.
+
+mod concern;
+mod found;
 
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{self, Owned};
-use crate::control::keeper::PageNumber;
-use crate::control::member::Reservation;
-use crate::control::membership::{Epoch, GroupId, HostList};
+pub use self::found::Found;
+use crate::codec::{self, Owned, Skipped};
+use crate::control::chain::{Epoch, GroupId, HostList};
 use crate::control::positional;
 use crate::control::record::Value;
 use crate::control::register::Slot;
@@ -16,6 +24,9 @@ use crate::{CoflowId, FlowId, Ticket};
 
 /// Starts every key of format 4. Those of earlier formats start with a lower byte.
 const KEY_MARK: u8 = 0x40;
+
+/// Pages of last records are numbered from 1, which leaves room for `None` in a keeper's index.
+pub type PageNumber = std::num::NonZeroU32;
 
 /// Names a record. The store's format version covers these and their values. Variants are stored
 /// by position, so new ones go last.
@@ -108,6 +119,18 @@ pub struct StoredCharge {
     pub is_weighed: bool,
 }
 
+/// What is stored of a charge. The flows on disk may show more bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct Reservation {
+    /// The room that it had been given, for whatever bytes.
+    #[n(0)]
+    pub declared: u64,
+    #[n(1)]
+    pub flows: u64,
+    #[n(2)]
+    pub source_bytes: u64,
+}
+
 /// Every value on disk has this around it.
 #[derive(Encode, Decode)]
 pub struct Stored<T> {
@@ -129,4 +152,8 @@ pub fn encode_since(value: &impl Encode<()>, since_ms: impl Into<Option<u64>>) -
 
 pub fn decode<T: Owned>(bytes: &[u8]) -> Option<T> {
     codec::decode(bytes).map(|stored: Stored<T>| stored.value)
+}
+
+pub fn since_ms(value: &[u8]) -> Option<u64> {
+    codec::decode::<Stored<Skipped>>(value)?.since_ms
 }

@@ -6,10 +6,10 @@
 //! others. Once the root has recorded the address, the group moves. The seal fences the first machine, and
 //! the next generation names the second.
 
-use super::chain::GroupId;
-use super::context::{Context, Records};
-use super::register::{Memory, Substitute};
-use crate::control::stored::disk::Key;
+use super::{Context, Records};
+use crate::control::chain::GroupId;
+use crate::control::disk::Key;
+use crate::control::register::{Memory, Substitute};
 
 pub const WHILE_BARE: &str = "this machine has a host's key, but neither its address nor its disk. It votes \
     only together with all other voters, until its groups have moved. If most voters are new in this way, they \
