@@ -274,3 +274,59 @@ fn a_silent_former_receiver_has_the_host_timeout_to_return() {
         assert_eq!(verdict(&mut cluster, id), outcome);
     }
 }
+
+#[test]
+fn a_cut_between_a_former_receiver_and_its_heir_has_the_host_timeout_to_heal() {
+    for (cut, outcome) in [(45, Ok(1)), (90, Err(Code::DataLost))] {
+        let (mut cluster, id) = saved_only_on_host_6();
+        cluster.network.cuts.extend([(6, 7), (7, 6)]);
+        cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
+        cluster.ok(0, id, Call::Seal);
+        cluster.sleep(cut * SECOND);
+        cluster.network.cuts.clear();
+        assert_eq!(verdict(&mut cluster, id), outcome);
+    }
+}
+
+#[test]
+fn an_heir_borrows_a_batch_that_the_failure_left_on_its_former_receiver() {
+    let (mut cluster, id) = saved_only_on_host_6();
+    cluster.network.cuts.extend([(6, 7)]);
+    cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
+    cluster.ok(0, id, Call::Cancel);
+    cluster.sleep(SECOND);
+    cluster.network.cuts.clear();
+    assert_eq!(cluster.refusal(7, id, locate(0, 0)).code, Code::Cancelled);
+    cluster.caller.loan = Some(1);
+    let flows = Run::cover(vec![FlowId { batch: 0, index: 0 }]);
+    let in_order = true;
+    cluster.start(7, id, Call::Borrow { flows, in_order });
+    let read = cluster.call(7, id, locate(0, 0));
+    assert!(matches!(read, Response::Located(_)), "{read:?}");
+}
+
+#[test]
+fn a_batch_that_was_dropped_while_its_receiver_refused_takes_no_room_there() {
+    let (mut cluster, id) = opened(5);
+    cluster.on(3, |host, _| host.set_draining(true));
+    let refusal = cluster.refusal(0, id, add(0, &[1; 3], &[3]));
+    assert_eq!(refusal.code, Code::Draining);
+    cluster.on(3, |host, _| host.set_draining(false));
+    cluster.capacities.insert(3, 5 * FLOW_BYTES / 2);
+    cluster.report_space(3);
+    cluster.ok(0, id, add(1, &[2], &[3]));
+    cluster.sleep(SECOND);
+    assert_eq!(events(&mut cluster, id)[1..], [(1, None)]);
+}
+
+#[test]
+fn a_lost_kept_file_does_not_wait_for_the_source_that_sends_it_on() {
+    let (mut cluster, id) = opened(8);
+    cluster.ok(0, id, add(0, &[6], &[6]));
+    cluster.ok(0, id, add(1, &[3], &[2, 6]));
+    assert_eq!(verdict(&mut cluster, id), Ok(3));
+    cluster.files.insert("data-6".into(), Some(1));
+    cluster.hung.insert(3);
+    cluster.replace(6);
+    assert_eq!(cluster.refusal(6, id, locate(0, 0)).code, Code::DataLost);
+}

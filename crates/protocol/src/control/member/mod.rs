@@ -675,8 +675,10 @@ impl Members {
         id: CoflowId,
         flow: FlowId,
     ) -> Option<Standing> {
-        let receives =
-            |member: &&Member| member.incoming.contains_key(&flow) && member.is_seen_by(caller);
+        let receives = |member: &&Member| {
+            let may_borrow = caller.loan.is_some() && member.never_inherited(flow);
+            member.incoming.contains_key(&flow) && member.is_seen_by(caller) && !may_borrow
+        };
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())

@@ -73,6 +73,10 @@ pub enum BatchWord {
     /// The batch was saved, and the member has the flows of it that reroutes have given it.
     #[n(4)]
     Inherited,
+    /// It is offered flows of a batch that it has not heard of. If that was dropped while it refused the
+    /// coflow, only the steward can say so, and the offers take room until then.
+    #[n(5)]
+    Unknown,
 }
 
 impl Log {

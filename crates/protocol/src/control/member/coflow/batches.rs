@@ -31,6 +31,8 @@ pub struct Batches {
     pub owed: BTreeSet<u32>,
     /// The former copies that could not be read for their heirs, until those are told.
     pub unreadable: BTreeSet<FlowKey>,
+    /// Once the coflow is complete, the flows' terms that the log has.
+    pub terms: BTreeMap<FlowId, Digest>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -50,6 +52,7 @@ enum Told {
     Whole(Digest),
     Fault,
     Inherited,
+    Unknown,
 }
 
 #[derive(Default)]
@@ -70,6 +73,11 @@ struct Batch {
 }
 
 impl Batch {
+    /// Whether its offers have come without its part.
+    fn is_unknown(&self) -> bool {
+        self.state == State::Moving && self.flows == 0 && self.offered_bytes > 0
+    }
+
     fn incoming(&self, batch: u32) -> impl Iterator<Item = FlowId> {
         Receives::woven(&self.receives).map(move |(_, index)| FlowId { batch, index })
     }
@@ -133,6 +141,8 @@ impl Batches {
     pub fn note_offer(&mut self, Offered { flow, bytes, .. }: Offered) {
         let batch = self.all.entry(flow.batch).or_default();
         batch.offered_bytes = batch.offered_bytes.saturating_add_signed(bytes);
+        self.stirred
+            .extend(batch.is_unknown().then_some(flow.batch));
     }
 
     pub fn fail(&mut self, number: u32, cause: Error) {
@@ -142,10 +152,7 @@ impl Batches {
     /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays
     /// the same one until it is dropped.
     pub fn fail_largest(&mut self, cause: Error) {
-        // A batch's offers can come before its part.
-        let is_unfinished = |it: &Batch| {
-            it.lacking > 0 || (it.state == State::Moving && it.flows == 0 && it.offered_bytes > 0)
-        };
+        let is_unfinished = |it: &Batch| it.lacking > 0 || it.is_unknown();
         let need = |it: &Batch| {
             (
                 it.state == State::Moving,
@@ -180,6 +187,16 @@ impl Batches {
 impl Member {
     pub(super) fn is_saved_batch(&self, number: u32) -> bool {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
+    }
+
+    /// Whether the coflow has failed before this flow of a saved batch came from its former receiver.
+    pub fn never_inherited(&self, flow: FlowId) -> bool {
+        let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
+        self.failure().is_some()
+            && batch.is_some_and(|it| it.is_heir && it.state == State::Saved)
+            && self.copy_of(flow).is_none()
+            && self.content.aside(flow).is_none()
+            && self.shelf_of(flow).is_empty()
     }
 
     pub fn is_independent_and_open(&self) -> bool {
@@ -338,6 +355,7 @@ impl Member {
             None if is_whole && batch.is_heir && batch.state == State::Saved => {
                 (Told::Inherited, BatchWord::Inherited)
             }
+            None if batch.is_unknown() => (Told::Unknown, BatchWord::Unknown),
             None => (Told::Nothing, BatchWord::TakenBack),
         };
         (std::mem::replace(&mut batch.told, told) != told).then_some(word)

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::dealing::{of_flows, parts_of, sources_of};
-use super::heirs::Succession;
+use super::heirs::{Reach, Succession};
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
@@ -18,7 +18,7 @@ use crate::control::shares::sizes;
 use crate::control::shares::survey::Survey;
 use crate::manifest::Batch;
 use crate::request::{Code, Error};
-use crate::{Digest, FlowId, HostId, Nanos, Ticket};
+use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
 
 #[derive(Default)]
 pub struct Batches {
@@ -36,6 +36,7 @@ pub struct Batches {
     refusals: BTreeMap<HostId, Error>,
     /// The saved batches whose receivers have been rerouted since.
     pub(super) moved: BTreeMap<u32, Succession>,
+    pub(super) reach: Reach,
 }
 
 #[derive(Default)]
@@ -143,6 +144,15 @@ impl Batches {
         self.refusals.get(&host)
     }
 
+    /// The terms of these parts' flows, in a saved batch that [keeps files](keeps_files).
+    ///
+    /// Other lost flows are told from their receiver's sum, which waits for every sender. A sender that sends
+    /// a kept file on waits for that file, so the two would wait for each other.
+    pub(super) fn kept_terms(&self, parts: &[Part]) -> impl Iterator<Item = Reading> {
+        let flows = parts.iter().flat_map(Part::runs).flat_map(Run::flows);
+        flows.filter_map(|flow| Some((flow, *self.sums.get(&flow)?)))
+    }
+
     /// Adds to what a host is told the fate that the first `len` entries give the batch of these parts of its.
     pub(super) fn tell(&self, (log, len): (&Log, u32), parts: &[Part], fates: &mut Fates) {
         let batch = parts[0].batch;
@@ -225,6 +235,7 @@ impl Crew {
     pub fn on_batches(
         &mut self,
         cx: &mut Context,
+        log: &Log,
         from: HostId,
         (ticket, brief): (Ticket, (Ballot, u32)),
         words: Vec<(u32, BatchWord)>,
@@ -238,6 +249,9 @@ impl Crew {
         }
         for (number, word) in &words {
             self.hear_heir(cx, from, *number, matches!(word, BatchWord::Inherited));
+            if matches!(word, BatchWord::Unknown | BatchWord::Fault(_)) {
+                self.repeat_drop(cx, log, at, *number);
+            }
         }
         let Some(batches) = &mut self.batches else {
             return;
@@ -263,6 +277,20 @@ impl Crew {
                 _ => continue,
             }
             batches.due.insert(number);
+        }
+    }
+
+    /// Tells a member again that a batch is dropped, if it is. A host that refuses the coflow hears no orders.
+    fn repeat_drop(&mut self, cx: &mut Context, log: &Log, at: usize, number: u32) {
+        let (ticket, mut fates) = (self.ticket(), Box::<Fates>::default());
+        if let Some(position) = log.dropped_at(number).filter(|&it| it < self.shared)
+            && let Some(added) = log.position_of(number)
+            && let Ok(parts) = parts_before(log, added, position)
+            && let Some(parts) = parts.get(&self.members[at].host)
+            && let Some(batches) = &self.batches
+        {
+            batches.tell((log, self.shared), parts, &mut fates);
+            self.members[at].order(cx, ticket, Order::Fates(fates));
         }
     }
 
@@ -356,16 +384,7 @@ impl Crew {
         else {
             return;
         };
-        let parts = Plans::of(log, position).and_then(|plans| {
-            let batch = log.get(added).unpack().ok_or_else(undecodable)?;
-            parts_of(
-                &mut Survey::new(None, None),
-                (log, &plans),
-                (added, batch),
-                |_| true,
-            )
-        });
-        let parts = match parts {
+        let parts = match parts_before(log, added, position) {
             Ok(parts) => parts,
             Err(error) => return self.note_fault(None, error),
         };
@@ -462,6 +481,24 @@ impl Crew {
             it.heard_serial >= it.drop_serial || has_refused || cx.link().is_silent(it.host)
         })
     }
+}
+
+/// Whether each source has one flow, to its own host. The source's sum is then that flow's term.
+pub(super) fn keeps_files(batch: &Batch) -> bool {
+    batch.groups.iter().all(|group| {
+        matches!(&group.receivers[..], [only] if group.senders.iter().all(|it| it.host == only.host))
+    })
+}
+
+/// Each host's parts of the batch that was `added` there, as of this position in the log.
+fn parts_before(
+    log: &Log,
+    added: u32,
+    position: u32,
+) -> Result<BTreeMap<HostId, Vec<Part>>, Error> {
+    let plans = Plans::of(log, position)?;
+    let batch = (added, log.get(added).unpack().ok_or_else(undecodable)?);
+    parts_of(&mut Survey::new(None, None), (log, &plans), batch, |_| true)
 }
 
 fn is_held_up_by(tally: &Tally, member: &MemberView) -> bool {

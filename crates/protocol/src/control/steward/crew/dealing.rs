@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::batches::keeps_files;
 use super::receipts::Written;
 use super::sums::sum_of;
 use super::{Crew, MemberView, Phase};
@@ -218,6 +219,7 @@ impl Crew {
                 Some(_) => self.forget_batch(number),
                 None => self.note_sources(number, sizes::fans(number, &batch)),
             }
+            let has_terms = record.verdict == Some(Verdict::Complete) && keeps_files(&batch);
             let parts = parts_of(&mut self.survey, (log, &plans), (position, batch), &wanted);
             let parts = parts.unwrap_or_else(|error| {
                 self.note_fault(None, error);
@@ -227,6 +229,9 @@ impl Crew {
                 let hand = hands.entry(host).or_default();
                 if let Some(batches) = &self.batches {
                     batches.tell((log, self.shared), &parts, &mut hand.fates);
+                    if has_terms {
+                        hand.read.extend(batches.kept_terms(&parts));
+                    }
                 }
                 if let Some(at) = dropped_at {
                     hand.fates.routed = hand.fates.routed.max(shares::routed(&parts));
@@ -255,7 +260,7 @@ impl Crew {
         }
         let read = self.readings(log, self.shared, record);
         for hand in hands.values_mut() {
-            hand.read = of_flows(&hand.parts, &read);
+            hand.read.extend(of_flows(&hand.parts, &read));
         }
         self.deal_sums(log, record, &mut hands);
         hands

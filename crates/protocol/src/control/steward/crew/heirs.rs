@@ -3,7 +3,7 @@
 //! Their sources may be gone, so the new receiver, their *heir*, gets them from the former ones, and from the
 //! sources only what none of those has. A former receiver may not leave while an heir lacks one of its batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Crew;
 use super::dealing::parts_of;
@@ -13,7 +13,8 @@ use crate::control::record::fates::Fates;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::Plans;
 use crate::control::shares::survey::Survey;
-use crate::{FlowId, HostId, Run};
+use crate::request::Code;
+use crate::{FlowId, HostId, Nanos, Run};
 
 /// The hosts between which a batch has moved since it was saved.
 #[derive(Default)]
@@ -27,6 +28,27 @@ struct Heir {
     /// The position in the log of the last reroute that gave it flows.
     since: u32,
     has_all: bool,
+}
+
+/// What keeps heirs from their former receivers. No batch is lost for that within the host timeout.
+#[derive(Default)]
+pub struct Reach {
+    /// By former receiver and heir, when the one first and last said that it cannot reach the other.
+    cuts: BTreeMap<(HostId, HostId), (Nanos, Nanos)>,
+    /// The heirs that knew of a silent former receiver when they last asked for flows.
+    warned: BTreeSet<HostId>,
+}
+
+impl Reach {
+    fn note_cut(&mut self, cx: &Context, link: (HostId, HostId)) {
+        let now = cx.now();
+        (self.cuts).retain(|_, &mut (_, last)| now < last + cx.config().host_timeout);
+        self.cuts.entry(link).or_insert((now, now)).1 = now;
+    }
+
+    fn is_newly_cut(&self, cx: &Context, link: (HostId, HostId)) -> bool {
+        (self.cuts.get(&link)).is_some_and(|(first, _)| cx.now() < first + cx.config().host_timeout)
+    }
 }
 
 impl Succession {
@@ -100,12 +122,21 @@ impl Crew {
         }
     }
 
-    /// A former receiver that may have flows which this heir lacks, and has been silent for under the host timeout.
+    /// A former receiver that may have flows which this heir lacks, and has been silent or cut off from it for under the host timeout.
     pub fn silent_former(&self, cx: &Context, heir: HostId) -> Option<HostId> {
-        let moved = self.batches.as_ref()?.moved.values();
+        let batches = self.batches.as_ref()?;
+        let moved = batches.moved.values();
         let owed = moved.filter(|it| it.heirs.get(&heir).is_some_and(|it| !it.has_all));
         owed.flat_map(|it| it.formers.iter().copied())
-            .find(|&host| cx.link().is_suspect(host) && !cx.is_lost(host))
+            .filter(|&host| !cx.is_lost(host))
+            .find(|&host| {
+                cx.link().is_suspect(host) || batches.reach.is_newly_cut(cx, (host, heir))
+            })
+    }
+
+    /// A host that had flows of this batch when it was saved, and has been rerouted since.
+    pub fn former_of(&self, batch: u32) -> Option<HostId> {
+        self.succession(batch)?.formers.first().copied()
     }
 
     /// Takes the flows of moved batches out of those that a receiver asks for, and finds them a supplier.
@@ -119,6 +150,11 @@ impl Crew {
         let Some(brief) = self.member(heir).and_then(|it| it.brief_serial) else {
             return;
         };
+        let is_warned = self.silent_former(cx, heir).is_some();
+        if let Some(batches) = &mut self.batches {
+            batches.reach.warned.remove(&heir);
+            batches.reach.warned.extend(is_warned.then_some(heir));
+        }
         let mut moved =
             Vec::from_iter(flows.extract_if(.., |it| self.succession(it.batch).is_some()));
         moved.sort_unstable();
@@ -149,10 +185,18 @@ impl Crew {
         mut order: Supply,
     ) {
         let all = std::mem::take(&mut order.flows);
-        let has_refused = self
-            .batches
-            .as_ref()
-            .is_some_and(|it| it.refusal(order.lot).is_some());
+        let Some(batches) = &mut self.batches else {
+            return;
+        };
+        if let (Some(Shortage::Lasting(cause)), Some(&former)) =
+            (&order.shortage, order.tried.last())
+            && cause.code == Code::HostLost
+            && record.verdict.is_none()
+        {
+            batches.reach.note_cut(cx, (former, order.to));
+        }
+        let has_refused = batches.refusal(order.lot).is_some();
+        let is_warned = batches.reach.warned.contains(&order.to);
         let receiver = Some(order.lot).filter(|_| record.failure().is_some() && !has_refused);
         for runs in all.chunk_by(|a, b| a.first.batch == b.first.batch) {
             let formers = self
@@ -167,6 +211,8 @@ impl Crew {
                 let supply = Supply {
                     flows: runs.to_vec(),
                     tried: vec![former],
+                    // An heir's order comes back with this host's own reason.
+                    shortage: order.shortage.clone().filter(|_| record.verdict.is_some()),
                     ..order.clone()
                 };
                 cx.tell_member(former, record.ticket, ToMember::Supply(supply.into()));
@@ -184,6 +230,8 @@ impl Crew {
                         ..order.clone()
                     },
                 );
+            } else if !is_warned && let silent @ Some(_) = self.silent_former(cx, order.to) {
+                cx.tell_member(order.to, record.ticket, ToMember::AskAgain(silent));
             } else {
                 let flows = runs.iter().copied().flat_map(Run::flows).collect();
                 let heir = (order.to, (order.to, record.ticket));

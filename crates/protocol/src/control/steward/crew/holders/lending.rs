@@ -28,7 +28,10 @@ impl Crew {
             (self.holders_of(cx, record, name).iter())
                 .any(|it| it.0.host == to && it.0.condition != Condition::Stuck)
         };
-        lots.retain(|&name, _| !asked.needs_share || !is_at_hand(name));
+        let may_lack = |flow: &FlowId| record.failure().and(self.former_of(flow.batch)).is_some();
+        lots.retain(|&name, flows| {
+            !asked.needs_share || !is_at_hand(name) || flows.iter().any(may_lack)
+        });
         // The flows are taken to be of the coflow's usual size.
         let saved = match record.verdict {
             Some(_) => record.saved,
