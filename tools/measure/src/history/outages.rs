@@ -98,7 +98,7 @@ impl Outages {
 
     /// For how long in all `host`, or with `None` anything, has been out of a coflow's reach. A cut
     /// link counts if the coflow `crosses` it with a flow, and otherwise only with no way round.
-    pub(super) fn out_of_reach_ms(
+    pub fn out_of_reach_ms(
         &self,
         now: f64,
         host: Option<Host>,

@@ -221,14 +221,17 @@ impl Chaos<'_> {
         }
     }
 
+    /// The operator removes hosts without moving their flows.
+    pub(super) fn may_have_lost_flows(&self, host: HostId) -> bool {
+        self.holders.iter().any(|it| it.forgetful.contains(&host))
+            || self.misreading.contains_key(&host)
+            || !self.operator.is_member(host)
+    }
+
     /// Whether every copy of a flow may be gone, and its source too.
     fn may_be_lost(&self, holders: &Holders, number: usize, flow: FlowId) -> bool {
         let (job, Ticket { host, salt, .. }) = (&self.jobs[number], holders.tickets[&number]);
-        let has_lost = |host: &&HostId| {
-            holders.forgetful.contains(host)
-                || self.misreading.contains_key(host)
-                || !self.operator.is_member(**host)
-        };
+        let has_lost = |host: &&HostId| self.may_have_lost_flows(**host);
         let synced = holders
             .synced
             .get(&(host, salt, flow))

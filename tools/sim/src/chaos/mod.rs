@@ -431,6 +431,11 @@ impl<'a> Chaos<'a> {
         world.open_source(host, &request, result);
     }
 
+    /// A host may be blamed once it has been away for most of its timeout.
+    fn blame_after(&self) -> Nanos {
+        self.limits.host_timeout * 3 / 4
+    }
+
     fn finish(self, world: &World, workload: &Workload) -> Run {
         let link = workload.link_bytes_per_s();
         let result = |job: &Job| {
@@ -457,8 +462,8 @@ impl<'a> Chaos<'a> {
             (job.waits).longest_ms(stuck_at, job.stage, &self.recorder.outages)
         };
         let longest_wait_ms = self.jobs.iter().map(wait_ms).fold(0.0, f64::max);
-        // A host may be blamed once it has been away for most of its timeout.
-        let history = self.recorder.finish(self.limits.host_timeout * 3 / 4);
+        let blame_after = self.blame_after();
+        let history = self.recorder.finish(blame_after);
         Run {
             violations: history::check(&history),
             history,

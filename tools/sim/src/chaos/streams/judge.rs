@@ -4,12 +4,12 @@ use tagflow_measure::history::Event;
 use tagflow_protocol::request::{
     BatchEvent, BatchNews, Code, Column, Error, Fate, Location, Response, Status, Verdict,
 };
-use tagflow_protocol::{FlowId, Nanos, Run};
+use tagflow_protocol::{FlowId, HostId, Nanos, Run};
 
 use super::{Ask, Attempt, Kind, Pending, Phase, Stream, coflow};
 use crate::chaos::Chaos;
 use crate::chaos::calls::cause;
-use crate::world::{Input, World};
+use crate::world::{Input, World, millis};
 
 /// Whether an answer is final, or why it is wrong.
 type Ruling = Result<bool, String>;
@@ -212,6 +212,30 @@ impl Chaos<'_> {
         }
     }
 
+    /// The hosts that have ever had a flow of the batch synced.
+    fn holders_of_batch(&self, stream: &Stream, batch: u32) -> impl Iterator<Item = HostId> {
+        let known = self.holders.as_ref().zip(stream.ticket).into_iter();
+        known.flat_map(move |(all, ticket)| {
+            all.holders_of(ticket, FlowId::all_of(batch).into_inner())
+        })
+    }
+
+    fn may_have_lost_copy(&self, stream: &Stream, batch: u32) -> bool {
+        (self.holders_of_batch(stream, batch)).any(|host| self.may_have_lost_flows(host))
+    }
+
+    fn away_ms(&self, now: Nanos, host: HostId) -> f64 {
+        (self.recorder.outages).out_of_reach_ms(millis(now), Some(host), |_, _| true)
+    }
+
+    /// Whether a receiver that was to hand the batch on has been out of reach for most of the host timeout.
+    fn had_lost_former(&self, now: Nanos, stream: &Stream, batch: u32) -> bool {
+        self.holders_of_batch(stream, batch).any(|host| {
+            stream.former_receivers.contains(&host)
+                && self.away_ms(now, host) >= millis(self.blame_after())
+        })
+    }
+
     /// Checks that the cause of a failure, of this batch or any, has occurred.
     fn explain(
         &mut self,
@@ -221,25 +245,10 @@ impl Chaos<'_> {
         error: &Error,
     ) -> Result<(), String> {
         let stream = &self.streams.all[number];
-        let has_forgotten = self
-            .holders
-            .as_ref()
-            .is_some_and(|it| !it.forgetful.is_empty());
-        // The operator removes hosts without moving their flows.
-        let flows = (
-            *FlowId::all_of(batch.unwrap_or(0)).start(),
-            *FlowId::all_of(batch.unwrap_or(u32::MAX)).end(),
-        );
-        let has_left = (self.holders.as_ref().zip(stream.ticket)).is_some_and(|(all, ticket)| {
-            all.holders_of(ticket, flows)
-                .any(|it| !self.operator.is_member(it))
-        });
-        let may_lack =
-            has_forgotten || has_left || !self.misreading.is_empty() || stream.has_moved_receivers;
         let is_spoiled = |it: &Attempt| match it.kind {
             // Neither a restart nor the deletion of its file is an excuse.
             Kind::Kept(batch) => {
-                may_lack
+                self.may_have_lost_copy(stream, batch)
                     || !stream.formers.is_empty()
                     || stream.attempts[batch as usize].is_withdrawing
                     || stream.phase >= Phase::Releasing
@@ -250,12 +259,19 @@ impl Chaos<'_> {
                     || (it.differs_elsewhere && !stream.formers.is_empty())
             }
         };
-        let is_spoiled = stream
-            .batches(is_spoiled)
-            .any(|it| batch.is_none_or(|batch| batch == it));
+        let spoiled = stream.batches(is_spoiled);
+        let spoiled = Vec::from_iter(spoiled.filter(|&it| batch.is_none_or(|batch| batch == it)));
+        let may_lack = |&batch: &u32| {
+            self.may_have_lost_copy(stream, batch) || self.had_lost_former(now, stream, batch)
+        };
         match error.code {
-            Code::SourceMissing | Code::SourceChanged => ensure(is_spoiled, "the source is sound"),
-            Code::DataLost => ensure(is_spoiled && may_lack, "a copy or the source is sound"),
+            Code::SourceMissing | Code::SourceChanged => {
+                ensure(!spoiled.is_empty(), "the source is sound")
+            }
+            Code::DataLost => ensure(
+                spoiled.iter().any(may_lack),
+                "a copy or the source is sound",
+            ),
             _ => {
                 let event = Event::TurnedAway {
                     coflow: coflow(number),
@@ -332,6 +348,23 @@ impl Chaos<'_> {
                 ensure(!stream.attempts[batch as usize].is_saved, "it was saved")?
             }
             (Code::Decided, Ask::Withdraw(_)) if stream.phase >= Phase::Sealed => {}
+            // A silent host has returned by now, with its copy.
+            (_, &Ask::Read(FlowId { batch, .. }))
+                if call.is_last_read
+                    && !self.may_have_lost_copy(&self.streams.all[call.stream], batch) =>
+            {
+                let lacks_room = matches!(error.code, Code::NoSpace | Code::OverQuota);
+                ensure(lacks_room && self.operator.rationed, "its copy is sound")?;
+                return Ok(false);
+            }
+            // A reader does not wait for the host timeout, if the only copy is on a silent former receiver.
+            (Code::HostLost, Ask::Read(_))
+                if let Some(host) = error.host
+                    && self.streams.all[call.stream]
+                        .former_receivers
+                        .contains(&host)
+                    && self.away_ms(now, host) > 0.0
+                    && !call.is_last_read => {}
             // A failed coflow's cause may be another batch's.
             (
                 _,

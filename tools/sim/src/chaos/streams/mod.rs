@@ -55,6 +55,8 @@ pub struct Pending {
     host: HostId,
     /// How many events the stream had heard when it made the call.
     heard: usize,
+    /// It reads a saved batch after the verdict, in a healed cluster.
+    is_last_read: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,7 +100,7 @@ struct Stream<'a> {
     receivers: Vec<HostId>,
     formers: BTreeSet<HostId>,
     senders: BTreeSet<HostId>,
-    has_moved_receivers: bool,
+    former_receivers: BTreeSet<HostId>,
     events: Vec<BatchEvent>,
     next: u32,
     verdict: Option<Verdict>,
@@ -186,7 +188,7 @@ impl<'a> Chaos<'a> {
                 receivers: stage.receivers.iter().map(|it| it.host).collect(),
                 formers: BTreeSet::new(),
                 senders: BTreeSet::new(),
-                has_moved_receivers: false,
+                former_receivers: BTreeSet::new(),
                 events: Vec::new(),
                 next: 0,
                 verdict: None,
@@ -254,6 +256,8 @@ impl<'a> Chaos<'a> {
             call: stream.call(number, &ask),
         };
         let heard = stream.events.len();
+        let is_last_read = stream.phase == Phase::Reading
+            && matches!(ask, Ask::Read(flow) if stream.attempts[flow.batch as usize].is_kept());
         self.calls_made += 1;
         let id = self.calls_made;
         self.trace(
@@ -268,6 +272,7 @@ impl<'a> Chaos<'a> {
                 ask,
                 host,
                 heard,
+                is_last_read,
             },
         );
         self.perhaps_borrow(world, (host, id), &mut request);
@@ -286,16 +291,32 @@ impl<'a> Chaos<'a> {
         let Some(call) = self.streams.calls.remove(&id) else {
             return;
         };
+        let stream = &self.streams.all[call.stream];
+        let failure = match &stream.verdict {
+            Some(Verdict::Failed(error)) => Some(&**error),
+            _ => None,
+        };
         let is_final = match response {
             Response::Error(Error {
                 code: Code::Unavailable,
                 ..
             }) => Ok(false),
             // A loan may cross a link that is cut, and must succeed once that is mended.
-            Response::Error(Error {
-                code: Code::HostLost,
-                ..
-            }) if self.has_loan(id) => Ok(false),
+            Response::Error(error)
+                if error.code == Code::HostLost && self.has_loan(id) && failure != Some(&error) =>
+            {
+                Ok(false)
+            }
+            // After a failure, only a loan finds a flow that is still on its former receiver.
+            Response::Error(Error { code, .. })
+                if failure.is_some()
+                    && !stream.former_receivers.is_empty()
+                    && call.is_last_read
+                    && code != Code::WrongHost
+                    && !self.has_loan(id) =>
+            {
+                Ok(false)
+            }
             response => self.judge_for_stream(world, &call, response),
         };
         let is_final = is_final.unwrap_or_else(|answer| {

@@ -294,7 +294,7 @@ impl Chaos<'_> {
             });
         } else {
             reroute.receivers.push(hosts);
-            stream.has_moved_receivers = true;
+            stream.former_receivers.insert(from);
             for receiver in stream.receivers.iter_mut().filter(|it| **it == from) {
                 *receiver = to;
             }
