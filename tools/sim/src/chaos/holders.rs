@@ -186,27 +186,45 @@ impl Chaos<'_> {
         (host, read): (HostId, RequestId),
         request: &mut Request,
     ) {
-        if let (Some(holders), &Call::Locate { flow: first }) = (&mut self.holders, &request.call)
+        if let (Some(_), &Call::Locate { flow: first }) = (&self.holders, &request.call)
             && self.rng.u32(..3) == 0
         {
-            self.calls_made += 1;
-            holders.loans.insert(read, self.calls_made);
-            request.caller.loan = Some(read);
             let (count, stride) = (self.rng.u32(1..=3), 1);
-            let call = Call::Borrow {
-                flows: vec![Run {
+            self.borrow(
+                world,
+                (host, read),
+                request,
+                Run {
                     first,
                     count,
                     stride,
-                }],
-                in_order: true,
-            };
-            let borrow = Box::new(Request {
-                call,
-                ..request.clone()
-            });
-            world.input(host, Input::Request(self.calls_made, borrow));
+                },
+            );
         }
+    }
+
+    pub(super) fn borrow(
+        &mut self,
+        world: &mut World,
+        (host, read): (HostId, RequestId),
+        request: &mut Request,
+        flows: Run,
+    ) {
+        let Some(holders) = &mut self.holders else {
+            return;
+        };
+        self.calls_made += 1;
+        holders.loans.insert(read, self.calls_made);
+        request.caller.loan = Some(read);
+        let call = Call::Borrow {
+            flows: vec![flows],
+            in_order: true,
+        };
+        let borrow = Box::new(Request {
+            call,
+            ..request.clone()
+        });
+        world.input(host, Input::Request(self.calls_made, borrow));
     }
 
     pub(super) fn has_loan(&self, read: RequestId) -> bool {

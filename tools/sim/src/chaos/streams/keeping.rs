@@ -1,8 +1,8 @@
 //! Attempts whose sender takes their file over first. As the daemon does, it saves the file as a batch to itself, and
-//! opens the attempt's source by locating that batch's flow.
+//! opens the attempt's source by locating or borrowing that batch's flow.
 
 use tagflow_protocol::request::{Call, Caller, Code, Error, Location, Request, Response};
-use tagflow_protocol::{FlowId, HostId, MILLISECOND};
+use tagflow_protocol::{FlowId, HostId, MILLISECOND, Run};
 
 use super::{Attempt, FIRST_STREAM, Stream};
 use crate::chaos::{Alarm, Chaos};
@@ -39,20 +39,28 @@ impl Chaos<'_> {
         batch: u32,
     ) {
         let stream = &self.streams.all[shuffle::entry_of(&request.source).0 - FIRST_STREAM];
-        let call = Call::Locate {
-            flow: FlowId { batch, index: 0 },
-        };
-        let locate = Request {
+        let first = FlowId { batch, index: 0 };
+        let call = Call::Locate { flow: first };
+        let mut locate = Request {
             coflow: stream.id,
             caller: Caller::default(),
             call,
         };
         if world.node(host).is_opening(&request) {
             self.calls_made += 1;
-            self.streams
-                .openings
-                .insert(self.calls_made, (host, request));
-            world.input(host, Input::Request(self.calls_made, Box::new(locate)));
+            let (id, count, stride) = (self.calls_made, 1, 1);
+            self.streams.openings.insert(id, (host, request));
+            self.borrow(
+                world,
+                (host, id),
+                &mut locate,
+                Run {
+                    first,
+                    count,
+                    stride,
+                },
+            );
+            world.input(host, Input::Request(id, Box::new(locate)));
         }
     }
 
@@ -81,7 +89,8 @@ impl Chaos<'_> {
                 }
             },
             Response::Error(error)
-                if error.retry_after_ms.is_none() && error.code != Code::Unavailable =>
+                if error.retry_after_ms.is_none()
+                    && !matches!(error.code, Code::Unavailable | Code::HostLost) =>
             {
                 Some(Err(Error::new(Code::SourceMissing, error.message)))
             }

@@ -286,7 +286,9 @@ impl<'a> Chaos<'a> {
 
     pub(super) fn reply_to_stream(&mut self, world: &mut World, id: RequestId, response: Response) {
         if let Some(opening) = self.streams.openings.remove(&id) {
-            return self.on_kept_located(world, opening, response);
+            let host = opening.0;
+            self.on_kept_located(world, opening, response);
+            return self.end_loan(world, host, id);
         }
         let Some(call) = self.streams.calls.remove(&id) else {
             return;
