@@ -10,8 +10,8 @@ use std::{fs, io, thread};
 
 use rustix::io::Errno;
 
-use crate::Error;
 use crate::disk::{Access, Disk, File};
+use crate::error::Error;
 use crate::journal;
 use crate::latch::Latch;
 

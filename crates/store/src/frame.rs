@@ -57,7 +57,7 @@ impl Header {
         Self::read_with(bytes, MAGIC)
     }
 
-    /// What starts a block of a [reused](crate::reused) file that is no frame.
+    /// What starts a block of a [reused](crate::segment::reused) file that is no frame.
     pub fn mark(magic: [u8; 8], salt: u64) -> Self {
         Self {
             magic,

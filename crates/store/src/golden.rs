@@ -5,14 +5,16 @@ use std::borrow::Cow;
 
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 
-use crate::catalog::{Change, Entry, Frame};
+use crate::catalog::history::{Header, Name, Version};
+use crate::catalog::owner::Owner;
+use crate::catalog::{Change, Departure};
 use crate::disk::BLOCK;
 use crate::frame::{self, HEADER_BYTES};
-use crate::history::{Header, Name, Version};
 use crate::index::{Extent, Target};
-use crate::owner::Owner;
-use crate::removal::Departure;
-use crate::{Options, Store, format_3};
+use crate::journal::format_3;
+use crate::options::Options;
+use crate::segment::table::{Entry, Frame};
+use crate::store::Store;
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()

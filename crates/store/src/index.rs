@@ -13,6 +13,9 @@ use tagflow_protocol::{Checksums, Digest, FlowId, FlowKey, FlowMeta, Ticket};
 use crate::crc;
 use crate::digest::Partial;
 
+/// A disk's place in the store's list. Nothing stored depends on it.
+pub type VolumeId = usize;
+
 /// No extent crosses a multiple of this in its flow. A read checks whole extents, so one that is
 /// aligned to it reads nothing extra.
 pub const STRIDE: u64 = 1 << 20;
@@ -74,7 +77,7 @@ pub struct Flow {
     pub anchor: Option<Box<Extent>>,
     /// Of all its bytes, once they are here.
     pub sums: Option<Checksums>,
-    /// Its replacement has [had](crate::salvage) what could be had of it.
+    /// Its replacement has [had](crate::catalog::salvage) what could be had of it.
     pub salvaged: bool,
     /// Towards its digest, while this boot has seen every byte that it has.
     partial: Option<Box<Partial>>,

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::relocate::{Limit, find, relocate};
-use crate::Event;
+use crate::event::Event;
+use crate::index::VolumeId;
 use crate::storage::Storage;
-use crate::volume::VolumeId;
 
 /// The most that one compaction moves. Segments that it leaves unfinished are offered again.
 const LIMIT: Limit = Limit {

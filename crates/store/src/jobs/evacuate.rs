@@ -1,13 +1,12 @@
-//! Moves the bytes of a volume that is being [removed](crate::removal) to another, a segment's worth at a time.
+//! Moves the bytes of a volume that is being [removed](crate::storage::removal) to another, a segment's worth at a time.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::relocate::{Limit, find, relocate};
-use crate::index::SegmentId;
+use crate::index::{SegmentId, VolumeId};
 use crate::storage::Storage;
-use crate::volume::VolumeId;
 
 pub fn evacuate(storage: &Arc<Storage>, onto: VolumeId) {
     let heir = &storage.volumes[onto];

@@ -7,23 +7,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::apply_queued;
-use crate::blank::Allowance;
 use crate::buffer::BUFFER_BYTES;
+use crate::catalog::spare;
 use crate::disk::{Access, BLOCK, Disk};
-use crate::error::Context;
-use crate::history::random;
-use crate::index::SegmentId;
+use crate::error::{Context, Error};
+use crate::event::Event;
+use crate::index::{SegmentId, VolumeId};
 use crate::journal::{Home, Journal};
-use crate::opening::{self, Files, mark_hold};
-use crate::pace::Pace;
-use crate::plan::{Purpose, plan};
-use crate::returned::News;
-use crate::seat::{Part, Seat};
+use crate::queue::seat::{Part, Seat};
+use crate::random::random;
+use crate::recovery::opening::{self, Files, mark_hold};
+use crate::recovery::plan::{Purpose, plan};
+use crate::recovery::returned::News;
+use crate::recovery::survey::Survey;
+use crate::segment::blank::Allowance;
+use crate::segment::pace::Pace;
 use crate::segment::{self, Writer};
-use crate::storage::Storage;
-use crate::survey::Survey;
-use crate::volume::VolumeId;
-use crate::{Error, Event, snapshot, spare};
+use crate::storage::{Storage, snapshot};
 
 /// Not a segment's name, so recovery ignores it.
 const TRIAL_FILE: &str = "segment-trial";

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::buffer::BUFFER_BYTES;
-use crate::catalog::{Change, Entry};
+use crate::catalog::Change;
 use crate::errand::Errands;
+use crate::error::Error;
 use crate::frame::HEADER_BYTES;
-use crate::index::{Extent, STEP_ITEMS, SegmentId};
-use crate::segment::Writer;
+use crate::index::{Extent, STEP_ITEMS, SegmentId, VolumeId};
+use crate::read::fetch;
+use crate::segment::table::Entry;
+use crate::segment::{Writer, moved};
 use crate::storage::Storage;
-use crate::volume::VolumeId;
-use crate::{Error, fetch, moved};
 
 /// The search for extents ends with the one that reaches either.
 #[derive(Clone, Copy)]

@@ -3,10 +3,9 @@
 
 use std::time::Instant;
 
+use crate::index::VolumeId;
 use crate::journal::Renewal;
-use crate::snapshot;
-use crate::storage::Storage;
-use crate::volume::VolumeId;
+use crate::storage::{Storage, snapshot};
 
 pub fn renew(storage: &Storage, volume: VolumeId, renewal: Renewal) {
     let mut spare = renewal.spare.lock().expect("no holder panics");

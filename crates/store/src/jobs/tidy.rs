@@ -5,19 +5,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::apply_queued;
-use crate::blank::{self, Allowance};
 use crate::buffer::BUFFER_BYTES;
+use crate::catalog::ledger::Ledger;
+use crate::catalog::space::Reclaim;
 use crate::disk::BLOCK;
-use crate::index::SegmentId;
-use crate::ledger::Ledger;
-use crate::punch::punch;
+use crate::index::{SegmentId, VolumeId};
 use crate::queue::Queue;
-use crate::seat::Seat;
+use crate::queue::seat::Seat;
+use crate::segment::blank::{self, Allowance};
+use crate::segment::punch::punch;
 use crate::segment::{self, Writer};
-use crate::space::Reclaim;
-use crate::storage::Storage;
-use crate::volume::VolumeId;
-use crate::{crew, removal, replace};
+use crate::storage::{Storage, crew, removal, replace};
 
 /// A punch is slow and holds up the file's other I/O. So holes wait this many tidyings, in which
 /// most merge or go with their whole segment.

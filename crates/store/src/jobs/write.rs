@@ -7,19 +7,19 @@ use std::time::{Duration, Instant};
 use rustix::io::Errno;
 use tagflow_protocol::io::{Concern, Piece};
 
-use crate::catalog::Frame;
-use crate::error::Context;
-use crate::lane::{Passer, Standing};
-use crate::ledger::Ledger;
-use crate::load::{Cargo, Contents, Image, Load};
-use crate::pace::Timing;
+use crate::catalog::ledger::Ledger;
+use crate::catalog::salvage::salvage;
+use crate::error::{Context, Error};
+use crate::event::Event;
+use crate::index::VolumeId;
 use crate::queue::Queue;
-use crate::salvage::salvage;
-use crate::seat::Part;
-use crate::segment::Writer;
+use crate::queue::load::{Cargo, Contents, Image, Load};
+use crate::queue::seat::Part;
+use crate::segment::lane::{Passer, Standing};
+use crate::segment::pace::Timing;
+use crate::segment::table::Frame;
+use crate::segment::{Writer, blank};
 use crate::storage::Storage;
-use crate::volume::VolumeId;
-use crate::{Error, Event, blank};
 
 /// How often a volume that has no space is tried again.
 const FULL_RETRY: Duration = Duration::from_millis(20);

@@ -8,6 +8,8 @@ mod directory;
 mod hangs;
 mod histories;
 mod journals;
+#[path = "../../../../tests/layers.rs"]
+mod layers;
 mod memory;
 mod missing;
 mod ordering;
@@ -31,6 +33,9 @@ use memory::MemoryDisk;
 use tagflow_protocol::io::{Piece, StoredFlow};
 use tagflow_protocol::{Checksums, FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 use tagflow_store::{Error, Event, Options, ReadError, Recovered, Span, Store};
+
+/// The file with the table for [`layers`].
+const LAYERS: &str = "src/lib.rs";
 
 /// Only a hang takes this long, even on a slow machine.
 const PATIENCE: Duration = Duration::from_secs(60);

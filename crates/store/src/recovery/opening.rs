@@ -1,0 +1,111 @@
+//! Reads a directory's segments, at a start and when it is mended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::buffer::Pool;
+use crate::disk::{Access, Disk};
+use crate::error::{Context, Error};
+use crate::frame::Scanner;
+use crate::index::SegmentId;
+use crate::recovery::survey::Survey;
+use crate::segment;
+use crate::segment::listed::Listed;
+use crate::segment::moved;
+use crate::segment::reused::Layout;
+use crate::segment::scan::{Tail, scan};
+
+pub type Files = BTreeMap<SegmentId, Listed>;
+
+/// The position from which each segment among these `files` is kept, if it has one.
+pub fn holds<'a>(files: impl Iterator<Item = &'a String>) -> BTreeMap<SegmentId, u32> {
+    let mut holds = BTreeMap::new();
+    for (id, from) in files.filter_map(|name| segment::parse_hold(name)) {
+        let least = holds.entry(id).or_insert(from);
+        *least = from.min(*least);
+    }
+    holds
+}
+
+/// Lists the segments for which `heard` says where the known frames end, with their later frames.
+pub fn list(
+    disk: &dyn Disk,
+    pool: &Pool,
+    survey: &Survey,
+    heard: impl Fn(SegmentId) -> Option<u32>,
+) -> Result<Files, Error> {
+    let (mut files, holds) = (Files::new(), holds(survey.files.iter()));
+    let (all, is_old) = (BTreeSet::from_iter(&survey.files), survey.is_from_0_3());
+    for name in &survey.files {
+        let Some((id, start)) = segment::parse_name(name).and_then(|id| Some((id, heard(id)?)))
+        else {
+            continue;
+        };
+        let file = disk.open(name, Access::Read).to("open", name)?;
+        // It will be reported as durable, and a crash or an operator's copy may have left it
+        // unsynced. A disk that cannot be written has no more to sync.
+        unless_unwritable(survey, file.sync().to("sync", name))?;
+        let layout = Layout::of(Scanner::new(&*file, pool).first_block().to("read", name)?);
+        let mut listed = Listed {
+            layout,
+            size: file.size().to("measure", name)?,
+            allocated: file.allocated().to("measure", name)?,
+            tail: Tail::default(),
+            kept_from: holds.get(&id).copied(),
+            is_opaque: all.contains(&segment::opaque_name(id)),
+        };
+        if listed.size > start.into() {
+            listed.tail = scan(&*file, pool, id, layout, start)?;
+        }
+        let end_mark = match listed.tail.end_mark {
+            // An earlier copy of a reused file is as long as the later, and only its mark shows it.
+            None if layout != Layout::Fresh && start > layout.mark_bytes() => {
+                scan(&*file, pool, id, layout, 0)?.end_mark
+            }
+            found => found,
+        };
+        listed.size = end_mark.map_or(listed.size, u64::from);
+        if end_mark.is_some_and(|mark| mark < start) {
+            listed.allocated.retain_mut(|range| {
+                range.end = range.end.min(listed.size);
+                !range.is_empty()
+            });
+        }
+        let end = listed.allocated.last().map_or(0, |last| last.end);
+        (listed.tail.unknown_from).take_if(|from| u64::from(*from) >= end);
+        let has_hole = listed.allocated_bytes() < listed.size;
+        if is_old && (has_hole || moved::is_unlisted(&*file, pool, listed.size)) {
+            // For the next start. This one goes on even if the disk takes no new file.
+            let _ = disk.open(&segment::opaque_name(id), Access::Create);
+            listed.is_opaque = true;
+        }
+        files.insert(id, listed);
+    }
+    Ok(files)
+}
+
+/// Has what a segment does not account for kept for good, where the journal may lack it. This must
+/// be on the disk before a journal is that can be trusted.
+pub fn hold(
+    disk: &dyn Disk,
+    survey: &Survey,
+    id: SegmentId,
+    file: &mut Listed,
+) -> Result<(), Error> {
+    let is_new = |from: &u32| file.kept_from.is_none_or(|kept| *from < kept);
+    let Some(from) = file.tail.unknown_from.filter(is_new) else {
+        return Ok(());
+    };
+    file.kept_from = Some(from);
+    // A disk that cannot be written keeps its old journal, and is doubted again.
+    unless_unwritable(survey, mark_hold(disk, id, from))
+}
+
+fn unless_unwritable(survey: &Survey, outcome: Result<(), Error>) -> Result<(), Error> {
+    outcome.or_else(|error| survey.fault.as_ref().map(drop).ok_or(error))
+}
+
+pub fn mark_hold(disk: &dyn Disk, id: SegmentId, from: u32) -> Result<(), Error> {
+    let name = segment::hold_name(id, from);
+    let marked = disk.open(&name, Access::Create).and_then(|_| disk.sync());
+    marked.to("create", &name)
+}

@@ -1,0 +1,129 @@
+//! Gathers what other histories hold and the store's own lacks: the journals that it does not cover, and
+//! the frames of other starts that no journal has indexed.
+//!
+//! Their bytes go to [spares](crate::catalog::spare), since nothing says which came first, and their records are
+//! merged by the owner's rule. The owner finds out which flows were released (`journal/several-disks.md`).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagflow_protocol::FlowKey;
+use tagflow_protocol::io::StoredFlow;
+
+use crate::catalog::ledger::Ledger;
+use crate::catalog::spare::{self, Part, Parts};
+use crate::catalog::{Catalog, Change};
+use crate::error::Error;
+use crate::index::{Extent, SegmentId};
+use crate::options::{Options, Record};
+use crate::segment::listed::Listed;
+use crate::segment::scan::Tail;
+
+/// A flow of another journal.
+struct Theirs {
+    key: FlowKey,
+    part: Part,
+    /// The segments in which it has bytes that the store has not heard of.
+    unheard: BTreeSet<SegmentId>,
+}
+
+pub struct News {
+    /// The positions from which segments count as unheard, whatever the catalog says.
+    doubts: BTreeMap<SegmentId, u32>,
+    flows: Vec<Theirs>,
+    tails: Parts,
+    /// How far the other journals have indexed each segment.
+    ends: BTreeMap<SegmentId, u32>,
+}
+
+impl News {
+    pub fn new(doubts: BTreeMap<SegmentId, u32>) -> Self {
+        Self {
+            doubts,
+            flows: Vec::new(),
+            tails: Parts::new(),
+            ends: BTreeMap::new(),
+        }
+    }
+
+    /// Notes the flows of a journal from this `directory`. Writes the records that the store gains by it,
+    /// and returns them.
+    pub fn merge(
+        &mut self,
+        ledger: &mut Ledger,
+        theirs: &Catalog,
+        directory: &str,
+        options: &Options,
+    ) -> Result<Vec<Record<Vec<u8>>>, Error> {
+        let ours = &ledger.catalog;
+        if ours.header.owner.may_clash(&theirs.header.owner)
+            && theirs.space.uses_any(|id, _| ours.space.knows(id))
+        {
+            return Err(Error::Unrelated(directory.into()));
+        }
+        let is_unheard = |extent: &&Extent| {
+            let doubt = self.doubts.get(&extent.segment).copied();
+            extent.position >= (ours.space.end(extent.segment)).min(doubt.unwrap_or(u32::MAX))
+        };
+        for (key, flow) in theirs.index.flows() {
+            let unheard = flow.extents.iter().filter(is_unheard);
+            let unheard = BTreeSet::from_iter(unheard.map(|extent| extent.segment));
+            let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
+            if is_new_and_empty || !unheard.is_empty() || !flow.is_whole() {
+                let part = Part::of(flow);
+                self.flows.push(Theirs { key, part, unheard });
+            }
+        }
+        for (id, end) in theirs.space.ends() {
+            let known = self.ends.entry(id).or_default();
+            *known = end.max(*known);
+        }
+        let [ours, theirs] = [ours, theirs].map(|it| Vec::from_iter(it.records.iter()));
+        let records = (options.missed_records)(&ours, &theirs);
+        for (key, value) in &records {
+            ledger.record(Change::record(key.clone(), value.clone()));
+        }
+        Ok(records)
+    }
+
+    /// Where the frames of a segment end that any of the journals has indexed.
+    pub fn end(&self, ours: &Catalog, id: SegmentId) -> u32 {
+        (ours.space.end(id)).max(self.ends.get(&id).copied().unwrap_or(0))
+    }
+
+    pub fn add_tail(&mut self, tail: &Tail) {
+        let moved = tail.moved.iter().map(|(_, frame)| frame);
+        for frame in tail.frames.iter().chain(moved) {
+            for (_, entry, extent) in frame.pieces() {
+                Part::gather(&mut self.tails, entry, extent);
+            }
+        }
+    }
+
+    /// Keeps each flow with unheard bytes in a segment that `may_exist`, and returns its spares.
+    pub fn keep(
+        &self,
+        ledger: &mut Ledger,
+        may_exist: impl Fn(SegmentId) -> bool,
+    ) -> Vec<StoredFlow> {
+        let mut spares = Vec::new();
+        for Theirs { key, part, unheard } in &self.flows {
+            let has_news = unheard.iter().any(|&id| may_exist(id)) || self.tails.contains_key(key);
+            if has_news || part.meta.length == 0 {
+                spares.extend(spare::keep(ledger, *key, part));
+            }
+        }
+        for (&key, parts) in &self.tails {
+            for part in parts {
+                spares.extend(spare::keep(ledger, key, part));
+            }
+        }
+        spares
+    }
+
+    /// Notes that the store has heard of all that was read of a segment. Call it after [`News::keep`].
+    pub fn note_end(&self, ledger: &mut Ledger, id: SegmentId, file: &Listed) {
+        let removed = ledger.catalog.inherited.get(&id).copied().unwrap_or(0);
+        let end = (self.end(&ledger.catalog, id).max(file.tail.end)).max(removed);
+        ledger.record(Change::Segment { id, end });
+    }
+}

@@ -1,0 +1,137 @@
+//! Frees the unused parts of a segment, and leaves the rest so that it can be [read](crate::segment::scan)
+//! without the journal.
+//!
+//! A frame with any byte in use keeps its header and its table. A run of frames with none becomes one
+//! *void* frame, which is only a header.
+
+use std::io;
+use std::ops::Range;
+
+use zerocopy::IntoBytes;
+
+use crate::buffer::{Buffer, Pool};
+use crate::disk::{Access, BLOCK, Disk, File};
+use crate::frame::{HEADER_BYTES, Header};
+use crate::index::SegmentId;
+use crate::segment;
+use crate::segment::moved;
+use crate::segment::reused::Layout;
+
+/// A punch holds up the writes to its file, and tmpfs frees this much in a millisecond.
+const PUNCH_BYTES: u32 = 4 << 20;
+
+/// `unused` is in order, and in whole blocks. Returns what it could punch, which on some file
+/// systems is nothing.
+pub fn punch(
+    disk: &dyn Disk,
+    pool: &Pool,
+    id: SegmentId,
+    unused: &[Range<u32>],
+) -> Vec<Range<u32>> {
+    let Ok(file) = disk.open(&segment::name(id), Access::Write) else {
+        return Vec::new();
+    };
+    let mut block = pool.take(BLOCK, false);
+    let Ok(layout) = Layout::read(&*file, &mut block) else {
+        return Vec::new();
+    };
+    let mut walk = Walk {
+        file: &*file,
+        block,
+        layout,
+        id,
+        at: layout.mark_bytes(),
+        voids: Vec::new(),
+        punched: Vec::new(),
+    };
+    let _ = unused.iter().try_for_each(|range| walk.free(range));
+    let _ = walk.free_voids();
+    walk.punched
+}
+
+struct Walk<'a> {
+    file: &'a dyn File,
+    block: Buffer,
+    layout: Layout,
+    id: SegmentId,
+    /// Where the next frame starts.
+    at: u32,
+    /// The runs of frames that have been made void, each with the insides of those frames.
+    voids: Vec<(Range<u32>, Vec<Range<u32>>)>,
+    punched: Vec<Range<u32>>,
+}
+
+impl Walk<'_> {
+    fn free(&mut self, unused: &Range<u32>) -> io::Result<()> {
+        let (mut void, mut insides) = (None::<Range<u32>>, Vec::new());
+        while self.at < unused.end {
+            let start = self.at;
+            let Some((header, end)) = self.read_header(start)? else {
+                // Nothing leads past this, as after a punch by 0.3.0. Only an end mark is to be spared.
+                self.punch((start + self.layout.mark_bytes()).max(unused.start)..unused.end)?;
+                break;
+            };
+            let pieces = (header.data_bytes()).saturating_sub(moved::list_bytes(&header));
+            let table = start + ((HEADER_BYTES + pieces) / BLOCK * BLOCK) as u32;
+            let inside = unused.start.max(start + BLOCK as u32)..unused.end.min(table);
+            if unused.start <= start && end <= unused.end {
+                void.get_or_insert(start..end).end = end;
+                insides.push(inside);
+            } else {
+                self.punch(inside)?;
+            }
+            if end > unused.end {
+                break;
+            }
+            self.at = end;
+        }
+        match void {
+            Some(void) if self.make_void(&void).is_ok() => self.voids.push((void, insides)),
+            // A full disk may refuse even an overwrite. Then each frame keeps its header.
+            _ => self.punch_all(insides)?,
+        }
+        Ok(())
+    }
+
+    /// A power cut could keep a punch and lose the header that leads past it, so those are synced first.
+    fn free_voids(&mut self) -> io::Result<()> {
+        let is_synced = !self.voids.is_empty() && self.file.sync().is_ok();
+        for (void, insides) in std::mem::take(&mut self.voids) {
+            match is_synced {
+                true => self.punch(void.start + BLOCK as u32..void.end)?,
+                false => self.punch_all(insides)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn punch_all(&mut self, holes: Vec<Range<u32>>) -> io::Result<()> {
+        holes.into_iter().try_for_each(|hole| self.punch(hole))
+    }
+
+    /// With its frame's end.
+    fn read_header(&mut self, at: u32) -> io::Result<Option<(Header, u32)>> {
+        let filled = self.file.read_at(&mut self.block[..BLOCK], at.into())?;
+        let header = Header::read(&self.block[..filled]);
+        Ok(header
+            .and_then(|header| Some((header, header.end_in(self.layout.stream(self.id), at)?))))
+    }
+
+    fn make_void(&mut self, frames: &Range<u32>) -> io::Result<()> {
+        // The rest of the block counts as held, and so stays as it is.
+        self.read_header(frames.start)?;
+        let header = Header::void(frames.len()).for_stream(self.layout.stream(self.id));
+        self.block[..HEADER_BYTES].copy_from_slice(header.as_bytes());
+        self.file
+            .write_at(&self.block[..BLOCK], frames.start.into())
+    }
+
+    fn punch(&mut self, hole: Range<u32>) -> io::Result<()> {
+        for at in hole.clone().step_by(PUNCH_BYTES as usize) {
+            let length = PUNCH_BYTES.min(hole.end - at);
+            self.file.punch(at.into(), length.into())?;
+            self.punched.push(at..at + length);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! Reads the frames of a segment that the journal lacks.
+//!
+//! It only ever goes from one header to the next, which [punches](crate::segment::punch) leave in place. To
+//! search for a header would let a flow's own bytes pass for one.
+
+use tagflow_protocol::{CoflowId, Ticket};
+
+use crate::buffer::Pool;
+use crate::disk::{BLOCK, File};
+use crate::error::{Context, Error};
+use crate::frame::{self, Header, Scanner};
+use crate::index::SegmentId;
+use crate::segment;
+use crate::segment::moved;
+use crate::segment::reused::Layout;
+use crate::segment::table::{Entry, Frame};
+
+/// The sound pieces of those frames. Each `Frame` is a run of them.
+#[derive(Default)]
+pub struct Tail {
+    pub frames: Vec<Frame>,
+    /// The IDs that those frames give their coflows.
+    pub names: Vec<(Ticket, CoflowId)>,
+    /// What a compaction wrote, each with the count of the version that it took them from.
+    pub moved: Vec<(u64, Frame)>,
+    /// Where the last of them ends.
+    pub end: u32,
+    /// From here on some bytes are of no flow that the file names. A write was torn, or they are
+    /// flows that only a journal could find.
+    pub unknown_from: Option<u32>,
+    /// Where they lead to a [reused](crate::segment::reused) file's end mark.
+    pub end_mark: Option<u32>,
+}
+
+/// A journal says that a frame ends at `start`. A later punch may have put that place inside a void frame,
+/// where no header need lead on. The tail then begins where the void ends.
+pub fn scan(
+    file: &dyn File,
+    pool: &Pool,
+    id: SegmentId,
+    layout: Layout,
+    start: u32,
+) -> Result<Tail, Error> {
+    let tail = read_frames(file, pool, id, layout, start)?;
+    if tail.unknown_from.is_some()
+        && let Some(end) = end_of_void_around(file, pool, id, layout, start)?
+    {
+        return read_frames(file, pool, id, layout, end);
+    }
+    Ok(tail)
+}
+
+/// Follows the headers from the segment's first, to see whether `place` is inside a void frame.
+fn end_of_void_around(
+    file: &dyn File,
+    pool: &Pool,
+    id: SegmentId,
+    layout: Layout,
+    place: u32,
+) -> Result<Option<u32>, Error> {
+    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
+    let (mut at, stream) = (layout.mark_bytes(), layout.stream(id));
+    while at < place
+        && let Some(header) = scanner.header(at.into()).to("read", &name)?
+        && let Some(end) = header.end_in(stream, at)
+    {
+        if end > place && header.is_void() {
+            return Ok(Some(end));
+        }
+        at = end;
+    }
+    Ok(None)
+}
+
+fn read_frames(
+    file: &dyn File,
+    pool: &Pool,
+    id: SegmentId,
+    layout: Layout,
+    mut start: u32,
+) -> Result<Tail, Error> {
+    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
+    let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
+    start = start.max(layout.mark_bytes());
+    while u64::from(start) < size {
+        let block = scanner.bytes(start.into(), BLOCK).to("read", &name)?;
+        if layout.is_end(block) {
+            tail.end_mark = Some(start);
+            break;
+        }
+        let (header, stream) = (Header::read(block), layout.stream(id));
+        let Some((header, end)) = header.and_then(|it| Some((it, it.end_in(stream, start)?)))
+        else {
+            tail.unknown_from.get_or_insert(start);
+            break;
+        };
+        if !header.is_void() {
+            let bytes = scanner.bytes(start.into(), header.frame_bytes());
+            let frame = Frame {
+                segment: id,
+                start,
+                end,
+                first_piece: 0,
+                entries: Vec::new(),
+                partials: Vec::new(),
+            };
+            // One that the file's end cuts short was never synced.
+            if !tail.add(&header, bytes.to("read", &name)?, frame)? && u64::from(end) <= size {
+                tail.unknown_from.get_or_insert(start);
+            }
+        }
+        start = end;
+    }
+    Ok(tail)
+}
+
+impl Tail {
+    /// Returns whether the frame says what it holds.
+    fn add(&mut self, header: &Header, bytes: &[u8], mut frame: Frame) -> Result<bool, Error> {
+        let Some((data, table)) = header.split(bytes) else {
+            return Ok(false);
+        };
+        // The table passed its checksum, so this is not a torn write, and may hold acknowledged bytes.
+        let Some((entries, names)) = decode_table(table) else {
+            return Err(Error::Undecodable(segment::name(frame.segment)));
+        };
+        if !entries.is_empty() {
+            self.names.extend(names);
+            (frame.first_piece, frame.entries) = (header.sequence.get(), entries);
+            self.frames.extend(sound_runs(&frame, data));
+        } else if let Some((count, entries)) = moved::read_list(header, data) {
+            frame.entries = entries;
+            let runs = sound_runs(&frame, data).into_iter();
+            self.moved.extend(runs.map(|run| (count, run)));
+        } else {
+            return Ok(false);
+        }
+        self.end = frame.end;
+        Ok(true)
+    }
+}
+
+type Table = (Vec<Entry>, Vec<(Ticket, CoflowId)>);
+
+/// A frame of moved bytes, or of a format before 4, has no list of names.
+fn decode_table(table: &[u8]) -> Option<Table> {
+    match postcard::take_from_bytes(table).ok()? {
+        (entries, []) => Some((entries, Vec::new())),
+        (entries, rest) => match postcard::take_from_bytes(rest).ok()? {
+            (names, []) => Some((entries, names)),
+            _ => None,
+        },
+    }
+}
+
+/// The other pieces were torn, or have been punched out.
+fn sound_runs(frame: &Frame, mut data: &[u8]) -> Vec<Frame> {
+    let (mut runs, mut goes_on) = (Vec::<Frame>::new(), false);
+    for (number, entry, extent) in frame.pieces() {
+        let bytes = data.split_off(..entry.length as usize);
+        let is_sound = bytes.is_some_and(|bytes| frame::checksum(bytes) == entry.checksum);
+        match runs.last_mut() {
+            _ if !is_sound => {}
+            Some(run) if goes_on => run.entries.push(*entry),
+            _ => runs.push(Frame {
+                start: extent.position - frame::HEADER_BYTES as u32,
+                first_piece: number,
+                entries: vec![*entry],
+                partials: Vec::new(),
+                ..*frame
+            }),
+        }
+        goes_on = is_sound;
+    }
+    runs
+}
