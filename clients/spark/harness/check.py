@@ -75,7 +75,7 @@ def rdds(judge: Judge) -> None:
 
 def metrics_and_verdicts(judge: Judge) -> None:
     """Spark's counts agree with stock shuffle's and the daemons', and each stage is one coflow."""
-    known, before = len(judge.app.coflows()), judge.bytes_saved()
+    known, before = len(judge.app.coflows()), judge.bed.counter("bytes_saved")
     events = judge.on_tagflow(judge.run(BULK)).events
     (stage,) = events.shuffle_stages
     stock = judge.expected(BULK).events.stages[-1]
@@ -83,7 +83,7 @@ def metrics_and_verdicts(judge: Judge) -> None:
         stage.records == stock.records, f"{stage.records} records, not {stock.records}"
     )
     require(stage.fetch_wait_ms > 0, "no fetch wait time")
-    saved = judge.bytes_saved() - before
+    saved = judge.bed.counter("bytes_saved") - before
     require(
         1 <= saved / stage.remote_bytes < 1.01
         or judge.keeps
@@ -118,6 +118,7 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
         faults.strangers_and_cancellation,
         faults.map_output_is_lost,
         faults.executor_is_lost,
+        faults.deposits_are_interrupted,
     ]
     if short:
         return [
@@ -178,18 +179,22 @@ def chosen(every: list[Group], only: list[str]) -> list[Group]:
 def run(
     bed: Testbed, tpch: Path, wanted: list[Group], keep: str, *options: str
 ) -> None:
+    """Takes each scenario out of `wanted` as it starts, so a failure leaves those yet to run."""
     bed.start_tagflow(LINK_GBPS, "--set", "limits.host_timeout_ms=20000", *options)
     bed.start_spark()
     (bed.folder / GATE).mkdir()
     (bed.folder / GATE).chmod(0o777)
     stock = Application(bed, "stock", tpch, 2, {"spark.master": "local[4]"})
-    for name, settings, scenarios in wanted:
+    for name, settings, scenarios in list(wanted):
         if settings is departed.SHUFFLE_SERVICE:
             bed.start_shuffle_service()
         merged = {**SETTINGS, "spark.tagflow.keep": keep, **settings}
         app = Application(bed, name, tpch, 2, merged)
         judge = Judge(bed, stock, app, merged["spark.tagflow.keep"] != "never")
-        for scenario in scenarios:
+        while scenarios:
+            scenario = scenarios.pop(0)
+            if not scenarios:
+                wanted.pop(0)
             start = time.monotonic()
             title = f"Spark {bed.spark.version} {name}: {scenario.__name__}"
             print(title, end="", flush=True)
@@ -216,20 +221,34 @@ def check(
     short: bool,
     keep: str,
     only: list[str],
-) -> None:
+) -> int:
+    """Gives the number of failures. After each, the other scenarios go on in a new test bed."""
+    failures = 0
+
+    def run_all(wanted: list[Group], kind: type[Testbed], *options: str) -> None:
+        nonlocal failures
+        left = None
+        # A test bed that cannot start runs no scenario, and is not tried again.
+        while wanted and left != (left := sum(len(group[2]) for group in wanted)):
+            name = f"{kind.__name__.lower()}-{failures}"
+            try:
+                with testbed(spark, tagflow, network.loopback(4), kind, name) as bed:
+                    if short:
+                        bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+                    run(bed, tpch, wanted, keep, *options)
+            except Failure as failure:
+                logs = install.TARGET / "logs" / spark.version / name
+                print(f" FAILED: {failure}\nLogs are in {logs}", flush=True)
+                failures += 1
+
     check_addresses(spark)
-    if wanted := chosen(groups(spark, short), only):
-        with testbed(spark, tagflow, network.loopback(4)) as bed:
-            if short:
-                bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
-            run(bed, tpch, wanted, keep)
+    run_all(chosen(groups(spark, short), only), Testbed)
     if not short and (wanted := chosen(ISOLATED_GROUPS, only)):
         if obstacle := isolation.obstacle():
             print(f"Skipped the scenarios with several users: {obstacle}")
-            return
-        kind = isolation.IsolatedTestbed
-        with testbed(spark, tagflow, network.loopback(4), kind) as bed:
-            run(bed, tpch, wanted, keep, "--set", isolation.TENANTS)
+        else:
+            run_all(wanted, isolation.IsolatedTestbed, "--set", isolation.TENANTS)
+    return failures
 
 
 def main() -> None:
@@ -244,22 +263,19 @@ def main() -> None:
     parser.add_argument(
         "--keep",
         choices=["always", "auto", "never"],
-        default="never",
+        default="auto",
         help="unless a scenario says",
     )
     parser.add_argument("only", nargs="*", metavar="SCENARIO", help="run only these")
     args = parser.parse_args()
     tagflow = install.tagflow(args.tagflow)
     tpch = install.tpch(0.05 if args.short else 1)
-    for version in args.spark or install.VERSIONS[: 1 if args.short else None]:
-        try:
-            check(
-                install.spark(version), tagflow, tpch, args.short, args.keep, args.only
-            )
-        except Failure as failure:
-            sys.exit(
-                f" FAILED: {failure}\nLogs are in {install.TARGET / 'logs' / version}"
-            )
+    failures = sum(
+        check(install.spark(version), tagflow, tpch, args.short, args.keep, args.only)
+        for version in args.spark or install.VERSIONS[: 1 if args.short else None]
+    )
+    if failures:
+        sys.exit(f"{failures} failed")
 
 
 if __name__ == "__main__":

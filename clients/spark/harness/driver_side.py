@@ -55,8 +55,12 @@ def priorities(judge: Judge) -> None:
     ask: Job = ("with_property", "spark.tagflow.priority")
 
     def is_queued() -> bool:
-        host = judge.bed.call(1, "GET", "/v1/host?queue=9")[1]
-        return any(queued["priority"] == -2 for queued in host["downlink"])
+        # Any one host may have all of its blocks in deposits already.
+        return any(
+            queued["priority"] == -2
+            for host in judge.bed.workers
+            for queued in judge.bed.call(host, "GET", "/v1/host?queue=9")[1]["downlink"]
+        )
 
     def watch() -> None:
         await_true("the priority to show", is_queued, 60)

@@ -26,7 +26,7 @@ def daemons_restart(judge: Judge) -> None:
     """Each daemon in turn and then all at once, in mid-transfer. Spark must not notice."""
 
     def crash(hosts: list[int]) -> None:
-        judge.await_transfer()
+        judge.app.await_transfer()
         for host in hosts:
             judge.bed.daemon("kill", host)
         time.sleep(1)
@@ -86,7 +86,7 @@ def labels(judge: Judge) -> None:
             shown_by(*command)
 
     def watch() -> None:
-        judge.await_transfer()
+        judge.app.await_transfer()
         shown_by("top", "--once")
 
     judge.on_tagflow(at_gate(judge, look))
@@ -101,11 +101,8 @@ def newest_stage(judge: Judge) -> str:
 
 def strangers_and_cancellation(judge: Judge) -> None:
     """Another key cannot touch a live coflow. Cancelling the job ends the coflow."""
-    known = len(judge.app.coflows())
     judge.app.start(("bulk_sort", 200))
-    judge.await_transfer()
-    # That may have been a deposit.
-    await_true("the stage's coflow", lambda: len(judge.app.coflows()) > known)
+    judge.app.await_transfer()
     coflow = f"/v1/coflows/{judge.app.coflows()[-1]}"
     calls = [("GET", ""), ("GET", "/flows/0/0"), ("POST", "/seal"), ("POST", "/cancel")]
     for host in range(len(judge.bed.hosts)):
@@ -152,13 +149,30 @@ def executor_is_lost(judge: Judge) -> None:
     """With its map outputs, in mid-transfer, while another host's daemon restarts."""
 
     def lose() -> None:
-        judge.await_transfer()
+        judge.app.await_transfer()
         judge.bed.kill_executors(1)
         judge.bed.daemon("restart", 2)
 
     events = judge.run(BULK, lose).events
     require(events.retried_stages or events.kept_bytes, "no stage ran again")
     require(events.stages[-1].tagflow_bytes, "the last attempt did not use Tagflow")
+
+
+def deposits_are_interrupted(judge: Judge) -> None:
+    """The daemons restart as a job's first bytes move. In the next job, an executor is lost then."""
+    bed = judge.bed
+
+    def restart() -> None:
+        bed.await_bytes(bed.counter("bytes_received"))
+        each_worker(judge, "restart")
+
+    def lose() -> None:
+        bed.await_bytes(bed.counter("bytes_received"))
+        bed.kill_executors(3)
+        bed.daemon("restart", 2)
+
+    judge.on_tagflow(judge.run(BULK, restart))
+    judge.run(BULK, lose)
 
 
 def retry_and_speculation(judge: Judge) -> None:
@@ -205,7 +219,7 @@ def daemon_dies_inside_a_block(judge: Judge) -> None:
 
 def daemons_freeze(judge: Judge) -> None:
     def freeze() -> None:
-        judge.await_transfer()
+        judge.app.await_transfer()
         each_worker(judge, "pause")
 
     fell_back(judge, judge.run(BULK, freeze), "no daemon answers")
@@ -252,7 +266,7 @@ def one_daemon_dies(judge: Judge) -> None:
     """Its own tasks and the others' give up on it after the patience."""
 
     def kill() -> None:
-        judge.await_transfer()
+        judge.app.await_transfer()
         judge.bed.daemon("kill", 2)
 
     fell_back(judge, judge.run(BULK, kill), "is silent")
@@ -328,6 +342,6 @@ def driver_dies(judge: Judge) -> None:
 
     judge.on_tagflow(at_gate(judge, outlast_lease))
     judge.app.start(BULK)
-    judge.await_transfer()
+    judge.app.await_transfer()
     judge.app.kill()
     judge.await_release()

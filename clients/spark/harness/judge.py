@@ -68,20 +68,6 @@ class Judge:
         require(0 < ours == remote, f"Tagflow moved {ours} of {remote} bytes")
         return self.undisturbed(outcome)
 
-    def counter(self, name: str) -> int:
-        """The sum over the workers' daemons since they last started."""
-        return sum(
-            self.bed.host_info(host)["counters"][name] for host in self.bed.workers
-        )
-
-    def bytes_saved(self) -> int:
-        return self.counter("bytes_saved")
-
-    def await_transfer(self) -> None:
-        """Returns early in the running job's first large transfer."""
-        goal = self.counter("bytes_received") + 5_000_000
-        await_true("a transfer", lambda: self.counter("bytes_received") > goal)
-
     def final_state(self, coflow: str) -> str:
         pattern = f"Released coflow {coflow} .*: (\\w+)\n"
         found = await_true("a release", lambda: re.search(pattern, self.app.log()))

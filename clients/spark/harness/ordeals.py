@@ -158,17 +158,12 @@ def in_mid_transfer(
     driver: int = 0,
     settings: Settings | None = None,
 ) -> Outcome:
-    bed, rows = ordeal.bed, 1_000_000
+    rows = 1_000_000
     # Over half of what a worker offers, so that none has room for a second executor.
     settings = {"spark.executor.memory": "33g", **(settings or {})}
     app = ordeal.application(2, settings, 0.05, driver)
-
-    def under_way() -> bool:
-        counters = [bed.host_info(host)["counters"] for host in bed.workers]
-        return bool(sum(each["bytes_received"] for each in counters) > 5_000_000)
-
     app.start(("spread", rows))
-    await_true("the shuffle", under_way, 600)
+    app.await_transfer()
     act()
     await_true("the job to end", lambda: not app.running(), seconds)
     return counted(app.finish(), rows)
