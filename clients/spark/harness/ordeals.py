@@ -570,6 +570,7 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     outliving.random_keys_outlive_50_crashes: 4,
     kept_executor_dies_out_of_order: 4,
     outliving.host_crashes_while_mapping: 4,
+    outliving.newest_maps_host_crashes: 4,
     outliving.silent_host_is_given_up: 4,
     outliving.frozen_host_has_cached_rows: 4,
     outliving.last_copy_is_awaited: 4,

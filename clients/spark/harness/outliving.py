@@ -1,6 +1,7 @@
 """Ordeals in which kept maps outlive their hosts and their executors."""
 
 import os
+import re
 import signal
 import time
 from contextlib import ExitStack
@@ -67,15 +68,23 @@ def random_keys_outlive_50_crashes(ordeal: Ordeal) -> None:
     random_keys_outlive_crash(ordeal, 50)
 
 
-def host_crashes_while_mapping(ordeal: Ordeal) -> None:
+def host_crashes_while_mapping(ordeal: Ordeal, newest: bool = False) -> None:
     bed, app = ordeal.bed, ordeal.application(1, ALWAYS | ONE_EACH)
     gate = bed.folder / "gate"
     app.start(("last_map_waits", ROWS, str(gate)))
     app.await_kept(MAPS - 1)
-    bed.crash(bed.busiest_worker())
+    executor = re.findall(r"from executor (\d+)", app.log())[-1]
+    (folder,) = bed.logs.glob(f"executors-*/{app.id}/{executor}")
+    last = int(folder.parts[-3].removeprefix("executors-"))
+    bed.crash(last if newest else bed.busiest_worker())
     app.await_log("Lost executor")
     gate.touch()
     no_map_ran_again(app.finish())
+
+
+def newest_maps_host_crashes(ordeal: Ordeal) -> None:
+    """That map was kept when its stage had no task left to start."""
+    host_crashes_while_mapping(ordeal, newest=True)
 
 
 def silent_host_is_given_up(ordeal: Ordeal) -> None:

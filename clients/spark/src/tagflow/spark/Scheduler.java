@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
+import org.apache.spark.scheduler.Schedulable;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
 import org.apache.spark.storage.StorageStatus;
@@ -53,13 +55,19 @@ record Scheduler(SparkContext spark, boolean givesBackFiles) {
   void neverResubmit(long[] maps) {
     var tasks = (TaskSchedulerImpl) spark.taskScheduler();
     synchronized (tasks) {
-      for (var each = tasks.rootPool().getSortedTaskSetQueue().iterator(); each.hasNext(); ) {
-        TaskSetManager stage = each.next();
+      for (TaskSetManager stage : stagesIn(tasks.rootPool()).toList()) {
         scala.collection.mutable.HashSet<Object> passedOver =
             Fields.get(stage, "killedByOtherAttempt");
         Arrays.stream(maps).filter(stage.taskInfos()::contains).forEach(passedOver::add);
       }
     }
+  }
+
+  /** The pool's own sorted queue leaves out a stage whose tasks have all started. */
+  private static Stream<TaskSetManager> stagesIn(Schedulable pool) {
+    return pool instanceof TaskSetManager stage
+        ? Stream.of(stage)
+        : pool.schedulableQueue().stream().flatMap(Scheduler::stagesIn);
   }
 
   /**
