@@ -85,6 +85,7 @@ class Sample:
     maps_rerun: int
     later_maps_rerun: int
     fetch_failures: int
+    parts: dict[str, float]
 
     @staticmethod
     def of(load: str, system: str, outcomes: list[Outcome]) -> "Sample":
@@ -105,7 +106,22 @@ class Sample:
             rerun,
             sum(each.events.maps_rerun for each in outcomes) - rerun,
             sum(each.events.task_ends["FetchFailed"] for each in outcomes),
+            parts(outcomes),
         )
+
+
+def parts(outcomes: list[Outcome]) -> dict[str, float]:
+    """Where the time and the bytes went."""
+    stages = [stage for each in outcomes for stage in each.events.stages]
+    reading = [stage for stage in stages if stage.remote_bytes]
+    return {
+        "s mapping": sum(stage.seconds for stage in stages if not stage.remote_bytes),
+        "s reading": sum(stage.seconds for stage in reading),
+        "s of readers' CPU": sum(stage.task_cpu_seconds for stage in reading),
+        "s of their waits": sum(stage.fetch_wait_ms for stage in reading) / 1000,
+        "GB remote": sum(stage.remote_bytes for stage in reading) / 1e9,
+        "GB there early": sum(each.events.bytes_in_place for each in outcomes) / 1e9,
+    }
 
 
 @dataclass
@@ -156,9 +172,14 @@ class Study:
             apps = {system: self.start(bed, system, "", {}) for system in systems}
 
             def time_load(load: str, system: str) -> Sample:
+                cpu, received = bed.cpu_seconds(), bed.counter("bytes_received")
                 outcomes = [apps[system].run(job) for job in loads[load]]
+                sample = Sample.of(load, system, outcomes)
+                sample.parts["s of all CPU"] = bed.cpu_seconds() - cpu
+                moved = bed.counter("bytes_received") - received
+                sample.parts["GB by the daemons"] = moved / 1e9
                 apps[system].run(("tidy",))
-                return Sample.of(load, system, outcomes)
+                return sample
 
             for load in loads:
                 with ThreadPoolExecutor() as pool:
@@ -261,8 +282,12 @@ def report(samples: list[Sample]) -> None:
                 f" {max(run.maps_rerun for run in runs)}"
                 f"+{max(run.later_maps_rerun for run in runs)} rerun,"
                 f" {max(run.fetch_failures for run in runs)} failed",
-                flush=True,
             )
+            medians = (
+                f"{median(run.parts[name] for run in runs):.2f} {name}"
+                for name in runs[0].parts
+            )
+            print("  " + ", ".join(medians), flush=True)
             require(
                 all(run.digest == first[0].digest for run in runs),
                 f"the rows of {load} differ",
@@ -275,7 +300,7 @@ def main() -> None:
         description=__doc__,
         epilog="Each line has the median time, its range, the gain over the first system, and"
         " the most maps rerun (of the first stage + of later ones) and fetches failed"
-        " in any round. It needs root.",
+        " in any round. The line below it has the medians of the parts. It needs root.",
     )
     loads = ["sort", "skew", "wide", "tpch", "slow", "congested", *FAULTS]
     parser.add_argument("loads", nargs="+", choices=loads)
