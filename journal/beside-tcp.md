@@ -44,3 +44,9 @@ So small racks at 25 Gbps lose 1 to 3%, and the seed that a test pins lost 7%. W
 ## What is left
 
 With the shortest queue, five later runs on a quieter machine left the greedy flow 39%. We suspect that this queue often dips under `LATE`, when the limit regrows at the fast rate, and did not test that.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `PART_OF_QUEUE` | 0.8 | TCP gets less of a deep queue in the core | Tagflow does |

@@ -116,3 +116,45 @@ With no racks it takes 1.01%, where 0.2.0 takes 0.94: the control plane's own by
 
 Three more seeds of that dense workload were worse: 1.03, 1.13 and 1.20% with no racks, where 0.2.0 takes 0.97, 1.05 and 1.11. Quanta of 21 datagrams in place of 18 saved 0.04 of a point for 2.4% of the mean, so we left them.
 Stages that are submitted whole take 0.91 to 1.04% there, so most of the excess is the control plane's work for open ones.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `PACE_SLACK` | 0.5% of the link | The link is not filled | A queue never drains |
+
+## The rules in detail, in 0.5.0
+
+### Offers
+
+**Problem.** A sender with 10,000 flows can serve only a few. If it offered them all, receivers would grant credit that it cannot spend.
+
+**Rule.** It offers a flow only when the credit that outranks it would last less than `OFFER_BELOW`, and what the flow itself lacks of a round trip.
+An unanswered offer counts as three quarters of its first grant. Until then the flow is *parked* and costs the receiver nothing.
+
+A busy receiver answers every offer with `Queued`, which would draw out all of a large shuffle, ahead of any lower coflow's offers. So beyond a coflow's first 256 flows on
+a sender, only 256 to each receiver are parked or on offer. The others wait in *line*, in their [order within the coflow](../docs/protocol.md#order) and otherwise as they came, and one comes forward whenever one of those has sent its last byte,
+has a source that hangs, or keeps being refused. Flows of a later batch keep none of an earlier one in line. Under `fair` only flows of under 16 kB wait in line.
+
+All of a coflow's senders together begin with about 1,000 such flows to a receiver for each 100 Mbit/s, so that their first offers fit [its budget](../docs/protocol.md#tiny-flows). Where that is under 256 each, a line lets one more forward for each flow that goes.
+
+### Tiny flows
+
+**Problem.** A flow costs its messages however short it is, and so does an offer that is refused or only queued.
+
+**Rule.** A grant books at least a sixteenth of a burst of the link. Ranks count a flow as no less, even in a bundle.
+
+Offers and grants that bring little data wait until the host's control bytes are within 0.85% of each link. They then go in rank order, and other coflows have the link meanwhile.
+That is about 1,500 tiny flows a second for each 100 Mbit/s, or four times as many in bundles. Links under 100 Mbit/s have the budget of that rate.
+
+An *ask* is a flow's offer before it has had credit, or its last grant. A bundle's counts once, and once more for every four flows. Each coflow counts its asks on a link that have not been matched by 16 kB of data each:
+
+| Unmatched asks | Its next offer or grant for a flow's first bytes |
+|---|---|
+| Up to 16 | Never waits |
+| Up to 512 | Waits only if its flows have under 16 kB left on average, and such coflows have used up the link's 512 free asks. One comes back in the link's time for 100 kB |
+| More | Waits. The coflow is *chatty* |
+
+Those for later bytes never wait. However much others spend, one of those that wait may go in the link's time for 100 kB, or for 16 kB while others spend far beyond the budget.
+
+The budget does not hold back the control plane's messages, or the first offers of many senders that are in different coflows or in an open one. [performance/control.md](../docs/performance/control.md#what-can-pass-1) has what can pass 1%.

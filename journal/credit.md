@@ -71,3 +71,10 @@ bytes for each gave 0.635, 0.685 and 0.735 s. With 4:1 oversubscribed racks all 
   A turn now passes everything, at the price of a rare false loss.
 - *Under the sharing policies an offer can be keyed like any waiting flow.* It has to count the credit
   that its coflow already holds, or it is offered, granted and handed back in a loop.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `HOLD` | 5 quanta | A receiver's window is stranded | More messages |
+| `GROW_BELOW`, `SHRINK_FROM` | 1, 3 quanta | Credit piles up at the sender | A flow cannot fill the link |

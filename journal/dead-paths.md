@@ -42,3 +42,9 @@ One lost burst is not enough to shun a stripe: a full queue drops those of all s
 In the in-memory test, with one or eight stripes dead, a flow of one second ends within 1.15 s and sends under 4% again. It was not run on a real network.
 
 [one-controller.md](one-controller.md) has how the estimates and the two failure detectors were merged.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `STRIKES` | 6 | A small MTU is found later | Plain loss starts searches |

@@ -100,3 +100,21 @@ Seeds 8,000,000 to 8,199,999 at 7d55dd1 broke two:
 | 8187785 | A host that was steward of all it may be answered `overloaded` for an expired ID, so its client tried for ever | A keeper with the tombstone lets the call through |
 
 The soak does not pause clients with their hosts, so only a scene shows the lease.
+
+## The rules in detail, in 0.5.0
+
+An expired record leaves a *tombstone*, so that a late retry or a paused steward gets `expired`. A keeper holds 262,144, and drops the oldest if they are in the earliest quarter by date.
+It raises its *low-water mark* to each dropped ID's time, and its *floor* to that record's round, and refuses ballots up to the floor for unknown IDs below the mark.
+
+Where the tombstone may be gone too, a promise is *blank*, and counts as unsure. A keeper inherits its mates' blank dates when it takes a place among them.
+Blank keepers may have dropped a release, or only missed the coflow. So the answer is `expired` only if no keeper has a value, or a quorum is blank and enough witnesses in it have forgotten nothing.
+
+A blank also rules out going on the word of all keepers. Without enough witnesses the coflow is then *disputed*: it keeps its bytes, and calls answer `unavailable` and name the blank keeper.
+Release the coflow, or keep it by giving that host an empty disk.
+
+Wrong clocks must neither expire records early nor lock out IDs:
+
+- A record stays for the retention time by a stored monotonic clock, and longer while its ID is recent by the wall clock.
+- The mark never passes a future ID, whose tombstone stays. Once half of the tombstones are such, further ones stay as records, unless they are over a day ahead.
+- The mark binds only IDs that are old by the present clock. A keeper is also blank for IDs older than most of its tombstones, but never for one issued in this boot.
+- An ID is too old only if half of the promising keepers find it so, and too far ahead only if all and the steward do.

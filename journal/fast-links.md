@@ -177,3 +177,12 @@ On Zen 3, AES-GCM is 24% of the data threads' time, against 7% on Zen 5. The pro
   soak stalled on 2 of 50,000 seeds. The receiver now keeps the displaced offer.
 
 All tuning figures are single runs on half of a loaded machine, where repeats differ by 10%.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `WINDOW` | 8 quanta | A queue stands before the downlink | A late thread or a busy sender idles it |
+| `LATE` | 0.5 ms | The same | The same |
+| `LEAST_TIMEOUT` | 10 ms, or twice the more of `WINDOW` and `HOLD` | A lost tail waits longer | Credit that is only queued is granted twice |
+| `GROWTH_BYTES` | 48 kB a round trip, or a quantum less 9 kB, and at least 9 kB | Other traffic gets less | A smaller share beside TCP |

@@ -65,3 +65,49 @@ worst reading of the last 0.25 to 0.5 s (`b02c992`). That took those seeds to 1.
 - Turns take 3% of the configured rate, which is up to 30% of the real one. Turns of 1 kB gave 1.17 against 1.20.
 - A message waits for a batch of each busy stripe in the host's own fair queue.
 - The ideal has no round trips, headers or syncs.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `STEP` | 1.25 | A late thread looks like a slow link | A slow link shows later |
+| `SLOW` | 3 | Slow links count for too little in ranks | A busy link unsettles the order |
+
+## The rules in detail, in 0.5.0
+
+### Long paths and slow links
+
+**Problem.** Data that takes longer than the window lasts has two causes. On a long path, or behind other traffic's queue, the window must grow. On a link that runs far below
+`link.gbps`, the queue is the host's own, holds bytes in no order, and grows with the window.
+
+**Rule.** Once all data has been that late for a round trip and the least timeout, the receiver **probes**: it grants nothing until its credit has drained, and times the next grant. That is the new round
+trip. If it took under half of what data took before, the queue is the host's own. Probes are `TRIPS_PER_PROBE` round trips or least timeouts apart. With little credit out, data must be later in proportion.
+
+A **gauge** reads a link's real rate from the bytes that it carries while others wait for it. Each reading moves it by at most `STEP`, and it is forgotten after an idle second.
+
+| Gauge | Bytes wait while | What it limits, at the real rate |
+|---|---|---|
+| Uplink | The kernel says that more than is allowed has yet to leave the machine | What may wait there: the time of two windows, and at least a quarter of a window's bytes. Credit waits instead, in rank order |
+| Downlink | Data comes later than the round trip, in the second after a probe found the queue to be the host's own | The window: its usual time, and that of one more `WINDOW` |
+| The path whose data set off the last probe | The same | That sender's credit. Only others' data can show the downlink to be slow |
+
+The machine may also have a queue for one receiver alone, as a `tc` class makes. So while the uplink is backed up, each receiver of a burst is pinged, up to eight times a second. If its answer comes after that to a question asked 125 ms later, or if two answers with no prompt one between are each passed by `LEAST_TIMEOUT`,
+its queue is *apart* for 2 s or until it answers promptly, and what it was sent since its last answered ping may wait in the machine on top of the limit. Other receivers wait for up to two turns and that queue's delay, until this is found. A queue that lets pings pass its data is taken for the link's.
+
+Neither limit is otherwise above that of a sound link. While a link takes `SLOW` times as long as it should, the host's bytes on it count at the real rate in the ranks of all coflows, those that are
+running included. Ranks go by the worst reading of the last 0.25 to 0.5 s. A coflow that is not a mesh keeps that rank when the link recovers.
+
+### Peers that lag
+
+**Problem.** A peer that is slow, throttled or far away holds credit or offers for long. A few such would hold the whole window, or all of a sender's margin, while the link idles.
+
+**Rule.** A queue before this host's link delays all peers in the order that they were asked. So a peer *lags* if it answers only after another has that was asked much later.
+Where such peers hold all that others could have, a [turn](../docs/protocol.md#turns) shows it.
+
+| | A sender | A receiver |
+|---|---|---|
+| Is passed by more than | The window's time, and up to `HOLD` that the credit waited there | `LEAST_TIMEOUT` |
+| For | `LEAST_TIMEOUT` at once, or most of its bursts for half of `PATIENCE` | Once |
+| It then has | A window of its own. Beyond one grant each, all such senders have 48 MiB. Under a loss limit they share one window | `OFFER_BELOW` of its own, and a share of another 64 unanswered offers |
+
+That lasts until it has not been passed for a second. Flows that wait for a peer with no room, or for a rack's link, hide no others, however many they are.

@@ -62,3 +62,33 @@ Its judge looks for the bytes of each synced flow and record in the files, and s
 
 Its first long run failed at four seeds, the first of them 163. Two stores that had begun apart were refused if both knew a segment of one number, which was meant for stores of 0.3.0. But a store also knows a segment
 that was moved to it without its journal. The header now records which origins numbered their segments from 0, and only those can clash. Then 3,000 seeds passed.
+
+## The rules in detail, in 0.5.0
+
+### Recovery
+
+Each start has a random name, and writes the journal afresh under it. The journal's header names the host, its keys, the directories in use, and its *ancestors*:
+each earlier start that it has absorbed, and how far. A start, and the return of a disk while the daemon runs, follow four rules.
+
+1. A journal is left unread only if another names it, as far as it has come. All others are merged.
+2. A journal is overwritten or removed only once one that has absorbed it is synced in its directory.
+3. Bytes are freed only by a journal that has indexed them, or whose own start wrote them. Any other flow that is found is kept as a *spare* copy.
+4. A missing disk, segment or journal frees nothing. A start that lacks one also keeps each unfinished flow as a spare, since the rest may be there.
+
+No refetch touches a spare. Once whole, it is served like any copy that [proves to be the verdict's](../docs/sources.md#after-the-verdict). The rest go with their coflow.
+A merge starts from the records of the journal with the most starts behind it, and adds the registers and releases that only another has. The host then catches up as it does from an older disk.
+A header keeps 1,024 ancestors, and an older journal is merged like one that it has never seen.
+
+A journal of another host or cluster is refused, by the name of its directory. Journals belong together if they descend from one store, or share a key of the host.
+Directories that have none of the host's keys, or of those that `$STATE_DIRECTORY` remembers, are taken only if no listed directory is missing or empty. That lets disks move to a new machine.
+
+### Without the journal
+
+Segments describe themselves, empty flows included, through punches and compactions. So a start whose journal is damaged, absent, behind that of a missing disk, or not that of some segments,
+finds the flows in them. One that the index cannot take as it is becomes a spare. Records are not in the segments, and come back from the other keepers.
+Flows of a coflow that no host remembers are [kept](../docs/verdicts.md), and listed under its ID. Those that were compacted, or written before format 4, get a new ID, by which an operator can release them.
+
+What 0.3.0 has punched or compacted does not describe itself, so the first start after it, has those segments rewritten, in the background, and its empty flows too. `handovers_left` counts them, and the log says so if they wait for room.
+A start without the journal frees nothing that it cannot account for, as in a segment that has yet to be. It leaves a `.kept-from-` file, and each start logs it.
+Those bytes are read again if a directory whose journal has them is listed again. To free them, remove that file and restart.
+While a disk has no room for that file, the host serves what it has found, and writes no journal, as on a [full disk](../docs/storage.md#faults).

@@ -67,3 +67,9 @@ offer and the verdict take about five round trips. The rest is the round trip in
 is busy. Covering that needs a queue as long as the path, and a standard queue holds 1.3 ms.
 
 [The current figures](../docs/performance/ragged.md#long-round-trips) are from a seed that was used for none of this.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `OFFER_BELOW` | 2 quanta | Credit is stranded at busy senders | The uplink waits for answers |

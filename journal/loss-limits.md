@@ -66,3 +66,10 @@ a quarter of the window there. Simulated, on rack seed 1; the last column is one
 A growth of 4 kB cost the rack 3.5% at 1% random loss, and 9 kB under 1%. On seeds 91 to 94, the kept row took the bytes sent again from 35 to 17%,
 and the mean from 2.68 to 2.69 s; 0.1.0 gives 7% and 2.87 s. It applies only where a quantum is under 32 KiB. We did not measure
 what it does to such a link's share beside TCP.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `KEPT`, `KEPT_OF_DELIVERED` | 70%, 94% | Other traffic gets less | The link idles after a loss |
+| `GRANTS` | 4 | Small queues overflow | Too few losses have later data to reveal them |

@@ -96,3 +96,17 @@ With the old rule put back, the soak breaks 5 of seeds 0 to 999, by a denial or 
 With racing terms, the searches of four and six keepers were stopped after 25 minutes of CPU each, with no violation and no end. The model has no dates.
 
 Seed 22016163 then showed that all this assumes the right keepers: [forgotten-lists.md](forgotten-lists.md).
+
+## The rules in detail, in 0.5.0
+
+A recall brings registers, last records and tombstones. A disk that has had the group before gets only the latest 4,096 tombstones, and those of IDs that are not old.
+Digests leave out what the keeper has, and registers are sent only while under 1 MiB waits for the peer. `handovers_left` counts what remains.
+
+| Keeper | Rule | Why |
+|---|---|---|
+| Has an empty disk | Promises only after its live mates have answered or vouched | Its promise could be counted with that of the next empty disk |
+| The same | Votes only in the root until that confirms its chain | It may have learned an ended generation |
+| Is alone and lacks a disk, or runs on unconfirmed copies | Promises only on newly issued IDs, and moves no group | No mate can put it right |
+| Has 65,536 votes waiting for a sync | Ignores further requests | Its disk hangs |
+
+Lookups of unknown IDs and refusals must not fill the keepers. So they are answered from promises alone, which the term then withdraws. Every register counts against its caller's portion of `max_records`, past which nothing is written.

@@ -86,3 +86,9 @@ We did not find why `beside` has slow runs. With one cubic flow on the downlink 
 - Paced grants still leave a queue of up to a window at a sound, full downlink. Only the part that came from the window's own growth is gone.
 - On `hall` in racks, three seeds took 232, 287 and 295 ms just after the first commit, against 228, 261 and 283 at `d610501`. Other changes came between.
 - One flow beside one cubic flow takes from a quarter to nine tenths of the link, by the queue and the rate.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `TRIPS_PER_PROBE` | 8 | A change of the path shows later | Probes idle a long path |

@@ -154,3 +154,9 @@ share that was counted earlier at the full rate.
 
 So we counted each share times the slowness as it accrued, and left the due point alone. That was no better: 211 and 202 ms, against 190 and 193 without it. The slowness is a recent peak, so it then counts too much. It was not kept. The two logged runs
 without it were not slow ones, so the cause is not proved. Next would be a gauge that does not take a share of a link for its rate.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `OVERDUE_FACTOR` | 2 | A large stage can be held up for longer | The mean rises |

@@ -129,3 +129,10 @@ A regression over 746 runs with 16 margins and exponents drawn at random found n
 varies by 0.8% with any small change, so single sweeps had shown several gains of 0.5% that were not there.
 
 [The current figures](../docs/performance/ragged.md) are from seeds that were used for none of this.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `FALL_EXPONENT` | 0.6 | A coflow moves up while its slowest host still has much to do | It is passed just before its end |
+| `OPEN_STRIDE` | 4 | The size shows sooner, from a smaller sample | The reverse |

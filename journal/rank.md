@@ -93,3 +93,11 @@ one to the other, by how many coflows waited on its links when a coflow opened. 
 from 1.07 to between 1.04 and 1.05, and hosts no longer computed the same rank. Merging their choices
 by minimum restores agreement, but gained only with thresholds so low (three coflows) that calm clusters cross them.
 Three percent at 40 times overload did not pay for that, and we left it out.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `LATENESS` | 128 | Age counts for less | Small stages wait behind large ones that have aged |
+| `WIDTH_EXPONENT` | 0.4 | Better when every link is full | Better when few are |
+| `LEAST_LEFT_DIVISOR` | 16 | A coflow that keeps growing sinks later | A nearly finished one stays behind |

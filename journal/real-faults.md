@@ -90,3 +90,19 @@ larger MTU, Tagflow kept its datagrams of 8,972 bytes.
 
 With `link.gbps = 25`, the first flow after a start put 1.72 and 1.35 times its size on the wire. Later ones put 1.02 to 1.08
 times, and with 1 or 3 none put over 1.03 times.
+
+## Faults that other shuffle services have had
+
+Each has a test on real processes, under `crates/tagflow/tests`.
+
+| Fault | Test |
+|---|---|
+| A killed worker leaves a batch uncounted, and the job succeeds | `faults::a_receiver_killed_around_its_last_sync…` |
+| Stragglers of an old attempt feed its successor | `faults::a_straggler_neither_feeds…` |
+| Bits flip in transit or at rest | `faults::storage::bits_flipped…` |
+| A delayed write fails, and data comes back empty | `faults::storage::a_failed_sync…` |
+| A full disk stops the deletions that would free it | `faults::storage::a_full_disk…` |
+| One huge partition takes the server down | `faults::storage::a_flow_larger_than_memory…` |
+| Flow control misjudges the memory in use | `faults::storage::many_senders…` |
+| A task waits for ever behind a failed peer | `faults::a_peer_that_slows_freezes_and_dies…` |
+| Dead applications leave state behind | `service::vanishing` |

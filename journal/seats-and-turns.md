@@ -54,3 +54,11 @@ turn is an offer out of order, after which the receiver's watch has long since r
 
 One mistake: a sender first spent the *whole* grant that answered such an offer out of order. A grant
 is 14 turns long at 25 Gbps, so 1,000 starved coflows would have taken 16% of the link.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `PATIENCE` | 250 ms | The wait bound grows | Turns cost more messages |
+| `TURN_PERCENT` | 3% | Starved coflows take more from the best | The wait bound grows |
+| `HEAVY`, `SEATS` | 10 ms, 64 | Nearer to strict arrival order; more share a link | The reverse |

@@ -143,3 +143,11 @@ In racks of four, flows last about one round, so what a host used says little of
 is most of the 1.6 times Sincronia there. Shorter rounds made it worse. Charging each host for its mates' actual bytes, every millisecond, is untried.
 
 [The simulated figures](../docs/performance/core.md) are from seeds that no choice was made by.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `CROWDED_LOSS` | 3% | More is sent again | Hosts' own losses limit the rack |
+| `KEPT` | 91% | The core overflows | It idles |
+| `ROUND_PER_MATE` | 0.4 ms | A new coflow overloads the core for longer | More messages |

@@ -40,3 +40,14 @@ A file that only grows is now read once more, where it was not. Its sender must 
 A source counted as naming its files only once it had been opened. After a restart, one whose check waited for a writer was therefore unknown to the next batch, and no debt was noted. A tester showed that. Such sources now count from their share on.
 
 The sender first said that its debt was paid as soon as no check was under way. That word left just ahead of the report that the check had failed, and the coflow completed. An existing test caught it.
+
+## The rules in detail, in 0.5.0
+
+A coflow completes only with one version of each path. A later source costs nothing if it shows the file unchanged: by its times, where any write would have moved them, or by
+an inotify watch, which is kept until the seal. Otherwise the sender **owes a check**. That is so for a file that grows or is filled between batches, stays open, or [can hide a writer](../docs/sources.md#writers-that-cannot-be-seen).
+
+1. The register notes the debt before the new source is offered. From then on the sender has work left, so its death fails the coflow unless it is rerouted.
+2. At the seal, or when no source has added to the debt for a while, the sender reads the earlier sources again and compares their sums. That while is a second at first, and doubles with each round.
+3. Another sum fails the coflow with `source_changed`. Otherwise the debt is paid, and no receiver hears of it.
+
+An extent with no length is checked up to where its file then ended, unless a later source has named the file from its first byte.

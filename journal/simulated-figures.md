@@ -67,3 +67,14 @@ Means on the workloads of `tagflow generate`, beside `770b50c`.
 
 The published mean of fleet is from `d610501`, and the tables of loads, guards and stale views were not run again. The longest wait grew: on the trace from 315 to 770 ms, on crowd from 256 to 392, and on fleet from 270 to 337.
 The simulated disk now writes in rank order and lets 16 pieces pass the oldest, which in coarse chunks is long. That is our guess at the cause, and we did not confirm it.
+
+## How the simulator's own figures are taken
+
+| Key | Meaning |
+|---|---|
+| `longest_wait_ms` | As in a [real run](../docs/workloads.md#reports), and exact. With `--chaos`, a gap that ends in a failure is left out |
+| `queue_wait_max_ms` | The longest that a coflow went unserved on one link |
+| `order_disagreement_share` | How often two hosts that both queue a pair of coflows order it differently. Under `fifo-lm`, a host that lets the pair share its link disagrees with one that serves either first. `fair` has no order. The first 16 places of every queue are sampled at 40 instants |
+| `out_of_arrival_order_share` | The share of those pairs in which the later coflow is ahead |
+| `queue_drops`, `deepest_queue_bytes` | Over all links |
+| `grants`, `grants_returned`, `grants_lapsed`, `turns` | Counters of the [transport](../docs/protocol.md), summed over hosts and their restarts |

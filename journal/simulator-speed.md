@@ -82,3 +82,25 @@ The first two ran on different machines, beside different work. The profile is f
 
 In racks, most events are rack-mates' reports: 39 in each round, where a host moves two chunks of 8 MiB. A daemon moves far more datagrams of data in that time, so the cost is the simulator's. Quiet rounds took a
 simulated second from 17 s on four threads to 8 on eight. Huge pages, a round trip of 500 us and rounds that end together each gained under 5%.
+
+## Chunks in detail
+
+A run of up to 4 million datagrams moves them one by one. A larger one raises the unit of credit to a
+chunk of up to 1 MiB, or 8 MiB above 52 TB. A chunk is one packet that stands for a train of datagrams:
+
+- It is charged for the headers of all of them, and is lost whole. Each queue holds 32 chunks.
+- Its head enters the next link, and the disk, while its tail is still on this one.
+- A control datagram would pass between its datagrams. So that waits only for the backlog scaled down to
+  the size of a real queue. It is still charged to the link in full.
+- Control bytes include one credit datagram, of the host's recent mean size, for each real unit of
+  credit in the chunk.
+- A short stage would measure the chunks and not the protocol. Its hosts use chunks a sixteenth of the
+  size, for all their traffic, while it runs.
+
+In 0.3.0 chunks changed little. `scripts/scale.py coarse` runs one uneven workload on 24 hosts in three ways:
+
+| Packets | Mean | Control | Overhead |
+|---|---|---|---|
+| Single datagrams | 180.1 ms | 0.030% | 0.317% |
+| 1 MiB chunks | 178.0 ms | 0.030% | 0.318% |
+| 8 MiB chunks | 186.3 ms | 0.027% | 0.311% |

@@ -71,3 +71,30 @@ It now has 128, for 14 more bytes in a report for each side that has flows.
 
 The soak's coflows are too small to reach pages, or senders' sums. So 40,000 seeds were also run with both thresholds at 1 or 2. They found one fault, which
 had nothing to do with either: once the verdict no longer cast doubt on a moved flow, nothing woke a reader that had been waiting for the stand-in's word.
+
+## The rules in detail, in 0.5.0
+
+### Sums
+
+A flow that is resumed or fetched again may come from a changed source. So versions are compared by *sums*, which add a hash of each flow's name, length and digest.
+
+A later opening of a source [reads it first](../docs/sources.md), and offers nothing until the log has its sum. The source must be saved in the version of its last such entry. One with no entry has one version, and needs no word from its sender.
+
+Receivers send a *summand* for each flow. For a *wide* source, of over 32 flows, the sender sends one sum instead. The totals over sources and receivers must agree, and the verdict records the sums.
+Each takes about 20 bytes, and over 64 go into the log. Until then the steward holds 24 bytes a summand.
+
+| Danger | Rule |
+|---|---|
+| A sender has lost its disk | Its share has the known sums, and a source that differs fails the coflow |
+| A receiver has another version | Later openings offer digests. It takes a stand-in's bytes, or fails the coflow |
+| It misses that offer | The sums differ, and after a second the sender offers again |
+| A finished receiver, or a sender, is silent | Offers to the one are withdrawn. The other's receivers are asked for its flows |
+| Nobody tells a wide sum | After 0.25 s receivers send summands. If one is lost, the verdict does without, unless a wide source was opened again |
+| An old disk has another version | The verdict lists the receivers that may, and those need [proof](../docs/sources.md#after-the-verdict) |
+
+### Readings
+
+A flow can be read before the verdict, and then be lost or replaced. So a receiver that knows no verdict serves it only once the log has a *reading*: a hash of its name, length and digest. Shares list readings, and receivers reject copies that differ.
+
+Readings are batched, and take under 1% of the steward's link: about 7,000 flows a second at 1 Gbps. Writes of up to 16 pass the others. Past 4,096 log entries, readings gather in the record until there are 16.
+A steward heeds only members that have their last share, and after a gap a receiver takes the verdict only with a new share. Under a verdict of 0.3.0, readings prove nothing.

@@ -38,3 +38,16 @@ Space was measured through the directory's handle and files were made by its pat
 beneath while it watched another. Everything now goes through the handle. Reads opened files for writing, which is all that made a
 read-only disk refuse them at first. The deeper cause was the boot after each failed write, which such a disk cannot pass: see
 [several-disks.md](several-disks.md).
+
+## The rules in detail, in 0.5.0
+
+A segment is freed as soon as nothing in it is needed. A store that is writing keeps the files of full segments as *blanks*, and writes its next
+segments over them, which is quicker than allocating space. Blanks count as used, take at most 1/32 of the free space, and go back to the file system if they are not
+overwritten within about 5 s. A file that any program has open, or that has a second name, is removed instead.
+
+Where released coflows share a segment with
+live ones, their space is punched out within about 5 s, or at once if it is more than 1/32 of the
+free space. Gaps under 16 KiB cannot be punched, and on some file systems none can. Nor is the header or table of a frame that is partly in use. So a segment that is still more than half
+waste has its live bytes moved to a new one, once that frees 256 KiB on the host. Flows therefore hold at most about twice their size, and 80 bytes for each extent.
+A compaction waits until it has room, and passes `storage.max_bytes` only for a segment that would else never fit, as one from before that limit. What it borrows counts against no coflow. Released space counts as free only once it is.
+A write is padded to 4 KiB, and nobody reserves room for that. Where padding is over 1/64 of a segment it counts as free, and is compacted away once the rest of the room is no larger. A segment is closed at a quarter of its file system's free space, so that a compaction can move it. Because segments are sparse, measure them with `du`, not by their lengths.

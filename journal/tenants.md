@@ -259,3 +259,15 @@ Headroom is free there, and all of its gain is in the first demand. We did not t
 
 The host that takes a submission looks up the weight and the cap, and the record keeps them. Looking them up on each link would have cost no
 bytes, but a half-finished change of the configuration would give two orders, and members would need the priority anyway.
+
+## What the constants trade, in 0.5.0
+
+| Constant | Value | With more | With less |
+|---|---|---|---|
+| `LEAD` | 50 ms | Shares hold only over longer spans | Weights cost the mean more |
+| `EXCESS_STEPS` | 4 | Tenants change places so often that credit is handed back | A tenant waits longer for its share |
+| `EXCESS_QUANTA` | 32 | A tenant waits longer for its share | It loses its share while its flows are between grants |
+| `HEADROOM_QUANTA` | 4 | More of a lower priority's credit is handed back | An urgent stage starts slowly |
+| `HOPS_QUANTA` | 8 | An urgent stage idles more of its links | Its messages meet longer queues |
+| `CRAWL`, `CRAWL_QUANTA` | 1 s, 4 | Lower priorities are slowed for longer; queues are longer | Fewer urgent stages gain; links idle |
+| `MOST_WAITING_TOLD` | 8 | More neighbours stop for an urgent stage | Its messages meet longer queues |

@@ -122,3 +122,36 @@ The median is 8.6% longer, but stock shuffle's, which did not change, is 7% long
   A sender that was only paused cannot tell that it was, and would have to sync the file system for every call.
 - **A writeback that fails before the call, or in its first second and before the sender's opening,** leaves the very file that a producer of sparse files would submit, once another program has taken the error. Only a declared `crc32c` tells them apart.
 - **A producer that rewrites a submitted file** still has the new version sent whole, if no receiver has other bytes. To tell that from a rewrite with the same bytes takes a first reading.
+
+## The rules in detail, in 0.5.0
+
+A power cut can leave a file that was not synced empty, short or full of zeros, and nothing in the file shows it. So a sender that opens a source
+after its call needs one of these proofs. Without one, the coflow fails with `source_changed`.
+
+| Proof | The sender has it |
+|---|---|
+| The source makes a known sum, or its declared `crc32c` | Once it has read the source for its digests, or the flows are saved |
+| The same files were synced | About 10 ms after it opened a file that the producer had synced, and a second after the kernel has written out any other |
+| The file system has stayed mounted since the sender first opened the source | About 10 ms after that opening |
+| It has stayed mounted since the call, or since the file was created | If the file is from this mount, or the daemon has run on this mount since before the call, or the call came over 10 minutes after the mount. Otherwise the call waits for the digest, as for a [writer](../docs/sources.md#files-that-have-a-writer) |
+
+So a restart of the daemon, even with an empty disk, fails no file of the present mount. A restart of the machine fails a synced file only if its sender had missed the call, or loses its disk.
+Declare the `crc32c` to be sure of those too. The last proof relies on the machine's clock not going back over a boot, and on the admitting host's being less than 10 minutes fast.
+
+The daemon tells the mounts of ext4, XFS and Btrfs apart by their directories in `/sys/fs`, and notes when it first saw each in a file beside its socket, `api.sock.mounts`.
+Keep that directory across restarts, as the packaged unit does. A daemon that finds no such file dates all mounts from the boot, as it does those of other file systems.
+
+The kernel can also fail to write a file out, as on a full thin volume, and then forget its bytes. So the sender keeps a descriptor of each source's files until they are synced or sent, and asks it for errors after each read.
+An error fails the coflow with `source_missing`. Those descriptors take at most a quarter of the daemon's, and further files are read twice.
+
+A writeback can also fail before the sender has the file open, as when its daemon is down or paused. So the sender looks for the signs below. A file that has one is read for its digest during the call.
+That excuses the sign only if the sender had the file open within a second of the call's reaching the steward, with or without `await_senders`. Otherwise, and for a late source, the coflow fails with `source_missing`
+unless a sum is known. A sparse source shows the same signs, so declare its `crc32c` if its sender may be slow.
+
+| File system | Sign |
+|---|---|
+| ext4 | It has counted a warning or an error, and the file is not newer than the first sight of that count, which a restart of the daemon keeps |
+| XFS | The source has blocks that stay unwritten after a sync, as do preallocated ones that the producer skipped |
+| Btrfs | The source has holes, or a device has counted a write error, as for ext4 |
+
+On XFS, and for `nodatacow` files on Btrfs, a failure can instead leave older bytes or a shorter file. So a daemon that resumes sources there syncs the file system once, and fails them if that reports an error.
