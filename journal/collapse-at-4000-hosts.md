@@ -123,7 +123,7 @@ With 6f1340d's change all four passed too. These runs end only once the load doe
 
 ### 1,000 hosts
 
-The method of [overload.md](../docs/performance/overload.md) on twelve machines, with 1,500 stages, at b01306c and before.
+The [method below](#method) on twelve machines, with 1,500 stages, at b01306c and before.
 
 ![Goodput returns with strain, and does not without](collapse.svg)
 
@@ -167,7 +167,7 @@ clients had heard those verdicts 30 to 150 s late. The first explanation blamed 
 ask another host. That was only part of it. The daemon had a bug, the fabric adds delays of its own, and **plain `--chaos` still fails on a
 starved machine**.
 
-In all these runs, seeds up to 16 replay rack, and the others the generated workload in [overload.md](../docs/performance/overload.md#a-short-host-timeout).
+In all these runs, seeds up to 16 replay rack, and the others the generated workload [below](#a-short-host-timeout).
 
 ### A real client would have failed too
 
@@ -198,7 +198,7 @@ Later runs of that seed with the fix left 15 and 5 stages with no answer. The la
 - **Its faults overrun.** Each kill waits for a starved process to die, so a power cut takes up to 10 s, and a plan of at most 48 s took up to 215 s.
   A client's 150 s can run out before the hosts are back.
 
-`--starved` (1610fb3) changes those three things, and [overload.md](../docs/performance/overload.md#with-faults-as-well) says how. It was meant as a
+`--starved` (1610fb3) changes those three things, and [a table below](#with-faults-as-well) says how. It was meant as a
 replacement. On a second look it was **not as strict**, so it is an extra test, and plain `--chaos` is unchanged:
 
 - A fair verdict need no longer be heard soon.
@@ -280,3 +280,89 @@ The price is that a host which dies while it is behind is given up later, by its
 - `replay --chaos` fails on a starved machine, and with `--starved` it often does.
 - Strain stops growing at a tick of 16 s, and nothing refuses new coflows for lack of CPU.
 - No cluster of 4,000 hosts has been starved, and the 125 hosts a machine of the first collapse have not been tried again.
+
+## Starved hosts in 0.3.0
+
+### 332 hosts, starved for a minute at peak
+
+500 stages arrive in 200 s, on links of 5 Mbit/s at 35% load: 1.3 million flows and 14.5 GB. In the busiest minute,
+from 90 to 150 s, the daemons and the fabric get 5% of the CPU that they would have
+used, while stages keep arriving. All limits have their defaults.
+
+![Goodput, control traffic and CPU over time, starved and not. The starved minute is shaded](../docs/performance/overload.svg)
+
+| Seconds | Goodput a host | Unstarved | Control traffic a host | Cores a machine | Unstarved | Threads waiting for a core |
+|---|---|---|---|---|---|---|
+| 0 to 90 | 179 kB/s | 179 kB/s | 6.3 kB/s | 2.8 | 2.9 | 8 |
+| 90 to 150, starved | 3 kB/s | 292 kB/s | 2.7 kB/s | 0.20 | 4.1 | 231 |
+| 150 to 155 | 31 kB/s | 104 kB/s | 41 kB/s | 2.7 | 2.4 | 200 |
+| 155 to 160 | 109 kB/s | 62 kB/s | 40 kB/s | 5.7 | 2.0 | 72 |
+| 160 to 165 | 220 kB/s | 154 kB/s | 31 kB/s | 5.8 | 3.9 | 107 |
+| 165 to 200 | 437 kB/s | 228 kB/s | 18 kB/s | 5.1 | 3.8 | 57 |
+
+Goodput passes that of the unstarved run within 10 s, and after 15 s works off the backlog at 70% of the links' rate.
+**All 500 stages completed, no host was blamed, and every byte was read back and was right.** The late rise in CPU is
+that reading.
+
+| Stages that arrived | Count | Mean time | Unstarved |
+|---|---|---|---|
+| Before 90 s | 210 | 7.7 s | 5.0 s |
+| While starved | 177 | 65.7 s | 6.1 s |
+| In the next 15 s | 40 | 17.9 s | 3.6 s |
+| 15 to 30 s after | 35 | 15.5 s | 6.3 s |
+| 30 to 50 s after | 38 | 6.8 s | 4.0 s |
+
+### Method
+
+Four virtual machines of 8 AMD EPYC cores each run 83 hosts and their part of the fabric, as in
+[workloads.md](../docs/workloads.md#several-machines). On each:
+
+```sh
+tagflow generate --seed 5 --hosts 332 --link-gbps 0.005 --stages 500 --seconds 200 --load 0.35 > stages.jsonl
+export TAGFLOW_CLUSTER_SECRET=...   # the same on each
+scripts/starve.py --at 90 --seconds 60 --spinners 4 -- tagflow replay stages.jsonl --fabric-threads 4 \
+    --machines ADDRESS,... --machine N --start-at T --json partN.json > partN.csv
+```
+
+`starve.py` confines the daemons and the fabric to one core, beside processes that spin. The clients and the network
+between the machines are spared. With `--seconds 0` it only records. Collect each run's files in a folder, and then:
+
+```sh
+tagflow compare --merge starved/part*.json
+scripts/starve_plot.py starved unstarved > overload.svg
+```
+
+Check the `cores_used` column, which comes from the kernel. These kernels share a core equally between sessions
+(`sched_autogroup_enabled`), so four spinners leave a fifth of it. One that shares it between threads needs hundreds.
+
+### A short host timeout
+
+A timeout of 4 s makes hosts probe and repeat far more often, and leaves little room for delay. This tries it on 48 hosts, which get
+under half of a core for the first 120 s.
+
+```sh
+tagflow generate --hosts 48 --link-gbps 0.1 --stages 374 --seconds 40 --width 40 > stages.jsonl
+scripts/starve.py --at 0 --seconds 120 --cores 2 --spinners 2 -- \
+    tagflow replay stages.jsonl --scale-link 0.25 --set limits.host_timeout_ms=4000
+```
+
+On three seeds, all 374 stages completed and no host was taken for dead.
+
+### With faults as well
+
+**`replay --chaos` does not pass on a machine this starved.** Its clients give a host 3 s, and it expects to hear a verdict soon after the fault
+that caused it. `--starved` is an extra, looser test for such a machine:
+
+| | `--chaos` | With `--starved` |
+|---|---|---|
+| A host's time to answer, before the next is asked | 3 s | 25 s, so clients also repeat far less |
+| A `host_lost` verdict must be fair | When it is heard | When its steward logged it, however late it is heard |
+| A client gives up after | 150 s | 150 s, plus the time by which the faults overran their plan |
+
+```sh
+scripts/starve.py --at 0 --seconds 250 --cores 2 --spinners 1 -- \
+    tagflow replay stages.jsonl --scale-link 0.25 --chaos 20 --starved
+```
+
+There a client may wait longer than even `--starved` allows. No running host is blamed, since one that
+falls behind [says so](../docs/verdicts.md#links-and-liveness). `tests/control/storms.rs` checks that for a host whose socket is 15 s behind.

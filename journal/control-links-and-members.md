@@ -50,7 +50,7 @@ The worst case is one host that is steward, keeper and receiver of them all. It 
 331 MiB. A heap profile showed 4.8 KB an ID in the protocol, a quarter of it in containers that had
 been emptied but kept their first allocation, in B-tree nodes that held one entry, and in timers that
 only checked on the host itself. Removing those gave 3.7 KB and 289 MiB. The rest came from the
-store's records and index. `docs/performance/control.md` has the present figure.
+store's records and index. `docs/performance/scale.md` has the present figure.
 
 By 0.3.0 the peak had crept to 264 and 266 MiB, in two runs. A heap profile showed 4.4 kB an ID, and no one cause: the steward 736
 bytes, the member 728, the transport's coflow 544 and its two backlogs 176, the store's records 470, the record 470, the
@@ -111,3 +111,31 @@ and 45 for the record. The survey built several collections for each lone flow, 
 repeated one path 10,000 times. Sharing target lists and compressing long shares gave 223 ms under
 similar load. Answering before the sources are open would cut 55 more, but a missing file would then
 fail the coflow instead of refusing it, so that was left.
+
+## 50,000 coflows on real daemons, in 0.3.0
+
+These figures are **real**, unscaled: daemons on one busy, shared 32-core virtual machine, with real syncs,
+a configured link of 50 Gbps and no fabric. [scale.md](../docs/performance/scale.md) has the simulated ones, with the
+links under load.
+
+    tagflow bench --only live-ids --mtu 9000 --runs 1
+    tagflow bench --only live-ids --mtu 1500 --runs 1
+
+64 clients run 50,000 coflows of one 1 KiB flow to completion, and release none. The cluster then
+rests for 35 s. Last, every flow is read back and checked, and released. In the first case, one of 6
+hosts is the steward, a keeper and the receiver of every coflow. In the second they are spread evenly
+over 32 hosts. Each figure is the worst host's, from one run.
+
+| | One host, MTU 9000 | One host, MTU 1500 | Spread, MTU 9000 | Spread, MTU 1500 |
+|---|---|---|---|---|
+| Resident memory while holding them, MiB | 227 | 227 | 43 | 44 |
+| Its peak over the whole run | 230 | 231 | 48 | 51 |
+| Control bytes in the worst 10 s, share of the link | 0.17% | 0.17% | under 0.01% | under 0.01% |
+| Control traffic at rest, Mbit/s | 0.61 | 0.62 | 0.05 | 0.05 |
+
+The worst 10 s depend on how fast the coflows come, which was 1,900 to 5,900 a second.
+The peak is the kernel's high-water mark, which can miss a brief rise by about 5 MiB.
+
+When one host has all three roles for every coflow, each takes about 4.1 kB.
+A coflow that is still moving, or has more flows, holds more than these, and the default `max_coflows`
+of 100,000 allows about twice the memory above.

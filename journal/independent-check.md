@@ -167,3 +167,47 @@ Two findings came later:
   and each counts its own passes. Three kills then resent nothing. The store's tests had given every flow one rank for life.
 - **`saved_stays_readable` was stricter than guarantees.md**, where both ends had lost a flow's digest and a sibling flow's source was gone. It took
   three hosts that lose their disks at once. The [system now meets it](source-sums.md), and the rule excuses only a flow's own source, not its sender's others.
+
+## Figures of 0.2.0
+
+### The independent check
+
+```sh
+python3 -m checks.local target/release/tagflow --record run.jsonl --seconds 90 --seed 210 --set link.realtime=false \
+    --hosts 6 --clients 16 --link-gbps 25 --bulk 3 --wide 0.5 --host-timeout 4 \
+    --network='--loss=1% --duplicate=5% --reorder=10% --corrupt=0.2%'
+```
+
+[checks/](../checks/README.md) judges what clients sent and got back against the documents, and shares no code with the
+product. That is one of ten runs, which also cover 2 to 12 hosts, racks, the three policies, an MTU of 1,500 and slow disks. Five had
+those network faults throughout. Two or three shared a machine, so the fast links were not full.
+
+| | Links of 0.1 to 1 Gbps | Links of 5 to 25 Gbps |
+|---|---|---|
+| Runs with no finding | 5 of 5 | 4 of 5 |
+| Coflows, calls | 4,869, 118,010 | 4,330, 81,382 |
+| Read back and compared | 518,071 flows, 21 GB | 449,388 flows, 77 GB |
+| Hosts killed, paused, starved, cut off | 85, 79, 53, 17 | 81, 45, 22, 9 |
+| Failed syncs, slowed disks | 36, 21 | 64, 23 |
+| Empty, old, corrupt disks | 15, 4, 5 | 10, 4, 0 |
+
+The [finding](independent-check.md#the-last-run) was in a count of stored bytes, and no byte was wrong or lost.
+The judge catches every falsification that `checks.doctor` makes of a record.
+
+### Power cuts on separate machines
+
+The [same check](../checks/README.md#on-separate-machines) ran for 170 s with 32 clients against six
+two-core machines, each set to 25 Gbps and two lanes. A power cut kills the daemon and drops
+what it has not synced. It spares `O_DIRECT` writes and tears no block, so four hosts had
+`direct_io = false`. The sources of about a quarter of the coflows are emptied after 4 s, so that no
+refetch can hide a loss.
+
+| Faults | Coflows | Read back | Promises broken |
+|---|---|---|---|
+| Power cut to one host 3 times and to all 3 times, a partition, a one-way partition, a pause, and 66 s of 1% loss, 3% duplication and 5% reordering | 2,712 | 12.7 GB | None |
+
+### The upgrade from 0.1.0
+
+In two runs of [`checks.upgrade`](../checks/README.md#across-an-upgrade), 0.1.0 left 93 coflows on six hosts,
+and was killed with six large ones partly saved. All kept their tickets and verdicts,
+the unfinished ones completed, and the 3.4 GB read back were right.

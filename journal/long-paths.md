@@ -66,10 +66,24 @@ Headers and the slack in the grants' pace take 1% of each link, which costs abou
 offer and the verdict take about five round trips. The rest is the round trip in which a receiver learns that its sender
 is busy. Covering that needs a queue as long as the path, and a standard queue holds 1.3 ms.
 
-[The current figures](../docs/performance/ragged.md#long-round-trips) are from a seed that was used for none of this.
+[The current figures](../docs/performance/order.md#long-round-trips) are from a seed that was used for none of this.
 
 ## What the constants trade, in 0.5.0
 
 | Constant | Value | With more | With less |
 |---|---|---|---|
 | `OFFER_BELOW` | 2 quanta | Credit is stranded at busy senders | The uplink waits for answers |
+
+## Figures of 0.3.0
+
+scripts/figures.py paths --workloads hall --dir reports
+
+Large workloads are usually simulated in chunks of 1 or 8 MiB, and a window of those hides any path. Here each packet is one of the daemon's
+own bursts of 250 kB, so the quantum, the window and the queues are the real ones. A packet that meets a full queue is lost whole.
+Hall has 320 hosts at 25 Gbps. Its stages are much shorter than fleet's, which makes it the harder test.
+
+| Round trip | Mean, ms | Ideal Sincronia | Ratio | Control |
+|---|---|---|---|---|
+| 0.1 ms | 182 | 175 | 1.04 (1.03 to 1.05) | 0.03% |
+| 1 ms | 187 | 175 | 1.06 (1.05 to 1.07) | 0.03% |
+| 2 ms | 192 | 175 | 1.09 (1.08 to 1.10) | 0.03% |

@@ -50,3 +50,17 @@ On fresh seeds the four figures went from 810, 543, 533 and 369 to 807, 538, 536
 scaled alike. The fluid model says that there is no more to get: exact time is within 1% of Sincronia.
 
 A link that has gone slow without saying so still counts at its configured rate.
+
+## Two speeds of link, in 0.3.0
+
+`scripts/figures.py speeds` prints this table.
+
+**Simulated.** Some hosts have a link and a disk of 0.4 times the rate. Times are means in ms, and rack runs at 250 Mbit/s and 30% load. *Disagreement* is how
+often two hosts order a pair of coflows differently, on the worst seed.
+
+| Workload | Slow hosts | `fair` | `fifo-tiers` | Gain | Disagreement |
+|---|---|---|---|---|---|
+| rack | 1 in 16 | 1,704 | 532 | 3.2 | 1.8% |
+| rack | 1 in 4 | 2,612 | 751 | 3.5 | 2.2% |
+| hall | 1 in 16 | 706 | 314 | 2.3 | 1.0% |
+| hall | 1 in 4 | 1,145 | 413 | 2.8 | 0.6% |

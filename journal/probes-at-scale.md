@@ -52,3 +52,26 @@ On the real rack with a core oversubscribed 4:1, control traffic was 2.5% of the
 drops all of a burst, which looks like a small MTU, and each doubt cost a datagram of padding. A ration for all padding would take
 minutes to mend 47 paths that really had shrunk at 100 Mbit/s. So only padding that proved needless is charged, and only the start of
 a new doubt waits. The share fell to 0.86%, and the mean from 4.18 to 4.07 s, in one run each. With slower regrowth (`30aff91`) it is 0.55%.
+
+## The rules in detail, in 0.5.0
+
+Connections to 10,000 hosts would cost too much. So each pair has a reliable, ordered stream that needs no handshake, and is forgotten after 6 s of quiet. Datagrams have at most 1,200 bytes, with 64 KiB in flight, and carry their sender's boot. `control/golden.rs` pins every message.
+
+A peer is *silent* while it leaves bytes unacknowledged. That is counted in the watcher's own ticks of 0.5 s, so a paused host blames nobody.
+
+| Who watches whom | Probe after | When it is silent |
+|---|---|---|
+| A front, the host that has its call | 1 s, or 0.5 s with `until=trouble` | After 1 s, asks a keeper |
+| A keeper, the steward | 1 s | After 1.5 s, takes over. Keepers try 1 s apart |
+| A member, the steward | 5 s | After 4 s, asks for another |
+| The steward, members with work left | 5 s | After `host_timeout`, fails the coflow |
+| The same, with `until=trouble` | 0.25 s | After 1 s, [tells the client](../docs/lost-hosts.md) |
+| A stuck sender, its receivers | Half of `host_timeout` | After `host_timeout` in which it hears its steward, fails the coflow |
+
+These times shrink with a `host_timeout` under 15 s, and grow on links that drain 256 KiB slowly.
+
+Two hosts that cannot hear each other would keep taking over each other's coflows. So a datagram that is unanswered three times also takes a *detour* through a third host. Flows take none.
+
+Repeats and takeovers deepen an overload. So a host measures its *strain*: how long over a quarter of its last 16 live peers kept it waiting. Its tick grows to about twice that, up to 16 s, and the table's times with it.
+Roles' timers follow only up to 1 s, and flows' up to about 4 s, since they outlast the strain. A strained host says so in each datagram, and peers then count it as slow, not silent.
+A third repeat carries at most 32 bytes, and such repeats take at most a tenth of the link, or 1,000 a second. [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) has the measurements.

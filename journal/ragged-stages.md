@@ -128,7 +128,7 @@ gave back as much as it gained:
 A regression over 746 runs with 16 margins and exponents drawn at random found no setting worth more than 0.4%. One run
 varies by 0.8% with any small change, so single sweeps had shown several gains of 0.5% that were not there.
 
-[The current figures](../docs/performance/ragged.md) are from seeds that were used for none of this.
+[The current figures](../docs/performance/order.md#uneven-stages-and-links) are from seeds that were used for none of this.
 
 ## What the constants trade, in 0.5.0
 
@@ -136,3 +136,21 @@ varies by 0.8% with any small change, so single sweeps had shown several gains o
 |---|---|---|---|
 | `FALL_EXPONENT` | 0.6 | A coflow moves up while its slowest host still has much to do | It is passed just before its end |
 | `OPEN_STRIDE` | 4 | The size shows sooner, from a smaller sample | The reverse |
+
+## Figures of 0.3.0
+
+scripts/figures.py ragged --workloads rack crowd --dir reports
+
+In these [ragged](../docs/workloads.md) workloads a quarter of the flows are absent, and the sizes of the rest have a long tail. With
+`--batches 4` a stage is opened, given its senders in four batches, and sealed. Each cell is the ratio of mean completion
+times: its mean over the seeds, and its range.
+
+| Workload | Submitted | Declared, over Sincronia | Undeclared, over Aalo |
+|---|---|---|---|
+| Ragged rack | Whole | 1.12 (1.08 to 1.15) | 0.86 (0.76 to 0.98) |
+| Ragged rack | In four batches | 1.14 (1.10 to 1.17) | 0.86 (0.76 to 0.96) |
+| Ragged crowd | Whole | 1.13 (1.12 to 1.15) | 0.67 (0.65 to 0.68) |
+| Ragged crowd | In four batches | 1.14 (1.12 to 1.16) | 0.65 (0.63 to 0.67) |
+
+On rack the distance from Sincronia comes from the slow link: headers and messages take their share, and each hop of admission and of the verdict waits
+behind data. On crowd it comes from the rank, which weighs a stage's bottleneck more than is best when every link is full.

@@ -106,3 +106,42 @@ Each has a test on real processes, under `crates/tagflow/tests`.
 | Flow control misjudges the memory in use | `faults::storage::many_senders…` |
 | A task waits for ever behind a failed peer | `faults::a_peer_that_slows_freezes_and_dies…` |
 | Dead applications leave state behind | `service::vanishing` |
+
+## Figures of 0.3.0
+
+### Real seeds
+
+```sh
+for seed in $(seq 201 220); do tagflow replay rack.jsonl --scale-link 0.25 --chaos $seed; done
+```
+
+[local-cluster.md](../docs/local-cluster.md#seeded-faults) lists the faults and the checks. Each seed ran once, alone on its machine.
+
+| Result | |
+|---|---|
+| Runs with no promise broken | 20 of 20 |
+| Stages complete, failed, refused | 7,129, 481, 390 |
+| Read back and compared | 1,153,161 flows, 38.0 GB |
+| Longest wait in a run | 0.8 to 5.4 s |
+
+A report lists its first ten stages that failed or were refused. Of those 191, 188 met a disk that the seed had filled, and 3 a host that was out of reach for the whole timeout.
+On a machine that is short of CPU these runs [do not pass](collapse-at-4000-hosts.md#with-faults-as-well).
+
+### A dead or paused sender
+
+```sh
+cargo run --release -p tagflow-lab --example stalled_senders -- target/release/tagflow
+```
+
+The best-ranked coflow has a receiver's link, and three larger ones wait behind it. Its sender gets
+SIGKILL or SIGSTOP. The time runs to the end of the first 20 ms in which the three fill 80% of the
+link, so it includes those 20 ms. Each cell is the median and range of 10 runs, on a machine of 8 cores.
+The tool stops if the first coflow does not have the link to itself beforehand, which often happens at 1 Gbps unless the machine is quiet.
+
+| Link | Killed | Paused |
+|---|---|---|
+| 100 Mbps | 58 ms (57-60) | 58 ms (56-61) |
+| 1 Gbps | 39 ms (32-68) | 33 ms (30-34) |
+
+With a workload as a further argument, it stalls the senders of the best-ranked coflows at peak load, and compares the other stages with those of a run without faults.
+Single runs of so few stages [vary widely](real-faults.md#earlier-figures). [simulated-figures.md](simulated-figures.md#dead-and-paused-senders) has that test simulated.

@@ -1,6 +1,6 @@
 # Real runs: choices, mistakes and earlier figures
 
-Today's figures are in [real-runs.md](../docs/performance/real-runs.md) and [racks.md](../docs/performance/racks.md).
+Today's figures are in [scale.md](../docs/performance/scale.md#real-runs) and [faults.md](../docs/performance/faults.md#a-rack-is-cut-off).
 
 ## How far to scale the links at 4,000 hosts
 
@@ -152,3 +152,100 @@ Gain is over ideal fair sharing, or under faults over the `fair` run in the same
 At 4,000 hosts control was 9% of all bytes and 26% of the worst link, and a host sent 6.7 MB of it and used 9.5 s of CPU.
 At 500, 1,000 and 2,000 hosts the means were 6.41, 7.64 and 7.44 s. One machine of 32 cores ran 1,000 hosts at 3 Mbit/s,
 none over 13 MiB. [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) has the runs that failed.
+
+## Other runs of 0.3.0
+
+### Rack
+
+48 hosts at 100 Mbit/s and 50% load, unscaled, on one machine of 32 cores (Zen 3). No default was chosen on these seeds.
+
+    tagflow generate rack --seed 70 --stages 300 --seconds 30 > rack.jsonl
+    tagflow replay rack.jsonl
+
+| Seed | Mean | Gain | Ideal Sincronia | Its gain | p99 | Longest wait | Control, worst link |
+|---|---|---|---|---|---|---|---|
+| 70 | **568 ms** | **2.6** | 505 ms | 2.9 | 7.8 s | 312 ms | 0.77% |
+| 71 | **611 ms** | **2.6** | 558 ms | 2.8 | 12.0 s | 209 ms | 0.72% |
+| 72 | **501 ms** | **2.4** | 445 ms | 2.7 | 7.2 s | 258 ms | 0.74% |
+
+The daemons use about 230 CPU-seconds, most of them in the burst, and the fabric more besides. On 8 cores the machine sets the pace, so use `--scale-link`, which leaves the ideal
+figures as they are.
+
+### Policies, loss, slow disks and an oversubscribed core
+
+One machine of 8 cores (Zen 5), with links of 25 Mbit/s. Here gain is over the `fair` run in the same row, and the last column is for `fifo-tiers`.
+
+    tagflow generate rack --seed 61 > rack.jsonl
+    tagflow replay rack.jsonl --scale-link 0.25 --policy fair,fifo-tiers FLAGS
+
+| Condition | Flags | `fair` | `fifo-tiers` | Gain | Bytes sent again |
+|---|---|---|---|---|---|
+| None | | 1.45 s | 0.548 s | 2.6 | 0.01% |
+| 1% of datagrams lost | `--loss 1%` | 1.67 s | 0.680 s | 2.5 | 2.3% |
+| Disks at half the link's rate | `--disk-gbps 0.0125` | 6.55 s | 1.78 s | 3.7 | 0.00% |
+| Racks of 12, oversubscribed 4:1 | `--rack-hosts 12` | 10.8 s | 2.44 s | 4.4 | 1.8% |
+
+In the first row `fifo-lm` takes 0.897 s, and the ideals of fair sharing, Baraat and Sincronia 1.41, 0.767 and 0.447 s. In the last two rows the offered load is at or above what
+the disks or the core can take, so a backlog builds under any policy.
+
+### Hundreds and thousands of hosts
+
+Fleet's stages, at its rate for each host, on 264 hosts: 165 stages, 648,000 flows and 8.7 GB. Links and bytes are scaled to 5 Mbit/s, and time
+is not. Four machines of 8 cores (Zen 5) each run 66 hosts and their part of the fabric. They are joined by tunnels that use those cores.
+
+    tagflow generate fleet --seed 7 --hosts 264 --stages 165 --seconds 150 > fleet.jsonl
+    tagflow replay fleet.jsonl --scale-link 0.0002 --fabric-threads 4 --machines ... --machine N --start-at T --json partN.json
+    tagflow compare --merge part*.json
+
+| | Mean | Gain | Median | p99 | Largest 1% | p99 slowdown |
+|---|---|---|---|---|---|---|
+| `fifo-tiers` | **5.16 s** | **2.25** | 1.28 s | 43 s | 73 s | 23 |
+| Ideal fair | 11.61 s | | 4.71 s | 58 s | 75 s | 59 |
+| Ideal Sincronia | 4.57 s | 2.54 | 0.99 s | 41 s | 72 s | 3.0 |
+
+| For each host | Mean | Most |
+|---|---|---|
+| Peak memory, MiB | 18.5 | 24.5 |
+| CPU, seconds | 5.4 | 10.0 |
+| Threads; open files and sockets | | 15; 30 |
+| Control bytes sent, MB; their share of the link | 1.1 | 6.6% |
+
+Scaling costs gain. At 5 Mbit/s the average flow has 13 kB and a datagram takes 14 ms, while offers, grants and handshakes
+keep their size. A session with a peer is a pair of keys, and holds no socket.
+
+All 4,000 hosts take 61 such machines, and fill up to 90% of the busiest one. [The journal](real-runs.md#4000-hosts-under-030) has that run, whose workload came from
+another generator. [faults.md](../docs/performance/faults.md#overload) shows what happens when CPU runs out. On many machines the report's `longest_wait_ms` overstates the wait, since each sees a stage advance
+only on its own hosts.
+
+## Racks in 0.3.0
+
+### A rack is cut off at peak load
+
+320 hosts in eight racks run 4,000 stages in 80 s, at 40% load. At the end of the densest twentieth of the arrivals, the fabric
+stops passing anything to or from the last rack. The same workload also runs with no fault.
+
+    tagflow generate --seed 11 --hosts 320 --link-gbps 0.01 --stages 4000 --seconds 80 --load 0.4 --width 12 > w.jsonl
+    tagflow replay w.jsonl --rack-hosts 40 --oversubscription 1 --fabric-threads 4 --machines ... [--cut-rack-at-peak 30]
+    scripts/rack_cut.py w.jsonl calm.json cut.json
+
+A stage is a *bystander* if it has no sender or receiver in the rack, which holds for 37% of them. Its keepers may be there.
+The table counts every bystander that is under way at any moment of the outage, for its whole time. Which those are is taken from the run
+without the fault, so that the cut has no say in it.
+
+| Seed | Cut for | Bystanders | Complete | Mean without, with | Ratio | p99 without, with | Ratio |
+|---|---|---|---|---|---|---|---|
+| 11 | 30 s | 621 | All | 1.59, 1.54 s | 0.96 | 12.9, 12.7 s | 0.99 |
+| 11 | 75 s | 1,255 | All | 1.51, 1.43 s | 0.95 | 12.9, 11.3 s | 0.88 |
+
+Ratios below 1 are possible because the rack's flows no longer compete. Over the whole run, with the backlog that the rack brings
+back, bystanders' means are 1.01 and 0.95 times those without a fault, and their p99s 1.07 and 0.93. That backlog nearly fills these machines, and on slower ones it costs bystanders more.
+
+After a cut of 30 s the stages with a host in the rack all complete too. A cut of 75 s outlasts the host timeout, and 1,066 of those 2,529 fail with `host_lost`.
+
+### Racks are removed, replaced and added
+
+To try the steps of [operating.md](../docs/operating.md#maintain) under load, make a cluster with `tagflow init` and run `scripts/steady_load.py` on each machine
+(see its `--help`). It reads each stage back, holds it, and then checks and reads it again. Turn `link.realtime` off where daemons share a machine.
+
+A stage with no host in the changed rack completes, but may wait. Removed hosts count as down for an hour or more, so after a second rack's death in that time, coflows with three
+keepers in the two wait for the operator. Adding many hosts at once costs a burst of CPU for the handover.

@@ -54,3 +54,26 @@ same.
 One thread reads a host's port and one writes it, so a single link tops out below 10 Gbps in both
 directions at once. Splitting a link over threads would need a lock on its backlog for every batch.
 Runs at 25 Gbps use no fabric, so I left it.
+
+## Figures of 0.2.0
+
+All figures are real, on an otherwise idle 32-core AMD EPYC virtual machine.
+
+```sh
+cargo run --release -p tagflow-fabric --example rates -- 48 0.1 8972 3   # hosts, Gbps, datagram, threads
+```
+
+Senders offer more than the links can carry, first on every uplink and then on every second downlink.
+Each receiver measures its rate for 4 s. The table has the slowest and fastest link of three runs, as
+a share of the set rate. Cores and lateness are the range over those runs with every uplink full.
+
+| Hosts | Link | Datagram | Threads | Uplinks | Downlinks | Cores | Mean lateness |
+|---|---|---|---|---|---|---|---|
+| 1,000 | 10 Mbps | 8,972 | 8 | 100.0-100.1% | 100.0-100.1% | 2.8-3.0 | 0.8 ms |
+| 48 | 100 Mbps | 8,972 | 3 | 100.0% | 100.0% | 1.2-1.3 | 0.3 ms |
+| 48 | 100 Mbps | 1,472 | 3 | 100.0% | 100.0% | 1.9-2.1 | 0.3 ms |
+| 16 | 1 Gbps | 8,972 | 13 | 100.0% | 100.0% | 7.4-7.5 | 0.2-0.4 ms |
+| 2 | 10 Gbps | 8,972 | 2 | **66.0-94.1%** | 100.0% | 1.8 | 0.7-3.7 ms |
+
+One thread serves a link, so the relay cannot fill links of about 10 Gbps or more:
+run those with `--no-fabric`. It also needs the cores above to be free, or links fall short of their rate.

@@ -113,3 +113,46 @@ may not be refused, so it was never held to the quota. It now fails its coflow i
 On code that could not yet send a touched source again, 8 of 40 seeds reported `data_lost`, and the
 same 40 passed once it could. An earlier 40 had missed it, because the client kept every file mapped
 for writing, which sent all of them down the checksummed path.
+
+## The rules in detail, in 0.5.0
+
+No flow gets credit before its whole length has room, on the disk and in its tenant's quota. The room
+is the lesser of two amounts, less 1/64 for headers and padding, less what is promised and not yet
+written:
+
+- what `storage.max_bytes` leaves, which counts segments and not the journal. The last 1/64 of it, or 128 MiB if that is less, is left to compactions;
+- what the working disks' file systems have free, each less `storage.keep_free_bytes`. On tmpfs, flows also take no more than the daemon's control group or machine
+  had for memory at the start, less 1.25 GiB or a half, whichever is smaller.
+
+By default the store keeps free a tenth of what it could have taken: its own bytes and the free ones.
+That is never less than 1 GiB, or 1/32 of a file system under 32 GiB, or 8 MiB for the journal, less up to 4 MiB that it has grown by.
+
+What is left to compactions, and 1 MiB of what each file system keeps free, is a *reserve* that is never promised. Padding draws on it, so a coflow that has
+its room completes although the host shows none free. When the reserve runs low, writes wait for a compaction.
+
+| Bytes | Get their room | If there is none |
+|---|---|---|
+| Declared | At admission | The coflow is refused, or fails if the receiver was out of reach then. |
+| Undeclared, or past what was declared | When each flow is offered, with no extra round trip | The flow waits up to 10 s for a release. Then its coflow fails. |
+
+An entry with its own `bytes` has that room to itself, and a batch's other entries share theirs. What a batch does not use is given back once
+all its flows are saved. Tiny flows also reserve 80 bytes each of the disk, where the 1/64 is less. A failed coflow is charged for what it had received.
+
+A coflow that alone exceeds the quota or the whole disk does not wait, and is not told to retry.
+
+A receiver expects a coflow's unoffered flows to be like its offered ones, and younger undeclared
+coflows must leave that much. So when more of them arrive than fit, the oldest finish. This is a
+forecast: only declared sizes guarantee room.
+
+A host stores each coflow's tenant and reservation, so both count from the moment that it restarts. It
+waits for no sync of them, and 0.1.0 did not store them. Flows that it finds without them count against
+every quota until their steward names the tenant, for at most the host timeout. A coflow that may not
+fit beside them waits until 5 s after the restart, and is then refused with `over_quota` and a time to retry, or fails with it if it had been admitted.
+A reservation that was lost is made again, or its coflow fails.
+
+A reservation ends with the verdict. A flow that is lost after that, as with an old, empty or damaged disk, needs room on the disk before it is fetched again,
+and takes none that another coflow was promised. If only some of those on offer fit, the ones that readers wait for go first, and then the shortest. They are fetched even
+if newer coflows have taken the tenant's quota. While a flow has no room to be fetched, a read of it gives `unavailable` and the cause. Bytes that [are not the verdict's](../docs/sources.md#after-the-verdict) are never sent, so they need none.
+
+If another program takes promised space, coflows fail after 2 s until the rest fit: undeclared before
+declared, and young before old. With no room or reserve left for that long, every unfinished one fails.

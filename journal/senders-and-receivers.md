@@ -120,3 +120,32 @@ A trace of seed 2 gives these mean times from admission, in ms. `ping` took 0.04
 3. **CPU is the roofline on this machine.** With tmpfs a GB costs 2.6 CPU-s, so 100 Gbps takes all 32 cores. Each way at once, 80 Gbps would need 42 even with no device.
 
 The switches and the harness for these runs are in 67d7f0b3.
+
+## The rules in detail, in 0.5.0
+
+Any thread can lose its core for milliseconds, and credit covers about two. So no work belongs to one thread.
+
+| Thread | Job | If it is late |
+|---|---|---|
+| Worker | Takes messages and timers, runs the control plane, sends short bursts and queues the others | A standby steps in after about 0.4 ms. It waits 3 ms while disks or peers hold the links under a quarter of their rate, and 20 ms while they have little to move |
+| Sender | Takes the best bursts from that queue, and reads, seals and sends them | Others take the next. After 0.8 ms one also sends the rest of the late one's bursts |
+| Receiver | Reads the sockets for data, those of short coflows first, decrypts, and copies into the log. On tmpfs it writes the log itself | Another joins once the sockets have not been empty for 0.1 to 0.4 ms |
+| Waiter | Sends the bursts that must wait for a source's disk | Only that disk's flows wait |
+| Store | Writes and syncs | Another takes the next job |
+
+As few senders and receivers are awake as keep up, and the others sleep until they are called. While much data is coming, the receivers look
+in turn, up to 0.2 ms apart, so that each finds a whole batch. They then take the transport's timers and the disk's news too, so that the workers can sleep. Without real-time priority,
+a late thread is given 2.5 times as long. While the links have much to move, a message then does not wait for a busy worker, but wakes another.
+Senders and receivers offer their cores to other threads after each load, unless other programs have lately kept them.
+
+Where one worker can do everything, as up to 1.5 Gbps with real-time priority, there are no senders or receivers. The standby then waits for eight bursts' time, which is 4 ms at 1 Gbps.
+On a busy link, what arrives within a burst's time of the next turn waits for it.
+
+The transport is behind a *latch*: a lock whose waiters spin and then nap, and whose holder does no I/O, wakes no thread and frees no memory. A holder of ordinary priority borrows a real-time waiter's. A worker takes
+it once in each turn, for about 10 µs. Bytes move without it. Senders have their queue, and receivers have an *inlet* for each flow with much credit, which alone says which of its bytes are new.
+The queue and the inlets have latches of their own, so a holder that loses its core stops a link only when the credit runs out.
+A turn never waits for the store's news. One worker at a time runs the
+control plane, outside the latch, and gives the transport, or takes from it, 64 flows at a time. A coflow that has been told only part of its news defers offers meanwhile, and so does one
+whose deletions or records have yet to reach the store's queue. The transport's own work on many flows goes 256 at a time, and its large tables are kept in small pages, which never move all at once.
+
+Control work has real-time priority for up to 60% of a core, and ordinary priority beyond. `crates/daemon/src/engine/mod.rs` lists all the threads.

@@ -140,3 +140,30 @@ the result is a flow that resumed: it has no digest, is read once, and is judged
 
 `tagflow bench --only disks` at `9e4c82e`, three runs on 8 cores: all alike 98, 98 and 98%; one slow 98, 97 and 98%; one failing 98, 94 and 90%.
 At `da0fd06`, with lives and spares as they now are: 98%, 97%, and 96 to 100%.
+
+## The rules in detail, in 0.5.0
+
+```toml
+[storage]
+dir = ["/mnt/a/tagflow", "/mnt/b/tagflow", "/mnt/c/tagflow"]
+```
+
+Each flow has a *home* among the disks, so a disk's loss takes few flows with it. A batch that its home is too busy for
+goes to any disk that is free. One flow can therefore use all disks, and each gets as much as it can take. A disk
+under a quarter of the fastest one's rate is no flow's home, and takes only batches that have waited as long as its write
+would last. Nor is a disk that is down to `keep_free_bytes`, while another has room.
+
+Every disk has a copy of the journal. A record is synced to one of them, and to the next too if that takes over 3 ms.
+The others catch up within a second, or at a clean stop. No space is freed until every working copy knows that it may be.
+
+A daemon starts as long as one directory can be read, and disks may leave and return in any order, at a start or while it runs.
+Flows with bytes on a missing disk are fetched again, as [copies that cannot be read](../docs/storage.md#reading). So each stays until its
+replacement is saved, and can be read if the disk returns before then.
+A cluster of one host has no peer to catch up from, so there older coflows [wait for a disk](../docs/guarantees.md#what-may-fail) that was missing at the start.
+
+An empty directory is a new disk, unless it lies under a mount point with nothing mounted. The daemon knows those that `/etc/fstab` lists, bind
+mounts included, and those that it has seen mounted, even if they have been off its list since. It remembers them in its other directories and in `$STATE_DIRECTORY`, a list that the package's service sets.
+Such a directory is a missing disk. Nothing is written there, and the daemon takes it up once a disk is
+mounted, old or new. To use the file system beneath instead, put an empty file `format-4` in the directory and restart.
+A container's volume counts as unmounted when it shows the mount point of a disk that was there before. A container with one directory needs a `$STATE_DIRECTORY` on another volume for that.
+From inside a container, a plain subdirectory of a new disk looks the same if the volume used to show a disk's top. So does a Btrfs subvolume that fstab does not list, if it is on the system's disk or was made before the daemon first saw a disk at that path. Put `format-4` in the directory to use it.

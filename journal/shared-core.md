@@ -142,7 +142,7 @@ While the limit holds a host back, every event scans up to 128 waiting flows for
 In racks of four, flows last about one round, so what a host used says little of the next. The rack's traffic swings between a tenth and twice the limit, and the queue holds half a round. That
 is most of the 1.6 times Sincronia there. Shorter rounds made it worse. Charging each host for its mates' actual bytes, every millisecond, is untried.
 
-[The simulated figures](../docs/performance/core.md) are from seeds that no choice was made by.
+[The simulated figures](../docs/performance/order.md#a-shared-core) are from seeds that no choice was made by.
 
 ## What the constants trade, in 0.5.0
 
@@ -151,3 +151,52 @@ is most of the 1.6 times Sincronia there. Shorter rounds made it worse. Charging
 | `CROWDED_LOSS` | 3% | More is sent again | Hosts' own losses limit the rack |
 | `KEPT` | 91% | The core overflows | It idles |
 | `ROUND_PER_MATE` | 0.4 ms | A new coflow overloads the core for longer | More messages |
+
+## Figures up to 0.5.0
+
+### 4,000 hosts
+
+**Simulated**, all 300 s of `fleet` in racks of 40 at 3:1, in chunks of 8 MiB. At 20% load the core is 60% full on average, and overloaded in the burst.
+
+    tagflow generate fleet --seed 201 --load 0.2 > fleet.jsonl
+    tagflow sim fleet.jsonl --rack-hosts 40 --oversubscription 3
+    tagflow ideal fleet.jsonl --rack-hosts 40 --oversubscription 3 --step-ms 20
+
+| Load | Alone, s | Ideal fair | Sincronia | Tagflow | Gain | Over Sincronia | p99, over ideal fair's | Sent again |
+|---|---|---|---|---|---|---|---|---|
+| 12% | 1.11 | 2.87 | 1.24 | **1.26** | 2.3 | 1.02 | 0.69 | 0.05% |
+| 20% | 1.86 | 8.48 | 2.29 | **2.39** | 3.5 | 1.04 | 0.62 | 0.27% |
+
+The second takes 50 minutes on eight threads. These figures are of [an earlier build](shared-core.md#fleet), with other loss limits.
+
+### Hard conditions
+
+scripts/holds.py --seed 7
+    sudo scripts/holds.py --real --runs 3
+
+The script holds each figure to a bound, and marks those that are out of it, which are **bold** here. These are **simulated**. Racks are of eight at 4:1, unless stated.
+
+| Condition | Figure | No racks | In racks |
+|---|---|---|---|
+| Dense open stages at MTU 1500 and 100 Mbit/s, on seeds 11 to 13 | Control bytes on the worst link | **1.07 to 1.24%** | 0.996 to **1.08%** in racks of 12 |
+| The same at 0.5, 1 and 25 Gbps | | | At most 0.70%, 0.66% and 0.21% |
+| A round trip of 20 ms, at 1 to 25 Gbps | One flow's share of the link | 96% | |
+| 10% loss | Time over that without | 1.3 to 1.5 | 1.3 |
+| Switch queues of 256 KiB at 25 Gbps, or 64 KiB at 1 | The share of 32 senders to one | 98% | |
+| Queues of 256 KiB at 25 Gbps | Mean over that with usual queues | 1.8 | 1.6 |
+| Queues of 64 KiB at 1 Gbps | The same | 1.2 | 1.1 |
+| Views 50 ms stale, over 400 stages active | Mean over that with fresh ones | 1.02 | **1.13** |
+| 1,000 coflows at once | The longest wait | | 308 ms |
+
+The first row is harder than `rack`, on which control [stays under 1%](../docs/performance.md#control-traffic).
+
+These are **real**, at 1 Gbps: the medians of three or five runs of each [case](../docs/versus-tcp.md#tagflow-links), with queues of 1, 5 and 20 ms.
+
+| Case | Tagflow's share | The greedy cubic flow's | The same beside cubic |
+|---|---|---|---|
+| `beside-core`: one flow across the core | 60, 38, 42% | **39**, 62, 57% | About half |
+| `beside-mesh`: nine flows | 71, 61, 69% | 29, 39, 31% | 14, 17, 21% |
+| `ecn-beside`: only Tagflow gets marks | 64% | | |
+| `ecn-off`, `ecn-on` | 96%, 99% | | |
+
+With marks the switch drops nothing. Every datagram carries the DSCP of `link.dscp`.

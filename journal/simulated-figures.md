@@ -78,3 +78,66 @@ The simulated disk now writes in rank order and lets 16 pieces pass the oldest, 
 | `out_of_arrival_order_share` | The share of those pairs in which the later coflow is ahead |
 | `queue_drops`, `deepest_queue_bytes` | Over all links |
 | `grants`, `grants_returned`, `grants_lapsed`, `turns` | Counters of the [transport](../docs/protocol.md), summed over hosts and their restarts |
+
+## The extreme cases in 0.3.0
+
+### 50,000 live IDs
+
+scripts/scale.py live-ids
+
+50,000 small coflows are admitted, and each waits 70 s for its senders. Meanwhile host 0's link is full
+in both directions. In the last two cases host 0 also admits and receives every coflow. Credit moves in
+its real units. Shares are those of the worst host, direction and 10 s.
+
+| Coflows | Admitted in | Control, MTU 9000 | Overhead, MTU 9000 | Control, MTU 1500 | Overhead, MTU 1500 |
+|---|---|---|---|---|---|
+| Spread over 4,000 hosts | 20 s | 0.04% | 0.48% | 0.22% | 2.8% |
+| All on one host | 65 s | 0.16% | 0.59% | 0.33% | 2.9% |
+| All on one host | 20 s | 0.38% | 0.81% | 0.56% | 3.1% |
+
+[scale.md](../docs/performance/scale.md#50000-live-coflows) has the same load on real daemons, with
+their memory.
+
+### The wait bound
+
+scripts/scale.py wait
+
+1,000 coflows of 2 to 40 MB a receiver arrive within 20 ms, and move as single datagrams. The table has the
+longest that any went without a synced piece. [protocol.md](../docs/protocol.md#turns) has
+the bound.
+
+| They all share | `fifo-tiers` | `fifo-lm` |
+|---|---|---|
+| One downlink | 307 ms | 320 ms |
+| One uplink | 307 ms | 320 ms |
+| Both ends of one path | 307 ms | 320 ms |
+| All links of 4 senders and 4 receivers | 308 ms | 321 ms |
+
+### Dead and paused senders
+
+scripts/scale.py handover bystanders
+
+The 16 senders of the 8 best-ranked coflows on a link stop at once, while other coflows wait. Killed or
+paused, they cost the link **32 ms** of its capacity.
+
+In an uneven workload at 50% load, senders of the stages that were about to end stop for 10 s at the peak.
+The table compares the stages that overlap those 10 s, and involve none of those hosts, with the same stages
+in a run without faults. Killing and pausing give the same figures.
+
+| Hosts | Stopped | Other stages | Mean | p99 |
+|---|---|---|---|---|
+| 48 at 100 Mbps | 2 | 27 | 1.02x | 1.03x |
+| 400 at 1 Gbps | 4 | 527 | 1.00x | 1.00x |
+
+[faults.md](../docs/performance/faults.md) has both tests on real processes.
+
+### A stage of a million flows
+
+scripts/scale.py wide
+
+1,000 hosts each send to 1,000 others. Simulated hosts take no time to compute, so the first row is a lower bound.
+
+| Each flow | Completion | Alone | Packets dropped by queues |
+|---|---|---|---|
+| 1 KiB | 8 ms | 0.3 ms | 0 |
+| 1 MiB | 361 ms | 336 ms | 230 |

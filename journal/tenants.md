@@ -271,3 +271,51 @@ bytes, but a half-finished change of the configuration would give two orders, an
 | `HOPS_QUANTA` | 8 | An urgent stage idles more of its links | Its messages meet longer queues |
 | `CRAWL`, `CRAWL_QUANTA` | 1 s, 4 | Lower priorities are slowed for longer; queues are longer | Fewer urgent stages gain; links idle |
 | `MOST_WAITING_TOLD` | 8 | More neighbours stop for an urgent stage | Its messages meet longer queues |
+
+## Beside a saturating load, in 0.3.0
+
+**Real:** four daemons and the fabric on an AMD EPYC virtual machine with 4 or 8 cores, disks in memory and every byte checked. One stage takes 2 s alone, on one link or in
+a mesh of all four hosts. Other clients each keep a small stage under way: two with stages of a tenth of its size in the rows with no weight or priority, and eight with
+a hundredth in the rest. *On the core*, eight hosts meet only on a rack's link, which is as fast as a host's. Each figure is the slowest of three runs, in seconds.
+
+    TMPDIR=/dev/shm PYTHONPATH=clients/python/src scripts/contend.py --gbps 1
+
+| The stage | 100 Mbit/s | 1 Gbps | The worse | The other tenant, of its share |
+|---|---|---|---|---|
+| Alone, on a link | 2.04 | 2.03 | | |
+| Alone, in a mesh | 2.05 | 2.09 | | |
+| Under `fair` | 6.13 | 5.98 | | |
+| Under the default | 14.5 | 15.2 | 2.5 times `fair` | |
+| On the core, under `fair` | 5.35 | 5.32 | | |
+| On the core, under the default | 18.5 | 23.1 | 4.3 times `fair` | |
+| Weights of 1 to 1, on a downlink | 4.12 | 4.07 | 99% of its share | 100% |
+| On an uplink | 4.18 | 4.06 | 98% | 96% |
+| On the core | 4.00 | 4.12 | 98% | 90% |
+| On the core, beside pieces of 40 ms | 4.00 | 4.04 | 100% | 94% |
+| In a mesh | 4.44 | 4.55 | 92% | 90% |
+| 3 to 1, on the core | 3.03 | 2.76 | 90% | 100% |
+| 3 to 1, in a mesh | 2.98 | 2.94 | 92% | 100% |
+| 1 to 3, in a mesh | 8.68 | 9.08 | 92% | 87% |
+| Urgent, on a downlink | 2.09 | 2.03 | 1.02 times alone | |
+| On an uplink | 2.07 | 2.03 | 1.01 | |
+| On the core, beside two clients | 2.35 | 2.05 | 1.15 | |
+| In a mesh | 2.14 | 2.12 | 1.04 | |
+
+Shorter urgent stages run 100 ms apart, beside the same load in a mesh, on 12 cores. A run is the mean of 20 stages, and a figure the median of three runs, in ms.
+
+| The stage | 100 Mbit/s: alone | Urgent | | 1 Gbps: alone | Urgent | |
+|---|---|---|---|---|---|---|
+| A tenth of the mesh | 222 | 226 | 1.02 | 213 | 221 | 1.04 |
+| A hundredth | 32.6 | 34.8 | 1.07 | 29.1 | 27.5 | 0.95 |
+| A hundredth, on one link | 27.2 | 32.7 | 1.20 | 25.3 | 26.3 | 1.04 |
+| A thousandth | 9.4 | 12.1 | 1.29 | 7.8 | 7.8 | 1.00 |
+
+The load adds up to 6 ms. It adds up to 11 ms to a stage that comes over a second after the last, whose first message meets [a whole window](../docs/protocol.md#priorities): the hundredth on one link then takes 1.1 to 1.4 times its time alone.
+On 8 cores of a busy machine, that stage took 1.21 times at 1 Gbps with no such calm, and the thousandth 1.39 at 100 Mbit/s.
+
+**Simulated,** a rack's link is shared less well beside very short pieces. Each cell is the range over three layouts and three seeds, in percent of the tenant's half. The link is as fast as two hosts of 1 Gbps.
+
+| Pieces of | 40 ms | 10 ms | 4 ms | 1 ms |
+|---|---|---|---|---|
+| The tenant with one long stage | 83 to 97 | 79 to 90 | 78 to 97 | 54 to 79 |
+| The tenant with the pieces | 87 to 105 | 98 to 109 | 80 to 94 | 75 to 86 |

@@ -54,3 +54,20 @@ dropped, and the path is probed several times a second. Two changes were tried o
 | Both | 0.92, 0.90 | 8% |
 
 The rates are within the noise, so neither was kept. On the fast pair, daemons with no real-time priority still get a fifth more. Taking that priority only while cores are busy is untried.
+
+## Figures published with 0.4.0
+
+Start a daemon on each, with its data in memory. Then run one of these on the receiver, and the other on the sender:
+
+    scripts/one_flow.py receive RECEIVER
+    scripts/one_flow.py send RECEIVER FILE SOCKET --mtu 1500 --runs 3
+
+**Real**: four pairs of virtual machines with 4 cores, joined by tunnels, with `link.gbps` left at 25. A flow of 150 or 200 MiB takes turns with one cubic connection. Cells are medians, and two pairs ran twice.
+The script does not read the bytes back.
+
+| Cubic, Gbps | Tagflow's rate over cubic's, MTU 9000 | MTU 1500 |
+|---|---|---|
+| 1.5 to 1.9 | 0.97 | 0.96, 0.88 |
+| 0.35 to 0.39 | 0.91 | 0.77 |
+| 0.33 | 0.91 | 0.91 |
+| 0.30 | | 0.86, 0.92 |
