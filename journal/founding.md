@@ -50,11 +50,11 @@ has become sure, or some founder has missed two repeats, or 2 s have passed.
 
 ## A mark that is installed again
 
-The mark was first called `host.founder`, so that the released command, which installs `host.*`, would go on working. A tester then reinstalled the one founder of a grown cluster by that command.
+The mark was first called `host.founder`, so that the released command, which installs `host.*`, would go on working. A test then reinstalled the one founder of a grown cluster by that command.
 It founded a second cluster, which denied a complete coflow and gave its ID another verdict. That start has the very files and disk of a first one, so no daemon can tell them apart, and an expiry would only shorten the window.
 The mark is now `founder`, which the manual moves once. An operator who forgets it gets a cluster that waits.
 
-That left a file that must not be kept, and a tester kept it. Two founders of three took 20 new IDs while the third was paused, and nine of those were later `not_found`.
+That left a file that must not be kept, and a test kept it. Two founders of three took 20 new IDs while the third was paused, and nine of those were later `not_found`.
 
 | Option | |
 |---|---|

@@ -37,7 +37,7 @@ A coflow with two copies is left out, because its verdict promises two hosts tha
 
 ## What failed
 
-An independent tester found two losses in the older rules.
+An independent test found two losses in the older rules.
 
 - The verdict counted a receiver that was known to be dead as one of two copies. Both holders must now have spoken within a second of the last copy, and are asked if they have not.
 - A spare copy was dropped for a receiver that had returned, on the word of its index, and one of that receiver's flows was damaged. Keeping the newest copy would have been simpler, but readers expect

@@ -18,7 +18,6 @@ Read "Groups" in docs/verdicts.md first. The code is in crates/protocol/src/cont
 7. Retired voters keep last records and tombstones until they age out, and a move restarts their retention time on new voters. Marks are per host, not per group.
 8. A valueless register that four voters are unsure of holds up its group's move beside a dead voter, until it expires. The group serves meanwhile.
 9. After an eviction, a group without a quorum keeps probing its dead. Errors at a host that is no voter name only the voters that it suspects.
-10. `membership/role.rs` is still `impl Control`, and keepers call the root's voter, so `membership/` and `keeper/` depend on each other.
 
 ## The chain and the daemon
 
@@ -29,11 +28,11 @@ crates/protocol/src/control/{membership,chain}/mod.rs.
 | What | Where |
 |---|---|
 | State, `Chain::check`; what may be proposed; wanted voters | control/chain/{state,rules,wanted,nominees}.rs |
-| Root voter and steward; pull, snapshots, neighbours, eviction | membership/{root,steward}.rs; {role,pull,replica,neighbours,proposals}.rs |
+| Root voter and steward; pull, snapshots, neighbours, eviction | context/root.rs, membership/steward.rs; membership/{role,pull,replica,neighbours,proposals}.rs |
 | Keys and addresses; token handshake | daemon/src/seal/{directory,gate,peers}.rs |
 | First join, founding; following the chain, searching by seeds | daemon/src/engine/{identity,belonging}.rs, config/{join,founder}.rs |
 | API; `hosts`, `token`, `leave`, `drain`; `cluster join/leave` | http/membership.rs; tagflow/src/operator; lab/src/cluster/churn.rs, fabric's spare ports |
-| Tests | membership/tests, seal/tests.rs, service/joining.rs, tests/faults/fleet (helper pool.py) |
+| Tests | membership/tests, seal/tests.rs, service/joining.rs, tests/faults/fleet (with pool.py) |
 
 ### What works (development builds on four shared cores, one run each)
 - A quorum of founders takes issued IDs, and no harness waits for a new cluster. [founding.md](founding.md) proves what must still wait. `control/founding.rs` tests it, but no safeguard was removed to see those tests fail.

@@ -37,7 +37,7 @@ A file that only grows is now read once more, where it was not. Its sender must 
 
 ## Wrong guesses
 
-A source counted as naming its files only once it had been opened. After a restart, one whose check waited for a writer was therefore unknown to the next batch, and no debt was noted. A tester showed that. Such sources now count from their share on.
+A source counted as naming its files only once it had been opened. After a restart, one whose check waited for a writer was therefore unknown to the next batch, and no debt was noted. A test showed that. Such sources now count from their share on.
 
 The sender first said that its debt was paid as soon as no check was under way. That word left just ahead of the report that the check had failed, and the coflow completed. An existing test caught it.
 

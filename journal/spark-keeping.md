@@ -65,7 +65,7 @@ The congested run is unexplained. Deposits of the two large jobs fill the idle m
 ## Wrong guesses
 
 - I replaced the tracker's table with a map that overrode `put`. That worked on Spark 3.5, and did nothing on 4.3, whose Scala calls `compute`. My first scenario passed all the same, as it only timed the job. It now requires the reason of the failure. A dynamic proxy of Scala 2.13's map interface cannot be made.
-- I took a deposit's holders to change only by the driver's reroutes. `drain --move` gives a lot to the host that holds least of the coflow, which was the deposit's own sender, and that host's crash then doubled 4,380 rows. A tester found it. The daemons now choose a
+- I took a deposit's holders to change only by the driver's reroutes. `drain --move` gives a lot to the host that holds least of the coflow, which was the deposit's own sender, and that host's crash then doubled 4,380 rows. A test found it. The daemons now choose a
   coflow's only sender last, and the driver asks them who the holders are, and moves a lot that is on its sender.
 - The harness counted reruns by stage, and so saw none of stock shuffle's: adaptive execution reruns a map in a new stage. It now counts by RDD. The timed runs show that no kept map ran again only by having no fetch failure.
 - A fetch failure that spared its maps still used up one of the stage's four attempts. With every executor's files corrupt and their daemons dead, the job was aborted, where it passes without keeping. Such a failure no longer counts.

@@ -110,7 +110,7 @@ All are single runs of a development build, on three shared cores.
 | 57 real daemons at rest beside three dead | 22 bytes a second for each dead host, against a target of 10. Two thirds of that is the recall of one group that had all three as voters. |
 | A transient daemon at rest, in a cluster of four | 26 MiB resident. |
 
-## What a tester found
+## What a test found
 
 | Fault | Mend |
 |---|---|
@@ -124,7 +124,7 @@ All are single runs of a development build, on three shared cores.
 
 ## A steward that is cut off
 
-A reload's removals are granted only if the root's steward finds those hosts silent. A tester then cut off the steward itself, which found four live hosts silent and had that chosen after the heal.
+A reload's removals are granted only if the root's steward finds those hosts silent. A test then cut off the steward itself, which found four live hosts silent and had that chosen after the heal.
 A steward that lacks a quorum at any look while such a removal waits now refuses it. One that hears a quorum can still remove a live host that is cut off and that the list lacks.
 
 Such a steward also drops the changes of address that it holds. One from a dead boot used to be chosen after the heal, and the live host, whose peers then wrote to the wrong address, did not always hear of that in order to claim its seat back.

@@ -61,7 +61,7 @@ For the time when the daemon was down, the first version asked `syncfs`, if the 
 | Btrfs | `write_errs`, and holes | That the count would do. It missed the writes that a full thin volume refused |
 
 A mark is no proof, so it never refuses a call: the source is digested while the call waits. It only fails a source whose call was missed.
-That was first extended to every late source, and a tester paused a sender across the rename and got zeros. Excusing it only within a second of its rename failed the script too. A late source is now never excused.
+That was first extended to every late source, and a test paused a sender across the rename and got zeros. Excusing it only within a second of its rename failed the script too. A late source is now never excused.
 The same test under `await_senders` still gave zeros, since the call waited for as long as the sender was paused. That was first thought unavoidable, short of refusing every sparse file.
 But a digest during the call only guards against writers, who have promised to keep off, and the kernel has promised nothing. So the sender now says for how long it has had a descriptor of each marked file,
 and the steward records the sums only if that reaches back to the call's first second. Otherwise the sender reads them again, and must refute the marks. Going by the sender's silence would have missed one that was only busy.
@@ -109,7 +109,7 @@ The median is 8.6% longer, but stock shuffle's, which did not change, is 7% long
 
 ## Wrong guesses
 
-- **Unwritten blocks were first taken for proof of a failure.** A tester's synced files with gaps between their partitions then failed at a clean restart. XFS even leaves such blocks where a writer has only sought past a gap. They also kept a file from ever counting as synced, so blocks that read as zeros no longer count as waiting.
+- **Unwritten blocks were first taken for proof of a failure.** A test's synced files with gaps between their partitions then failed at a clean restart. XFS even leaves such blocks where a writer has only sought past a gap. They also kept a file from ever counting as synced, so blocks that read as zeros no longer count as waiting.
 - **A share that this daemon had not seen before was taken to come from a call just made.** A sender that was cut off got one seconds late, after its disk had been mounted again, and sent zeros. A share is now taken to be up to 10 minutes old, though never older than the process.
   Where that leaves a doubt, the source is treated like a file with a writer, so the steward says whether the call is still unanswered. An old file on a new mount is therefore read twice for 10 minutes, and never refused during its call.
 - **A share that was not a repeat was taken to be made for this boot.** Of 60 that had queued for a dead sender, only those in the first datagrams were repeats, and the rest completed with zeros. For two minutes after a start, a share now counts only if it follows its steward's answer to the daemon's greeting.

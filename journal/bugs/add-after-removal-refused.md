@@ -1,6 +1,6 @@
 # No host could be added once the highest had been removed
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** `init` said that `host-5/tagflow.toml` already existed.
 

@@ -1,6 +1,6 @@
 # An added host lost `storage.dir`
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** The old hosts had two disks, and spelt `hosts_file` in full. The added one got `/var/lib/tagflow`, with no warning.
 

@@ -1,6 +1,6 @@
 # An added host lacked edited roots and link settings
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** `roots`, `link.gbps` and `link.datagram_bytes` had been edited in `cluster/`. The same `init` gave a new host the first day's values.
 

@@ -1,6 +1,6 @@
 # Added hosts that started late left complete coflows unreadable
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** Six hosts grew to 24, and the new ones started after the previous list's time. About half of 60 complete coflows were disputed.
 

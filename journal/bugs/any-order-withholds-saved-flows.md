@@ -1,6 +1,6 @@
 # `any_order` gave nothing behind 1,024 unsaved flows
 
-**Found by** the tester of the bytes that readers get.
+**Found by** tests of the bytes that readers get.
 
 **How it showed.** A reducer asked for 2,000 flows in any order. The first 1,100 were late, and it got none of the 900 that were saved.
 

@@ -1,6 +1,6 @@
 # An append hides an overwrite of a file that was submitted open
 
-**Found by** the developer of sources, as a limit of [an earlier fix](open-spill-fails-with-no-fault.md).
+**Found by** work on sources, as a limit of [an earlier fix](open-spill-fails-with-no-fault.md).
 
 **How it showed.** A producer submitted 256 MiB of a file that it kept open, and the sender was paused while it took the digest. After the answer the producer overwrote half of the last 2 MiB and appended a line.
 The coflow completed with 1 MiB of each version, in three runs of three. So it does with 0.3.0.

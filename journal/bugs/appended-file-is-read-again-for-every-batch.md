@@ -1,6 +1,6 @@
 # Batches from one growing file cost quadratic reading
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** A producer appended to one file, and added each extent as a batch. The sender read 20 GB to send 200 MiB, and 361 GB to send 600 MiB from a file that stayed open.
 

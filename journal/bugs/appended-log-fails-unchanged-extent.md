@@ -1,6 +1,6 @@
 # Appends failed a flow whose own bytes never changed
 
-**Found by** the tester of sources.
+**Found by** tests of sources.
 
 **How it showed.** A flow was the first 200 MiB of a log, to which another program added a line every 10 ms. The coflow failed with `source_changed`. 0.3.0 completed it.
 

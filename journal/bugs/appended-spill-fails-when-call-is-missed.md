@@ -1,6 +1,6 @@
 # Without leases, an appended spill file failed its coflow if its call was missed
 
-**Found by** the tester of the fixes to sources. **Not fixed.** A regression from `e9a84bd2`.
+**Found by** tests of the fixes to sources. **Not fixed.** A regression from `e9a84bd2`.
 
 **How it showed.** The daemons had no lease on the producer's files. A batch named a finished extent while the producer went on appending. It failed with `source_changed` if the sender was paused for the call, and with no fault
 if the steward was of 0.3.0. That release completes both.

@@ -1,6 +1,6 @@
 # A restored disk's compacted flows were deleted if the host ran on an empty disk first
 
-**Found by** the tester of restores. No regression: `2f404a33` and 0.3.0 lose them too.
+**Found by** tests of restores. No regression: `2f404a33` and 0.3.0 lose them too.
 
 **How it showed.** As in [the plain restore](restored-disk-loses-compacted-flows.md), but the host was first started on the empty replacement or with that disk off the list, or the start with the backup had a new third disk.
 All 12 flows gave `data_lost`, and the restored segments were deleted. It passes with no compaction, and if the backup is copied over the started replacement.

@@ -1,6 +1,6 @@
 # A backup from just before a crash or a power cut had newer flows deleted
 
-**Found by** the author of [the fix for backups](backup-over-lone-host-deletes-segments.md), as its limit. The power cut was a lead from a reading of that fix.
+**Found by** work on [the fix for backups](backup-over-lone-host-deletes-segments.md), as its limit. The power cut was a lead from a reading of that fix.
 
 **How it showed.** A lone host was backed up, completed a coflow and was killed, within a second. With the backup copied over its directory, that coflow's bytes were deleted. On XFS a power cut 3 s after the coflow did the same.
 

@@ -1,6 +1,6 @@
 # Backups of a whole cluster from just before a power cut had newer flows deleted
 
-**Found by** the author of [the fix for a lone host](backup-just-before-crash-deletes-flows.md), as its limit. The developer of the store showed it.
+**Found by** work on [the fix for a lone host](backup-just-before-crash-deletes-flows.md), as its limit. A later test showed it.
 
 **How it showed.** Three hosts on XFS were backed up, completed a coflow, and lost power at once. With the backups copied over their directories, its bytes were deleted, in 2 of 3 runs. With the cut 0.3 s or more later they stayed, in 5 of 5.
 

@@ -1,6 +1,6 @@
 # A backup over a lone host's directory had its newer segments deleted
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A backup was copied over a lone host's directory. One host timeout after the start, the bytes of the coflows that had completed since the backup were deleted.
 

@@ -1,6 +1,6 @@
 # A backup without the newest segment had the last second's flows deleted
 
-**Found by** the author of [the fix for crashes](backup-just-before-crash-deletes-flows.md), as its limit. The developer of the store showed it.
+**Found by** work on [the fix for crashes](backup-just-before-crash-deletes-flows.md), as its limit. A later test showed it.
 
 **How it shows.** A backup has the journal and not the open segment. A coflow's bytes join that segment, and the lone host crashes within a second of the backup's last note. With the backup copied over the directory, those bytes are deleted. The coflow's record is gone in any case.
 

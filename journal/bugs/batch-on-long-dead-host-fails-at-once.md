@@ -1,6 +1,6 @@
 # A batch that named a long-dead host failed its coflow at once
 
-**Found by** the tester of the core. The reroute that the batch's answer invited got `host_lost` two seconds later.
+**Found by** tests of the core. The reroute that the batch's answer invited got `host_lost` two seconds later.
 
 **Cause.** The timeout was the link's silence, which runs from the death if the steward watches that host for anything else.
 

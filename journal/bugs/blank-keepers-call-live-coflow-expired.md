@@ -1,6 +1,6 @@
 # Unreleased coflows answered `expired`
 
-**Found by** the tester of verdicts.
+**Found by** tests of verdicts.
 
 **How it showed.** Three of five hosts got empty disks while a keeper that remembered was down. Up to 7 of 30 complete coflows answered `expired`, and were disputed once it was back.
 

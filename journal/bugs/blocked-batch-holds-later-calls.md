@@ -1,6 +1,6 @@
 # One blocked source made every later call take 10 s
 
-**Found by** the second tester of the fixes to sources.
+**Found by** further tests of the fixes to sources.
 
 **How it showed.** A sender was paused during the first of 12 batches from an open spill file. Each later call took 10 s, so the producer did not close the file within the host timeout, and the coflow failed.
 A batch of two closed files, one of which hung, took 10 s too.

@@ -1,6 +1,6 @@
 # A firewall that passed only the listed ports left calls without an answer
 
-**Found by** an earlier tester.
+**Found by** an earlier test.
 
 **How it showed.** A submission got `unavailable`, and `check` passed.
 

@@ -1,6 +1,6 @@
 # A blocked `tagflow read` lost its lease at an emptied host
 
-**Found by** the tester of the client fixes.
+**Found by** tests of the client fixes.
 
 **How it showed.** The receiver came back with an empty disk while the consumer stalled, and the coflow was released.
 

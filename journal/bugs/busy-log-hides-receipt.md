@@ -1,6 +1,6 @@
 # While batches kept coming, a new steward never looked at a receipt
 
-**Found by** the second tester of the core.
+**Found by** further tests of the core.
 
 **How it showed.** A finished receiver died and the steward restarted, while 600 batches a second came in on disks with slow syncs. The coflow failed with `host_lost`.
 

@@ -1,6 +1,6 @@
 # A busy rack had a healthy host in another reported slow
 
-**Found by** the tester of the clients. Three hosts of one rack sent a stage of low priority to a fourth. A neighbour's stage took their rack's link, and the owner
+**Found by** tests of the clients. Three hosts of one rack sent a stage of low priority to a fourth. A neighbour's stage took their rack's link, and the owner
 was told to go on without the receiver.
 
 **Cause.** The search for stragglers blames the host where the flows of idle peers meet, and took senders that wait for their rack's link for idle.

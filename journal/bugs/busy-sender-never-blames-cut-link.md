@@ -1,6 +1,6 @@
 # A busy sender never blamed a cut link
 
-**Found by** the tester of the core. A coflow with a flow across a cut link stayed open for as long as that sender delivered later batches to others.
+**Found by** tests of the core. A coflow with a flow across a cut link stayed open for as long as that sender delivered later batches to others.
 
 **Cause.** The sender skipped its look at silent receivers if it had delivered anything, to anyone, since the last look.
 

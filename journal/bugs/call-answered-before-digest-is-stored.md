@@ -1,6 +1,6 @@
 # A call was answered before its digest was on the sender's disk
 
-**Found by** the tester of the sources. Only its name survived, so the script is a new one, from reading the code. The tester of the operator's tools found it again on `2f404a33`, and that script passed with this fix, in 12 tries of 12.
+**Found by** tests of the sources. Only its name survived, so the script is a new one, from reading the code. A test of the operator's tools found it again on `2f404a33`, and that script passed with this fix, in 12 tries of 12.
 
 **How it showed.** A file that stayed open was added as a batch, and its sender was killed at the answer. After the restart it had no sum, waited for the writer and failed the coflow.
 

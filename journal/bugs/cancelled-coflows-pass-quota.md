@@ -1,6 +1,6 @@
 # Cancelled coflows passed the quota
 
-**Found by** the tester of the verdicts. Under a quota of 20 MB, a tenant that cancelled coflows in mid-transfer stored 28 to 41 MB.
+**Found by** tests of the verdicts. Under a quota of 20 MB, a tenant that cancelled coflows in mid-transfer stored 28 to 41 MB.
 
 **Cause.** A failed coflow's charge was frozen at its synced bytes, and those that had been received still reached the disk.
 

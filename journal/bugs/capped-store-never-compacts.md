@@ -1,6 +1,6 @@
 # A store near its cap never compacted older segments
 
-**Found by** the tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** Segments from before the cap, or from 0.3.0, held 29 MiB for 6.9 live, and a coflow got `no_space`.
 

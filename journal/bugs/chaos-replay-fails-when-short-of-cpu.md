@@ -1,6 +1,6 @@
 # `replay --chaos` fails on a machine that is short of CPU
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** With 24 daemons on a fifth of a core or less, calls got nowhere for 150 s, and the replay judged two `host_lost` verdicts wrong.
 

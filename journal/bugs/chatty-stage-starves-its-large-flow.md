@@ -1,6 +1,6 @@
 # Under `fair`, a skewed stage's large flow starved
 
-**Found by** the tester of the limits.
+**Found by** tests of the limits.
 
 **How it showed.** A stage had 700 flows of 100 bytes and one of 10 MiB, and takes 1 s alone. Beside four clients with stages of tiny flows, the large flow had 1 MB after 30 s, on a link that was 2% used. 0.3.0 fails too.
 

@@ -1,6 +1,6 @@
 # `check` failed on a sound host that only receives
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** With `roots = []`, coflows to the host completed, but its `check` and its peers' `check --peers` failed: the filler was "for a tenant that its host does not list".
 

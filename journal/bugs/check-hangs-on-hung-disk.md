@@ -1,6 +1,6 @@
 # `check` never ended beside a hung disk
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** With one of two disks frozen, the daemon completed coflows, and `check` stopped after `mtu` and named nothing.
 

@@ -1,6 +1,6 @@
 # `check` passed on a host that could not start
 
-**Found by** the tester of the operator's tools, by hand.
+**Found by** tests of the operator's tools, by hand.
 
 **How it showed.** Before a first start, `check` passed although the UDP port or `api.listen` was taken, or `storage.dir` named one directory twice. And a reload accepted changes to `joins` and `hosts_file`, which the manual says need a restart.
 

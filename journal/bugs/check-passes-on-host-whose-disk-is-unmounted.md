@@ -1,6 +1,6 @@
 # `check` passed on a host whose disk was not mounted
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** The daemon refused to start, and `check` exited with 0, after writing its probe to the file system beneath.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `check` asks the store which mount a directory awaits, as the daemon does. It names that, writes nothing there, and fails if no other disk works.
 
-The same tester saw `check --peers` fail where `tenant_coflows` was below its number of probes at once. It now stays within that quota.
+The same test saw `check --peers` fail where `tenant_coflows` was below its number of probes at once. It now stays within that quota.
 
 **Test.** `tests/faults/wrong/check_passes_on_host_whose_disk_is_unmounted.py`. The quota has none.

@@ -1,6 +1,6 @@
 # The clean-up released fresh coflows
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** With one host's clock two days off, `list --fleet --older-than 86400 --ids | xargs tagflow release` released 3 of 18 complete coflows that were under 4 s old.
 It took a clock that jumped ahead, or one that was behind at the admission and was then put right.

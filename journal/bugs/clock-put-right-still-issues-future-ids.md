@@ -1,6 +1,6 @@
 # A clock that had been fast left a host issuing IDs that all refused
 
-**Found by** the tester of verdicts.
+**Found by** tests of verdicts.
 
 **How it showed.** After one ID was issued three days ahead, every later one was too, until a restart.
 

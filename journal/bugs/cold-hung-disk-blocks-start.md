@@ -1,6 +1,6 @@
 # A hung disk that was not cached kept the daemon from starting
 
-**Found by** the tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** With the directory out of the kernel's cache, the daemon never opened its socket.
 

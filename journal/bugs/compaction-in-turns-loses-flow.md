@@ -1,6 +1,6 @@
 # Compaction while disks took turns lost a flow
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** A flow lay on two disks. The host ran on each alone, and compacted each time. With both back the flow gave `data_lost`, with all its bytes on the disks.
 

@@ -1,6 +1,6 @@
 # A release during a compaction destroyed other coflows' flows
 
-**Found by** the tester of the core.
+**Found by** tests of the core.
 
 **How it showed.** With no fault, 23 to 81 of 300 unreleased coflows failed their checksums, in punched holes.
 

@@ -1,6 +1,6 @@
 # A host that waited for the budget was reported slow
 
-**Found by** the tester of the transport's fixes.
+**Found by** tests of the transport's fixes.
 
 **How it showed.** A wait with `until=trouble` named the receiver of 20,000 tiny flows.
 

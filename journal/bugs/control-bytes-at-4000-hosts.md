@@ -1,6 +1,6 @@
 # Control bytes took 49% of one link at 4,000 hosts
 
-**Found by** a developer, in [the real run of 0.3.0](../real-runs.md#4000-hosts-under-030). Its links were scaled to 5 Mbit/s, so that is 3 MB in 10 s.
+**Found by** [the real run of 0.3.0](../real-runs.md#4000-hosts-under-030). Its links were scaled to 5 Mbit/s, so that is 3 MB in 10 s.
 
 **What was tried.** We made that run's workload again, and simulated parts of it under 0.3.0, datagram by datagram and at the same scale.
 

@@ -1,6 +1,6 @@
 # A read of a lost copy across a cut link never ended
 
-**Found by** the tester who followed the leads.
+**Found by** following up earlier suspicions.
 
 **Cause.** A sender looked for a cut only before the verdict, and the steward heard both hosts.
 

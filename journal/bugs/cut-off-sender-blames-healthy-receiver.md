@@ -1,6 +1,6 @@
 # A sender that had been cut off blamed its healthy receiver
 
-**Found by** the tester of the core, as a lead. The protocol's tests showed it.
+**Found by** tests of the core, as a suspicion. The protocol's tests showed it.
 
 **How it showed.** A sender was cut off just before its last acknowledgement. Its flows were saved, so nothing failed. When it came back, the open coflow failed with `host_lost`, and named the receiver.
 

@@ -1,6 +1,6 @@
 # Recovery from a damaged journal deleted intact flows
 
-**Found by** the tester of the store. The documents already knew of it.
+**Found by** tests of the store. The documents already knew of it.
 
 **How it showed.** One bit flipped early in a receiver's journal. After the restart a complete flow, whose segment was whole, gave `data_lost`, and its bytes were gone.
 

@@ -1,6 +1,6 @@
 # After a damaged journal, the bytes of a draft stay until an operator frees them
 
-**Found by** the tester of the store's fixes. It came with [the fix that keeps unclaimed flows](lost-journal-deletes-unclaimed-flows.md).
+**Found by** tests of the store's fixes. It came with [the fix that keeps unclaimed flows](lost-journal-deletes-unclaimed-flows.md).
 
 **How it shows.** A submission's host dies after a receiver has saved a flow of its draft. That receiver restarts with a damaged journal. The client repeats the submission, which gets another ticket,
 and releases it. The receiver keeps the draft's bytes, and lists them under an ID that it made.

@@ -1,6 +1,6 @@
 # A read gave `data_lost` after every source was put right
 
-**Found by** the tester of the core, in a random run. For about a second, some seconds after the repair, a read got 410.
+**Found by** tests of the core, in a random run. For about a second, some seconds after the repair, a read got 410.
 
 **Cause.** A wrong copy that had been fetched before the repair was taken for what its source has now, however old it was.
 

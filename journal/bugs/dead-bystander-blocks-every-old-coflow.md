@@ -1,6 +1,6 @@
 # A host that had never started blocked every older coflow after a full stop
 
-**Found by** the tester who tried to break [the fix for unstored lists](unstored-host-list-admits-id-twice.md), which caused it.
+**Found by** trying to break [the fix for unstored lists](unstored-host-list-admits-id-twice.md), which caused it.
 
 **How it showed.** One host of 18 had never started. After a full stop, 40 of 40 complete coflows answered `unavailable`, where 0.3.0 served 25.
 

@@ -1,6 +1,6 @@
 # The answer to a call that named a dead host lacked the trouble
 
-**Found by** the tester of the core, with a host that had only just died.
+**Found by** tests of the core, with a host that had only just died.
 
 **Cause.** The call waited two ticks, and a peer is suspect at its third.
 

@@ -1,6 +1,6 @@
 # After a full stop, one dead keeper blocks its older coflows
 
-**Found by** the tester of verdicts; it was a known limit.
+**Found by** tests of verdicts; it was a known limit.
 
 **How it shows.** All six hosts stop, and five start again with their disks. A complete coflow answers `unavailable` while the sixth is down.
 

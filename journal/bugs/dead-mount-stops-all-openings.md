@@ -1,6 +1,6 @@
 # Sixteen coflows on dead mounts stopped every later source
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** Sixteen coflows named files on two hung mounts, and were released. No source of that host opened afterwards.
 

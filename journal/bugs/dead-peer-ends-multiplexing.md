@@ -1,6 +1,6 @@
 # Under `fifo-lm`, a coflow to a dead host ended multiplexing
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** 2 MiB between healthy hosts waited 8 to 21 s behind a giant, in place of 0.3 s.
 

@@ -1,6 +1,6 @@
 # A receiver that died while it read a flow back left no verdict
 
-**Found by** the tester of verdicts. The coflow stayed `running` for ever, with every flow saved and no holdup.
+**Found by** tests of verdicts. The coflow stayed `running` for ever, with every flow saved and no holdup.
 
 **Cause.** The verdict waited for the receiver's digests, and the timeout only for its flows.
 

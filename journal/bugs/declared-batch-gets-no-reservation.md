@@ -1,6 +1,6 @@
 # A declared batch got no reservation
 
-**Found by** the tester of the verdicts. A batch of 30 MB was accepted, a newer coflow took its room, and the older one failed with `over_quota`.
+**Found by** tests of the verdicts. A batch of 30 MB was accepted, a newer coflow took its room, and the older one failed with `over_quota`.
 
 **Cause.** The 30 MB vanished in the maximum with 60 undeclared MB of an earlier batch.
 

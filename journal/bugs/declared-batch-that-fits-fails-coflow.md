@@ -1,6 +1,6 @@
 # A batch that fitted failed its coflow
 
-**Found by** the tester of the verdicts. Up to half of all batches of 60 MB were refused as needing 120, under an empty quota of 100.
+**Found by** tests of the verdicts. Up to half of all batches of 60 MB were refused as needing 120, under an empty quota of 100.
 
 **Cause.** The sender's offer came before the steward's order and got room, and the order added the declared bytes on top.
 

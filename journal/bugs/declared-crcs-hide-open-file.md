@@ -1,6 +1,6 @@
 # Files with declared CRCs hid an open file behind them
 
-**Found by** the tester of the sources. Only its name survived, so the script is a new one, from reading the code.
+**Found by** tests of the sources. Only its name survived, so the script is a new one, from reading the code.
 
 **How it showed.** A call named 150 closed files with their CRCs, each of which took 30 ms to open, and then a file that stayed open. The call was answered before the sender reached that file, which then waited for its writer and failed the coflow.
 

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** the developer of members, in a test of [another fix](outgrown-source-is-never-reported-lost.md).
+**Found by** work on members, in a test of [another fix](outgrown-source-is-never-reported-lost.md).
 
 **How it shows.** On real daemons, a receiver of one declared flow of 150 MiB came back empty, with `storage.max_bytes` at 100 MiB. It fetched 100 MiB that it could never serve, and refused a
 coflow of 1 MiB. Without the declaration it stored nothing, and took that coflow. Reads gave `unavailable` both ways, and the limit held.

@@ -1,6 +1,6 @@
 # Declared tiny flows were admitted, and then filled the disk
 
-**Found by** a tester of the fixes to room.
+**Found by** tests of the fixes to room.
 
 **How it showed.** With no fault, 100,000 declared flows of 528 bytes, 80% of an empty store, were admitted and failed with `no_space`.
 

@@ -1,6 +1,6 @@
 # In the installed layout, the daemon forgot that its disk was mounted
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A disk at `/var/lib/tagflow`, not in fstab, was missing at a start. The daemon made a new store beneath it.
 

@@ -1,6 +1,6 @@
 # The default lease deleted saved flows
 
-**Found by** the tester of verdicts, and documented before. A flow of an open coflow was saved and read. After ten minutes with no call the coflow
+**Found by** tests of verdicts, and documented before. A flow of an open coflow was saved and read. After ten minutes with no call the coflow
 was released, though nobody had asked for a lease.
 
 **Cause.** Every lapse was a release, and a coflow that was not complete always had a lease.

@@ -1,6 +1,6 @@
 # A deposed steward answered `running` after the verdict
 
-**Found by** the tester of verdicts. A steward was paused, another took over and cancelled its coflows, and a wait with
+**Found by** tests of verdicts. A steward was paused, another took over and cancelled its coflows, and a wait with
 `until=trouble` at the first host then said that they were running.
 
 **Cause.** `Steward::hold` trusted a recent write in place of a new one: for a quarter of the lease for a wait, and for a second on a decided

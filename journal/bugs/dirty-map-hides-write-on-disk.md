@@ -1,6 +1,6 @@
 # A store through a dirty map lets a half-written file complete
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** A producer filled a file on ext4 through a map, kept the map, and submitted the file while its sender was paused. It then stored half of another version. The coflow completed with 1 MiB of each.
 

@@ -1,6 +1,6 @@
 # A disk that hung at the start could not be replaced
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** A daemon started without a disk that hung before its directory could be opened. A new disk at that path stayed empty.
 

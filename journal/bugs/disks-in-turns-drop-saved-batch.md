@@ -1,6 +1,6 @@
 # Disks that took turns dropped a saved batch
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A lone host took one batch with each of its disks. With both back, the coflow completed with only one.
 

@@ -1,6 +1,6 @@
 # `drain --wait` forgot hosts that had left, or were about to
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** With no fault, two hosts of eight were drained and removed, and a third was told that it could go. Once it was stopped, a third to a half of all coflows answered `unavailable`. So they did when all three were drained first.
 

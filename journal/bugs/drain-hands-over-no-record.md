@@ -1,6 +1,6 @@
 # `drain --wait` cleared a host that coflows still needed
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** With two of eight hosts dead, it said that a third could be removed. A third of all coflows then had no quorum.
 

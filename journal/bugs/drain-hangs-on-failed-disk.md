@@ -1,6 +1,6 @@
 # `drain` hung on a host whose disk had failed
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** It printed nothing and never ended.
 

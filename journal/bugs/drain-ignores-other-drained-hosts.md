@@ -1,6 +1,6 @@
 # Every drain of a rack passed, though the rack could not go
 
-**Found by** the tester who tried to break [the fix for drains](drain-hands-over-no-record.md).
+**Found by** trying to break [the fix for drains](drain-hands-over-no-record.md).
 
 **How it showed.** With one host of nine dead, each host of another rack was told that it could be removed. After the rack's removal, most coflows had no quorum.
 

@@ -1,6 +1,6 @@
 # A drain passed after a cluster of one or two had grown
 
-**Found by** the tester of the limits.
+**Found by** tests of the limits.
 
 **How it showed.** Two hosts grew to six. Within the retention time, `drain --wait` on host 0 returned at once. With that host stopped, all 20 complete coflows answered `unavailable` and all 20 new ones got 503, until it was off the list. Nothing was lost. 0.3.0 does the same.
 

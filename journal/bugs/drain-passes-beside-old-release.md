@@ -1,6 +1,6 @@
 # A drain passed while hosts of 0.3.0 counted a list that needed it
 
-**Found by** the tester of the changes to host lists.
+**Found by** tests of the changes to host lists.
 
 **How it shows.** Two hosts grow to six, and only host 0 is upgraded. It reloads 8 s before the other, and its `drain --wait` returns when its own previous list ends. With it stopped, all 20 complete coflows answer `unavailable`, and 20 submissions get 503.
 

@@ -1,6 +1,6 @@
 # A drain passed while other hosts still counted a list that needed it
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** Two hosts grew to six. The others took up the list later than host 0, or restarted within the retention time. `drain --wait` on host 0 returned when its own previous list ended.
 With it stopped, all 20 complete coflows answered `unavailable` and all 20 new ones got 503, until it was off the list. Nothing was lost.

@@ -1,6 +1,6 @@
 # Data that was dropped counted as control bytes
 
-**Found by** a developer of the transport, while timing [a test](tests-that-failed-on-a-busy-machine.md).
+**Found by** work on the transport, while timing [a test](tests-that-failed-on-a-busy-machine.md).
 
 **How it showed.** Behind a network that repeated a fifth of all datagrams, a receiver of 320 MB reported 70 MB of control bytes. The repeats account for about 64.
 

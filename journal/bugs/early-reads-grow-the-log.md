@@ -1,6 +1,6 @@
 # Each early read added an entry to its coflow's log
 
-**Found by** the developer of [the budget for readings](open-early-reads-pass-control-budget.md).
+**Found by** work on [the budget for readings](open-early-reads-pass-control-budget.md).
 
 **How it showed.** A client that read one flow after another before the verdict added a stored record for each, at every keeper, until the release. By the sizes of the types an entry takes about 200 bytes of memory, and
 a reading 20. A coflow of 4,000,000 flows could so have taken 800 MB.

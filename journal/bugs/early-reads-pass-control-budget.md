@@ -1,6 +1,6 @@
 # Reading before the verdict took a steward past 1% of control bytes
 
-**Found by** the tester of the stewards' fixes. A host that only admitted 16 coflows sent 2.1 to 2.4% of a link of 0.1 Gbps.
+**Found by** tests of the stewards' fixes. A host that only admitted 16 coflows sent 2.1 to 2.4% of a link of 0.1 Gbps.
 
 **Cause.** Writes of [readings](read-flow-comes-back-changed.md) were spaced for each coflow, and their size was not counted.
 

@@ -1,6 +1,6 @@
 # An early slice kept a stale index
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** An index was replaced 0.2 s into a flow of slices that took a second. The coflow completed with another reducer's records.
 

@@ -1,6 +1,6 @@
 # After a start before the move, a host refused its own live disk
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A host was started on a new disk b, and only then given a's segments. When a was later listed beside b, the daemon refused b, and said to empty it.
 

@@ -1,6 +1,6 @@
 # Unread refusals held any amount of memory
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A manifest of 16 MiB with a string in the wrong place got a message of 100 MB. Twelve of those, left unread, held 1,364 MiB.
 

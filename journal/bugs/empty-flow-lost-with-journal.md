@@ -1,6 +1,6 @@
 # Empty flows give `data_lost` after the journal is damaged
 
-**Found by** the tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** After a flipped bit, a shuffle's empty partitions could not be read, since its source was gone.
 

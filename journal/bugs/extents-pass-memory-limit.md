@@ -1,6 +1,6 @@
 # Manifests of extents took a daemon past its memory
 
-**Found by** the tester of the limits.
+**Found by** tests of the limits.
 
 **How it showed.** Thirteen coflows of 100 flows of 5,000 extents, submitted at their sender, took it to 1,109 and 1,117 MiB. 0.3.0 needs 973 MiB. The manual says to allow 1 GiB.
 

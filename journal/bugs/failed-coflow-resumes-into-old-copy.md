@@ -1,6 +1,6 @@
 # A resume in a failed coflow could go on in a former sender's bytes
 
-**Found by** the tester of the core, by reading, and then shown in the protocol's tests. A stand-in's bytes replace a flow, the coflow fails, and a reader begins the
+**Found by** reading the core, and then shown in the protocol's tests. A stand-in's bytes replace a flow, the coflow fails, and a reader begins the
 flow. The receiver comes back with an older disk, and accepts a resume by `offset` alone.
 
 **Cause.** A copy from a source's first opening was taken for the only version that a reader can have seen. A failed coflow has no sums, and records no more

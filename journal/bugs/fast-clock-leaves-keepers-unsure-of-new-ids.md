@@ -1,6 +1,6 @@
 # A clock that had been fast left keepers unsure of new IDs
 
-**Found by** the tester who tried to break [the fix for expired IDs](future-id-is-admitted-again.md), which caused it.
+**Found by** trying to break [the fix for expired IDs](future-id-is-admitted-again.md), which caused it.
 
 **How it showed.** One clock was three hours fast for 5,000 releases. After it was put right and all hosts had restarted in turn, clients' own IDs waited for one dead host of six.
 

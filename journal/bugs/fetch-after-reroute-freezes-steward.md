@@ -1,6 +1,6 @@
 # A request for lost flows froze the steward of a coflow with many batches and a large reroute
 
-**Found by** the tester of the core.
+**Found by** tests of the core.
 
 **How it showed.** A coflow had 10,000 batches, and one reroute with a move for each. A receiver came back empty. Its read did not end, and small coflows at the steward stalled. Waiting for late sources did the same with no fault.
 

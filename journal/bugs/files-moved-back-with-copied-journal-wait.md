@@ -1,6 +1,6 @@
 # A lone host waits for files that have been moved back
 
-**Found by** the tester of the last fixes to the store. **Not fixed.** It is a regression from `a5777694`, and loses no data.
+**Found by** tests of the last fixes to the store. **Not fixed.** It is a regression from `a5777694`, and loses no data.
 
 **How it shows.** A lone host's files are moved from `a` to `b`. It runs there, and is killed, or `b` takes no new file at its stop. The files are moved back with the manual's copy of the journal. Its older coflows then answer
 `unavailable`, also after a restart. It passes with a clean stop on `b`.

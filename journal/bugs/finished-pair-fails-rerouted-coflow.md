@@ -1,6 +1,6 @@
 # Two finished hosts that died failed a coflow with another source rerouted
 
-**Found by** the tester of the core, first under load. 0.3.0 fails too.
+**Found by** tests of the core, first under load. 0.3.0 fails too.
 
 **How it shows.** An open coflow has two flows, and the second's sender is rerouted or restarted. Both are saved. The first's sender, which is the steward, and its receiver die. After the seal the coflow fails with `host_lost`. Nothing is lost or wrong.
 

@@ -1,6 +1,6 @@
 # A finished receiver failed an open coflow by dying, after a reroute or a restart
 
-**Found by** the tester of the store's fixes. Every flow had been saved for 4 s, and the steward lived. The seal gave `host_lost`.
+**Found by** tests of the store's fixes. Every flow had been saved for 4 s, and the steward lived. The seal gave `host_lost`.
 
 **Cause.** A reroute or a restart can lose summands or count them twice. The steward noticed only when it was about to complete the coflow, and then asked every receiver again.
 

@@ -1,6 +1,6 @@
 # A finished receiver that had died failed the coflow, if its steward changed
 
-**Found by** the developer of members. The coflow failed with `host_lost`, and named the dead host.
+**Found by** work on members. The coflow failed with `host_lost`, and named the dead host.
 
 **Cause.** A verdict records the sum of each source and of each receiver. Only the receiver had the digests, and the steward that it told stored nothing.
 
@@ -21,7 +21,7 @@ doubts its copies too, if the verdict lists it and has another sum.
 **Cost.** A coflow that stays undecided for a second after a receiver has finished takes more writes, within 0.1% of the steward's link. Its log grows by about 20 bytes for each flow of a narrow source and 80 for each receipt, which no limit counts.
 The steward holds up to 65,536 summands for it, at 28 bytes each. With 49,000 open coflows of one saved flow each, their steward and sender peaked at 307 MiB, against 290 (one run each).
 
-**Left.** These still fail cleanly, after the host timeout. Before the fix the tester of the core met this bug in 2 of 114 rerouted coflows, and we do not know of which kind those were.
+**Left.** These still fail cleanly, after the host timeout. Before the fix tests of the core met this bug in 2 of 114 rerouted coflows, and we do not know of which kind those were.
 
 - One of the dead host's senders opens a source again, after a restart or for another receiver that was rerouted. It offers the flow to be compared, and nobody answers.
   The next design is to compare the tallies by digests, which the receipt has, where they now go by the stamps of an opening.
@@ -33,7 +33,7 @@ The steward holds up to 65,536 summands for it, at 28 bytes each. With 49,000 op
 **A dead sender beside it.** A new steward had to ask for all summands again if a host that only sent a wide shuffle was dead too. Such a host now gets a receipt, of four rows and one for each wide source. It is
 not used if its receivers have spoken for another opening, and the tallies and sums must agree as ever. The tests are `a_wide_shuffles_sender_may_die_beside_it` and `a_senders_receipt_does_not_stand_for_another_version`.
 
-**A receiver that restarts beside it.** A tester saw that fail the coflow, and the script is lost. In memory it does so only if that receiver lacks a flow, which has the source opened again: the first case above.
+**A receiver that restarts beside it.** A test saw that fail the coflow, and the script is lost. In memory it does so only if that receiver lacks a flow, which has the source opened again: the first case above.
 `another_receiver_may_restart_beside_it` passes, and `another_receiver_may_lose_a_flow_beside_it` is expected to fail.
 
 **Tests.** `finished_receiver_fails_coflow_after_takeover.py`, and `receipts.rs` in the protocol's tests, where `a_sender_may_restart_beside_it` is expected to fail.

@@ -1,6 +1,6 @@
 # A finished sender failed its coflow by dying, if it and then a receiver had restarted
 
-**Found by** the tester of the stewards' fixes. The coflow failed with `host_lost`, with every flow saved.
+**Found by** tests of the stewards' fixes. The coflow failed with `host_lost`, with every flow saved.
 
 **Cause.** A receiver that has compared a saved flow with a second opening counts it under the new stamp, and did so only in memory. After its restart the tallies differed, and the steward
 asked the dead sender to check again.

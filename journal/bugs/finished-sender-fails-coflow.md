@@ -1,6 +1,6 @@
 # A sender with no work left failed its coflow by dying
 
-**Found by** the testers of bytes and of verdicts. A sender died after its flows were saved, and a host timeout later the coflow failed with `host_lost`.
+**Found by** tests of bytes and of verdicts. A sender died after its flows were saved, and a host timeout later the coflow failed with `host_lost`.
 
 **Cause.** Only the sender's own report showed that it had finished. That is held back for a second, and a takeover or a reroute forgets it.
 

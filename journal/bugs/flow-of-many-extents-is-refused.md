@@ -1,6 +1,6 @@
 # A flow of 700,000 extents was refused for good
 
-**Found by** the tester of the limits.
+**Found by** tests of the limits.
 
 **How it showed.** A body of 55 MB got `too_large`, with advice to send it in several batches, which one flow cannot be. 0.3.0 completes it in 186 MiB.
 

@@ -1,6 +1,6 @@
 # A store that began with a disk missing took another store's directory
 
-**Found by** the tester of the leads.
+**Found by** following up earlier suspicions.
 
 **How it showed.** A host first started with one of two disks missing. It then accepted a directory from an earlier cluster.
 

@@ -1,6 +1,6 @@
 # Another store's directory was adopted while the host's own disk was away
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** A host started with its own disk unmounted, and another cluster's disk in its second slot. It served that cluster's flow, denied its own coflow, and at the next start named its own disk as the one to empty.
 

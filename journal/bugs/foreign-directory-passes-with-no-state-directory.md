@@ -1,6 +1,6 @@
 # With no state directory, another store's directory was still adopted
 
-**Found by** the author of [the first fix](foreign-directory-ousts-own-disk.md).
+**Found by** work on [the first fix](foreign-directory-ousts-own-disk.md).
 
 **How it showed.** As there, on a host with no `$STATE_DIRECTORY`.
 

@@ -1,6 +1,6 @@
 # On a full Btrfs disk, a release freed nothing
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** The released 20 MiB stayed, and `/healthz` gave 503.
 

@@ -1,6 +1,6 @@
 # Coflows that waited for the core stopped a stage within the rack
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** With no fault, 30 coflows across a 4:1 core left a stage between rack-mates 0.1% of a downlink that was 75% idle.
 

@@ -1,6 +1,6 @@
 # On a full disk with an outgrown journal, a release freed nothing
 
-**Found by** the tester of the store. The documents already knew of a milder form.
+**Found by** tests of the store. The documents already knew of a milder form.
 
 **How it showed.** Another program filled the disk, the records outgrew the journal's files, and a release of 20 MiB left the host stuck.
 

@@ -1,6 +1,6 @@
 # A full disk kept a host with a damaged journal from starting
 
-**Found by** the author of [the fix for damaged journals](damaged-journal-deletes-flows.md), as a limit of it.
+**Found by** work on [the fix for damaged journals](damaged-journal-deletes-flows.md), as a limit of it.
 
 **How it showed.** A start had bytes to keep, and no room for the file that says so. It failed, so nothing could be read, or released to make room.
 

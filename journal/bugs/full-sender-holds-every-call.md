@@ -1,6 +1,6 @@
 # A sender whose data disk is full holds a call for 10 s
 
-**Found by** the tester of the fixes to sources. **Not fixed.** It came with `3dbc4440`, and costs only time.
+**Found by** tests of the fixes to sources. **Not fixed.** It came with `3dbc4440`, and costs only time.
 
 **How it shows.** A submission of 3,000 flows takes 10 s, where it took under 1 s, if its file is open or could hide a writer and the sender's data disk is full. On a frozen disk one flow is enough. The coflow completes.
 

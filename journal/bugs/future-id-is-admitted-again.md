@@ -1,6 +1,6 @@
 # An expired ID was admitted again
 
-**Found by** the tester who followed leads.
+**Found by** following up earlier suspicions.
 
 **How it showed.** An ID that was dated three hours ahead expired. After 270,000 other releases it was admitted again. So was an ID with the right date, once the clocks went back.
 

@@ -1,6 +1,6 @@
 # Every gate passed on an empty host that nobody heard
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** After the host timeout, `reload --wait` and `check` passed and `handovers_left` was 0, with none of its ten records.
 

@@ -1,6 +1,6 @@
 # An outage of the user database was given as `source_forbidden`
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** The directory service was down for 4 s. A source that its caller could read through a group was refused.
 

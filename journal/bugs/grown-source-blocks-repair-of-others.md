@@ -1,6 +1,6 @@
 # One grown source blocked the repair of all other flows
 
-**Found by** the tester of the bytes. A source's name was reused for a file larger than the receiver's store. After the loss of that disk, a flow whose own
+**Found by** tests of the bytes. A source's name was reused for a file larger than the receiver's store. After the loss of that disk, a flow whose own
 source was unchanged answered `no_space` for good.
 
 **Cause.** Room is given to a coflow's offers all together, and the offer that could never fit was never dropped.

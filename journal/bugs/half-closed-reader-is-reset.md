@@ -1,6 +1,6 @@
 # A stalled TCP reader that had shut down its own direction was reset
 
-**Found by** the developer who fixed [the same for other readers](stalled-tcp-reader-is-reset.md), from the code.
+**Found by** the work that fixed [the same for other readers](stalled-tcp-reader-is-reset.md), from the code.
 
 **How it showed.** A client shut down its writing once its whole answer was in the daemon's socket, and stalled. It got a reset in place of the answer's end.
 

@@ -1,6 +1,6 @@
 # A half-rewritten file was sent, and completed
 
-**Found by** the tester of the leads.
+**Found by** following up earlier suspicions.
 
 **How it showed.** A closed file was submitted, and then rewritten in place by a writer that rested for 3 s half-way. The coflow completed with 4 MiB of each version.
 

@@ -1,6 +1,6 @@
 # `handovers_left` never returned to 0
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** After a change of the list and a few plain restarts, one host's count stayed above 0 until the coflows were released.
 

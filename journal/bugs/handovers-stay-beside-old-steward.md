@@ -1,6 +1,6 @@
 # `handovers_left` stays above 0 beside stewards of 0.3.0
 
-**Found by** the tester of the fix for replaced live hosts.
+**Found by** tests of the fix for replaced live hosts.
 
 **How it showed.** Coflows completed under 0.2.0. Three hosts went to 0.3.0 while the fourth was down, which then started under this release. Its count stayed at 20 of 20. A regression of bb370d8e.
 

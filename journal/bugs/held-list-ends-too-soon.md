@@ -1,6 +1,6 @@
 # A held list ended while added hosts were still unsure
 
-**Found by** the tester of the changes to host lists.
+**Found by** tests of the changes to host lists.
 
 **How it showed.** Eight hosts grew to twelve while host 0 was dead, so the [previous list was held](hosts-added-beside-dead-one-refuse-ids.md). Host 2 died, the added hosts restarted in turn, and host 0 came back. Then 20 to 27% of clients' own IDs got `unavailable`, with one host down.
 

@@ -1,6 +1,6 @@
 # A held list of five or fewer halted a grown cluster
 
-**Found by** the tester of the changes to host lists. It was a regression of [holding the previous list](hosts-added-beside-dead-one-refuse-ids.md).
+**Found by** tests of the changes to host lists. It was a regression of [holding the previous list](hosts-added-beside-dead-one-refuse-ids.md).
 
 **How it showed.** Four hosts grew to ten while one was dead. Three retention times later a second died, and every call got `unavailable`, on complete coflows and issued IDs too. After growth from two, with one added machine that never started, either old host's death did the same.
 

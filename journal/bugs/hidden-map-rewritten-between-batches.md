@@ -1,6 +1,6 @@
 # A map that no lease shows can be rewritten between batches
 
-**Found by** the tester of the fixes to sources. **Fixed** since, by [one check after the last batch](../shared-files.md). This is how it stood before. 0.3.0 does it too.
+**Found by** tests of the fixes to sources. **Fixed** since, by [one check after the last batch](../shared-files.md). This is how it stood before. 0.3.0 does it too.
 
 **How it shows.** As [with a map that is seen](mapped-file-rewritten-between-batches.md), but the daemon has no lease, or the file is on overlayfs. The coflow completes with 1 MiB of each version. Each flow has the bytes that its own call named.
 

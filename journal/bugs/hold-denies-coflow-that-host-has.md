@@ -1,6 +1,6 @@
 # The call `hold` answered 404 at a coflow's own receiver
 
-**Found by** the tester of the client fixes.
+**Found by** tests of the client fixes.
 
 **How it showed.** A client took the refusal as final, its lease lapsed, and its flows were deleted. No release had the call.
 

@@ -1,6 +1,6 @@
 # A call's hold ended between two open files
 
-**Found by** the tester of the sources. Only its name survived, so the script is a new one, from reading the code.
+**Found by** tests of the sources. Only its name survived, so the script is a new one, from reading the code.
 
 **How it showed.** A call named two files that stayed open, and the second took 2 s to open. The call was answered a second after the first digest, so the second file waited for its writer and failed the coflow.
 

@@ -1,6 +1,6 @@
 # A host that had missed a change of the list disputed others' coflows
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** It came back long after the change, and up to 19 of 60 complete coflows answered `unavailable` for the previous list's time.
 

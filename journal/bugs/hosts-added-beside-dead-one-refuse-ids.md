@@ -1,6 +1,6 @@
 # Hosts that were added beside a dead one refused clients' own IDs
 
-**Found by** the tester of the operator's tools. 0.3.0 went by an ID's date, and admitted them.
+**Found by** tests of the operator's tools. 0.3.0 went by an ID's date, and admitted them.
 
 **How it showed.** One host of six was dead, and four were added. Every gate passed. When the previous list ended, by its time or by the next change, 15 to 23% of submissions under clients' own IDs got `unavailable`, until the dead host was dealt with.
 

@@ -1,6 +1,6 @@
 # One hung disk blocked all of a tenant's reads
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** One of two disks stopped answering. Its readers got nothing, though their sources were intact, and with 12 of them neither did readers of the good disk.
 

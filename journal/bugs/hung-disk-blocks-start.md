@@ -1,6 +1,6 @@
 # One hung disk of several kept the daemon from starting
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** 70 s after a start there was no API, and the log did not name the disk.
 

@@ -1,6 +1,6 @@
 # One hung disk fails coflows that use only a sound one
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** Twenty flows each joined a block from a sound disk and one from a hung disk. A later source on the sound disk, not in the cache, failed with `source_missing`. In 0.3.0 it stalled.
 

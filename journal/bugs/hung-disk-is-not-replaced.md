@@ -1,6 +1,6 @@
 # A disk that hung could not be replaced without a restart
 
-**Found by** the author of [the fix for hung disks](hung-disk-blocks-all-reads.md).
+**Found by** work on [the fix for hung disks](hung-disk-blocks-all-reads.md).
 
 **How it showed.** A disk hung for good. It was unmounted and an empty one mounted there, which the daemon never used.
 

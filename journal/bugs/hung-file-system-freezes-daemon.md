@@ -1,6 +1,6 @@
 # One hung file system froze the daemon
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** A FUSE file system under one of two directories was paused. The API gave no answer, and a new coflow failed with `host_lost`.
 

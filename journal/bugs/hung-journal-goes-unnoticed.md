@@ -1,6 +1,6 @@
 # A hung journal was never noticed
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** A keeper's only disk was frozen for three host timeouts. `/healthz` gave 200, and a coflow to it was admitted.
 

@@ -1,6 +1,6 @@
 # A keeper with a hung disk grew without bound
 
-**Found by** the tester who followed leads.
+**Found by** following up earlier suspicions.
 
 **How it showed.** It grew by 230 bytes for each status call on other hosts: 1.7 GB in 80 s.
 

@@ -1,6 +1,6 @@
 # One hung read of many extents failed every other such source
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** A sound file's flow of 5,000 extents stalled behind another's hung read, and failed with `source_missing`.
 

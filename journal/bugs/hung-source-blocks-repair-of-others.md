@@ -1,6 +1,6 @@
 # A hung source blocked the repair of its sender's other flows
 
-**Found by** the tester of the bytes that readers get.
+**Found by** tests of the bytes that readers get.
 
 **How it showed.** After the verdict, one of two sources was on a dead mount, and the receiver lost its disk. A read of the other flow got no answer in 75 s.
 

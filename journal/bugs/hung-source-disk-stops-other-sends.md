@@ -1,6 +1,6 @@
 # One hung source disk froze the sender
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** A disk of sources hung with a full queue. After a coflow named 14 files on it, the sender gave no answer, and a coflow from a sound disk failed with `host_lost`.
 

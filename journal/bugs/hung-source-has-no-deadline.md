@@ -1,6 +1,6 @@
 # A hung source had no deadline
 
-**Found by** the tester of the bytes that readers get. The documents admitted it.
+**Found by** tests of the bytes that readers get. The documents admitted it.
 
 **How it showed.** A coflow whose source was on a dead mount stayed `running` for as long as its owner waited.
 

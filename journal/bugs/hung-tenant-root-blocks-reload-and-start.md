@@ -1,6 +1,6 @@
 # One root on a hung mount blocked every reload, and the start
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A tenant's root stopped answering. A reload never answered, so another tenant's revoked token went on working. After a restart the daemon did not come up.
 

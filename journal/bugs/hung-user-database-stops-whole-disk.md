@@ -1,6 +1,6 @@
 # While the user database hung, one coflow stopped all sources on a disk
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** One coflow named 20 files that its user read through a group. Within 4 s no source on that sound disk could be opened, and root's coflow failed.
 

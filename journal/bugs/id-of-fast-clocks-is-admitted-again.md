@@ -1,6 +1,6 @@
 # An ID that fast clocks had admitted could be used again
 
-**Found by** the developer who fixed [expired IDs](future-id-is-admitted-again.md), as a limit of that fix.
+**Found by** the work that fixed [expired IDs](future-id-is-admitted-again.md), as a limit of that fix.
 
 **How it showed.** A keeper held 131,072 tombstones from the future. Its clock was two days fast while a coflow completed, and was put right. When that coflow's date came, its ID was admitted again.
 

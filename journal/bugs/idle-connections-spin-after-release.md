@@ -1,6 +1,6 @@
 # Idle TCP connections asked for a released coflow 20 times a second
 
-**Found by** the second tester of the leases. It came with letting TCP reads under the default lease keep their connections.
+**Found by** further tests of the leases. It came with letting TCP reads under the default lease keep their connections.
 
 **How it showed.** 800 pooled connections had each read once before the verdict. 40 s after the release the receiver used a quarter of a core, and held all their sockets.
 

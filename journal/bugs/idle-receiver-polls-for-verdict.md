@@ -1,6 +1,6 @@
 # A receiver that had served an early read asked for the verdict for ever
 
-**Found by** the tester of the stewards' fixes. With 12,000 idle coflows, a host sent 1.9% of a link of 0.1 Gbps, and 0.3% under 0.3.0.
+**Found by** tests of the stewards' fixes. With 12,000 idle coflows, a host sent 1.9% of a link of 0.1 Gbps, and 0.3% under 0.3.0.
 
 **Cause.** A receiver [asks a steward of 0.3.0](upgraded-receiver-needs-quorum-under-old-steward.md) for the verdict, and knew a newer one by the list of readings in its share. A draft's share has none.
 

@@ -1,6 +1,6 @@
 # A large manifest on its way to a host hid the owner's first wait there
 
-**Found by** the tester of the leases. 0.3.0 has it too.
+**Found by** tests of the leases. 0.3.0 has it too.
 
 **How it showed.** With no fault, on links of 0.1 Gbit/s, a manifest of 22 MB was on its way to a host. The owner submitted 128 coflows elsewhere with leases of 1 s, and waited for each at that host. Up to 6 waits ended `lease_expired`.
 

@@ -1,6 +1,6 @@
 # New data was cut by an old index
 
-**Found by** the tester of the bytes that readers get.
+**Found by** tests of the bytes that readers get.
 
 **How it showed.** A map's data and index were replaced by two renames, and the submission fell between them. The coflow completed, and one reducer had another's records.
 With both swapped in one step, by a link to their directory, the pair that was sent had never existed.

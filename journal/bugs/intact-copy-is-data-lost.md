@@ -1,6 +1,6 @@
 # Intact flows gave `data_lost`, because another flow was lost
 
-**Found by** the tester of bytes. All hosts restarted once before the verdict. After it the sources were deleted, and the receiver lost one of two disks. None of
+**Found by** tests of bytes. All hosts restarted once before the verdict. After it the sources were deleted, and the receiver lost one of two disks. None of
 the flows on the other disk could be read.
 
 **Cause.** A second opening marks the verdict as `revised`, so copies that are found on a disk need proof. With the sources gone the only proof was the sum of all the

@@ -1,6 +1,6 @@
 # A key that is not ASCII worked in Python, and locked the command out
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** Python submitted under `schlüssel`, and `tagflow read` refused that key. Under `ключ`, Python raised `UnicodeEncodeError`.
 

@@ -1,6 +1,6 @@
 # A daemon that is killed while a disk hangs cannot be started again
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it shows.** After `kill -9`, every start fails with "Address already in use" until the disk answers, even if it has been replaced. After SIGTERM a new daemon serves.
 

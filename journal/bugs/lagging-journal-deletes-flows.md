@@ -1,6 +1,6 @@
 # A start from a lagging journal deleted saved flows
 
-**Found by** the tester of the leads.
+**Found by** following up earlier suspicions.
 
 **How it showed.** One disk's copy of the journal could not be written while its segments took flows. After a start without the other disk, and one with both, 8 to 18 of 30 flows were gone.
 

@@ -1,6 +1,6 @@
 # Senders behind a full core escaped the window
 
-**Found by** the tester of the transport's fixes.
+**Found by** tests of the transport's fixes.
 
 **How it showed.** One all-to-all stage on two racks lost 235 to 470 MB where 0.3.0 lost 35 to 72, and small stages took two to three times as long.
 

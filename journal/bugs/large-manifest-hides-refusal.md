@@ -1,6 +1,6 @@
 # A large manifest hid its refusal
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** Python's `add` of 10,000 flows with a replaced token raised `UnreachableError: Broken pipe` after 30 s, and not `unauthorized`.
 

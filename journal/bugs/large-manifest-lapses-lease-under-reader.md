@@ -1,6 +1,6 @@
 # Another client's large manifest lapsed a lease under a reader
 
-**Found by** the tester of the core. 0.3.0 has it too.
+**Found by** tests of the core. 0.3.0 has it too.
 
 **How it showed.** With no fault, a manifest of 22 MB was submitted at a host where a complete coflow was being read under a lease of 3 s. The read broke, and the flows were deleted. A waiter fared the same.
 

@@ -1,6 +1,6 @@
 # One tenant's large manifests shut another out
 
-**Found by** the tester of the limits.
+**Found by** tests of the limits.
 
 **How it showed.** On 12 hosts, one tenant had six or seven manifests of 30 MB taken. Another was then refused a batch of 2 kB at three to seven hosts. 0.3.0 takes it.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A host that is past a limit can take a sixteenth of it more. A keeper still cannot refuse what its peers admit.
 
-**Tests.** `limits::a_tenant_has_its_part_of_memory_that_another_has_overfilled`. The tester's script failed before the fix and passed after it, once each. It takes over a minute, so it is not in the tree.
+**Tests.** `limits::a_tenant_has_its_part_of_memory_that_another_has_overfilled`. The original script failed before the fix and passed after it, once each. It takes over a minute, so it is not in the tree.

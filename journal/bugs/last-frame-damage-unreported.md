@@ -1,6 +1,6 @@
 # Damage in the journal's last frame rolled the host back with no word
 
-**Found by** the tester of the store. The documents already knew of it.
+**Found by** tests of the store. The documents already knew of it.
 
 **How it showed.** A bit flipped in the last frame, and the next start logged nothing.
 

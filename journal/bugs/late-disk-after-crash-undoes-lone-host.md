@@ -1,6 +1,6 @@
 # One start without a disk deleted a complete coflow's bytes
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A lone host with two disks was killed under load, started without one, and took no call. With both back, a complete coflow gave `data_lost`, and twice one had failed.
 

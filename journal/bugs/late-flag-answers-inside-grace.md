@@ -1,6 +1,6 @@
 # A late source that was already there could be sent half-written
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** 1,500 closed files were submitted as `late`, and a rewrite of the last began as soon as the call was answered. With no fault, its flow was half of each version.
 

@@ -1,6 +1,6 @@
 # A lease lapsed under a slow reader
 
-**Found by** the tester who checked a record of clients' requests.
+**Found by** checking a record of clients' requests.
 
 **How it showed.** A client read 2 MiB at 300 kB/s under a lease of 2 s. The coflow was released in mid-read, and its next flow gave `released`.
 

@@ -1,6 +1,6 @@
 # A lease lapsed under a waiter at a host that the steward did not know of
 
-**Found by** the tester of the leases, and the developer who had patched [three](large-manifest-lapses-lease-under-reader.md) [earlier](paused-front-lapses-lease-under-waiter.md) [cases](inbound-backlog-hides-first-wait.md). 0.3.0 has it too.
+**Found by** tests of the leases, and the work that had patched [three](large-manifest-lapses-lease-under-reader.md) [earlier](paused-front-lapses-lease-under-waiter.md) [cases](inbound-backlog-hides-first-wait.md). 0.3.0 has it too.
 
 **How it showed.** A wait ended `lease_expired`, and saved flows were deleted, when the waiter's host:
 

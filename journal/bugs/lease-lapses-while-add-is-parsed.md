@@ -1,6 +1,6 @@
 # A lease lapsed while the owner's batch was being parsed
 
-**Found by** the second tester of the leases. 0.3.0 has it too.
+**Found by** further tests of the leases. 0.3.0 has it too.
 
 **How it showed.** An add of 500,000 flows was read whole 150 ms before a lease of 2 s ended. It got `released`, and a saved flow was deleted.
 

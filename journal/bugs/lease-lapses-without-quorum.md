@@ -1,6 +1,6 @@
 # A lease lapsed for lack of a quorum
 
-**Found by** the tester of verdicts. Four of six hosts were paused for 8 s under a lease of 4 s. The steward released the coflow, and its bytes
+**Found by** tests of verdicts. Four of six hosts were paused for 8 s under a lease of 4 s. The steward released the coflow, and its bytes
 were deleted when they woke.
 
 **Cause.** The lease asked the links whether a quorum was there. An idle keeper is probed only every 5 s, and a link says nothing of a disk.

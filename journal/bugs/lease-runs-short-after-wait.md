@@ -1,6 +1,6 @@
 # A wait that ended in trouble or failure left half the lease
 
-**Found by** the tester of the core. Nine seconds after such an answer, under a lease of twelve, saved flows were gone.
+**Found by** tests of the core. Nine seconds after such an answer, under a lease of twelve, saved flows were gone.
 
 **Cause.** A call renewed the lease when it came, and a wait is held for up to half the lease.
 

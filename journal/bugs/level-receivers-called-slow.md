@@ -1,6 +1,6 @@
 # Receivers that were held back alike were reported slow
 
-**Found by** the tester of the core, whose script for a slow source had to name both healthy receivers as `known`.
+**Found by** tests of the core, whose script for a slow source had to name both healthy receivers as `known`.
 
 **How it showed.** Four senders of 4,000 flows of 4 kB each fed two receivers. With three such clusters on one core, a healthy receiver was named in 10 runs of 12. On an idle machine none was.
 

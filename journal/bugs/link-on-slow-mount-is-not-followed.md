@@ -1,6 +1,6 @@
 # A link on a mount that was slow at the start was not followed
 
-**Found by** the developer of sources, as a limit of [an earlier fix](slow-mount-at-start-loses-linked-root.md).
+**Found by** work on sources, as a limit of [an earlier fix](slow-mount-at-start-loses-linked-root.md).
 
 **How it showed.** A root was a link that lay on a mount which answered 7 s late. Its sources were refused until a restart. 0.3.0 waited for the mount, and then served them.
 

@@ -1,6 +1,6 @@
 # The list of coflows counted an unfinished flow twice after a restart
 
-**Found by** the tester of the core, whose checker saw an entry with no tenant and more bytes than the whole coflow had, in 3 runs of 12.
+**Found by** tests of the core, whose checker saw an entry with no tenant and more bytes than the whole coflow had, in 3 runs of 12.
 
 **Cause.** Until a steward speaks, the list adds up the copies on the disk. An unfinished spare shares its bytes with its flow, and both were counted. That is from reading: we did not rerun the checker.
 

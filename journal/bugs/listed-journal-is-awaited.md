@@ -1,6 +1,6 @@
 # A start waited for a journal that was in a listed directory
 
-**Found by** a tester of [the fix for older disks](older-disk-hides-moved-journal.md), which caused it.
+**Found by** tests of [the fix for older disks](older-disk-hides-moved-journal.md), which caused it.
 
 **How it showed.** A lone host moved from a to b, was started on a, and then on both. Its open coflow answered `unavailable`, and the error asked for files that were there.
 

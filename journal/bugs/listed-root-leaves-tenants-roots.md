@@ -1,6 +1,6 @@
 # A tenant that listed root on one host sent files outside its roots from another
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** The tenant had `users = [0]` only on the calling host, and read another team's file on the sender.
 

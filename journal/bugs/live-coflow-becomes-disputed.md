@@ -1,6 +1,6 @@
 # A live coflow was disputed
 
-**Found by** the tester of verdicts; it was a known limit.
+**Found by** tests of verdicts; it was a known limit.
 
 **How it showed.** After one replaced disk, a power cut and one restored backup, complete coflows answered `unavailable` for good.
 

@@ -1,6 +1,6 @@
 # A lone host answered as from an older disk
 
-**Found by** the developer who fixed [disks that take turns](lone-host-forgets-disk-in-turns.md), as a limit of that fix.
+**Found by** the work that fixed [disks that take turns](lone-host-forgets-disk-in-turns.md), as a limit of that fix.
 
 **How it showed.** One of a lone host's two disks failed, and work went on. The host then started with only that disk. A cancel failed a complete coflow for good, a released one was back, and an ID was admitted again.
 

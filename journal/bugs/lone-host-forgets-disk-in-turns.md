@@ -1,6 +1,6 @@
 # A lone host forgot a complete coflow when its disks took turns
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** A cluster of one host ran on each of its two disks alone. With both back, one of two complete coflows gave `not_found`.
 

@@ -1,6 +1,6 @@
 # A read that hung for over a minute gave `data_lost`
 
-**Found by** the author of [the fix for hung disks](hung-disk-blocks-all-reads.md), who recorded it as a cost.
+**Found by** work on [the fix for hung disks](hung-disk-blocks-all-reads.md), who recorded it as a cost.
 
 **How it showed.** One of several disks hung, and the source was gone. After a minute readers got `data_lost`, though the flow could be read once the disk answered. 0.3.0 had them wait.
 Reading the code showed two more of the kind. A disk that hung at a start gave `data_lost` at once. And a disk whose every read took over 10 s could never be read, since each read was given up on before it ended.

@@ -1,6 +1,6 @@
 # Rust's `poll` with `Duration::MAX` got `bad_request`
 
-**Found by** a tester, from the code.
+**Found by** reading the code.
 
 **Cause.** The client sent the milliseconds as 128 bits, and the daemon parses 64. `watch` and `submit_and_poll` did the same.
 

@@ -1,6 +1,6 @@
 # A lost copy with no source stayed in the queue
 
-**Found** earlier, and excused in `checks/progress.py`. The tester of the bytes gave it a script.
+**Found** earlier, and excused in `checks/progress.py`. A test of the bytes gave it a script.
 
 **Cause.** When the sender said that its source was gone, nothing told the transport to drop the part that had come.
 

@@ -1,6 +1,6 @@
 # Flows that were lost for good froze their receiver
 
-**Found by** the tester of the bytes. With 20,000 sources deleted and 20,000 overwritten, an emptied receiver stopped for 3 to 11 s every few seconds.
+**Found by** tests of the bytes. With 20,000 sources deleted and 20,000 overwritten, an emptied receiver stopped for 3 to 11 s every few seconds.
 
 **Cause.** Each lost flow walked every unproven one to refuse its readers, and all were asked for again every 4 s.
 

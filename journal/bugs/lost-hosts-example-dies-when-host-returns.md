@@ -1,6 +1,6 @@
 # The example for lost hosts died when the host returned
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A daemon restarted while `lost_hosts.py` ran its map again. The coflow completed, the reroute raised `decided`, and the job released a complete shuffle.
 

@@ -1,6 +1,6 @@
 # A lower batch waited for nearly all of a higher one
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** With no fault, batch 1 could be read only after 21 s, behind 600 flows of batch 2.
 

@@ -1,6 +1,6 @@
 # Large manifests took a daemon past its memory
 
-**Found by** the tester who followed leads; it was a known limit.
+**Found by** following up earlier suspicions; it was a known limit.
 
 **How it showed.** Ten coflows of 100,000 late sources, and one body of short names, took a daemon to 2,067 MiB. The manual says to allow 1 GiB.
 

@@ -1,6 +1,6 @@
 # On tmpfs, a writer with a memory map passed for idle
 
-**Found by** the tester of sources.
+**Found by** tests of sources.
 
 **How it showed.** A closed file on tmpfs was submitted, and then updated through a map while its sender restarted. The coflow completed with 1 MiB of each version.
 

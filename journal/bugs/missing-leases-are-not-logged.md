@@ -1,6 +1,6 @@
 # A file system that grants no leases was not logged
 
-**Found by** the second tester of the fixes to sources.
+**Found by** further tests of the fixes to sources.
 
 **How it showed.** On ramfs [writers were not seen](unseen-writer-mixes-versions.md), and the log had nothing, though the manual says that it does.
 

@@ -1,6 +1,6 @@
 # A lone host that was moved off a full or read-only disk forgot every coflow
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** After the documented move, ten complete coflows answered `not_found`.
 

@@ -1,6 +1,6 @@
 # A lone host whose journal was away admitted an ID twice
 
-**Found by** a tester of [the wait for a moved journal](start-on-used-disk-before-move-fails-complete.md).
+**Found by** tests of [the wait for a moved journal](start-on-used-disk-before-move-fails-complete.md).
 
 **How it showed.** A coflow completed on disk b. The host was started on a before the move back, said `not_found`, and admitted the repeat, whose bytes it then served for good.
 

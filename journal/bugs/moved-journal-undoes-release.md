@@ -1,6 +1,6 @@
 # A lone host whose journal was away undid a release
 
-**Found by** a tester of the store's fixes. That script was lost, and the developer of the store wrote this one from its name.
+**Found by** tests of the store's fixes. That script was lost, and this one was written from its name.
 
 **How it showed.** A coflow was released on disk b. The host was started on a before the move back, and called it complete and not released. A read of another, whose files were intact on b, gave `data_lost`.
 Releases that were answered on a all held after the move, in over 60 orders of starts, pauses and states.

@@ -1,6 +1,6 @@
 # Moving segments to a new disk deleted saved flows
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** With no fault, an operator moved `segment-*` to a new directory and took the old one off the list, in one restart. The daemon removed the segments, and said nothing.
 

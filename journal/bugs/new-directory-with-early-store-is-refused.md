@@ -1,6 +1,6 @@
 # A host's own moved files were refused as another store's
 
-**Found by** the developer of the store, in 4 of 60 random runs of moves, starts and crashes. The other 56 read every flow.
+**Found by** work on the store, in 4 of 60 random runs of moves, starts and crashes. The other 56 read every flow.
 
 **How it shows.** A host was started on an empty disk, and so has two stores. One's files are moved to a new directory, which is listed beside the other. The start fails, and nothing is lost. Its message used to offer to empty that directory. It now says that this would destroy flows, and what to do instead.
 

@@ -1,6 +1,6 @@
 # An offline disk's flows were never fetched again
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** A disk failed all I/O with `ENODEV`. Its flows gave `unavailable` without end, though their sources were intact.
 

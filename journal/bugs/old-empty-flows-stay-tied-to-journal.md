@@ -1,6 +1,6 @@
 # Empty flows that 0.3.0 had saved were still lost with the journal
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** After the upgrade's rewrite a host lost its journal, and its older empty flows gave `data_lost`.
 

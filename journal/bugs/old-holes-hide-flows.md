@@ -1,6 +1,6 @@
 # Flows that 0.3.0 had punched around or compacted were lost with the journal
 
-**Found by** the author of [the fix for damaged journals](damaged-journal-deletes-flows.md).
+**Found by** work on [the fix for damaged journals](damaged-journal-deletes-flows.md).
 
 **How it showed.** A host was upgraded from 0.3.0, and later lost its journal. Its older flows were kept on the disk, and gave `data_lost`.
 

@@ -1,6 +1,6 @@
 # One dead host keeps a host of a once-replaced rack out after it loses its disk
 
-**Found by** the tester of the fix for replaced racks. **Not fixed.** It is a regression from `e3635a3a`, and costs availability only.
+**Found by** tests of the fix for replaced racks. **Not fixed.** It is a regression from `e3635a3a`, and costs availability only.
 
 **How it shows.** One rack of three was replaced long ago. After a power cut one host stays down, and one of that rack has an empty disk. It has no peers until its `host.mates` is deleted.
 

@@ -1,6 +1,6 @@
 # A former receiver served abandoned bytes after `complete`
 
-**Found by** the tester of the clients. A paused host was replaced on both sides by one with other bytes. When it woke, a read there got the old
+**Found by** tests of the clients. A paused host was replaced on both sides by one with other bytes. When it woke, a read there got the old
 bytes with a 200.
 
 **Cause.** The owner's key alone let a receiver serve, whatever it had missed.

@@ -1,6 +1,6 @@
 # A roll call's minute-old answer let a lease lapse under a reader
 
-**Found by** the second tester of the leases. It came with [the roll call of every host](lease-lapses-under-unknown-waiter.md).
+**Found by** further tests of the leases. It came with [the roll call of every host](lease-lapses-under-unknown-waiter.md).
 
 **How it showed.** A dead bystander kept the roll call open for 60 s. The receiver, which had answered at once, was then cut off for 25 s, and served reads. The flows were deleted under them.
 

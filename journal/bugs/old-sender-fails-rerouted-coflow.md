@@ -1,6 +1,6 @@
 # A former sender failed the coflow over a file that it no longer sent
 
-**Found by** the tester of bytes. A paused sender's entries were rerouted and its files deleted. It woke, missed the files, and failed the coflow.
+**Found by** tests of bytes. A paused sender's entries were rerouted and its files deleted. It woke, missed the files, and failed the coflow.
 
 **Cause.** A fault was kept for the whole member, and outlived the work that it was about.
 

@@ -1,6 +1,6 @@
 # Beside a sender of 0.3.0, a source that is put right is never fetched again
 
-**Found by** the tester of the protocol fixes.
+**Found by** tests of the protocol fixes.
 
 **Promise.** An unchanged source is enough, and `data_lost` lasts only until the source is put right. docs/upgrades.md: the two releases "may run together for as long as you like".
 It is a regression: a cluster all on c847ee3 gets both answers right.

@@ -1,6 +1,6 @@
 # Under a steward of 0.3.0, a receiver heard the verdict up to 4 s late
 
-**Found by** the tester of the stewards' fixes. The keepers stopped a second after the verdict, and a saved flow gave `unavailable`.
+**Found by** tests of the stewards' fixes. The keepers stopped a second after the verdict, and a saved flow gave `unavailable`.
 
 **Cause.** Such a steward does not tell a receiver that has the key and all its flows. The receiver [asked](upgraded-receiver-needs-quorum-under-old-steward.md), at pauses that doubled to 4 s.
 

@@ -1,6 +1,6 @@
 # An older disk on the list ended the wait for a moved journal
 
-**Found by** a tester of [that wait](start-on-used-disk-before-move-fails-complete.md).
+**Found by** tests of [that wait](start-on-used-disk-before-move-fails-complete.md).
 
 **How it showed.** A lone host was started before a move back, with a disk on its list that had been removed earlier. A complete coflow was reported failed.
 

@@ -1,6 +1,6 @@
 # A host that was replaced long ago keeps a vigil at every empty disk
 
-**Found by** the tester of the fix for replaced live hosts.
+**Found by** tests of the fix for replaced live hosts.
 
 **How it showed.** Host 2 of three had been replaced. Later it got an empty disk while host 1 was down, and made no session until that was back. A regression of bb370d8e.
 

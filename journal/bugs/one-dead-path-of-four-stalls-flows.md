@@ -1,6 +1,6 @@
 # One dead path of four stalled flows for seconds
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** The worst of eight pairs had 0 to 21% of its link, with standstills of up to 3 s.
 

@@ -1,6 +1,6 @@
 # Moving back one of two disks ended the wait for both
 
-**Found by** the tester of the fixes to the store, by reading. The developer of the store showed it.
+**Found by** reading the fixes to the store. A later test showed it.
 
 **How it shows.** A lone host's two disks have their files moved to c and d. It completes a coflow on c alone. With only d's files moved back, it starts on the first two, and calls that coflow `not_found`.
 

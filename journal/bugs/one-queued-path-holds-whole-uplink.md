@@ -1,6 +1,6 @@
 # A queue to one receiver holds up the whole uplink
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** With `tc` limiting one peer to 5 Mbit/s, a stage to another takes 4 to 5 s in place of 0.8.
 

@@ -1,6 +1,6 @@
 # One stuck read made its whole disk unreadable
 
-**Found by** the tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** The read of one block never ended. Every other flow on that disk gave `unavailable`, and after a minute `data_lost`.
 

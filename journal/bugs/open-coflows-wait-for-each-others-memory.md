@@ -1,6 +1,6 @@
 # Open coflows waited for each other's memory for ever
 
-**Found by** the tester of the limits, as a lead. The protocol's tests showed it.
+**Found by** tests of the limits, as a suspicion. The protocol's tests showed it.
 
 **How it showed.** Two open coflows together held a steward's 96 MiB of manifests. Each next batch got `overloaded` with a hint to repeat, and the repeats renewed the leases.
 

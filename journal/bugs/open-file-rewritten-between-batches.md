@@ -1,6 +1,6 @@
 # An open file that was rewritten between batches completed with two versions
 
-**Found by** the tester of the sources.
+**Found by** tests of the sources.
 
 **How it showed.** A producer preallocated a file, kept it open and added its first half as a batch. It then wrote the whole file anew and added the second half. The coflow completed with 1 MiB of each version.
 If the file was closed for each call, it failed with `source_changed`, as it should.

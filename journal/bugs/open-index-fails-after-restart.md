@@ -1,6 +1,6 @@
 # A restart failed a shuffle whose index was left open
 
-**Found by** the second tester of the fixes to sources.
+**Found by** further tests of the fixes to sources.
 
 **How it showed.** The data file was closed and the index was open. The sender restarted in mid-transfer, waited for the index's writer, and failed the coflow.
 

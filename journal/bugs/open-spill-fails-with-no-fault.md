@@ -1,6 +1,6 @@
 # Finished extents of a file that stayed open failed their coflow
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** A producer submitted 1,000 extents of a spill file that it kept open, and went on appending. With no fault, the coflow failed with `source_changed`. On tmpfs the open descriptor was enough. 0.3.0 completed it.
 

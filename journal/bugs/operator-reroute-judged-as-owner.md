@@ -1,6 +1,6 @@
 # An operator's source was judged by the rights of the coflow's owner
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** Root gave a team's coflow a stand-in with a file of mode 600, and the coflow failed with `source_forbidden`. And a token with
 `operator = true` and roots of its own added a file from outside them to one of root's coflows, and read it.

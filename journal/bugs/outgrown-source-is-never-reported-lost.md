@@ -27,7 +27,7 @@ deleted, and each new reader has the source checked again.
 **Cost.** One new message, which 0.3.0 is never sent, as it declines nothing. The first read still gives `unavailable`. Terms can come after the offer, so if a source changes
 again, to bytes that are right for this receiver alone, and even those can never fit, one more read may give `data_lost`.
 
-**The rest of it.** That fix concluded nothing beside a rival copy, a missing flow with no term, or an unproven copy from another changed source. A tester met the first twice on real daemons: with a damaged
+**The rest of it.** That fix concluded nothing beside a rival copy, a missing flow with no term, or an unproven copy from another changed source. A test met the first twice on real daemons: with a damaged
 copy whose source had outgrown the quota, and with a source that was rewritten twice, first to fit. Now `outgrown.rs` gives the answer that the bytes would have had:
 
 | Beside | Rule |

@@ -1,6 +1,6 @@
 # On overlayfs, a rewrite during the first pass completed half done
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A closed file of 256 MiB on overlayfs was submitted as `late`. A second run rewrote half of its last 2 MiB during the sender's pass, and kept it open. With no fault, the coflow completed with 1 MiB of each version.
 

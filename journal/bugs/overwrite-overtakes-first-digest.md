@@ -1,6 +1,6 @@
 # An overwrite during a source's first digest went unseen
 
-**Found by** the developer of sources. It was meant as the control of [another script](append-hides-overwrite-of-open-file.md), and failed too.
+**Found by** work on sources. It was meant as the control of [another script](append-hides-overwrite-of-open-file.md), and failed too.
 
 **How it showed.** A producer submitted 256 MiB of a file that it kept open, and the sender was paused while it took the digest. After the answer the producer overwrote half of the last 2 MiB. The coflow completed with 1 MiB of each version.
 

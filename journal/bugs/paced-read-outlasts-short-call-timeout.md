@@ -1,6 +1,6 @@
 # An early read gave `unavailable` under a short call timeout
 
-**Found by** the developer of sources, from a lead.
+**Found by** work on sources, from a suspicion.
 
 **How it showed.** In the protocol's tests, with `call_timeout_ms` at 2 s and a link of 100 Mbit/s, a read that followed 3,000 others gave `unavailable` with every host up.
 

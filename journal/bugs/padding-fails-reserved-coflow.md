@@ -1,6 +1,6 @@
 # Small flows' padding took reserved room
 
-**Found by** the tester of the core, also once in 1,258 coflows under load. 0.3.0 does it too.
+**Found by** tests of the core, also once in 1,258 coflows under load. 0.3.0 does it too.
 
 **How it shows.** A receiver has promised nearly all of its `max_bytes`. Of 40 admitted coflows of 100 bytes, about 15 complete. The rest, and one of 50 kB, fail with `no_space`.
 

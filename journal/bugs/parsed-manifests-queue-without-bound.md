@@ -1,6 +1,6 @@
 # A burst of submissions took a daemon past 2 GB
 
-**Found by** the second tester of leases and limits.
+**Found by** further tests of leases and limits.
 
 **How it showed.** 500 clients each submitted 120,000 flows at one host, which peaked at 2,177 MiB. 0.3.0 does the same.
 

@@ -1,6 +1,6 @@
 # Behind a proxy, clients waited for ever for a dead daemon
 
-**Found by** the tester of the client fixes.
+**Found by** tests of the client fixes.
 
 **How it showed.** A proxy held each connection for 1.5 s before it gave up. Python's `wait` and `tagflow wait` never ended. The fix for [a second restart](second-restart-ends-waiting-read.md) brought this in.
 

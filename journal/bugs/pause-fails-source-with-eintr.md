@@ -1,6 +1,6 @@
 # A short pause made a source `source_missing`
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** The sender was stopped and continued while it opened a file on FUSE. The coflow failed with "Interrupted system call".
 

@@ -1,6 +1,6 @@
 # A daemon that was paused during an upload called it a bad request
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A daemon was stopped for 31 s while it took a sound manifest of 30 MB. It answered 400, "the body took over 30s to arrive", which no client repeats.
 

@@ -1,6 +1,6 @@
 # A paused host gives a replaced rack's old machines a quorum
 
-**Found by** the tester of the fix for replaced live hosts.
+**Found by** tests of the fix for replaced live hosts.
 
 **How it showed.** Six hosts in three racks, one rack replaced while its old machines ran, and host 0 paused during the roll-out. After a cut, 12 of 12 coflows were complete on one side and cancelled on the other. 0.3.0 has it too.
 

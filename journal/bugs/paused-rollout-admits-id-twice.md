@@ -1,6 +1,6 @@
 # A paused roll-out of the host list admitted IDs twice
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** One old host took a longer list, the new ones started, and the rest of the roll-out waited for longer than the previous list's time. A tenth of the complete coflows answered `not_found`, and their IDs were admitted again.
 

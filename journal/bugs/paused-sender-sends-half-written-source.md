@@ -1,6 +1,6 @@
 # A sender that was paused sent a half-written file
 
-**Found by** the developer of sources, as a limit of [an earlier fix](half-written-source-completes.md).
+**Found by** work on sources, as a limit of [an earlier fix](half-written-source-completes.md).
 
 **How it showed.** A closed file was submitted while its sender was paused, and half of it was rewritten before the sender woke. The coflow completed with 1 MiB of each version.
 

@@ -1,6 +1,6 @@
 # A polling reader restarted another receiver's refetch
 
-**Found by** the tester who followed the leads. One reader asked each second for a flow that had changed, and another host's flow was sent 15 times without ending.
+**Found by** following up earlier suspicions. One reader asked each second for a flow that had changed, and another host's flow was sent 15 times without ending.
 
 **Cause.** Each request reopened the source, and a doubted flow was stamped with the number of its opening, so the other flow began again from 0.
 

@@ -1,6 +1,6 @@
 # A power cut soon after the removal of a disk lost the moved flows
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** Segments were moved with `mv`, and the daemon served them. The power was cut 8 s later, and they gave `data_lost`.
 

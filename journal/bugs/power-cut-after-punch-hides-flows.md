@@ -1,6 +1,6 @@
 # A power cut after a punch broke a segment's chain of headers
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** With `direct_io = false`, space was punched out and the power was cut. At a later start without the journal, the intact flows behind that hole gave `data_lost`.
 

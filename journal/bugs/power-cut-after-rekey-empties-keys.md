@@ -1,6 +1,6 @@
 # A power cut after `rekey` emptied every key file
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** On XFS, after `rekey add` and a power cut, every `host.key` had 0 bytes and no host started.
 

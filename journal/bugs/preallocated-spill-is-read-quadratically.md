@@ -1,6 +1,6 @@
 # Batches from a preallocated file cost quadratic reading
 
-**Found by** the second tester of the fixes to sources. **Fixed** since, by [one check after the last batch](../shared-files.md). This is how it stood before.
+**Found by** further tests of the fixes to sources. **Fixed** since, by [one check after the last batch](../shared-files.md). This is how it stood before.
 
 **How it showed.** For 200 batches of 1 MiB the sender read the file 203 times.
 

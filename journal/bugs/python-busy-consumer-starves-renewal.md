@@ -1,6 +1,6 @@
 # A Python consumer that keeps the interpreter's lock loses its lease at a restart (open)
 
-**Found by** the tester of the client fixes. 0.3.0 has it too.
+**Found by** tests of the client fixes. 0.3.0 has it too.
 
 **How it shows.** With a lease of 2 s, the daemon restarts and the consumer spends 10 s in one C call. The stream ends with `released`.
 

@@ -1,6 +1,6 @@
 # Python's `read` and `wait` hung after the daemon's machine rebooted
 
-**Found by** the tester of kernel assumptions.
+**Found by** tests of kernel assumptions.
 
 **How it showed.** Both waited over TCP when the daemon's machine lost power. It was back 4 s later, and a minute on neither had returned.
 

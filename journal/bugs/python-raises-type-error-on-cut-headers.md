@@ -1,6 +1,6 @@
 # Python did not repeat a call whose headers were cut
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A connection that broke inside an answer's headers raised `TypeError` or `JSONDecodeError`.
 

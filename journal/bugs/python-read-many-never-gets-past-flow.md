@@ -1,6 +1,6 @@
 # Python's `read_many` never got past a flow that outlasted every connection
 
-**Found by** the tester of sources, as a lead.
+**Found by** tests of sources, as a suspicion.
 
 **How it showed.** Behind a proxy that cut each answer short, `read_many` began the same flow again and again. If each try lasted over a second it never gave up either, since that counts as a new outage.
 

@@ -1,6 +1,6 @@
 # Python's `read_many` kept an empty flow back until the next was saved
 
-**Found by** the tester of the clients. 0.3.0 has it too.
+**Found by** tests of the clients. 0.3.0 has it too.
 
 **How it showed.** A saved flow of no bytes was not given while the next had a late source. A reader that was to make that source hung.
 

@@ -1,6 +1,6 @@
 # Python's renewals used up the machine's ports
 
-**Found by** the tester of the client fixes. ed52638f brought it, and no release has it. The fork was found by reading.
+**Found by** tests of the client fixes. ed52638f brought it, and no release has it. The fork was found by reading.
 
 **How it showed.** Four suspended streams over TCP used up 1,400 ports in 20 s, and 64 the default range. Every client on the machine then failed to connect.
 

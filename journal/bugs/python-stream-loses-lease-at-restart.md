@@ -1,6 +1,6 @@
 # A restart had a leased coflow deleted under Python's `stream` and `read_many`
 
-**Found by** the tester of the clients. 0.3.0 has it too.
+**Found by** tests of the clients. 0.3.0 has it too.
 
 **How it showed.** With a lease of 2 s, a consumer took 8 s over its first piece, and the daemon restarted meanwhile. Both reads ended half-way with `released`.
 

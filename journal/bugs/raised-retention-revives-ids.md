@@ -1,6 +1,6 @@
 # A longer retention let expired IDs be admitted again
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** Hosts were added, and `retention_ms` was raised. Repeats of 9 of 200 failed and expired submissions completed.
 

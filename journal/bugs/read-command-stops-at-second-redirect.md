@@ -1,6 +1,6 @@
 # `tagflow read` failed if its flow was rerouted while it waited
 
-**Found by** a tester, from the code.
+**Found by** reading the code.
 
 **How it showed.** In a local cluster, the command was sent on to a late flow's receiver. A reroute then ended it with `wrong_host`.
 

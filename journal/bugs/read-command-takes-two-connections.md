@@ -1,6 +1,6 @@
 # `tagflow read` commands evicted each other
 
-**Found by** the tester of the client fixes.
+**Found by** tests of the client fixes.
 
 **How it showed.** Of 100 commands that waited at a host with 128 TCP connections, up to 35 failed. The first fix of a lease under a stalled command brought this in.
 

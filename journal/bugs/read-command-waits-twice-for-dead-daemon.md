@@ -1,6 +1,6 @@
 # `tagflow read` waited 120 s for a dead daemon
 
-**Found by** a tester, from the code. The manual says 60 s.
+**Found by** reading the code. The manual says 60 s.
 
 **How it showed.** The daemon died for good between two flows of one command.
 

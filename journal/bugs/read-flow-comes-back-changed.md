@@ -1,6 +1,6 @@
 # A flow that was read completed with other bytes
 
-**Found by** the tester of bytes, and documented before. Before the verdict a host that sent to itself came back with an empty disk, after its source
+**Found by** tests of bytes, and documented before. Before the verdict a host that sent to itself came back with an empty disk, after its source
 had been rewritten. The flow, already read, was fetched again, and the coflow completed with the new bytes.
 
 **Cause.** Only a receiver's memory knew what readers had had. Three other bugs share that cause: [the old receiver](old-receiver-serves-other-bytes-after-complete.md),

@@ -1,6 +1,6 @@
 # A read of a complete flow gave `no_space`
 
-**Found by** the soak, whose checker was then made to excuse it. The tester of the bytes gave it a script.
+**Found by** the soak, whose checker was then made to excuse it. A test of the bytes gave it a script.
 
 **Cause.** The readers of a flow with no room to be fetched again were handed the refusal that is meant for a submission, where 429 says that nothing was admitted.
 

@@ -1,6 +1,6 @@
 # A read never ended, if the flow's stand-in had died and its receiver restarted before the seal
 
-**Found by** the tester of the core. It came with [the fix for finished senders](finished-sender-fails-coflow.md).
+**Found by** tests of the core. It came with [the fix for finished senders](finished-sender-fails-coflow.md).
 
 **How it showed.** The flow was saved and had been read. A second read had no answer in 200 s, and the status showed no trouble.
 

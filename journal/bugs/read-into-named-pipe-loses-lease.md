@@ -1,6 +1,6 @@
 # `tagflow read -o FIFO` lost its lease
 
-**Found by** the tester of the later fixes. The consumer opened the pipe after the lease had run out, and got no bytes.
+**Found by** tests of the later fixes. The consumer opened the pipe after the lease had run out, and got no bytes.
 
 **Cause.** The command blocks in `open` until a named pipe has a reader, and held the lease only once it had read a flow.
 

@@ -1,6 +1,6 @@
 # A read of many flows waited out a hung disk once for each
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** One of two disks hung. A read of 200 small flows, with their sources intact, took 72 s where one of two took 11.
 

@@ -1,6 +1,6 @@
 # A call that waited for a read-only keeper named no host
 
-**Found by** the developer of the keepers, from a reviewer's lead.
+**Found by** work on the keepers, from an earlier suspicion.
 
 **How it showed.** After a power cut, one host of six came back on a read-only disk. Older coflows answered `unavailable`, as [they must](dead-keeper-blocks-reads-after-full-stop.md) while a keeper cannot vote, and the error named nobody.
 

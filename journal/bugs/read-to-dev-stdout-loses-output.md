@@ -1,6 +1,6 @@
 # `tagflow read -o /dev/stdout` wrote nothing, and replaced the link
 
-**Found by** the tester of the clients, who also saw `-o` turn a file of mode 600 into 644, and read that `--into` did not sync a new directory's parent.
+**Found by** tests of the clients. We also saw `-o` turn a file of mode 600 into 644, and read that `--into` did not sync a new directory's parent.
 
 **How it showed.** With standard output in a file that had no name, the command exited with 0, wrote nothing there, and renamed its staged file over the link.
 

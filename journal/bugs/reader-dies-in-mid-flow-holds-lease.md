@@ -1,6 +1,6 @@
 # A TCP reader that died in mid-flow held its lease for 15 minutes
 
-**Found by** the tester of the client fixes.
+**Found by** tests of the client fixes.
 
 **How it showed.** The reader's machine died while it took a flow. A lease of 3 s was still held after 13 minutes.
 

@@ -1,6 +1,6 @@
 # A reader had flows of both a sender and its stand-in
 
-**Found by** the tester of the clients. One partition was read on a host that then died. Both its ends were rerouted, the map gave other bytes, and
+**Found by** tests of the clients. One partition was read on a host that then died. Both its ends were rerouted, the map gave other bytes, and
 the coflow completed.
 
 **Cause.** Only the dead host knew that it had been read.

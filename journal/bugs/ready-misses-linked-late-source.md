@@ -1,6 +1,6 @@
 # `/ready` missed late sources behind links
 
-**Found by** the tester of the bytes that readers get.
+**Found by** tests of the bytes that readers get.
 
 **How it showed.** Nine late sources were links in one directory, and their targets appeared elsewhere. After `/ready` the coflow still waited for about two minutes.
 

@@ -1,6 +1,6 @@
 # After a verdict that rested on a receipt, intact flows gave `data_lost`
 
-**Found by** the second tester of the core. It came with [receipts](finished-receiver-fails-coflow-after-takeover.md).
+**Found by** further tests of the core. It came with [receipts](finished-receiver-fails-coflow-after-takeover.md).
 
 **How it showed.** A receiver saved 20 flows and died, and a new steward completed the coflow by its receipt. The sources were deleted, and the host returned with an older disk that had 10 of the flows. None could be read.
 

@@ -1,6 +1,6 @@
 # Intact copies gave `data_lost` if their receiver missed the verdict
 
-**Found by** the tester of the stewards' fixes. After a reroute the receiver died, the coflow completed, and the sources were deleted. It returned without one of two disks, and served
+**Found by** tests of the stewards' fixes. After a reroute the receiver died, the coflow completed, and the sources were deleted. It returned without one of two disks, and served
 none of the flows on the other. Dying just after the verdict did the same.
 
 **Cause.** The [terms that prove each copy](intact-copy-is-data-lost.md) were stored only after the verdict, and up to 0.1 s after that.

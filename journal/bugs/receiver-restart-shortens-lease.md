@@ -1,6 +1,6 @@
 # A receiver's restart forgot a read, and the lease ran short
 
-**Found by** the tester of the core. 0.3.0 has it too.
+**Found by** tests of the core. 0.3.0 has it too.
 
 **How it showed.** Under a lease of 48 s the owner read a flow, and that receiver was restarted. A read 45 s after the first gave `released`, and all flows were deleted.
 

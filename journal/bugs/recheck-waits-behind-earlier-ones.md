@@ -1,6 +1,6 @@
 # A coflow with every flow saved waited 32 s for a check
 
-**Found by** the tester of the stewards' fixes, as a lead: 15 to 22 s under repeated restarts. The protocol's tests showed it.
+**Found by** tests of the stewards' fixes, as a suspicion: 15 to 22 s under repeated restarts. The protocol's tests showed it.
 
 **Cause.** The pause before senders check again doubles each time. A receiver that restarted just after a check had forgotten it, and waited out the next pause.
 

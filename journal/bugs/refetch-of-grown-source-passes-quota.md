@@ -1,6 +1,6 @@
 # A refetch passed the quota thirtyfold
 
-**Found by** the tester of the bytes. Under a quota of 10 MiB a host stored 300 MiB that could never be served, and refused the tenant's other coflows.
+**Found by** tests of the bytes. Under a quota of 10 MiB a host stored 300 MiB that could never be served, and refused the tenant's other coflows.
 
 **Cause.** A complete coflow was free of its quota, whatever length was offered.
 

@@ -1,6 +1,6 @@
 # Refused offers passed 1% in control bytes, and went on rising
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** A receiver that could not learn of a coflow of 40,000 flows cost its sender 3.7% of 100 Mbit/s after 70 s.
 

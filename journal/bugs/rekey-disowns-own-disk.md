@@ -1,6 +1,6 @@
 # After a change of keys, a host refused its own disk
 
-**Found by** the tester of the operator's tools. It came with [the `key-` files](foreign-directory-is-accepted.md).
+**Found by** tests of the operator's tools. It came with [the `key-` files](foreign-directory-is-accepted.md).
 
 **How it showed.** Keys were replaced by reloads. The next start had a new disk, and the old one was mounted late. That was refused as another store's, and then the daemon did not start.
 

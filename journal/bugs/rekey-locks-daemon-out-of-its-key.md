@@ -1,6 +1,6 @@
 # `rekey` made a key unreadable to its daemon
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** Keys of root's, which the daemon read by its group, had mode 600 after `rekey add`. Every reload was refused, and a stopped host did not start.
 

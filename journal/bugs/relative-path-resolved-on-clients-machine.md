@@ -1,6 +1,6 @@
 # `tagflow submit` followed a relative path's links on the wrong machine
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A manifest named `current/part.bin`. The link led to `v1` on the caller's host and to `v2` on the sender, and the coflow completed with `v1`'s bytes. A late source behind a link that was then swapped never started.
 

@@ -1,6 +1,6 @@
 # A release failed a coflow that had a reservation
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** Near `max_bytes`, a release started a compaction. Segments passed the cap, and a declared coflow failed with `no_space`.
 

@@ -1,6 +1,6 @@
 # Two directories shared one journal
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** Segments were moved to a new directory on the same file system, and the old one was later listed again. The next start found the journal corrupt, and forgot complete coflows.
 

@@ -1,6 +1,6 @@
 # An unmounted disk that was listed again passed for a new one
 
-**Found by** reading, as a lead, and then shown by its test.
+**Found by** reading, as a suspicion, and then shown by its test.
 
 **How it showed.** A disk was taken off `storage.dir`, and later put back while it was not mounted. The daemon made a store on the file system beneath.
 

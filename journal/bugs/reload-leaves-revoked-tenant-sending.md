@@ -1,6 +1,6 @@
 # A reload did not take a directory from a tenant
 
-**Found by** the testers of the operator's tools and of the clients.
+**Found by** tests of the operator's tools and of the clients.
 
 **How it showed.** A tenant's late source was waiting. A reload gave its directory to another tenant, whose file of that name was then sent to the first.
 

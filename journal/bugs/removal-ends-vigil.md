@@ -1,6 +1,6 @@
 # Removing the awaited hosts lets a replacement vote beside its old machine
 
-**Found by** the tester of the fix for replaced racks. **Not fixed.** 0.3.0 has it too.
+**Found by** tests of the fix for replaced racks. **Not fixed.** 0.3.0 has it too.
 
 **How it shows.** Two racks of three are cut off and look dead. One is replaced, and its new machines [wait](paused-host-revives-replaced-rack.md) for the other. The operator removes that one, as the warning advised.
 All 12 open coflows then end `complete` on one side and `cancelled` on the other. Three hosts and one replacement give the same. It passes if the old machines are stopped, or if nothing is removed.

@@ -1,6 +1,6 @@
 # The documented removal of a disk lost the last second's verdicts
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** Daemons were stopped cleanly just after a verdict, and one directory of each was removed as documented. The coflow answered `not_found`.
 

@@ -1,6 +1,6 @@
 # A receiver whose fault a reroute explained had lost its reservation
 
-**Found by** reading, as a lead. The protocol's tests showed it.
+**Found by** reading, as a suspicion. The protocol's tests showed it.
 
 **Cause.** A member that has found a fault gives up its reservations, and kept no note of them. A reroute can clear the fault before the steward has heard of it, and others could then take the declared room.
 

@@ -1,6 +1,6 @@
 # A repeat of an admitted submission was told that nothing was admitted
 
-**Found by** the tester of leads. A host that was steward of `max_coflows` answered `overloaded` for IDs that were complete elsewhere.
+**Found by** following up earlier suspicions. A host that was steward of `max_coflows` answered `overloaded` for IDs that were complete elsewhere.
 
 **Cause.** It refused before asking any keeper.
 

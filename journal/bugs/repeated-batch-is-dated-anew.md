@@ -1,6 +1,6 @@
 # A repeated batch was dated anew, and a half-written file completed
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** A batch was answered while its sender was down, and a rewrite of its file began. The steward died, and the owner repeated the batch. The coflow completed with 1 MiB of each version.
 

@@ -1,6 +1,6 @@
 # `submit --id` and `add` got `conflict` when repeated at another host
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** With hosts on addresses of their own, the same command line at a second host exited with "this ID is in use with another manifest".
 

@@ -1,6 +1,6 @@
 # `init --replace` and `rekey` dropped ACLs
 
-**Found by** the developer of the operator's tools, from a tester's lead.
+**Found by** work on the operator's tools, from an earlier suspicion.
 
 **How it showed.** A host's key and configuration were root's, and an ACL let the daemon's user read them. After `init --replace` that user could not, and the files' group could.
 

@@ -1,6 +1,6 @@
 # With the renames in the other order, old data was cut by a new index
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** The index was renamed first, and the data while its bytes were on their way. The coflow completed in 3 tries of 10, with one reducer holding the other's records.
 

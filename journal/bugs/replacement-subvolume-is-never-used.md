@@ -1,6 +1,6 @@
 # A new disk mounted as a subvolume, or by a bind, was taken for unmounted
 
-**Found by** a tester of the store's fixes. It came with the fix of [the unmounted volume](unmounted-volume-passes-for-new-disk.md).
+**Found by** tests of the store's fixes. It came with the fix of [the unmounted volume](unmounted-volume-passes-for-new-disk.md).
 
 **How it showed.** A plain disk was replaced by a Btrfs subvolume, or by a bind of another disk's directory. The daemon said that nothing was mounted there. With one disk it did not start.
 

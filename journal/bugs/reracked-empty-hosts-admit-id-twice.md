@@ -1,6 +1,6 @@
 # Empty hosts under other racks admitted a client's ID twice
 
-**Found by** the developer who fixed [clients' own IDs](client-id-admitted-twice.md), as a limit of that fix.
+**Found by** the work that fixed [clients' own IDs](client-id-admitted-twice.md), as a limit of that fix.
 
 **How it showed.** The racks of nine hosts were taken off the list. Eight started with empty disks and clocks that had gone back, and the ninth, which remembered every coflow, was down. 22 of 60 complete coflows' IDs were admitted again.
 

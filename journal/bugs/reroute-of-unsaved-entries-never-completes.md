@@ -1,6 +1,6 @@
 # Rerouting only a dead sender's unsaved entries ended in `host_lost`
 
-**Found by** the tester of bytes, by following the manual. Every flow was saved, and the coflow failed after a host timeout.
+**Found by** tests of bytes, by following the manual. Every flow was saved, and the coflow failed after a host timeout.
 
 **Cause.** The reroute gave the dead host a new share, which wiped what it had reported, and a stand-in anywhere withdrew the excuse from every silent sender.
 

@@ -1,6 +1,6 @@
 # A reroute answered 200 and dropped its source
 
-**Found by** the tester of the bytes that readers get.
+**Found by** tests of the bytes that readers get.
 
 **How it showed.** One reroute moved host 3 to host 5. A second named the entry's files on host 5, and got 200. The coflow completed with the bytes of the old name.
 

@@ -1,6 +1,6 @@
 # A restart charged saved batches twice
 
-**Found by** the tester of the verdicts. After one `kill -9` of a receiver, 61 MB were charged as 121 MB, and the next batch failed the coflow.
+**Found by** tests of the verdicts. After one `kill -9` of a receiver, 61 MB were charged as 121 MB, and the next batch failed the coflow.
 
 **Cause.** A coflow's charge was one maximum, of its declared and its offered bytes, and a flag said whether to add the next batch on top. One maximum
 cannot tell whose bytes are whose, so the charge depended on whether a flow or its batch came first. Either value of the flag broke some case.

@@ -1,6 +1,6 @@
 # A restart ended the upgrade's rewrite for good
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** A host was restarted soon after its upgrade, and later lost its journal. All 32 of its older flows gave `data_lost`.
 

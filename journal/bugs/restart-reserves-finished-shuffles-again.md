@@ -1,6 +1,6 @@
 # A restart reserved finished shuffles again
 
-**Found by** the tester of the verdicts. A receiver that held 2.5 MB of a quota of 50 MB restarted, and failed its coflow as needing 75 MB.
+**Found by** tests of the verdicts. A receiver that held 2.5 MB of a quota of 50 MB restarted, and failed its coflow as needing 75 MB.
 
 **Cause.** After a restart the member added up every batch's even share, saved or not.
 

@@ -1,6 +1,6 @@
 # A finished sender that had once restarted still failed its coflow by dying
 
-**Found by** the tester of the stewards' fixes. The sender restarted with its source untouched, died later, and the coflow got a new steward.
+**Found by** tests of the stewards' fixes. The sender restarted with its source untouched, died later, and the coflow got a new steward.
 
 **Cause.** Receivers cannot tell whether the stamps of a source that was opened twice are of one opening. Only the sender's tally shows that, and a takeover forgot it.
 

@@ -1,6 +1,6 @@
 # A receiver that restarts in mid-refetch never reports an outgrown flow lost
 
-**Found by** the tester of the protocol fixes.
+**Found by** tests of the protocol fixes.
 
 **Promise.** docs/storage.md (Room): if a flow "can never fit, its sender's digests stand in for the bytes", and a read gives `data_lost`.
 043abb17 took this off the README's known issues. No byte is wrong.

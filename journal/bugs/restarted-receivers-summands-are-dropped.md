@@ -1,6 +1,6 @@
 # A receiver that had restarted, finished and died failed the coflow
 
-**Found by** the second tester of the core.
+**Found by** further tests of the core.
 
 **How it showed.** A receiver restarted with a flow to go, finished, and died 4 s later, while an unrelated flow waited for its source. The steward lived, and failed the coflow with `host_lost`.
 

@@ -1,6 +1,6 @@
 # A bystander that kept restarting stopped leases from lapsing
 
-**Found by** the second tester of the leases. It came with [the roll call of every host](lease-lapses-under-unknown-waiter.md).
+**Found by** further tests of the leases. It came with [the roll call of every host](lease-lapses-under-unknown-waiter.md).
 
 **How it showed.** With one host in a crash loop, none of 20 abandoned coflows with a lease of 3 s lapsed in 150 s. A rolling restart held them too.
 

@@ -1,6 +1,6 @@
 # Restarts kept records until new coflows were refused
 
-**Found by** the tester of verdicts.
+**Found by** tests of verdicts.
 
 **How it showed.** With one host of six restarting in each retention time, released records never expired. At a third of the documented rate, a third of all submissions got `overloaded`.
 

@@ -1,6 +1,6 @@
 # A restored directory hid the coflows of its original
 
-**Found by** a reading of the store. The developer of the store showed it.
+**Found by** a reading of the store. A later test showed it.
 
 **How it showed.** A host ran on a copy of its directory, and then had the original listed beside it. The coflows that only the original knew answered `not_found`, and still did once the copy was taken off the list.
 

@@ -1,6 +1,6 @@
 # A disk that was restored from a backup lost the flows that had been compacted since
 
-**Found by** a reading of the store. The developer of the store showed it.
+**Found by** a reading of the store. A later test showed it.
 
 **How it showed.** One of two disks died after a compaction had written to it, and its backup was put on a new disk. All of about 50 flows whose bytes the backup had gave `data_lost`, whether it came at a start or while the daemon ran.
 

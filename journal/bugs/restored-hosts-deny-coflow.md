@@ -1,6 +1,6 @@
 # Restored hosts deny complete coflows
 
-**Found by** the tester of the operator's tools; it was a known limit.
+**Found by** tests of the operator's tools; it was a known limit.
 
 **How it shows.** Six hosts are backed up, six are added, and coflows complete. The added hosts are then down, and the six are restored with their disks and host lists of that time. All 30 coflows answer `not_found`.
 

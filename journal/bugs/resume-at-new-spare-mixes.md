@@ -1,6 +1,6 @@
 # A resume at a new spare joined two versions
 
-**Found by** the tester of bytes. A spare that started just after a reroute named it accepted a resume by `offset` alone, with other bytes than the
+**Found by** tests of bytes. A spare that started just after a reroute named it accepted a resume by `offset` alone, with other bytes than the
 reader had begun with.
 
 **Cause.** A share that came without the owner's key was taken for a draft's, from which nobody can have read, even if it had inherited flows.

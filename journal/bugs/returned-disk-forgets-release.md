@@ -1,6 +1,6 @@
 # A release that only a returned disk had was undone
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A lone host answered a release and was killed. It ran without that disk and then with both, and the coflow was back for good.
 

@@ -1,6 +1,6 @@
 # A returned disk left a sealed coflow with no verdict
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A lone host's disks had each taken batches of one coflow. When the second was mounted, the coflow stayed `running` with 3 of 2 flows saved.
 

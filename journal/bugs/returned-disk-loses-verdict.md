@@ -1,6 +1,6 @@
 # A disk that returned while a lone host ran lost a verdict
 
-**Found by** the tester who tried to break the fixes for disks that take turns.
+**Found by** trying to break the fixes for disks that take turns.
 
 **How it showed.** An open coflow completed with only one disk. The host then ran with only the other, and the first was mounted again. The coflow stayed open, and a cancel failed it.
 

@@ -1,6 +1,6 @@
 # After a remount, a flow of two versions completed
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** A host sent a file from a tmpfs, which was unmounted. An overlay or a FUSE mount got its device number. A source there was rewritten in mid-flow, and the coflow completed with both versions.
 

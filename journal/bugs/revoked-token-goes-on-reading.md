@@ -1,6 +1,6 @@
 # A revoked token read bytes that were written afterwards
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A read waited for a late flow while its token was revoked. It got the flow 3 s later.
 

@@ -1,6 +1,6 @@
 # One coflow completed with two versions of one file
 
-**Found by** the tester of the leads.
+**Found by** following up earlier suspicions.
 
 **How it showed.** A file was batch 0 of an open coflow. Once that was saved it was rewritten, and added as batch 1. The coflow completed, and its two receivers had different versions.
 

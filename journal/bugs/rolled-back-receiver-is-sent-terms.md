@@ -1,6 +1,6 @@
 # A receiver that was rolled back to 0.3.0 is sent `Terms` (minor)
 
-**Found by** the tester of the protocol fixes.
+**Found by** tests of the protocol fixes.
 
 **Promise.** docs/upgrades.md: a cluster can go back one host at a time, and an unknown message means that "something new is in use too early". Here nothing new is in use.
 

@@ -1,7 +1,7 @@
 # The rolling check held 0.3.0 to the lease rule of 0.4.0
 
 **Found by** CI, which failed once with `released unasked, before the lease was over` for a coflow 14.85 s old, under a default lease of 10 s. Every earlier run had passed.
-The tester of the operator's tools met the same release by hand, in a half-upgraded cluster.
+A test of the operator's tools met the same release by hand, in a half-upgraded cluster.
 
 **Cause.** The fix for [the default lease](default-lease-deletes-saved-flows.md) made the judge refuse any release that nobody chose. But half of the rolling check's hosts run 0.3.0,
 whose manual says that a coflow which is not complete always has a lease. So the check failed whenever a story left a failed coflow with the default lease alone for 10 s,

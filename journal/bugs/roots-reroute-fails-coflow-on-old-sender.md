@@ -1,6 +1,6 @@
 # During a roll-out, root's reroute failed a tenant's coflow
 
-**Found by** a tester of this release's fixes.
+**Found by** tests of this release's fixes.
 
 **How it showed.** The steward was upgraded and the stand-in was not. Root named a file of mode 640 in the tenant's own root, and the coflow failed with `source_forbidden`. After a rollback, such a flow could not be fetched again.
 

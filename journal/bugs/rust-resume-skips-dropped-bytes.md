@@ -1,6 +1,6 @@
 # A resume in the Rust client was short, with no error
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** `FlowsReader::bytes` failed as the daemon restarted. A resume from `position()` succeeded, and the program had 31.5 of 33.6 MB.
 

@@ -1,6 +1,6 @@
 # The same bytes, renamed or copied into place, failed the coflow
 
-**Found by** the tester of the bytes that readers get.
+**Found by** tests of the bytes that readers get.
 
 **How it showed.** 64 files of one flow were each replaced by a copy, 5 ms apart, and the coflow failed with `source_changed`. So it did when `cp` overwrote one file with its own bytes.
 

@@ -1,6 +1,6 @@
 # Own IDs were refused for minutes after all hosts had the same list
 
-**Found by** the tester of the changes to host lists. It was a regression of [discounting answers under other lists](restored-hosts-deny-coflow.md).
+**Found by** tests of the changes to host lists. It was a regression of [discounting answers under other lists](restored-hosts-deny-coflow.md).
 
 **How it showed.** One host missed an addition, and the other seven later restarted. It then took up the list by a reload, but 13 to 35% of clients' own IDs got `unavailable` for over 200 s more.
 

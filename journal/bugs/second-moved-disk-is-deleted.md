@@ -1,6 +1,6 @@
 # The second of two disks that were moved back was deleted
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** After a crash, two disks' segments were moved to a third without their journal, with a start between the two moves. The second disk's flows, 3 to 6 of 10, gave `data_lost`, and their bytes were deleted.
 

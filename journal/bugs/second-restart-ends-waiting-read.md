@@ -1,6 +1,6 @@
 # A waiting call gave up at once at a daemon's second restart
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** `tagflow read`, and Python's `read`, `read_many` and `status(wait=)`, rode out one restart while they waited. A second restart of one second, over a minute later, ended them all.
 

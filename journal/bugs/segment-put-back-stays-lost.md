@@ -1,6 +1,6 @@
 # A segment that was put back was not read
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** A segment was missing at a start, and the operator put it back. Reads went on giving `data_lost`.
 

@@ -1,6 +1,6 @@
 # Segments that were moved back to a disk lost their coflows
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A lone host's `segment-*` files were moved from one disk to another, and later back. Every coflow since the first move answered `not_found`, its bytes were deleted, and releases were undone.
 

@@ -1,6 +1,6 @@
 # A sender blamed a long-dead receiver early
 
-**Found by** the tester of the members' fixes. A batch named a receiver that had been dead for over a minute, and its sender failed the coflow after 30 s,
+**Found by** tests of the members' fixes. A batch named a receiver that had been dead for over a minute, and its sender failed the coflow after 30 s,
 before the owner's reroute.
 
 **Cause.** The steward had learnt to count a host's timeout from when it is given work. The sender still went by its link's silence, which runs from the death.

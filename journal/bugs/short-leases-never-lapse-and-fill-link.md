@@ -1,6 +1,6 @@
 # Many short leases never lapsed, and filled their steward's link
 
-**Found by** the tester of the core. The fix for [the lease without a quorum](lease-lapses-without-quorum.md) caused it.
+**Found by** tests of the core. The fix for [the lease without a quorum](lease-lapses-without-quorum.md) caused it.
 
 **How it showed.** The owner of 5,000 coflows with a lease of 2 s died. All were live 55 s later, and control bytes took up to 62% of a link of 0.1 Gbps. Even 2,000 idle coflows with a lease of 10 s took 11%.
 

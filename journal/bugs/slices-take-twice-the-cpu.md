@@ -1,6 +1,6 @@
 # Flows of many slices took twice the CPU
 
-**Found by** the tester of the fixes to sources, as a suspicion.
+**Found by** tests of the fixes to sources, as a suspicion.
 
 **How it showed.** For 20 flows of 1,500 slices of 4 kB on tmpfs, the sender took 3.0 to 4.0 s of CPU, where 0.3.0 took 1.3 to 1.8 s. The machine was busy.
 

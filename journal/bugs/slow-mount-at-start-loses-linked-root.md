@@ -1,6 +1,6 @@
 # A mount that was slow at the start cost a linked root
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** The root was a link into a mount that answered 7 s late. Its sources were refused until the next restart.
 

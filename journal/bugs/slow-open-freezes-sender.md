@@ -1,6 +1,6 @@
 # One slow `open` froze the sender
 
-**Found by** the tester of field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** An on-access scanner held one source's opening for 20 s. The sender's API gave no answer, and another coflow failed with `host_lost`.
 

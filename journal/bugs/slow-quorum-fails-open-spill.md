@@ -1,6 +1,6 @@
 # One slow write of the keepers failed an open spill file
 
-**Found by** the second tester of the fixes to sources.
+**Found by** further tests of the fixes to sources.
 
 **How it showed.** Two keepers were paused for 3 s during a batch. The call was answered, the file waited for its writer, and the coflow failed.
 

@@ -1,6 +1,6 @@
 # One slow sender of many flows stopped a healthy stage
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** Behind its 600 flows the healthy stage had 0.1% of a downlink that was 90% idle.
 

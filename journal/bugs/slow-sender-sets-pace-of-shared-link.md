@@ -1,6 +1,6 @@
 # Under `fifo-lm` and `fair`, a slow sender set the pace of a healthy one
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** The healthy flow fell to the slow host's 10% of the link.
 

@@ -1,6 +1,6 @@
 # A flow of many slow slices failed as hung
 
-**Found by** the tester of sources.
+**Found by** tests of sources.
 
 **How it showed.** Each `open` took 5 ms, as behind an on-access scanner, and a flow had 700 slices. It failed with `source_missing` under a host timeout of 6 s, though no call hung.
 

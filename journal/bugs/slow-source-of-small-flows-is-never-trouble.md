@@ -1,6 +1,6 @@
 # A slow source of small flows was never reported
 
-**Found by** the tester of the core. [An earlier fix](control-budget-has-healthy-host-called-slow.md) had caused it, and 0.3.0 did not have it.
+**Found by** tests of the core. [An earlier fix](control-budget-has-healthy-host-called-slow.md) had caused it, and 0.3.0 did not have it.
 
 **How it showed.** One of four senders of 4,000 flows of 4 kB read 50 a second. A wait with `until=trouble` ran out with no trouble.
 

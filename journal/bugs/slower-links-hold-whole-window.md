@@ -1,6 +1,6 @@
 # Hosts with slower links held a receiver's whole window
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** With no fault, eight hosts at a 25th of the rate left another stage 0.1% of a downlink that was 70% idle.
 

@@ -1,6 +1,6 @@
 # Small faults of the clients
 
-**Found by** the tester of the clients, by hand.
+**Found by** tests of the clients, by hand.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Small flows took another coflow's room
 
-**Found by** the tester of the store. 110,000 flows of 200 bytes were admitted beside a reservation of 40 MiB, which then failed with `no_space`.
+**Found by** tests of the store. 110,000 flows of 200 bytes were admitted beside a reservation of 40 MiB, which then failed with `no_space`.
 
 **Cause.** Each flow takes an entry in a segment's table, and the store keeps back only 1/64 of the bytes for those.
 

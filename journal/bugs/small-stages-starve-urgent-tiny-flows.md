@@ -1,6 +1,6 @@
 # Short stages starved an urgent stage of tiny flows
 
-**Found by** the tester of the transport's fixes.
+**Found by** tests of the transport's fixes.
 
 **How it showed.** A stage of 3,000 flows at priority 3 took 7.5 to 13 s beside short ones at -3. 0.3.0 took 0.2 s.
 

@@ -1,6 +1,6 @@
 # A copy that a stand-in's smaller one had replaced stayed charged
 
-**Found by** the tester of the core. A complete coflow of 1 MiB was charged 20 MiB, and the next one got `over_quota`.
+**Found by** tests of the core. A complete coflow of 1 MiB was charged 20 MiB, and the next one got `over_quota`.
 
 **Cause.** Room was given back only by a receiver that had lost flows to another host.
 

@@ -1,6 +1,6 @@
 # A source never opened, after CPU had been short
 
-**Found by** a developer of the transport, with a new script for [hosts that are short of CPU](chaos-replay-fails-when-short-of-cpu.md). 0.3.0 left no stint behind, so a fix since then had caused it.
+**Found by** work on the transport, with a new script for [hosts that are short of CPU](chaos-replay-fails-when-short-of-cpu.md). 0.3.0 left no stint behind, so a fix since then had caused it.
 
 **How it showed.** Long after the CPU was back, a stage was still `running` with `blocked_source`, and the threads that open sources were idle. With 14 spinners that happened in 6 runs of 13.
 

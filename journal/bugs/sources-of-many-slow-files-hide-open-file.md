@@ -1,6 +1,6 @@
 # Many sources of several slow files hid an open file
 
-**Found by** the author of [the fix for single files](declared-crcs-hide-open-file.md), as its limit. The developer of the store showed it.
+**Found by** work on [the fix for single files](declared-crcs-hide-open-file.md), as its limit. A later test showed it.
 
 **How it shows.** A call names 40 flows of five closed files, each of which takes 30 ms to open, and then a file that stays open. That one waits for its writer, and fails the coflow with `source_changed`. With each of the 200 files as a flow, it completes.
 

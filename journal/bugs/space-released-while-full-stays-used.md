@@ -1,6 +1,6 @@
 # Space that was released on a full disk stayed used
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** Live flows held 16 times their size, 20 s after another program had freed the disk.
 

@@ -1,6 +1,6 @@
 # Executors ran out of memory when one task made many reads
 
-**Found by** the tester of the Spark connector.
+**Found by** tests of the Spark connector.
 
 **How it showed.** `coalesce(1)` after a shuffle of 800 maps and 20,000 partitions killed four executors of 512 MB in turn. Stock shuffle passed.
 

@@ -1,6 +1,6 @@
 # A shuffle that was cleaned and computed again never used Tagflow
 
-**Found by** the tester of the Spark connector.
+**Found by** tests of the Spark connector.
 
 **How it showed.** After `cleanShuffleDependencies()`, each stage that read the shuffle failed its coflows with `bad_manifest`, blamed healthy hosts and fell back. Its rows were right.
 

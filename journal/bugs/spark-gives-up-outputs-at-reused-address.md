@@ -1,6 +1,6 @@
 # Giving up a host could drop the outputs of another
 
-**Found by** the developer of the clients, by reading. It needs `spark.tagflow.lostAfter`, and was not reproduced.
+**Found by** work on the clients, by reading. It needs `spark.tagflow.lostAfter`, and was not reproduced.
 
 **Cause.** The driver dropped all map outputs at each address that the lost host's executors ever had. In containers, an executor elsewhere can have such an address now, and its maps would run again.
 

@@ -1,6 +1,6 @@
 # A pack on a hung disk stopped a whole Spark stage
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** Writes hung on one worker's Spark disk after the maps had ended. Stock shuffle passed, since the reducers wrote nothing. With the plugin no task on any host ended until the disk answered.
 

@@ -1,6 +1,6 @@
 # A Spark job that fitted its disks on stock shuffle ran out of space
 
-**Found by** the tester of the Spark connector.
+**Found by** tests of the Spark connector.
 
 **How it showed.** Daemons shared disks of 240 MB with Spark. A stage that read 100 MB a host and wrote as much failed four times with "No space left on device".
 

@@ -1,6 +1,6 @@
 # A Spark job hung while its coflow had no quorum
 
-**Found by** the tester of the Spark connector.
+**Found by** tests of the Spark connector.
 
 **How it showed.** Two daemons of four died in mid-transfer. The job stood still, with no warning, until they returned.
 

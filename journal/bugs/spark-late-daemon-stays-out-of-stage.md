@@ -1,6 +1,6 @@
 # A daemon that returns after the host timeout stays out of Spark's running stage
 
-**Found by** the tester of the fixes to Spark. **Not fixed.** It costs only speed: the rows are right, and no task fails.
+**Found by** tests of the fixes to Spark. **Not fixed.** It costs only speed: the rows are right, and no task fails.
 
 **How it shows.** A worker's daemon is dead until its coflow fails with `host_lost`. After its restart the driver logs that the host is in use again, but its blocks go by stock shuffle to the end of the stage.
 

@@ -1,6 +1,6 @@
 # Spark leaked a descriptor for each read of an executor's own pack
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** With 4,096 open files, tasks that made thousands of reads after `coalesce` ran out, and the job died of fetch failures.
 

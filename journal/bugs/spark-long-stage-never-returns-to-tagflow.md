@@ -1,6 +1,6 @@
 # A long Spark stage never returned to Tagflow
 
-**Found by** the tester of the clients. The third cause was found by its fixer, in the code.
+**Found by** tests of the clients. The third cause was found by its fixer, in the code.
 
 **How it showed.** A worker's daemon was dead for 12 s, and its blocks went by stock shuffle for the rest of the stage. If it stayed dead and the coflow failed while every task computed, all blocks did. Rows were right.
 

@@ -1,6 +1,6 @@
 # A pack on a full disk killed its Spark executor
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A worker's Spark disk filled up after the maps had ended. Stock shuffle passed. With the plugin the executor exited, and its maps ran again, which can change the rows of a job whose maps are not deterministic.
 

@@ -1,6 +1,6 @@
 # A host that froze for 15 s changed a Spark job's rows
 
-**Found by** the developers, who had listed it as a known cost, and shown by the tester of the Spark connector.
+**Found by** design work, which had listed it as a known cost, and shown by tests of the Spark connector.
 
 **How it showed.** A job salted its rows with a random key. One host froze for 15 s after the first reducers had ended, and the job succeeded with about 4,400 of 60,000 rows lost and 4,500 doubled. Stock shuffle gave every row once.
 

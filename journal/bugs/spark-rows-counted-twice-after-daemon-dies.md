@@ -1,6 +1,6 @@
 # A Spark query counted rows twice after a fallback
 
-**Found by** the tester of the Spark connector.
+**Found by** tests of the Spark connector.
 
 **How it showed.** `count(id)` over 2,500,000 rows gave 2,524,823 after one daemon was killed, and 2,662,174 after one executor was. No task failed.
 

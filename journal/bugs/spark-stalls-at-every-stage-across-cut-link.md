@@ -1,6 +1,6 @@
 # Every Spark stage stalled for 60 s across a cut link
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** UDP between two workers was dropped, and each small query took over 60 s.
 

@@ -1,6 +1,6 @@
 # A Spark job stood still for 60 s when the driver's daemon died
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** The driver shared a host with an executor, and that host's daemon was killed in mid-transfer. Tasks elsewhere waited for `host_lost`.
 

@@ -1,6 +1,6 @@
 # Reads that Spark never used kept their connections
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A sort-merge join of 20 rows with a large table, in 2,000 partitions, was coalesced to one task. With 4,096 open files its executor ran out of them.
 

@@ -1,6 +1,6 @@
 # Spark waited for a daemon whose disk hung
 
-**Found by** the developer of the clients, as a lead.
+**Found by** work on the clients, as a suspicion.
 
 **How it showed.** A daemon's only disk stopped answering reads, or writes. Tasks waited for the daemon's own deadline of a minute, and not for the patience.
 

@@ -1,6 +1,6 @@
 # Spark waited a minute at a hung disk, beside a more urgent job
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A job of higher priority used two healthy hosts' links half of the time. A third host's disk hung, and a query took 62 s, where it took 7.5 s without that job.
 

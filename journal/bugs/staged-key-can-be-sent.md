@@ -1,6 +1,6 @@
 # A new key could be sent before its rename
 
-**Found by** the developer of sources, from a tester's lead.
+**Found by** work on sources, from an earlier suspicion.
 
 **How it showed.** With the host's key under a root, a source could name `host.new`. A rekey writes the private keys there before its rename, and one that crashes leaves them there.
 

@@ -1,6 +1,6 @@
 # Many short coflows still pass 1% in control bytes
 
-**Found by** the tester of the transport's fixes.
+**Found by** tests of the transport's fixes.
 
 **How it showed.** Stages of 484 tiny flows, one after another, take 5.3% of 200 Mbit/s. The refused offers of 1,000 coflows take 3.0% of 100. 0.3.0 does the same.
 

@@ -1,6 +1,6 @@
 # A further move ended the wait for a moved journal
 
-**Found by** the developer of the store, by reading.
+**Found by** work on the store, by reading.
 
 **How it showed.** A lone host moved from a to b, was started on a, and moved from there to c. It called b's complete coflow `not_found`, and admitted its ID again.
 

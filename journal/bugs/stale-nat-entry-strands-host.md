@@ -1,6 +1,6 @@
 # A host that restarted behind a translated port was not reached again
 
-**Found by** an earlier tester.
+**Found by** an earlier test.
 
 **How it showed.** It came back at a new inner address behind the same published port, and its coflow failed.
 

@@ -1,6 +1,6 @@
 # A reading that a steward of 0.3.0 had ignored proved an old copy
 
-**Found by** a developer, from the lead that readings go stale under such a steward. Our own [proof by readings](intact-copy-is-data-lost.md) caused it.
+**Found by** following the suspicion that readings go stale under such a steward. Our own [proof by readings](intact-copy-is-data-lost.md) caused it.
 
 **How it showed.** A flow was read before the verdict. After a roll-back to 0.3.0 its receiver lost its disk, and the coflow completed with a rewritten source. After the next upgrade the receiver was restored from a backup, and
 served the old bytes of a complete coflow. With no early read it gave `data_lost`.

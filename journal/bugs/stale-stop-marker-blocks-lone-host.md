@@ -1,6 +1,6 @@
 # A stale `stopped-` file blocked a lone host's coflows
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it shows.** A lone host's disk is removed as the manual says. The host is rolled back to 0.3.0, gets that directory back as it was left, and is upgraded. Its coflows answer `unavailable`, although no file is away. Nothing is lost, and the message names the file to remove.
 

@@ -1,6 +1,6 @@
 # A TCP reader that stalled near the end of its answer was reset
 
-**Found by** a tester, whose script was lost. It was found again from its name. 0.3.0 has it too.
+**Found by** a test, whose script was lost. It was found again from its name. 0.3.0 has it too.
 
 **How it showed.** Clients asked for flows of 0.2 to 10 MB over TCP, and read nothing for 70, 200 or 400 s. After 400 s, those whose whole answer had fitted in the daemon's socket got a reset
 in place of its end, unless the coflow had a lease. `limits.md` says that a reader may stall for as long as it likes. No byte was wrong, and the read could be repeated.

@@ -1,6 +1,6 @@
 # A stand-in's short bytes completed below the declared sizes
 
-**Found by** the tester of the core. Saved flows were replaced by empty ones from an index of zeros, and the coflow completed.
+**Found by** tests of the core. Saved flows were replaced by empty ones from an index of zeros, and the coflow completed.
 
 **Cause.** A receiver compared each entry with its declared size once, and then forgot it.
 

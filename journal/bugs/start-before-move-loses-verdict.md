@@ -1,6 +1,6 @@
 # A start on the new directory before the move lost a verdict
 
-**Found by** the developer who fixed [the move to a new disk](moved-to-new-disk-loses-flows.md), as a limit of that fix.
+**Found by** the work that fixed [the move to a new disk](moved-to-new-disk-loses-flows.md), as a limit of that fix.
 
 **How it showed.** A lone host was started on an empty directory, stopped, and given the old one's `segment-*` files. A complete coflow was `not_found`. The script found more: a coflow that had completed in between gave `data_lost`.
 

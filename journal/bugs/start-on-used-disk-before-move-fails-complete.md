@@ -1,6 +1,6 @@
 # Starts on a used disk before the move failed a complete coflow
 
-**Found by** a tester of the fixes to leases.
+**Found by** tests of the fixes to leases.
 
 **How it shows.** With no fault, a lone host moves from disk a to b while a coflow is open. It completes there, and its source is removed. The host is started twice on a before the files are moved back. The coflow is then `failed`, with `source_missing`.
 

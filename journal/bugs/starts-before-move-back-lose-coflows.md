@@ -1,6 +1,6 @@
 # Starts before a move back lost coflows and batches
 
-**Found by** the developer of the store, while reading for [a related bug](start-on-used-disk-before-move-fails-complete.md). A tester of the fixes to leases found the false fork.
+**Found by** work on the store, while reading for [a related bug](start-on-used-disk-before-move-fails-complete.md). A test of the fixes to leases found the false fork.
 
 **How it showed.** With no fault, a lone host moved from disk a to b, and was started on a again before the files were moved back. The coflows that had completed on one of the two answered `not_found`, and an open one completed without the batches that it had taken on b. In other runs an open coflow that no client had called on a failed with "the host's disks have taken turns".
 

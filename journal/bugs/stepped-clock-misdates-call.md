@@ -1,6 +1,6 @@
 # A clock that steps during a sender's pause lets a half-written file complete
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** While a sender was paused, the steward's clock stepped 5 s ahead, a closed file was submitted, and a rewrite began and stalled. The coflow completed with 1 MiB of each version. So it did with a steward that was 35 s ahead, and a pause of 38 s.
 

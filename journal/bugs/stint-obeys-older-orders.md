@@ -1,6 +1,6 @@
 # A stint that was left behind opened a source that had been closed
 
-**Found by** reading, as a lead from [the last fix there](source-never-opens-after-cpu-was-short.md). A unit test showed it.
+**Found by** reading, as a suspicion from [the last fix there](source-never-opens-after-cpu-was-short.md). A unit test showed it.
 
 **Cause.** A stint took its coflow's orders when it began, and obeyed them when its thread ran. If it was left behind in between, a later stint could obey "forget" before it obeyed "open".
 

@@ -1,6 +1,6 @@
 # A receiver that nobody heard never answered the reader of a lost copy
 
-**Found by** the developer of members, while checking [another fix](paused-receiver-blames-its-sender.md), in the protocol's tests.
+**Found by** work on members, while checking [another fix](paused-receiver-blames-its-sender.md), in the protocol's tests.
 
 **Cause.** Only a steward passes on a request for a flow, or says that its sender is lost. A receiver with no steward asked for one for ever, and its readers waited.
 

@@ -1,6 +1,6 @@
 # `submit --id` over TCP conflicted with its repeat
 
-**Found by** the tester of the client fixes.
+**Found by** tests of the client fixes.
 
 **How it showed.** On a cluster of one machine, a submission at a loopback address was repeated at another address, and got `conflict`.
 

@@ -1,6 +1,6 @@
 # A mount point on a third Btrfs disk passed for a new disk
 
-**Found by** the author of [the fix for the system's own disk](unmounted-subvolume-passes-for-new-disk.md), as a limit of it.
+**Found by** work on [the fix for the system's own disk](unmounted-subvolume-passes-for-new-disk.md), as a limit of it.
 
 **How it showed.** A container's volume was bound to a mount point that is a subvolume of a Btrfs disk other than the system's. With its disk unmounted, the daemon made a store there.
 

@@ -1,6 +1,6 @@
 # Two Btrfs subvolumes counted one disk twice
 
-**Found by** the tester of the field reports.
+**Found by** tests modelled on field reports.
 
 **How it showed.** With 319 MiB free, a coflow that declared 360 MiB was admitted, and then failed.
 

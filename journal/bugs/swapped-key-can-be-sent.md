@@ -1,6 +1,6 @@
 # After a mounted secret was updated, a tenant could send the host's key
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** The key was a link under a tenant's root, laid out as Kubernetes does. After an update of the secret, the tenant read both private keys.
 

@@ -1,6 +1,6 @@
 # A takeover failed a coflow whose file was open, and never changed
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** The producer kept its finished file open. After the admitting host died, the batch stalled, and failed with `source_changed`. So it did after a restart or an upgrade of the sender.
 

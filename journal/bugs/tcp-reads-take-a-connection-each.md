@@ -1,6 +1,6 @@
 # Each read over TCP takes a connection, even where no lease needs that
 
-**Found by** the tester of the fixes to sources.
+**Found by** tests of the fixes to sources.
 
 **How it showed.** Small reads were 2.4 times as slow, and left 9,776 ports in TIME_WAIT. Twenty reads take twenty connections, and one with 0.3.0.
 

@@ -1,6 +1,6 @@
 # The tests of paths raced for ports
 
-**Found by** the lead, who repeated the timed tests to look for chance failures. `daemon/tests/paths.rs` failed 6 runs of 360 with `cannot listen for UDP`.
+**Found by** repeating the timed tests to look for chance failures. `daemon/tests/paths.rs` failed 6 runs of 360 with `cannot listen for UDP`.
 
 **Cause.** Each pair of engines took two ports from the kernel and let them go before it started. The engines of other tests bind many ports of the kernel's choice, and could take one meanwhile.
 

@@ -1,6 +1,6 @@
 # A test took a flow of an erased disk for lost
 
-**Found by** the developer of the store, in a run of 400 seeds.
+**Found by** work on the store, in a run of 400 seeds.
 
 **How it showed.** Seed 72 of `no_confirmed_copy_is_lost_as_disks_leave_and_return` failed in 6 runs of 32. A [new file](backup-over-lone-host-deletes-segments.md) on each disk had changed what each seed draws.
 

@@ -1,6 +1,6 @@
 # Three tests failed on a busy machine
 
-**Found by** developers, in test runs beside other load.
+**Found by** test runs beside other load.
 
 | Test | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A disk that had been frozen gave `data_lost` after the thaw
 
-**Found by** the tester of the store.
+**Found by** tests of the store.
 
 **How it showed.** One of two disks was frozen during a compaction. After the thaw, all 200 of its flows gave `data_lost`.
 

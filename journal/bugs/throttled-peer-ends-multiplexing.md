@@ -1,6 +1,6 @@
 # Under `fifo-lm`, a throttled peer's light stages keep the seat
 
-**Found by** the tester of the transport's fixes.
+**Found by** tests of the transport's fixes.
 
 **How it showed.** Behind 60 stages from a host that ran 5 ms in each 200, a healthy stage of 400 kB took 4.4 to 6.9 s beside a giant. 0.3.0 took over 10.
 

@@ -1,6 +1,6 @@
 # Three throttled receivers stopped their sender's healthy stage
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** Receivers that ran for 10 ms in each 100 left another stage 3% of an uplink that was 83% idle.
 

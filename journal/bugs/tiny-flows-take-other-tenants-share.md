@@ -1,6 +1,6 @@
 # A tenant with tiny flows took another's share
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** Beside 200,000 flows of 100 bytes, a tenant of equal weight had 8% of the link. With no weights it had 0.1%.
 

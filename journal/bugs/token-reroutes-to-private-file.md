@@ -1,6 +1,6 @@
 # A token read a user's private file through a reroute
 
-**Found by** the tester of the clients.
+**Found by** tests of the clients.
 
 **How it showed.** A tenant had a user and a token, and no roots. Over TCP the token was refused a file of mode 600 on host 3. It then
 moved the user's sender to host 3, got 200, and read host 3's file of that name.

@@ -1,6 +1,6 @@
 # A turn waited again at the disk
 
-**Found by** a developer, in the [simulated figures](../simulated-figures.md) of 0.3.0, where the longest wait on the trace had grown from 315 to 770 ms.
+**Found by** the [simulated figures](../simulated-figures.md) of 0.3.0, where the longest wait on the trace had grown from 315 to 770 ms.
 
 **How it showed.** The gaps between a stage's saved pieces were longer than any wait for a link. With 1,000 coflows into a disk of 2% of 25 Gbps, the longest was 836 ms, past the bound of 690, and the link's was 320.
 

@@ -1,6 +1,6 @@
 # A coflow's turns went to its dead receiver
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** Its flow to a live host moved nothing for 11 s, where the bound was 0.7 s.
 

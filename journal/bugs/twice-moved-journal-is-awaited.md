@@ -1,6 +1,6 @@
 # A lone host waited for a journal that had been moved twice
 
-**Found by** the tester of the fixes to the store. [The fix for a further move](stale-journal-moves-on-without-its-wait.md) caused it.
+**Found by** tests of the fixes to the store. [The fix for a further move](stale-journal-moves-on-without-its-wait.md) caused it.
 
 **How it showed.** Files moved from a to b, and on to c. After one start on a, its files were moved to c too. There every older coflow answered `unavailable`, although no file was away.
 

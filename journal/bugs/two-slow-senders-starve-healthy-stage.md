@@ -1,6 +1,6 @@
 # Two slow senders stopped a healthy stage
 
-**Found by** the tester of the transport.
+**Found by** tests of the transport.
 
 **How it showed.** Two hosts with links at a tenth left a stage between healthy hosts 0.1% of a downlink that was 82% idle.
 

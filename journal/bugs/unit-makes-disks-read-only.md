@@ -1,6 +1,6 @@
 # The packaged unit made the documented disks read-only
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** With disks under `/mnt`, as the manual shows, the daemon exited with "Read-only file system". No systemd was run: a mount namespace stood for it.
 

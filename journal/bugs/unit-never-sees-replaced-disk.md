@@ -1,6 +1,6 @@
 # Under the unit's advised drop-in, a replaced disk was not taken up
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A dead disk was replaced at its path, and the daemon went on failing on the old one. No systemd was run: a mount namespace stood for it.
 

@@ -1,6 +1,6 @@
 # A live host that is taken off the list strands its coflows
 
-**Found by** the tester of the operator's tools; it was a known limit.
+**Found by** tests of the operator's tools; it was a known limit.
 
 **How it shows.** A receiver is unlisted with no drain, and goes on running. Calls through it answer `unavailable`, and it keeps the bytes of a coflow that is released elsewhere.
 

@@ -1,6 +1,6 @@
 # An empty mount point that is a Btrfs subvolume passed for a new disk
 
-**Found by** the author of [the fix for new subvolumes](replacement-subvolume-is-never-used.md), for a container's volume. A test then showed it with no container too.
+**Found by** work on [the fix for new subvolumes](replacement-subvolume-is-never-used.md), for a container's volume. A test then showed it with no container too.
 
 **How it showed.** A host restarted with a disk unmounted, and made a new store on the system's disk beneath.
 

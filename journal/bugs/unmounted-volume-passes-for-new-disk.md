@@ -1,6 +1,6 @@
 # In a container, an unmounted volume passed for a new disk
 
-**Found by** the tester of the store. The documents already knew of it.
+**Found by** tests of the store. The documents already knew of it.
 
 **How it showed.** A disk was bound to the daemon's path, and was unmounted at the next start. The daemon made a store on the system's disk.
 

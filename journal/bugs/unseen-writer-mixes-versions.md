@@ -1,6 +1,6 @@
 # A writer that no lease shows can mix two versions
 
-**Found by** the second tester of the fixes to sources. **Partly fixed.**
+**Found by** further tests of the fixes to sources. **Partly fixed.**
 
 **How it shows.** A call is answered while the sender still reads a file on overlayfs. A writer maps the file, closes its descriptor and rewrites half. The coflow completes with 1 MiB of each version. On ramfs any writer does that.
 

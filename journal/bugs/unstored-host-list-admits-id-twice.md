@@ -1,6 +1,6 @@
 # A host list that was never stored let an ID be admitted twice
 
-**Found by** the soak, as seed 51054124, and then on real daemons by the tester who followed leads.
+**Found by** the soak, as seed 51054124, and then on real daemons by following up earlier suspicions.
 
 **How it showed.** A new cluster started with two hosts down. Ten hosts were added, and three disks were emptied. When the one intact keeper came back, up to 80 of 200 complete coflows' IDs were admitted again, and readers got the rivals' bytes.
 

@@ -1,6 +1,6 @@
 # The upgrade from 0.2.0 disputed old coflows
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** A host that had been down at their admission started with the rest for the upgrade. Then 8 of 40 complete coflows could not be read.
 

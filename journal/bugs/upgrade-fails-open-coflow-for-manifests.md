@@ -1,6 +1,6 @@
 # After an upgrade, manifests from 0.3.0 failed a small open coflow
 
-**Found by** the second tester of leases and limits.
+**Found by** further tests of leases and limits.
 
 **How it showed.** 0.3.0 had admitted 100 MiB of compressed manifests, and an open coflow of 200 flows. After a rolling upgrade, that coflow's next batch was refused for 60 s, and it failed with `overloaded`.
 

@@ -1,6 +1,6 @@
 # The gate after an upgrade from 0.2.0 opens before the sums are recorded
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it shows.** `handovers_left` is 0 on every host, a disk is replaced at once, and reads give `data_lost` although their sources are unchanged.
 

@@ -1,6 +1,6 @@
 # After the upgrade from 0.1.0, the default lease deleted complete coflows
 
-**Found by** the tester of the operator's tools.
+**Found by** tests of the operator's tools.
 
 **How it showed.** Where `limits.lease_ms` was not 600000, a complete coflow from 0.1.0 was released one lease after the upgrade, though nobody had chosen a lease for it.
 

@@ -1,6 +1,6 @@
 # A disk that is replaced during the upgrade from 0.2.0 loses flows whose sources are intact
 
-**Found by** the tester of the operator's tools; it was a known limit.
+**Found by** tests of the operator's tools; it was a known limit.
 
 **How it shows.** A coflow with a declared `crc32c` completes under 0.2.0, and its receiver's disk is replaced in the stop for the upgrade. A read gives `data_lost`.
 

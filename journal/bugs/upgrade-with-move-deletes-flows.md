@@ -1,6 +1,6 @@
 # Segments that were moved without their journal were deleted
 
-**Found by** a tester of the store's fixes.
+**Found by** tests of the store's fixes.
 
 **How it showed.** A host was stopped under 0.3.0, started with this release on an empty disk, and then given the old segments. Their flows gave `data_lost`, and their bytes were deleted.
 

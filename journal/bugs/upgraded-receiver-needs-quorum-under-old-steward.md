@@ -1,6 +1,6 @@
 # In a rollout, an upgraded receiver needed a quorum for a complete coflow
 
-**Found by** the tester of the stewards' fixes. With a steward of 0.3.0 and no keepers, the read gave `unavailable`.
+**Found by** tests of the stewards' fixes. With a steward of 0.3.0 and no keepers, the read gave `unavailable`.
 
 **Cause.** [Readings](read-flow-comes-back-changed.md) have a receiver serve unaided only once it knows the verdict, which 0.3.0 does not tell one that has all its flows.
 

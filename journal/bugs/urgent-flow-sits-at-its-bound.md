@@ -1,6 +1,6 @@
 # An urgent flow sat at its bound, and a change of a few bytes pushed it over
 
-**Found by** the developer of the leases, when `the_senders_that_hold_its_receivers_credit_make_way_for_an_urgent_flow` failed in the simulator:
+**Found by** work on the leases, when `the_senders_that_hold_its_receivers_credit_make_way_for_an_urgent_flow` failed in the simulator:
 295 ms against 224 alone, where 1.3 times is allowed.
 
 **Cause.** The test first fails at `96d3524e`, with 294 ms where its parent has 290. That commit changes what shares carry and when a draft's timers fall, and nothing in the transport.

@@ -1,6 +1,6 @@
 # A reader whose machine died held its lease for ever
 
-**Found by** the tester of kernel assumptions.
+**Found by** tests of kernel assumptions.
 
 **How it showed.** An owner waited over TCP in a read, and its machine lost power. A lease of 3 s was still held 90 s later, and the tenant's next coflow got `over_quota`.
 

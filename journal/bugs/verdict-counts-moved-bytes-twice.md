@@ -1,6 +1,6 @@
 # A verdict had more `bytes_saved` than `bytes`
 
-**Found by** the tester of bytes, after a receiver's flow was rerouted.
+**Found by** tests of bytes, after a receiver's flow was rerouted.
 
 **Cause.** The former receiver reported the transport's count, which includes bytes that it has given up.
 

@@ -1,6 +1,6 @@
 # A wait for trouble ended with neither a verdict nor a trouble
 
-**Found by** the tester of the stewards' fixes. Three hosts of six were paused for 3 s, and a wait of 20 s ended after 4.
+**Found by** tests of the stewards' fixes. Three hosts of six were paused for 3 s, and a wait of 20 s ended after 4.
 
 **Cause.** [Our fix](deposed-steward-reports-decided-coflow-running.md) turned a watch that saw trouble into a plain status behind a write, and the trouble could pass meanwhile.
 We had assumed that the front would go on waiting, which it does only for a submission or a seal.

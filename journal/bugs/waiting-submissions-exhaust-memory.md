@@ -1,6 +1,6 @@
 # Submissions that waited for their keepers took a daemon past its memory
 
-**Found by** the tester of the limits, as a lead.
+**Found by** tests of the limits, as a suspicion.
 
 **How it showed.** With two hosts of three down, 50 manifests of 29 MB came in 13 s. The daemon peaked at 2,855 MiB, where the manual says to allow 1 GiB.
 

@@ -1,6 +1,6 @@
 # Reads at the wrong host stalled the steward
 
-**Found by** a tester of an earlier release. With 500,000 extents in the manifest, each `wrong_host` took the steward's engine 57 ms.
+**Found by** tests of an earlier release. With 500,000 extents in the manifest, each `wrong_host` took the steward's engine 57 ms.
 
 **Cause.** Each answer unpacked the whole batch.
 
