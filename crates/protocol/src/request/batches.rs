@@ -12,7 +12,7 @@ pub struct Following {
     /// The answer waits for an event or the verdict.
     #[n(1)]
     pub waits: bool,
-    /// Or for trouble other than this.
+    /// If set, the wait also ends when there is trouble other than this.
     #[n(2)]
     pub watch: Option<Troubles>,
 }

@@ -9,16 +9,16 @@ use crate::membership::{await_handovers, change_list, destroy};
 use crate::moves::{admit, ask, isolate};
 use crate::restored::issue;
 
+pub fn root_voters(cluster: &Cluster) -> Vec<HostId> {
+    let chain = cluster.hosts[&0].chain();
+    chain.voters(GroupId::ROOT).unwrap().hosts.clone()
+}
+
 /// A new cluster, and those of the root's voters that have never run.
 fn without(hosts: HostId, absent: usize) -> (Cluster, Vec<HostId>) {
     let mut cluster = Cluster::new(0);
     cluster.found(hosts);
-    let root = cluster.hosts[&0]
-        .chain()
-        .voters(GroupId::ROOT)
-        .unwrap()
-        .hosts
-        .clone();
+    let root = root_voters(&cluster);
     let absent = Vec::from_iter(root.into_iter().filter(|&it| it != 0).take(absent));
     absent.iter().for_each(|&it| reinstall(&mut cluster, it));
     (cluster, absent)

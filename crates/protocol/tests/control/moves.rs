@@ -1,11 +1,12 @@
 //! Groups that move while their voters die, forget or are cut off.
 
-use tagflow_protocol::control::membership::{Change, GroupId, Groups, Proposal};
+use tagflow_protocol::control::membership::{Change, Groups, Proposal};
 use tagflow_protocol::control::missed_records;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
+use crate::founding::root_voters;
 use crate::membership::{assert_all_complete, await_handovers, change_list, destroy, load};
 use crate::proof::{assert_readable, brisk, complete, drop_tombstones, forgetful};
 use crate::reroutes::reroute;
@@ -89,12 +90,7 @@ fn dead_hosts_leave_all_at_once_and_erase_no_verdict() {
     let mut cluster = brisk(18);
     let ids = complete(&mut cluster, 60);
     // The root keeps its quorum, and many other groups lose theirs.
-    let root = cluster.hosts[&0]
-        .chain()
-        .voters(GroupId::ROOT)
-        .unwrap()
-        .hosts
-        .clone();
+    let root = root_voters(&cluster);
     let dead = Vec::from_iter((2..18).filter(|host| !root.contains(host)).take(8));
     dead.iter().for_each(|&host| cluster.kill(host));
     change_list(&mut cluster, (0..18).filter(|host| !dead.contains(host)));
@@ -288,12 +284,7 @@ fn a_restart_asks_only_the_hosts_that_share_a_group() {
 #[test]
 fn coflows_run_while_the_root_is_down() {
     let mut cluster = Cluster::new(24);
-    let root = cluster.hosts[&0]
-        .chain()
-        .voters(GroupId::ROOT)
-        .unwrap()
-        .hosts
-        .clone();
+    let root = root_voters(&cluster);
     root.iter().for_each(|&host| cluster.kill(host));
     let up = Vec::from_iter(cluster.hosts.keys().copied());
     cluster.boot(up[0]);

@@ -13,7 +13,7 @@ fn add(cluster: &mut Cluster, id: CoflowId, number: u32, from: &[HostId], to: &[
     cluster.ok(5, id, Call::Add { number, batch });
 }
 
-fn seal(cluster: &mut Cluster, id: CoflowId) -> Result<(), Code> {
+pub fn seal(cluster: &mut Cluster, id: CoflowId) -> Result<(), Code> {
     cluster.ok(5, id, Call::Seal);
     match cluster.ok(5, id, Call::Wait).verdict.unwrap() {
         Verdict::Complete => Ok(()),

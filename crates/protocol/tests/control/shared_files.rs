@@ -1,9 +1,10 @@
 //! A file that several batches name is checked once after the last, and no verdict comes before that.
 
-use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::request::{Call, Code};
 use tagflow_protocol::{CoflowId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
+use crate::receipts::seal;
 
 /// Host 1 sends a file that keeps its writer, in so many batches.
 fn spill(batches: u32) -> (Cluster, CoflowId) {
@@ -19,14 +20,6 @@ fn add(cluster: &mut Cluster, id: CoflowId, number: u32) {
     let batch = shuffle(&[1], &[2]);
     cluster.ok(0, id, Call::Add { number, batch });
     cluster.sleep(50 * MILLISECOND);
-}
-
-fn seal(cluster: &mut Cluster, id: CoflowId) -> Result<(), Code> {
-    cluster.ok(5, id, Call::Seal);
-    match cluster.ok(5, id, Call::Wait).verdict.unwrap() {
-        Verdict::Complete => Ok(()),
-        Verdict::Failed(error) => Err(error.code),
-    }
 }
 
 #[test]

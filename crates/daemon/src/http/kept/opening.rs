@@ -24,7 +24,7 @@ use crate::http::{App, lease};
 use crate::source::{Blob, Pieces};
 
 const ENTRY_BYTES: u64 = 8;
-/// One read.
+/// The most bytes in one read.
 const STEP_BYTES: u64 = 1 << 20;
 /// Before another try at a flow that is unavailable.
 const PAUSE: Duration = Duration::from_millis(200);

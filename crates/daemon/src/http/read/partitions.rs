@@ -92,7 +92,7 @@ pub async fn read_partitions(
     let (frames, locator) = (flows.len(), reading.clone());
     let located = in_order::located(reading.clone(), ranges, window);
     let groups = located.flat_map(|group| stream::iter(group).chunks(MOST_EXCERPTS));
-    // They last as long as the answer.
+    // The client's shares are held until the answer ends.
     let shares = (listed, locates);
     let parts = groups.map(move |group| {
         let _ = &shares;

@@ -33,10 +33,6 @@ impl CoflowId {
         mark.copy_from_slice(&xxh3_64(rest).to_le_bytes()[..3]);
         self
     }
-
-    pub fn is_issued(self) -> bool {
-        self == self.as_issued()
-    }
 }
 
 /// A request that waits to hear which boots its keepers are in, as just after this host starts.

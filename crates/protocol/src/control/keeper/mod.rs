@@ -56,7 +56,7 @@ use crate::{CoflowId, HostId, Ticket};
 
 /// A vote that waits for a sync.
 struct HeldVote {
-    /// That of the last write before it.
+    /// The disk's token for the last write before the vote.
     token: u64,
     to: HostId,
     vote: Message,

@@ -21,7 +21,7 @@ pub struct Charge {
     /// It holds an unreleased coflow, and the keeper has yet to catch up on that.
     pub live: bool,
     pub unsure: bool,
-    /// Those of its compressed manifests.
+    /// The size of the coflow's compressed manifests.
     pub bytes: u64,
     pub is_released: bool,
     /// At least [`RECORD_BYTES`].

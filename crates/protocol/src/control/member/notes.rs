@@ -47,7 +47,7 @@ pub struct Notes {
 }
 
 impl Notes {
-    /// These come before the pages.
+    /// Takes a source's own record. Restore all of these before any page.
     pub fn restore_lone(&mut self, first: FlowId, fingerprint: Fingerprint) {
         self.lone.edit(|all| all.push(first));
         self.restore(first, Note::Stamp(fingerprint));

@@ -11,7 +11,7 @@ use crate::{FlowId, FlowKey, Ticket};
 pub struct Readers {
     by_flow: BTreeSet<(FlowKey, RequestId)>,
     by_request: BTreeMap<RequestId, FlowKey>,
-    /// Those that hold no lease.
+    /// The readers that hold no lease.
     idle: BTreeSet<RequestId>,
 }
 

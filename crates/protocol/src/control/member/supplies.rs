@@ -22,7 +22,7 @@ pub const PATIENCES_PER_RENEWAL: u64 = 4;
 const MOST_OFFERED: usize = 2_048;
 /// The most flows that share a token. If one cannot be read, all of them are read again.
 const MOST_PARTS: usize = 64;
-/// Those of sources count up from 1.
+/// Keeps supplies' tokens apart from those of sources, which count up from 1.
 const FIRST_TOKEN: u64 = 1 << 61;
 
 /// The ticket that flows are sent under, and the one that they are saved under here.

@@ -102,7 +102,7 @@ impl Witness {
         held.taking.insert(first);
     }
 
-    /// It has answered.
+    /// The driver has answered for this source.
     pub fn end(&mut self, call: u32, first: FlowId, taken: Option<(Digest, SourceInfo)>) {
         if let Some(held) = self.held.get_mut(&call) {
             held.taking.remove(&first);

@@ -17,7 +17,7 @@ pub struct Spared {
 }
 
 impl Spared {
-    /// `None` if there is no keeper to spare. Those that `hear_anyway` are asked first.
+    /// `None` if there is no keeper to spare. Those for which `hears_anyway` holds are asked first.
     pub fn choose(
         cx: &Context,
         keepers: impl Iterator<Item = HostId>,

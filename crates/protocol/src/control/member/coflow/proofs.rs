@@ -26,7 +26,7 @@ pub struct Proofs {
     /// What the pages on the disk come to, and how many there are.
     stored: BTreeMap<FlowId, Digest>,
     pages: u32,
-    /// Those terms make the verdict's sum.
+    /// The stored terms add up to the verdict's sum.
     are_sound: bool,
     /// The flows whose copies may have other terms.
     changed: BTreeSet<FlowId>,

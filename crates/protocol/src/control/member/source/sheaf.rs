@@ -17,7 +17,7 @@ const MOST_FLOWS: usize = 512;
 
 /// Both lists are by part.
 pub struct Sheaf {
-    /// They rise.
+    /// The flows' indexes, in rising order.
     pub(super) indexes: Vec<u32>,
     /// Of the flows whose digests have come with their acknowledgements.
     pub(super) terms: Vec<Option<Digest>>,

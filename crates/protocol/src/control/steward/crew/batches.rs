@@ -24,7 +24,7 @@ use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
 pub struct Batches {
     /// Those that have been shared out, while their fates have not.
     pending: BTreeMap<u32, Tally>,
-    /// Their senders, each with a batch.
+    /// Each sender of each pending batch.
     senders: BTreeSet<(HostId, u32)>,
     /// The batches that may be due a ruling.
     due: BTreeSet<u32>,
