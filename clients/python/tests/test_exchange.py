@@ -91,6 +91,13 @@ def test_tables_keep_their_rows_and_order(cluster):
             assert shuffle.read_table(partition) == table.filter(keys == partition)
 
 
+def test_rows_with_no_columns_are_counted(cluster):
+    rows = pa.table({"n": np.arange(7)}).select([])
+    with Exchange(2, 2) as shuffle:
+        shuffle.run(lambda _: [rows, rows])
+        assert len(shuffle.read_table(1)) == 14
+
+
 def test_small_and_large_pieces_of_any_type_are_joined(cluster):
     def table(number, rows):
         words = pa.array([f"{number}-{n % 3}" for n in range(rows)], pa.string())

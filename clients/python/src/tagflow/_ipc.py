@@ -57,7 +57,7 @@ def _write_stream(sink: BinaryIO | pa.NativeFile, table: pa.Table) -> None:
 def _write_run(file: BinaryIO, tables: list[pa.Table]) -> Iterator[int]:
     """Encodes tables of one schema, with no dictionaries, as one stream, and cuts that into a stream for each."""
     sink = pa.BufferOutputStream()
-    _write_stream(sink, pa.concat_tables(tables))
+    _write_stream(sink, _concat(tables))
     messages = _messages(memoryview(sink.getvalue()))
     start, _ = next(messages)
     for table in tables:
@@ -110,11 +110,15 @@ def allocate(length: int) -> bytearray | pa.Buffer:
 def join(pieces: Iterable[bytearray | pa.Buffer]) -> pa.Table:
     """The pieces' rows, in order. With no piece, the table has no columns."""
     tables = [pa.ipc.open_stream(stream).read_all() for stream in _streams(pieces)]
-    return (
-        pa.concat_tables(tables, promote_options="permissive")
-        if tables
-        else pa.table({})
-    )
+    return _concat(tables, "permissive")
+
+
+def _concat(tables: list[pa.Table], promotion: str = "none") -> pa.Table:
+    if any(table.num_columns for table in tables):
+        return pa.concat_tables(tables, promote_options=promotion)
+    # That call would drop rows that have no columns.
+    batches = [batch for table in tables for batch in table.to_batches()]
+    return pa.Table.from_batches(batches, pa.schema([]))
 
 
 def _streams(
