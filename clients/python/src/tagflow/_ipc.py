@@ -30,7 +30,7 @@ def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterat
         )
         if not is_like:
             schema = table.schema
-            is_plain = not any(map(_has_dictionary, schema.types))
+            is_plain = bool(schema) and not any(map(_has_dictionary, schema.types))
         is_small = is_plain and len(table) <= _SMALL_ROWS
         if run and not (is_like and is_small and rows < _RUN_ROWS):
             yield from _write_run(file, run)
@@ -57,7 +57,7 @@ def _write_stream(sink: BinaryIO | pa.NativeFile, table: pa.Table) -> None:
 def _write_run(file: BinaryIO, tables: list[pa.Table]) -> Iterator[int]:
     """Encodes tables of one schema, with no dictionaries, as one stream, and cuts that into a stream for each."""
     sink = pa.BufferOutputStream()
-    _write_stream(sink, _concat(tables))
+    _write_stream(sink, pa.concat_tables(tables))
     messages = _messages(memoryview(sink.getvalue()))
     start, _ = next(messages)
     for table in tables:
@@ -110,12 +110,8 @@ def allocate(length: int) -> bytearray | pa.Buffer:
 def join(pieces: Iterable[bytearray | pa.Buffer]) -> pa.Table:
     """The pieces' rows, in order. With no piece, the table has no columns."""
     tables = [pa.ipc.open_stream(stream).read_all() for stream in _streams(pieces)]
-    return _concat(tables, "permissive")
-
-
-def _concat(tables: list[pa.Table], promotion: str = "none") -> pa.Table:
     if any(table.num_columns for table in tables):
-        return pa.concat_tables(tables, promote_options=promotion)
+        return pa.concat_tables(tables, promote_options="permissive")
     # That call would drop rows that have no columns.
     batches = [batch for table in tables for batch in table.to_batches()]
     return pa.Table.from_batches(batches, pa.schema([]))
