@@ -4,6 +4,7 @@ use tagflow_protocol::request::{Call, Code, Fate, Following, Response, Verdict};
 use tagflow_protocol::*;
 
 use crate::cluster::*;
+use crate::holders::{start_moving, unmoved};
 use crate::reroutes::reroute;
 
 fn opened(hosts: HostId) -> (Cluster, CoflowId) {
@@ -329,4 +330,41 @@ fn a_lost_kept_file_does_not_wait_for_the_source_that_sends_it_on() {
     cluster.hung.insert(3);
     cluster.replace(6);
     assert_eq!(cluster.refusal(6, id, locate(0, 0)).code, Code::DataLost);
+}
+
+#[test]
+fn a_batch_is_not_saved_on_the_word_of_a_receiver_that_has_gone_silent() {
+    for (away, fate) in [(30, None), (90, Some(Code::HostLost))] {
+        let (mut cluster, id) = opened(8);
+        cluster.network.cuts.extend([(3, 2)]);
+        cluster.ok(0, id, add(0, &[3], &[2, 6]));
+        cluster.sleep(SECOND);
+        cluster.kill(6);
+        cluster.sleep(20 * SECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep((away - 20) * SECOND);
+        assert!(!events(&mut cluster, id).contains(&(0, None)));
+        cluster.boot(6);
+        cluster.sleep(5 * SECOND);
+        assert_eq!(events(&mut cluster, id), [(0, fate)]);
+    }
+}
+
+#[test]
+fn a_former_receiver_keeps_its_copy_while_the_heir_is_silent() {
+    for (away, outcome) in [(30, Ok(1)), (90, Err(Code::HostLost))] {
+        let (mut cluster, id) = saved_only_on_host_6();
+        cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
+        start_moving(&mut cluster, 6);
+        cluster.sleep(SECOND);
+        assert_eq!(unmoved(&cluster, 6), Some(0));
+        cluster.network.cuts.extend((0..7).map(|to| (7, to)));
+        cluster.sleep(20 * SECOND);
+        assert_eq!(unmoved(&cluster, 6), Some(1));
+        cluster.ok(0, id, Call::Seal);
+        cluster.sleep((away - 20) * SECOND);
+        assert_eq!(cluster.stored_bytes(6), FLOW_BYTES);
+        cluster.network.cuts.clear();
+        assert_eq!(verdict(&mut cluster, id), outcome);
+    }
 }

@@ -37,6 +37,11 @@ impl Attempts {
 impl Steward {
     /// Writes the fates that the members' words call for.
     pub(super) fn settle_batches(&mut self, cx: &mut Context) {
+        if let (Some(record), Some(crew)) = (&self.term.value, &mut self.crew)
+            && record.verdict.is_none()
+        {
+            crew.review_heirs(cx);
+        }
         while (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none())
             && let Some(crew) = &mut self.crew
             && let Some((batch, ruling)) = crew.next_ruling(cx, &self.term.log)

@@ -31,8 +31,6 @@ pub struct Batches {
     pub owed: BTreeSet<u32>,
     /// The former copies that could not be read for their heirs, until those are told.
     pub unreadable: BTreeSet<FlowKey>,
-    /// Once the coflow is complete, the flows' terms that the log has.
-    pub terms: BTreeMap<FlowId, Digest>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -63,6 +61,8 @@ struct Batch {
     lacking: u32,
     /// A reroute has given it some of them.
     is_heir: bool,
+    /// A reroute has taken others.
+    is_former: bool,
     /// What it counts for in the coflow's charge.
     flows: u64,
     source_bytes: u64,
@@ -105,6 +105,11 @@ impl Batches {
             .is_some_and(|it| it.state == State::Dropped)
     }
 
+    /// Whether it has been a receiver of a saved batch that an heir lacks.
+    pub fn is_owing(&self) -> bool {
+        (self.owed.iter()).any(|number| self.all.get(number).is_some_and(|it| it.is_former))
+    }
+
     /// Whether it has a part in a batch with no fate.
     pub fn is_moving(&self) -> bool {
         self.all
@@ -122,6 +127,7 @@ impl Batches {
         batch.declared_bytes = batch.declared_bytes.saturating_add(part.reserve);
         if let Some(change) = &part.change {
             batch.is_heir |= !part.receives.is_empty();
+            batch.is_former |= !change.leaving.is_empty();
             batch.flows -= change.flows_in() + change.flows_out;
             let left = BTreeSet::from_iter(change.leaving.iter().map(|it| it.0.first));
             let resized = BTreeSet::from_iter(&change.resized);

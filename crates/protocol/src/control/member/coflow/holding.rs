@@ -62,7 +62,8 @@ impl Member {
 
     /// Any flow that it lacks may be on a disk which this boot has never read.
     pub fn may_have_unreadable_copies(&self) -> bool {
-        self.lacks_flows() || (self.failure().is_some() && self.has_given_up_flows())
+        let is_owing = !self.is_decided() && self.batches.as_ref().is_some_and(|it| it.is_owing());
+        self.lacks_flows() || is_owing || (self.failure().is_some() && self.has_given_up_flows())
     }
 
     pub(super) fn reread_all(&mut self, cx: &mut Context, wanted: impl Fn(&FlowCopy) -> bool) {

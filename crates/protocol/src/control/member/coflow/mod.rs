@@ -97,6 +97,8 @@ pub struct Member {
     read: Option<Box<Read>>,
     proofs: Option<Box<Proofs>>,
     terms: Option<Box<Terms>>,
+    /// The verdict's terms that the log has, as a share after it has told them.
+    logged_terms: Sparse<BTreeMap<FlowId, Digest>>,
     /// Of its last order, and its last share.
     serial: u32,
     brief_serial: u32,
@@ -156,6 +158,7 @@ impl Member {
             read: None,
             proofs: None,
             terms: None,
+            logged_terms: Sparse::default(),
             serial: 0,
             brief_serial: 0,
             orders: Orders::Whole,

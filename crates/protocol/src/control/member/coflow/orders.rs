@@ -85,6 +85,9 @@ impl Member {
         if brief.sealed {
             self.sources.seal(cx, (net, &mut all.tokens));
         }
+        if (brief.decision.as_ref()).is_some_and(|it| it.verdict == Verdict::Complete) {
+            (self.logged_terms).edit(|all| all.extend(brief.read.iter().copied()));
+        }
         self.take_readings(cx, brief.read);
         if let Some(fates) = brief.fates {
             self.follow_fates(cx, all, net, *fates);

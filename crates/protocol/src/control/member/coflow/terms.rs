@@ -51,7 +51,7 @@ impl Member {
     /// What the flow must add to the verdict's sums, if that is known.
     pub(super) fn right_term(&self, flow: FlowId) -> Option<Digest> {
         let known = self.terms.as_ref().and_then(|it| it.known.get(&flow));
-        let known = known.or_else(|| self.batches.as_ref()?.terms.get(&flow));
+        let known = known.or(self.logged_terms.get(&flow));
         let saved = (self.copy_of(flow)).filter(|_| !self.content.is_unproven(flow));
         let aside = self.content.aside(flow).filter(|it| !it.unproven);
         let shelf = self.shelf_of(flow).iter();

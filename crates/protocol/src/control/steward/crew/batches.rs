@@ -18,7 +18,7 @@ use crate::control::shares::sizes;
 use crate::control::shares::survey::Survey;
 use crate::manifest::Batch;
 use crate::request::{Code, Error};
-use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
+use crate::{Digest, FlowId, HostId, Nanos, Ticket};
 
 #[derive(Default)]
 pub struct Batches {
@@ -30,6 +30,10 @@ pub struct Batches {
     due: BTreeSet<u32>,
     /// The sums of the saved batches' sources. No opening with another sum is noted, so none is offered.
     sums: BTreeMap<FlowId, Digest>,
+    /// Those in which each source has one flow, to its own host. Its sum is then that flow's term.
+    keeping: BTreeSet<u32>,
+    /// When to see if an [absent](is_absent) receiver has returned.
+    pub(super) look_at: Option<Nanos>,
     /// By saved batch, the receivers whose last word is that they cannot get a flow of it.
     losses: BTreeMap<(u32, HostId), Error>,
     /// The hosts that have refused their first shares, and so take no orders.
@@ -65,6 +69,7 @@ pub enum Ruling {
 impl Batches {
     /// Takes a batch that is new, or that a reroute may have changed.
     pub(super) fn track(&mut self, number: u32, batch: &Batch) {
+        self.note_shape(number, batch);
         let mut old = self.untrack(number);
         let mut tally = Tally {
             fault: old.fault,
@@ -144,13 +149,23 @@ impl Batches {
         self.refusals.get(&host)
     }
 
-    /// The terms of these parts' flows, in a saved batch that [keeps files](keeps_files).
+    /// The terms of the flows of the saved batches that keep files.
     ///
     /// Other lost flows are told from their receiver's sum, which waits for every sender. A sender that sends
     /// a kept file on waits for that file, so the two would wait for each other.
-    pub(super) fn kept_terms(&self, parts: &[Part]) -> impl Iterator<Item = Reading> {
-        let flows = parts.iter().flat_map(Part::runs).flat_map(Run::flows);
-        flows.filter_map(|flow| Some((flow, *self.sums.get(&flow)?)))
+    pub(super) fn kept_terms(&self) -> impl Iterator<Item = Reading> {
+        let sums = self
+            .keeping
+            .iter()
+            .flat_map(|&it| self.sums.range(FlowId::all_of(it)));
+        sums.map(|(&flow, &sum)| (flow, sum))
+    }
+
+    pub(super) fn note_shape(&mut self, number: u32, batch: &Batch) {
+        let keeps_files = batch.groups.iter().all(|group| {
+            matches!(&group.receivers[..], [only] if group.senders.iter().all(|it| it.host == only.host))
+        });
+        self.keeping.extend(keeps_files.then_some(number));
     }
 
     /// Adds to what a host is told the fate that the first `len` entries give the batch of these parts of its.
@@ -228,6 +243,7 @@ impl Crew {
                     Succession::of((log, &plans), number, batches.moved.get(&number))
             {
                 batches.moved.insert(number, succession);
+                batches.reach.reviewed = None;
             }
         }
     }
@@ -317,14 +333,21 @@ impl Crew {
             let is_news = log.keeps(number) && log.lost_at(number).is_none();
             return is_news.then(|| Ruling::Lose(cause.clone()));
         }
-        let tally = batches.pending.get(&number)?;
+        let tally = batches.pending.get_mut(&number)?;
         if let Some(cause) = &tally.fault {
             return Some(Ruling::Fail(cause.clone()));
+        } else if let Some(cause) = tally.whole.keys().find_map(|&host| removal_of(cx, host)) {
+            return Some(Ruling::Fail(cause));
         } else if !tally.awaited.is_empty() {
             return None;
         }
-        // It stays due for as long as it waits for its senders.
+        // It stays due for as long as it waits for a host.
         batches.due.insert(number);
+        // The sources may go once it is saved, so the word of a receiver that has since gone silent will not do.
+        if tally.whole.keys().any(|&host| is_absent(cx, host)) {
+            (tally.fails_at, batches.look_at) = (None, Some(next_look(cx)));
+            return None;
+        }
         self.prove(cx, log, number)
     }
 
@@ -370,6 +393,7 @@ impl Crew {
             .due
             .iter()
             .filter_map(|it| batches.pending.get(it)?.fails_at)
+            .chain(batches.look_at)
             .min()
     }
 
@@ -450,18 +474,19 @@ impl Crew {
     }
 
     /// Why a saved batch keeps the coflow from completing, if one does.
-    pub fn standing_loss(&self) -> Option<&Error> {
-        self.batches.as_ref()?.losses.values().next()
+    pub fn standing_loss(&self, cx: &Context) -> Option<Error> {
+        let told = self.batches.as_ref()?.losses.values().next().cloned();
+        told.or_else(|| self.absent_heirs(cx).find_map(|host| removal_of(cx, host)))
     }
 
     /// Whether the member's silence holds up a batch or the verdict.
-    pub(super) fn waits_for(&self, member: &MemberView) -> bool {
+    pub(super) fn waits_for(&self, cx: &Context, member: &MemberView) -> bool {
         match &self.batches {
             Some(batches) if !(self.has_told_seal && batches.pending.is_empty()) => batches
                 .pending
                 .values()
                 .any(|tally| is_held_up_by(tally, member)),
-            _ => !member.is_done(),
+            _ => !member.is_done() || self.absent_heirs(cx).any(|it| it == member.host),
         }
     }
 
@@ -483,11 +508,21 @@ impl Crew {
     }
 }
 
-/// Whether each source has one flow, to its own host. The source's sum is then that flow's term.
-pub(super) fn keeps_files(batch: &Batch) -> bool {
-    batch.groups.iter().all(|group| {
-        matches!(&group.receivers[..], [only] if group.senders.iter().all(|it| it.host == only.host))
-    })
+/// Whether the flows that a host has said it has may be gone.
+pub(super) fn is_absent(cx: &Context, host: HostId) -> bool {
+    cx.link().is_suspect(host) || removal_of(cx, host).is_some()
+}
+
+pub(super) fn next_look(cx: &Context) -> Nanos {
+    cx.now() + cx.link().patience() / 4
+}
+
+fn removal_of(cx: &Context, host: HostId) -> Option<Error> {
+    let message = || {
+        format!("host {host} has been removed from the cluster, with flows that it had received")
+    };
+    let has_left = cx.chain().seat(host).is_some_and(|seat| seat.has_left());
+    has_left.then(|| Error::new(Code::HostLost, message()).at(host))
 }
 
 /// Each host's parts of the batch that was `added` there, as of this position in the log.
@@ -503,5 +538,6 @@ fn parts_before(
 
 fn is_held_up_by(tally: &Tally, member: &MemberView) -> bool {
     tally.awaited.contains(&member.host)
+        || tally.whole.contains_key(&member.host)
         || (tally.senders.contains(&member.host) && !member.has_sent())
 }

@@ -3,7 +3,6 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::batches::keeps_files;
 use super::receipts::Written;
 use super::sums::sum_of;
 use super::{Crew, MemberView, Phase};
@@ -219,7 +218,9 @@ impl Crew {
                 Some(_) => self.forget_batch(number),
                 None => self.note_sources(number, sizes::fans(number, &batch)),
             }
-            let has_terms = record.verdict == Some(Verdict::Complete) && keeps_files(&batch);
+            if let Some(batches) = &mut self.batches {
+                batches.note_shape(number, &batch);
+            }
             let parts = parts_of(&mut self.survey, (log, &plans), (position, batch), &wanted);
             let parts = parts.unwrap_or_else(|error| {
                 self.note_fault(None, error);
@@ -229,9 +230,6 @@ impl Crew {
                 let hand = hands.entry(host).or_default();
                 if let Some(batches) = &self.batches {
                     batches.tell((log, self.shared), &parts, &mut hand.fates);
-                    if has_terms {
-                        hand.read.extend(batches.kept_terms(&parts));
-                    }
                 }
                 if let Some(at) = dropped_at {
                     hand.fates.routed = hand.fates.routed.max(shares::routed(&parts));
@@ -260,7 +258,7 @@ impl Crew {
         }
         let read = self.readings(log, self.shared, record);
         for hand in hands.values_mut() {
-            hand.read.extend(of_flows(&hand.parts, &read));
+            hand.read = of_flows(&hand.parts, &read);
         }
         self.deal_sums(log, record, &mut hands);
         hands
@@ -305,10 +303,14 @@ impl Crew {
         len: u32,
         record: &Record,
     ) -> BTreeMap<FlowId, Digest> {
-        if record.verdict == Some(Verdict::Complete) && !record.fits_readings {
-            return BTreeMap::new();
+        let mut read = BTreeMap::new();
+        if record.verdict == Some(Verdict::Complete) {
+            read.extend(self.batches.iter().flat_map(|it| it.kept_terms()));
+            if !record.fits_readings {
+                return read;
+            }
         }
-        let mut read = BTreeMap::from_iter(record.unpaged.iter().copied());
+        read.extend(record.unpaged.iter().copied());
         for page in (0..len).map(|at| log.get(at)).filter(|it| it.is_readings()) {
             match page.unpack_readings() {
                 Some(page) => read.extend(page),

@@ -1,11 +1,13 @@
 //! Moves an independent coflow's saved batches after a reroute of their receiver.
 //!
 //! Their sources may be gone, so the new receiver, their *heir*, gets them from the former ones, and from the
-//! sources only what none of those has. A former receiver may not leave while an heir lacks one of its batches.
+//! sources only what none of those has. A former receiver may not leave while an heir lacks one of its batches
+//! or is absent. Nor may the coflow complete, which would delete its copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Crew;
+use super::batches::{is_absent, next_look};
 use super::dealing::parts_of;
 use crate::control::context::Context;
 use crate::control::message::{Order, Shortage, Supply, ToMember};
@@ -23,11 +25,13 @@ pub struct Succession {
     heirs: BTreeMap<HostId, Heir>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Heir {
     /// The position in the log of the last reroute that gave it flows.
     since: u32,
     has_all: bool,
+    /// Its word counts for nothing meanwhile.
+    is_absent: bool,
 }
 
 /// What keeps heirs from their former receivers. No batch is lost for that within the host timeout.
@@ -37,6 +41,8 @@ pub struct Reach {
     cuts: BTreeMap<(HostId, HostId), (Nanos, Nanos)>,
     /// The heirs that knew of a silent former receiver when they last asked for flows.
     warned: BTreeSet<HostId>,
+    /// Each heir, with whether it was absent at the last review. `None` once the successions have changed.
+    pub(super) reviewed: Option<BTreeMap<HostId, bool>>,
 }
 
 impl Reach {
@@ -68,12 +74,14 @@ impl Succession {
                     succession.formers.push(host);
                     succession.heirs.remove(&host);
                 } else if !part.receives.is_empty() {
-                    let heir = Heir {
+                    let fresh = Heir {
                         since: change.position,
-                        has_all: true,
+                        has_all: false,
+                        is_absent: false,
                     };
-                    let has_all = before.is_some_and(|it| it.heirs.get(&host) == Some(&heir));
-                    succession.heirs.insert(host, Heir { has_all, ..heir });
+                    let known = before.and_then(|it| it.heirs.get(&host));
+                    let heir = known.filter(|it| it.since == fresh.since).unwrap_or(&fresh);
+                    succession.heirs.insert(host, *heir);
                 }
             }
         }
@@ -81,7 +89,7 @@ impl Succession {
     }
 
     pub fn is_owed(&self) -> bool {
-        self.heirs.values().any(|it| !it.has_all)
+        self.heirs.values().any(|it| !it.has_all || it.is_absent)
     }
 }
 
@@ -90,8 +98,61 @@ impl Crew {
         self.batches.as_ref()?.moved.get(&batch)
     }
 
-    /// Takes a host's word on a saved batch, and tells the former receivers if that frees or binds them.
-    pub(super) fn hear_heir(&mut self, cx: &mut Context, host: HostId, batch: u32, has_all: bool) {
+    /// Takes back the words of the heirs that have become absent, and counts those of the returned again.
+    pub fn review_heirs(&mut self, cx: &mut Context) {
+        let Some(batches) = &mut self.batches else {
+            return;
+        };
+        let before = batches.reach.reviewed.take();
+        let hosts = match &before {
+            Some(before) => Vec::from_iter(before.keys()),
+            None => Vec::from_iter(batches.moved.values().flat_map(|it| it.heirs.keys())),
+        };
+        let now = BTreeMap::from_iter(hosts.into_iter().map(|&host| (host, is_absent(cx, host))));
+        batches.look_at = now
+            .values()
+            .any(|&is_absent| is_absent)
+            .then(|| next_look(cx));
+        batches.reach.reviewed = Some(now);
+        if batches.reach.reviewed != before {
+            for batch in Vec::from_iter(batches.moved.keys().copied()) {
+                self.change_heirs(cx, batch, |cx, host, heir| {
+                    heir.is_absent = is_absent(cx, host)
+                });
+            }
+        }
+    }
+
+    /// The absent heirs of batches that a former receiver may still have.
+    pub fn absent_heirs(&self, cx: &Context) -> impl Iterator<Item = HostId> {
+        let all = self
+            .batches
+            .iter()
+            .flat_map(|it| it.reach.reviewed.iter().flatten());
+        all.filter(|it| *it.1).map(|it| *it.0).filter(|host| {
+            let mut moved = self.batches.iter().flat_map(|it| it.moved.values());
+            moved.any(|it| {
+                it.heirs.contains_key(host) && it.formers.iter().any(|&it| cx.chain().is_member(it))
+            })
+        })
+    }
+
+    /// Takes a host's word on a saved batch.
+    pub(super) fn hear_heir(&mut self, cx: &mut Context, from: HostId, batch: u32, has_all: bool) {
+        self.change_heirs(cx, batch, |_, host, heir| {
+            if host == from {
+                heir.has_all = has_all;
+            }
+        });
+    }
+
+    /// Tells the batch's former receivers if the change frees or binds them.
+    fn change_heirs(
+        &mut self,
+        cx: &mut Context,
+        batch: u32,
+        change: impl Fn(&Context, HostId, &mut Heir),
+    ) {
         let ticket = self.ticket();
         let Some(succession) = self
             .batches
@@ -101,10 +162,9 @@ impl Crew {
             return;
         };
         let was_owed = succession.is_owed();
-        succession
-            .heirs
-            .entry(host)
-            .and_modify(|it| it.has_all = has_all);
+        for (&host, heir) in &mut succession.heirs {
+            change(cx, host, heir);
+        }
         if succession.is_owed() == was_owed {
             return;
         }

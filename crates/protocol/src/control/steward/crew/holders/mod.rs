@@ -263,7 +263,9 @@ impl Crew {
         let has_leaver = self.has_leaver && (is_complete || record.hands_over());
         if self.holders.is_none() && record.holdings.is_none() && !has_leaver {
             return;
-        } else if record.failure().is_some() && self.holders_mut().read.is_none() {
+        } else if (record.failure().is_some() || (is_complete && self.batches.is_some()))
+            && self.holders_mut().read.is_none()
+        {
             self.holders_mut().read = Some(self.readings(log, self.shared, record));
         }
         let holders = self.holders.get_or_insert_default();
