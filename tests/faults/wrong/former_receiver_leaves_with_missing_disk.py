@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Mechanism: the store's files
 """A receiver restarts without the disk that has a saved batch, and is rerouted so that it can go. It must stay until that disk is back or given up."""
 
 import os

@@ -368,3 +368,22 @@ fn a_former_receiver_keeps_its_copy_while_the_heir_is_silent() {
         assert_eq!(verdict(&mut cluster, id), outcome);
     }
 }
+
+#[test]
+fn an_heir_that_restarts_loses_no_batch() {
+    for pause in [100 * MILLISECOND, SECOND, 5 * SECOND] {
+        let (mut cluster, id) = saved_only_on_host_6();
+        cluster.ok(0, id, add(1, &[2], &[7]));
+        cluster.sleep(SECOND);
+        cluster.kill(7);
+        cluster.start(0, id, reroute(0, &[], &[(6, 7)]));
+        cluster.sleep(pause);
+        // Its next share then comes well after its first request.
+        cluster
+            .record_times
+            .extend((0..8).map(|it| (it, 20 * MILLISECOND)));
+        cluster.boot(7);
+        cluster.sleep(SECOND);
+        assert_eq!(events(&mut cluster, id), [(0, None), (1, None)]);
+    }
+}

@@ -218,7 +218,10 @@ impl Chaos<'_> {
             format_args!("call {id} of job {number}: {ask:?}"),
         );
         self.calls.insert(id, call);
-        self.perhaps_borrow(world, (host, id), &mut request);
+        // A loan waits for the verdict, and the job seals only once this read has ended.
+        if self.jobs[number].whole || self.jobs[number].phase != Phase::Rerouting {
+            self.perhaps_borrow(world, (host, id), &mut request);
+        }
         world.input(host, Input::Request(id, Box::new(request)));
         // Once all is healed a host must answer, so that a lost call cannot hide behind a retry.
         if made <= self.healed {

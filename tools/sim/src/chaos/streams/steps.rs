@@ -309,6 +309,10 @@ impl Chaos<'_> {
 
     pub(super) fn touch_file(&mut self, world: &mut World, number: usize, batch: u32) {
         let attempt = &self.streams.all[number].attempts[batch as usize];
+        // A kept source is no file.
+        if matches!(attempt.kind, Kind::Kept(_)) {
+            return;
+        }
         for node in &mut world.nodes {
             node.change_source(
                 coflow(number) as u32,

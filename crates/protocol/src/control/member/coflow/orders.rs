@@ -311,9 +311,6 @@ impl Member {
         }
         if self.is_complete() {
             let read = self.read.take().map(|read| read.recorded());
-            if let Some(batches) = &mut self.batches {
-                batches.terms.extend(read.iter().flatten().copied());
-            }
             self.take_proofs(read.unwrap_or_default());
         }
         self.settle_former_copies(cx, net);

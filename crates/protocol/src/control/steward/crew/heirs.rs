@@ -207,6 +207,9 @@ impl Crew {
         heir: HostId,
         flows: &mut Vec<FlowId>,
     ) {
+        let mut moved =
+            Vec::from_iter(flows.extract_if(.., |it| self.succession(it.batch).is_some()));
+        // An heir that has restarted asks again once it has its next share.
         let Some(brief) = self.member(heir).and_then(|it| it.brief_serial) else {
             return;
         };
@@ -215,8 +218,6 @@ impl Crew {
             batches.reach.warned.remove(&heir);
             batches.reach.warned.extend(is_warned.then_some(heir));
         }
-        let mut moved =
-            Vec::from_iter(flows.extract_if(.., |it| self.succession(it.batch).is_some()));
         moved.sort_unstable();
         moved.dedup();
         for flows in moved.chunk_by(|a, b| a.batch == b.batch) {
