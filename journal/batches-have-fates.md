@@ -35,6 +35,14 @@ Six daemons on four shared cores, with one Python client, which was the limit.
 - **A rerouted receiver's saved batches were sent again from their sources.** But `saved` says that the sources may go. So the batch was lost while a healthy host had it, and `leave` let that host go.
   Now the former receiver feeds the new one, and stays until that has the batch. The soak missed it, because its checker took any reroute of a receiver as an excuse for a loss.
 - **A sender whose batches all had fates stayed marked as settled when it got another.** If it was dead, that batch never failed. The soak missed it, because it looks for hangs only after its hosts have healed.
+- **A receiver's word that it has a batch stood for ever.** A batch was declared saved 20 s after one of its receivers had been destroyed, and a verdict on a dead heir's word deleted the former receiver's copy, which was the last.
+  Now no word of a silent or removed host counts. Both waits end with the host timeout.
+- **Any reason why a former receiver did not send was taken for its lack of the flows.** Two were not: a link to the heir that was cut for an eighth of the host timeout, and a request from a restarted heir that came before its new share.
+  Either declared a batch lost with its copy intact. The soak found both within 4,000 seeds, once its checker asked for a fault on one of the batch's own holders.
+- **A host that had refused the coflow was asked afresh with only the new batch.** It had heard none of the drops, so a late offer of a dropped batch took its room, and it failed that batch again and again while the others waited.
+  To deal it the whole log each time would cost the square of the batches while a host drains. So a member names a batch that it is offered and does not know, and the steward repeats the drop.
+- **A lost flow's digest can always be worked out from its receiver's sum.** That waits for every sender's answer, and a sender that sends a kept file on waits for that very file. The daemon ended the circle with the host timeout, and the simulator never did.
+  A kept file is its source's only flow, so the log has its digest, and a share now brings it.
 
 ## Not built
 

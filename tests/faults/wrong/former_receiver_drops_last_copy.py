@@ -9,7 +9,11 @@ from rig import finish
 from streams import Stream
 
 with Site(3) as c:
-    c.found(lambda _, text: text.replace("host_timeout_ms = 60000", "host_timeout_ms = 4000"))
+    c.found(
+        lambda _, text: text.replace(
+            "host_timeout_ms = 60000", "host_timeout_ms = 4000"
+        )
+    )
     for host in 3, 4:
         c.machine(host, c.token(), [0], True)
         c.start(host)
@@ -31,4 +35,7 @@ with Site(3) as c:
         s.call("PUT", "/reroutes/1", {"receivers": [{"from": 4, "to": 2}]})
         reads = [s.read(host, 0) for host in (2, 3) if host in c.daemons]
         got.append("ok" if data in reads else reads[0])
-finish(got == ["ok", "ok"], f"after the verdict ({verdict}) and after the leave, reads give {got}")
+finish(
+    got == ["ok", "ok"],
+    f"after the verdict ({verdict}) and after the leave, reads give {got}",
+)

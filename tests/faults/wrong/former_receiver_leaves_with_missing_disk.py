@@ -23,7 +23,9 @@ with Site(4) as c:
     os.unlink(c.root + "/a")
     c.kill(2)
     for disk in "ab":
-        if any(data[100:116] in open(it, "rb").read() for it in c.segments(disk + "/d", 2)):
+        if any(
+            data[100:116] in open(it, "rb").read() for it in c.segments(disk + "/d", 2)
+        ):
             subprocess.run(["umount", f"{c.home(2)}/{disk}"], check=True)
     c.start(2)
     c.settled(seconds=5)
