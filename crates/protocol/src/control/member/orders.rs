@@ -1,0 +1,180 @@
+//! Takes what stewards say: joins coflows, passes on their orders, and leaves them.
+
+use super::Members;
+use super::room::Room;
+use crate::control::context::{Context, Flows, Records};
+use crate::control::disk::Key;
+use crate::control::message::{Brief, Report, Role, Share, ToMember, ToSteward};
+use crate::control::{record, shares};
+use crate::io::Output;
+use crate::request::{Code, Error};
+use crate::transport::Port;
+use crate::{CoflowId, FlowKey, HostId, Ticket};
+
+impl Members {
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        from: HostId,
+        ticket: Ticket,
+        message: ToMember,
+    ) {
+        match message {
+            ToMember::Join(brief, share) => self.join(cx, net, ticket, *brief, share),
+            ToMember::Leave => self.leave(cx, net, ticket),
+            ToMember::Dropped => self.leave_for(cx, net, ticket, &moved_away(cx)),
+            ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
+            ToMember::Unsupply(to) => self.all.supplies.stop(cx, net, (to, ticket)),
+            ToMember::Vouch(departure, flows) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.vouch(cx, from, departure, flows)
+                });
+            }
+            ToMember::Excused(excuse) => {
+                self.with(cx, net, ticket, |member, _, _, _| {
+                    member.on_excused(from, excuse)
+                });
+            }
+            ToMember::AskAgain(silent) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.ask_again(cx, silent)
+                });
+            }
+            ToMember::Order(serial, order) => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    if member.term().is_some_and(|term| term.host == from) {
+                        member.obey(cx, all, net, serial, order);
+                    }
+                });
+            }
+            ToMember::Witnessed { question, finding } => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_witnessed(cx, all, net, question, finding)
+                });
+            }
+            ToMember::DebtNoted(question) => {
+                self.with(cx, net, ticket, |member, cx, _, net| {
+                    member.sources.on_debt_noted(cx, net, question)
+                });
+            }
+            ToMember::Sealed => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.sources.seal(cx, (net, &mut all.tokens))
+                });
+            }
+            ToMember::Terms(terms) => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_terms(cx, all, net, terms)
+                });
+            }
+            ToMember::Lost(flows, cause) => {
+                for &flow in &flows {
+                    let key = FlowKey { ticket, flow };
+                    if self.all.supplies.on_unwanted(cx, key) {
+                        net.cancel(key);
+                    }
+                }
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_lost(cx, all, net, flows, &cause)
+                });
+            }
+        }
+    }
+
+    pub(super) fn join(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        ticket: Ticket,
+        brief: Brief,
+        share: Share,
+    ) {
+        self.name(cx, ticket, brief.id);
+        let holds_flows = self
+            .members
+            .get(&ticket)
+            .is_some_and(|it| it.holds_flows() || self.all.stored.contains_key(&ticket));
+        if brief.role == Some(Role::Relieved) && holds_flows {
+            self.leave_for(cx, net, ticket, &moved_away(cx));
+        }
+        match self.members.get(&ticket) {
+            Some(member) if member.tie.leader() > Some(brief.ballot) => {
+                return;
+            }
+            Some(_) => {}
+            None => {
+                let demand = Room::default().with(share.parts.iter(), |_| false);
+                let admit = |this: &Self, cx: &Context| {
+                    (this.all.ledger).admit(cx, &brief.tenant, None, demand)
+                };
+                let admitted = admit(self, cx).or_else(|_| {
+                    self.drop_refused_drafts(cx, net, brief.id);
+                    admit(self, cx)
+                });
+                if let Some(error) = admitted.err().filter(|_| !brief.again) {
+                    let fault = Some(Box::new(error));
+                    let refusal = ToSteward::Report(
+                        ticket,
+                        Report {
+                            routed: shares::routed(&share.parts),
+                            fault,
+                            ..Report::default()
+                        },
+                    );
+                    return cx.tell_steward(brief.ballot.host, brief.id, refusal);
+                }
+                self.ask_again(cx, brief.id);
+                let since_ms = cx.start_ageing();
+                cx.store_since(Key::Member(ticket), &brief.id, since_ms);
+                self.enrol(cx, brief.id, ticket).since_ms = since_ms;
+            }
+        }
+        self.all.supplies.stop_from(cx, net, ticket);
+        self.with(cx, net, ticket, |member, cx, all, net| {
+            if member.term().is_none() {
+                cx.output(Output::Name(ticket, brief.id));
+            }
+
+            member.join(cx, all, net, brief, share)
+        });
+    }
+
+    /// Leaves a released coflow, and all its copies.
+    pub fn release(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, ticket: Ticket) {
+        let copies = self
+            .of(id)
+            .map(|it| it.ticket)
+            .filter(|it| it.derives_from(ticket));
+        for ticket in Vec::from_iter(copies).into_iter().chain([ticket]) {
+            self.leave(cx, net, ticket);
+        }
+    }
+
+    pub fn leave(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        self.leave_for(cx, net, ticket, &record::released());
+    }
+
+    /// Frees all that the ticket has here, and tells its readers why.
+    fn leave_for(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket, reason: &Error) {
+        let Some(member) = self.members.remove(&ticket) else {
+            return;
+        };
+        if let Some(tickets) = self.tickets.get_mut(&member.id) {
+            tickets.retain(|other| *other != ticket);
+            if tickets.is_empty() {
+                self.tickets.remove(&member.id);
+            }
+        }
+        self.all.readers.refuse_all(cx, ticket, reason);
+        self.all.supplies.stop_from(cx, net, ticket);
+        self.all.supplies.stop_to(cx, net, ticket);
+        member.leave(cx, &mut self.all, net);
+    }
+}
+
+/// For the readers of flows that other hosts have taken over. Their next try is told which.
+fn moved_away(cx: &Context) -> Error {
+    let message = format!("the flow has just been moved off host {}", cx.host());
+    Error::new(Code::Unavailable, message).retry_after(0)
+}
