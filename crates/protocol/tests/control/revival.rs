@@ -321,3 +321,23 @@ fn a_keeper_whose_clock_went_back_with_its_disk_recalls_every_tombstone_since() 
     cluster.kill(0);
     assert_eq!(cluster.refusal(1, id, open()).code, Code::Expired);
 }
+
+#[test]
+fn a_move_beside_a_slow_voter_leaves_no_keeper_blank() {
+    let mut cluster = forgetful(4);
+    let ids = complete(&mut cluster, 1);
+    cluster.sleep(2 * RETENTION);
+    bury(&mut cluster, TOMBSTONES / 2, 0);
+    // Its recall brings only the latest tombstones.
+    cluster.boot(1);
+    cluster.sleep(5 * SECOND);
+    cluster.record_times.insert(3, 100 * MILLISECOND);
+    change_list(&mut cluster, 0..5);
+    cluster.sleep(30 * SECOND);
+    (0..5).for_each(|host| cluster.kill(host));
+    let records = &mut cluster.disks.get_mut(&2).unwrap().records;
+    records.retain(|key, _| !key.windows(16).any(|part| part == ids[0].0));
+    (0..5).for_each(|host| cluster.boot(host));
+    cluster.sleep(10 * SECOND);
+    crate::proof::assert_readable(&mut cluster, &ids);
+}

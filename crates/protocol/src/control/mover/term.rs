@@ -361,17 +361,20 @@ impl Move {
                 is_disputed: fate == Fate::Disputed(version),
             });
         }
-        // A dispute waits for an operator, and another live voter may settle it.
+        // A dispute waits for an operator, and another live voter may settle it. So it may a doubt, which
+        // leaves the next voters blank for good, in all their groups. The root has no tombstones to leave behind.
+        let has_tombstones = self.group != GroupId::ROOT;
+        let has_doubts = has_tombstones && self.census.has_needless_doubts();
         let is_awaited =
             |&host: &HostId| !self.census.next.is_informed(host) && !cx.link().is_suspect(host);
-        if registers.iter().any(|it| it.is_disputed)
+        if (has_doubts || registers.iter().any(|it| it.is_disputed))
             && self.plan.counted.hosts.iter().any(is_awaited)
             && !self.has_waited(cx, INSTALL_PATIENCES)
         {
             return None;
         }
         let doubted_ms = match self.census.blank_before() {
-            Some(Register::Coflow(id)) => id.created_ms(),
+            Some(Register::Coflow(id)) if has_tombstones => id.created_ms(),
             _ => 0,
         };
         Some(Inventory {

@@ -149,6 +149,12 @@ impl<K: Copy + Ord, V> Census<K, V> {
         self.answers.values().filter_map(of).max()
     }
 
+    /// Whether the next generation would be blank for fewer keys, if the other voters answered.
+    pub fn has_needless_doubts(&self) -> bool {
+        let dropped = self.answers.values().filter_map(|it| it.blank_before).max();
+        self.blank_before() > dropped
+    }
+
     fn fate(&self, key: K, latest: Option<Version>) -> Option<Fate> {
         let count = self.count(key, true);
         let fate = if count.is_prepared() {
