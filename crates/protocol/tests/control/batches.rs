@@ -381,9 +381,23 @@ fn an_heir_that_restarts_loses_no_batch() {
         // Its next share then comes well after its first request.
         cluster
             .record_times
-            .extend((0..8).map(|it| (it, 20 * MILLISECOND)));
+            .extend((0..8).map(|it| (it, 400 * MILLISECOND)));
         cluster.boot(7);
-        cluster.sleep(SECOND);
+        cluster.sleep(5 * SECOND);
         assert_eq!(events(&mut cluster, id), [(0, None), (1, None)]);
     }
+}
+
+#[test]
+fn a_refused_reroute_fails_the_coflow_though_a_drop_crosses_the_refusal() {
+    let (mut cluster, id) = saved_only_on_host_6();
+    cluster.ok(0, id, add(1, &[2], &[6]));
+    cluster.on(7, |host, _| host.set_draining(true));
+    cluster.network.cuts.extend([(7, 0)]);
+    cluster.start(0, id, reroute(0, &[], &[(6, 7)]));
+    cluster.sleep(20 * MILLISECOND);
+    cluster.start(0, id, Call::Withdraw { number: 1 });
+    cluster.sleep(20 * MILLISECOND);
+    cluster.network.cuts.clear();
+    assert_eq!(verdict(&mut cluster, id), Err(Code::Draining));
 }

@@ -92,11 +92,11 @@ fn a_sender_that_counted_as_lost_sends_again_when_it_returns() {
     let batch = shuffle(&[1], &[2]);
     cluster.ok(0, id, Call::Add { number: 0, batch });
     cluster.sleep(5 * SECOND);
-    (cluster.network.cuts).extend((0..8).filter(|&it| it != 1).map(|to| (1, to)));
+    let paused = cluster.hosts.remove(&1).unwrap();
     cluster.sleep(80 * SECOND);
     cluster.replace(2);
     cluster.sleep(SECOND);
-    cluster.network.cuts.clear();
+    cluster.hosts.insert(1, paused);
     soon_has_flows(&mut cluster, 1);
 }
 
@@ -114,6 +114,10 @@ fn a_batch_that_is_replayed_to_an_empty_disk_is_fetched_again() {
     }
     assert_eq!(cluster.stored_bytes(2), 2 * FLOW_BYTES);
     cluster.network.cuts.clear();
+    // The first batch is back before the steward's new share comes.
+    cluster
+        .record_times
+        .extend((0..8).map(|it| (it, 400 * MILLISECOND)));
     cluster.replace(2);
     soon_has_flows(&mut cluster, 2);
 }

@@ -126,8 +126,8 @@ impl std::ops::Deref for Layout {
 /// A host's wish to open a source.
 #[derive(Debug)]
 pub struct SourceRequest {
-    token: u64,
-    boot: u32,
+    pub token: u64,
+    pub boot: u32,
 
     pub ticket: Ticket,
     pub source: Source,

@@ -94,6 +94,12 @@ impl Chaos<'_> {
             {
                 Some(Err(Error::new(Code::SourceMissing, error.message)))
             }
+            Response::Error(error) if !matches!(error.code, Code::Unavailable | Code::HostLost) => {
+                let source = (host, request.boot, request.token);
+                let since = *self.streams.cramped.entry(source).or_insert(world.now);
+                let is_over = since + self.limits.host_timeout <= world.now;
+                is_over.then(|| Err(Error::new(Code::HostLost, error.message)))
+            }
             _ => None,
         };
         match result {

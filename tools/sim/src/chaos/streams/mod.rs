@@ -118,6 +118,8 @@ pub struct Streams<'a> {
     calls: BTreeMap<RequestId, Pending>,
     /// The sources that wait for their kept flows to be located.
     openings: BTreeMap<RequestId, (HostId, Box<SourceRequest>)>,
+    /// By host, boot and token, since when such a source has had no room to borrow.
+    cramped: BTreeMap<(HostId, u32, u64), Nanos>,
 }
 
 impl Streams<'_> {
