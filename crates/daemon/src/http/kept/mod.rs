@@ -103,15 +103,12 @@ async fn save(
     require_version_7(id)?;
     caller.is_independent = true;
     app.call_parsed(id, &caller, call, parsed).await?;
-    // An independent batch's flow is located only once the whole batch is saved.
-    app.call(
-        id,
-        &caller,
-        Call::Locate {
-            flow: FlowId { batch, index: 0 },
-        },
-    )
-    .await?;
+    // An independent batch's flow is located only once the whole batch is saved. By the time of a repeated
+    // call, any of them may have been lost, and be on its way again.
+    for index in 0..flows as u32 {
+        let flow = FlowId { batch, index };
+        app.call(id, &caller, Call::Locate { flow }).await?;
+    }
     let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));
     Ok(Json(Kept {
         host: app.engine.host(),
