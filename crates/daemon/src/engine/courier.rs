@@ -57,7 +57,7 @@ impl Courier {
     /// Lets go of what it has kept for long enough. Returns when to call again.
     pub fn tidy(&mut self, now: Nanos) -> Option<Nanos> {
         if self.close_at.take_if(|at| *at <= now).is_some() {
-            self.shipper.cursor.close();
+            self.shipper.cursor.close_aside();
         }
         if self.shrink_at.take_if(|at| *at <= now).is_some() {
             self.shipper.rest();

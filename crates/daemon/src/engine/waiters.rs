@@ -208,7 +208,7 @@ impl Shared {
             }
             drop(hub);
             let Some((task, job)) = next else {
-                shipper.cursor.close();
+                shipper.cursor.close_aside();
                 match (ends, lingered) {
                     (true, _) => return,
                     (_, true) => {

@@ -44,6 +44,11 @@ impl Cursor {
         self.open.close_if(|_| true);
     }
 
+    /// The same, for a thread that is about to count as idle. It never waits.
+    pub fn close_aside(&mut self) {
+        self.open.close_aside();
+    }
+
     /// Fills `buffers` with the stretches, or returns false if the bytes cannot be read just now, or
     /// lie outside their parts. An error comes with its source's token. `SourceChanged` means that the
     /// source must be opened again.

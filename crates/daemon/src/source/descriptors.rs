@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use rustix::process::{Resource, getrlimit};
 use tagflow_protocol::io::MOST_WOVEN_SOURCES;
+use tagflow_store::errand::Errands;
 
 use super::pinned::Pinned;
 
@@ -13,6 +14,8 @@ static MOST_KEPT: LazyLock<usize> = LazyLock::new(|| {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     (limit / 1_024).clamp(1, MOST_WOVEN_SOURCES as u64) as usize
 });
+
+static CLOSERS: LazyLock<Errands> = LazyLock::new(Errands::default);
 
 /// The latest is last.
 #[derive(Default)]
@@ -42,6 +45,15 @@ impl Descriptors {
 
     pub fn push(&mut self, pinned: Arc<Pinned>, file: File) {
         self.0.push((pinned, file));
+    }
+
+    /// Has another thread close them all. The last close of a deleted file frees it, which waits for its
+    /// disk, and the caller counts as idle: no thread would stand in for it.
+    pub fn close_aside(&mut self) {
+        if !self.is_empty() {
+            let files = std::mem::take(&mut self.0);
+            CLOSERS.run(move || drop(files));
+        }
     }
 
     pub fn close_if(&mut self, closes: impl Fn(&Pinned) -> bool) {
