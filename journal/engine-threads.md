@@ -9,7 +9,7 @@ verdicts.
 The figures are real, from 2 GB sent between two engines on loopback in a shared 8-core VM, and they
 are noisy: the same run moved by a factor of two within ten minutes, as the VM's neighbours came and
 went. Each comparison was run in turn within a minute or two. CPU is both ends together. Current
-figures are in [docs/performance/datapath.md](../docs/performance/datapath.md).
+figures are in [earlier-figures.md](earlier-figures.md#the-data-path).
 
 ## The first design (`fdefeb9`)
 

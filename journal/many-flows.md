@@ -198,7 +198,7 @@ It does show that glibc costs a tiny flow a sixth of its time. The last row had 
 | 2.7 | The core of the latch's holder took none for 2.1 ms |
 | 2.1 | A hold of 2.0 ms, which began as its core came back from a pause |
 
-Three more runs at `271920e`, with no trace, are in [the docs](../docs/performance/datapath.md#gaps-beside-many-flows). They had 81, 5 and 1 gaps over 2 ms, and some core was away for 23, 8 and 3% of their shuffles.
+Three more runs at `271920e`, with no trace, are in [the earlier figures](earlier-figures.md#gaps-beside-many-flows). They had 81, 5 and 1 gaps over 2 ms, and some core was away for 23, 8 and 3% of their shuffles.
 **One gap's own part was 2.12 ms**, and the other 86 were within 2. The first run says little, since so many pauses would excuse almost anything.
 
 ### What remains

@@ -52,3 +52,17 @@ So 16 kB flows are read at 8.5 Gbps, where the aim is 10. Each call of 3.2 MB wa
 
 Two more tries gave little. Starting the writeback of `--into`'s files before their syncs took 98 to 113 ms for 1,000, against 96 to 124 for 64 syncs at once. And a second level of pages in the tables of flows, which
 was kept, saves a receiver only about 1 µs of 10 for each of a million flows. Those take 2.95 s until the verdict, where 2 would be needed, and no step has over an eighth of it. Less needs entries for bundles in place of flows.
+
+## Later tries that gained nothing
+
+Each is one reading of the 40,000 flows on five busy Xeon cores, without link-time optimisation. None was kept.
+
+| | ms |
+|---|---|
+| No change | 1,277, 1,275 |
+| Flows of 16 kB go to the socket uncopied | 1,493, 1,125 |
+| Every read of under 400 kB goes through the page cache | 1,294 |
+| Only reads that are mostly gaps do | 2,072 |
+| Every load is of 512 kB; of 256 kB | 1,372; 1,500 |
+
+For `--into` we linked each new file straight to its name, which saves a rename. It took 87, 258, 274 and 376 ms, in turn with 75, 170, 80 and 346. Other programs were using that disk, and we did not trace the spread.

@@ -96,7 +96,7 @@ end 0.2 and 0.3 s later instead. The means are equal, and the simulator gives 2.
 
 ## The last check against 0.2.0
 
-Seeds 901 to 903, which were not tuned on, at `271920e`. [The docs](../docs/performance/datapath.md#against-020) have the method and the ratios. `pause` is from `97335bd`, crowd from `da0fd06` and the trace from `8938774`. Fleet takes hours, and was not run.
+Seeds 901 to 903, which were not tuned on, at `271920e`. [The earlier figures](earlier-figures.md#against-020) have the method and the ratios. `pause` is from `97335bd`, crowd from `da0fd06` and the trace from `8938774`. Fleet takes hours, and was not run.
 
 | | Cores | 0.2.0 | Now |
 |---|---|---|---|

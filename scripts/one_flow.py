@@ -2,7 +2,7 @@
 """Times one flow between two machines, in turn with one TCP connection.
 
 Both machines run daemons that save into memory. The receiver's also runs `one_flow.py receive`, and
-the sender's then runs `one_flow.py send`. docs/performance/tcp.md has the figures.
+the sender's then runs `one_flow.py send`. journal/two-machines.md has the figures.
 """
 
 import argparse
