@@ -57,6 +57,14 @@ impl Holders {
     }
 }
 
+/// When a host last came upon new damage in the coflow. No simulated host scans its disk, so that repair could begin no sooner.
+fn last_found_damage(world: &World, coflow: Ticket) -> Nanos {
+    let processes = world.nodes.iter().filter_map(|it| it.process.as_ref());
+    let found = processes.flat_map(|it| &it.damage_found_at);
+    let found = found.filter(|(key, _)| key.ticket == coflow || key.ticket.is_copy_of(coflow));
+    found.map(|(_, &at)| at).max().unwrap_or(0)
+}
+
 impl Job<'_> {
     pub fn rehome(&self, from: HostId, to: HostId) -> Call {
         let reroute = Reroute {
@@ -319,6 +327,7 @@ impl Chaos<'_> {
             .max(self.operator.calm_since())
             .max(job.advanced);
         let calm = calm.max(holders.rehomed_at.get(&number).copied().unwrap_or(0));
+        let calm = calm.max(last_found_damage(world, status.ticket));
         let is_repaired = world.now > calm + REPAIR_TIME + self.limits.host_timeout / 2;
         if !is_repaired
             || status.released

@@ -80,6 +80,8 @@ pub struct Process {
     deadline: Nanos,
     sources: FxHashMap<u64, SourceState>,
     paused: Option<Vec<Input>>,
+    /// When it first had reason to doubt each damaged copy.
+    pub damage_found_at: FxHashMap<FlowKey, Nanos>,
 }
 
 #[derive(Clone, Copy)]
@@ -251,6 +253,7 @@ impl World {
             deadline: NEVER,
             sources: FxHashMap::default(),
             paused: None,
+            damage_found_at: FxHashMap::default(),
         });
         self.input(id, Input::Space);
     }
@@ -487,6 +490,9 @@ impl World {
                 return;
             }
             Output::Reread(key) => {
+                if node.disk.image.replica(key).is_some_and(|it| it.damaged) {
+                    process.damage_found_at.entry(key).or_insert(now);
+                }
                 let (at, input) = (now + node.rng.u64(..REREAD), Input::Reread(node.boots, key));
                 return self.schedule(id, at, id, Action::Input(input));
             }
