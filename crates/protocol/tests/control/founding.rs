@@ -108,3 +108,23 @@ fn reinstalled_founders_do_not_run_the_first_generation_again() {
         assert!(!cluster.hosts[&stale].is_confirmed());
     }
 }
+
+/// Neither a proposer's growing pauses, nor a steward's, may outlast the cut that caused them.
+#[test]
+fn founders_meet_soon_after_a_cut_of_any_length() {
+    for (hosts, apart) in [(3, 0), (3, 1), (6, 2)] {
+        for seconds in (5..120).step_by(7) {
+            let (mut cluster, _) = without(hosts, 0);
+            let root = cluster.hosts[&0].chain().voters(GroupId::ROOT).unwrap();
+            let voter = root.hosts[apart];
+            isolate(&mut cluster, &[voter]);
+            cluster.sleep(seconds * SECOND);
+            cluster.network.cuts.clear();
+            let healed = cluster.now;
+            let id = cluster.id();
+            cluster.ok(0, id, open());
+            let took = cluster.now - healed;
+            assert!(took < 4 * SECOND, "{hosts} hosts, {seconds} s: {took} ns");
+        }
+    }
+}

@@ -146,6 +146,13 @@ impl Proposals {
         self.tries > 0
     }
 
+    /// Some steward must always have them, or a root that has healed would idle until the next repeat.
+    pub fn send_again(&mut self) {
+        for pending in self.pending.values_mut() {
+            pending.is_sent = false;
+        }
+    }
+
     /// The peer may have lost what it was sent, or may be able to take it now.
     pub fn on_reset(&mut self, peer: HostId) {
         self.asked.take_if(|asked| *asked == peer);

@@ -320,6 +320,7 @@ impl Membership {
                 self.pull.on_answer(from, news.is_some());
             }
             Message::Propose(proposals) => self.steward.take(cx, from, proposals),
+            Message::GaveUp => self.proposals.send_again(),
             Message::Decided(tip, answers) => {
                 self.pull.hear(cx, from, tip);
                 if tip.epoch != cx.chain().epoch() || tip == cx.chain().tip() {

@@ -3,7 +3,7 @@
 //! One write is in flight at a time. Every proposal, refused or not, is answered only once a write
 //! that was made after it came is chosen, which shows that it was judged against the latest epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Chain, Change, Entry, GroupId, Proposal, Tip};
 use crate::control::context::Context;
@@ -55,6 +55,8 @@ pub struct RootSteward {
     beaten_by: Ballot,
     /// Terms that were beaten since this host last answered a proposal, or saw an epoch or a voter come.
     defeats: u32,
+    /// How many other voters seemed to answer at the last look.
+    voters_heard: usize,
     /// No term and no epoch begins before then.
     rests_until: Nanos,
     /// Work that has waited until then is dropped. Its hosts propose it again if they still want it.
@@ -177,19 +179,28 @@ impl RootSteward {
         if self.queue.is_empty() && !self.term.as_ref().is_some_and(is_busy) {
             return None;
         } else if now >= self.gives_up_at {
+            for host in BTreeSet::from_iter(self.queue.keys().map(|name| name.0)) {
+                cx.send(host, Message::GaveUp.into());
+            }
             (self.queue, self.term) = (BTreeMap::new(), None);
             return None;
         }
         let others = other_voters(cx);
         let heard = others.iter().filter(|&&it| !cx.link().is_suspect(it));
-        if 2 * heard.count() < others.len() {
+        let heard = heard.count();
+        if std::mem::replace(&mut self.voters_heard, heard) < heard {
+            self.forget_defeats(cx);
+        }
+        if 2 * heard < others.len() {
             for queued in self.queue.values_mut() {
                 queued.was_cut_off = true;
             }
         }
         let term = match &mut self.term {
             Some(term) => term,
-            None if now < self.rests_until => return Some(self.rests_until),
+            None if now < self.rests_until => {
+                return Some(self.rests_until.min(now + cx.link().patience()));
+            }
             None => {
                 let known = self.beaten_by.max(cx.root.slot().promised);
                 let ballot = Ballot {

@@ -40,6 +40,9 @@ pub enum Message {
     IsNew(#[n(0)] u64, #[n(1)] SocketAddr),
     #[n(10)]
     Testimony(#[n(0)] Testimony),
+    /// The steward has given up on the host's proposals. Those that are still wanted must be made again.
+    #[n(11)]
+    GaveUp,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -89,6 +89,7 @@ fn the_chain_keeps_its_bytes() {
         ("beat", Message::Beat(tip)),
         ("is-new", Message::IsNew(7, ([10, 0, 0, 1], 7400).into())),
         ("testimony", Message::Testimony(Default::default())),
+        ("gave-up", Message::GaveUp),
         ("pull", Message::Pull(tip)),
         ("entries", Message::Entries(vec![entry])),
         ("propose", Message::Propose(proposals.map(numbered).into())),
