@@ -1,7 +1,7 @@
 //! Hosts that leave coflows which have failed, or have no verdict yet.
 
 use tagflow_protocol::control::membership::Change;
-use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::request::{Call, Code, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, HostId, SECOND};
 
 use crate::cluster::*;
@@ -118,5 +118,22 @@ fn a_handover_with_no_room_waits_and_fails_nothing() {
     assert_eq!(
         cluster.ok(11, id, Call::Wait).verdict,
         Some(Verdict::Complete)
+    );
+}
+
+#[test]
+fn a_leaver_whose_last_batch_was_not_handed_over_is_trouble() {
+    let mut cluster = Cluster::new(12);
+    let id = opened(&mut cluster, 11);
+    start_moving(&mut cluster, 2);
+    cluster.sleep(20 * SECOND);
+    cluster.network.cuts.extend((3..11).map(|it| (2, it)));
+    add(&mut cluster, id, 1, 0, 2);
+    cluster.sleep(SECOND);
+    cluster.kill(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(
+        cluster.ok(11, id, Call::Status).troubles,
+        [(2, Trouble::Silent)]
     );
 }

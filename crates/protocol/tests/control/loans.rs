@@ -259,3 +259,20 @@ fn a_read_whose_loan_is_over_quota_is_told_so() {
     assert!(refusal.message.contains("allows tenant"), "{refusal}");
     assert!(cluster.now - start < 11 * SECOND);
 }
+
+#[test]
+fn a_cut_from_the_only_holder_ends_a_read_only_after_the_host_timeout() {
+    for seconds in [20, 50, 80] {
+        let mut cluster = Cluster::new(8);
+        let id = complete(&mut cluster, 1);
+        cluster.network.cuts.insert((2, 3));
+        borrow(&mut cluster, 3, id, 2);
+        let request = cluster.start(3, id, locate(0, 0));
+        cluster.sleep(seconds * SECOND);
+        cluster.network.cuts.clear();
+        match cluster.finish(request) {
+            Response::Error(error) => assert_eq!((error.code, seconds), (Code::HostLost, 80)),
+            _ => assert!(seconds < 60),
+        }
+    }
+}

@@ -49,6 +49,8 @@ pub fn run(args: Args) -> Result<()> {
             if client.hosts().await?.len() > 1 {
                 await_moves(client, |info| info.groups == 0).await?;
             }
+            // An open coflow may have given it another batch meanwhile.
+            watch(client, true).await?;
             println!("Host {host} is drained, and can be removed.");
         } else if args.cancel {
             println!("Host {host} takes new coflows.");

@@ -283,10 +283,12 @@ impl Members {
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())
+            .filter(|member| !member.was_not_handed(flow))
             .find_map(|m| Some((m.ticket, m.admission.key()?)));
         let Some((ticket, owner_key)) = ready else {
             let standing = |member: &Member| match member.tie {
                 Tie::Unbriefed { .. } => Standing::Outside,
+                _ if receives(&member) && member.was_not_handed(flow) => Standing::Lacks,
                 _ if receives(&member) && !member.lease.bars_reads() => Standing::Receives,
                 _ => Standing::Joined,
             };

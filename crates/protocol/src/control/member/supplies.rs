@@ -324,6 +324,12 @@ impl Members {
                     let flows =
                         BTreeSet::from_iter(offered.map(|it| it.0).chain(&feeding.unseen).copied());
                     let shortage = Shortage::Lasting(cut_off(cx.host(), to).at(cx.host()));
+                    // A reader may go on from another holder now, and is refused only after the host timeout.
+                    if is_loan && silence < cx.config().host_timeout {
+                        feeding.give_back(cx, member.id, Vec::from_iter(flows), Shortage::Passing);
+                        cx.probe(to);
+                        continue;
+                    }
                     feeding.give_back(cx, member.id, Vec::from_iter(flows), shortage);
                 } else {
                     cx.tell_steward(feeding.steward, member.id, ToSteward::CutOff(ticket, to));

@@ -97,6 +97,10 @@ impl Member {
             .vouchings
             .edit(|all| all.insert(of.sender, (of.number, flows.clone())));
         if asked.is_none_or(|it| it.0 != of.number) {
+            if self.is_complete() {
+                // No word on a source counts that is older than the departure.
+                self.ask_again(cx, self.silent_holder);
+            }
             for flow in flows.into_iter().flat_map(Run::flows) {
                 self.copy_of(flow)
                     .inspect(|&copy| self.reread(cx, flow, copy));
@@ -124,6 +128,12 @@ impl Member {
             }
         }
         self.vouchings.edit(|all| *all = vouchings);
+    }
+
+    /// A failed coflow's copy has only what its donor could read then, so it cannot tell that a flow was never saved.
+    pub fn was_not_handed(&self, flow: FlowId) -> bool {
+        let has_none = || self.copy_of(flow).is_none() && self.other_copies(flow).next().is_none();
+        self.copy_of.is_some() && self.failure().is_some() && !self.is_loan() && has_none()
     }
 
     pub fn is_loan(&self) -> bool {

@@ -61,7 +61,7 @@ impl Member {
         (known.copied().or_else(|| self.proof(flow))).or_else(|| term(flow, trusted.next()?))
     }
 
-    fn other_copies(&self, flow: FlowId) -> impl Iterator<Item = Aside> {
+    pub(super) fn other_copies(&self, flow: FlowId) -> impl Iterator<Item = Aside> {
         (self.content.aside(flow).into_iter()).chain(self.shelf_of(flow).iter().copied())
     }
 
@@ -324,7 +324,9 @@ impl Member {
 
     /// Whether the flow's sender has answered that it lacks the verdict's bytes.
     pub(super) fn has_spoilt_source(&self, flow: FlowId) -> bool {
-        let has_failed = self.terms.as_ref().is_some_and(|it| it.failure.is_some());
+        // A sum that waits for a silent sender may yet prove this source right.
+        let failure = self.terms.as_ref().and_then(|it| it.failure.as_ref());
+        let has_failed = failure.is_some_and(|it| it.code == Code::DataLost);
         match self.answer(flow) {
             Some(Err(error)) => error.code == Code::DataLost,
             Some(&Ok(told)) => (self.right_term(flow)).map_or(has_failed, |right| right != told),
@@ -334,7 +336,7 @@ impl Member {
 
     pub(super) fn forget_answers(&mut self) {
         if let Some(terms) = &mut self.terms {
-            terms.answers.clear();
+            (terms.answers, terms.failure) = Default::default();
         }
     }
 

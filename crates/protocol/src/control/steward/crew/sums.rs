@@ -166,6 +166,11 @@ impl Crew {
         }
     }
 
+    /// Whether the log has a sum of its own for the flow's source.
+    pub(super) fn is_reopened(&self, flow: FlowId) -> bool {
+        (self.gathering.as_ref()).is_some_and(|it| self.noted(it.source_of(flow).0).is_some())
+    }
+
     pub fn comparison_deadline(&self) -> Option<Nanos> {
         Some(self.gathering.as_ref()?.impasse.as_ref()?.ask_at)
     }

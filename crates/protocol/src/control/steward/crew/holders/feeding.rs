@@ -10,6 +10,7 @@ use std::sync::Arc;
 use super::super::Crew;
 use super::load_of;
 use super::plan::{Condition, Holder, Stock};
+use super::standing::answers;
 use crate::control::context::Context;
 use crate::control::message::{Order, Share, Supply, ToMember, Wanted};
 use crate::control::record::holdings::cut_off;
@@ -131,7 +132,8 @@ impl Crew {
             return;
         } else if self.is_for_formers(record, is_loan) {
             return self.pass_to_former(cx, (log, record), supply);
-        } else if record.verdict != Some(Verdict::Complete) && (!is_loan || supply.tried.is_empty())
+        } else if record.verdict != Some(Verdict::Complete)
+            && (!is_loan || (supply.tried.is_empty() && answers(cx, name)))
         {
             let donor = record
                 .hands_over()

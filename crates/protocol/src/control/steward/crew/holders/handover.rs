@@ -7,14 +7,17 @@
 //! 1. **No donor deletes anything.** It is only [excused](super::departures), while a whole holder that stays has its tally.
 //! 2. **A whole copy goes only for the receiver's sake:** that stays and has read all its flows back, or a reroute has changed its lot.
 
+use std::cmp::Reverse;
+
 use super::super::Crew;
-use super::Lot;
 use super::plan::{Condition, Holder};
 use super::review::{MOST_HOLDERS, Outlook, Review};
-use crate::HostId;
+use super::{CopyView, Lot};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::Record;
+use crate::control::shares::Part;
+use crate::{HostId, Run};
 
 impl Record {
     /// Whether its lots are handed over in this way. Two copies promise two hosts that are there at the verdict.
@@ -48,11 +51,46 @@ impl Crew {
         Vec::from_iter(self.holders_of(cx, record, name).into_iter().map(|it| it.0))
     }
 
-    /// Before the verdict, whether a receiver is finished and a host that answers has taken its flows over.
+    /// Whether the verdict can do without a receiver: it is finished, a host that answers has taken all its flows over,
+    /// and it is not being asked to take a stand-in's bytes for one.
     pub fn has_heir(&self, cx: &Context, name: HostId) -> bool {
-        let mut views = self.lot(name).into_iter().flat_map(|lot| &lot.copies);
-        views.any(|it| it.copy.is_whole && !cx.link().is_suspect(it.copy.host))
-            && self.member(name).is_some_and(|it| it.seems_finished())
+        let (Some(lot), Some(member)) = (self.lot(name), self.member(name)) else {
+            return false;
+        };
+        let has_all = |it: &CopyView| {
+            let is_behind = (it.report.as_ref()).is_some_and(|it| it.saved < lot.flows);
+            it.copy.is_whole && !is_behind && !cx.link().is_suspect(it.copy.host)
+        };
+        let mut flows = lot.parts.iter().flat_map(Part::runs).flat_map(Run::flows);
+        lot.copies.iter().any(has_all)
+            && member.seems_finished()
+            && !(member.is_questioned && flows.any(|it| self.is_reopened(it)))
+    }
+
+    /// In a failed coflow, a holder that may have more of a lot than this host. One that answers comes first, and then the fullest.
+    pub fn fuller_holder(
+        &self,
+        cx: &Context,
+        record: &Record,
+        name: HostId,
+        than: HostId,
+    ) -> Option<HostId> {
+        let holders = self.bare_holders_of(cx, record, name);
+        let count = |it: &Holder| it.tally.map(|it| it.0);
+        let own = holders
+            .iter()
+            .find(|it| it.host == than && it.is_whole)
+            .and_then(count);
+        let may_have_more = |it: &&Holder| {
+            let serves = it.is_whole && it.condition != Condition::Gone;
+            serves && it.host != than && (it.tally.is_none() || count(it) > own)
+        };
+        let others = holders.iter().filter(may_have_more);
+        Some(
+            others
+                .min_by_key(|it| (!it.answers(), Reverse(count(it))))?
+                .host,
+        )
     }
 
     /// A verdict can do without a receiver only if that has all its flows.

@@ -37,6 +37,10 @@ fn grace(cx: &Context, is_whole: bool) -> Nanos {
     }
 }
 
+pub(super) fn answers(cx: &Context, host: HostId) -> bool {
+    cx.chain().is_member(host) && !cx.link().is_suspect(host)
+}
+
 impl Yardstick {
     fn judge(
         &self,
@@ -172,9 +176,8 @@ impl Crew {
 
     /// Whether two hosts that answer have all of a lot.
     pub(super) fn is_copied(&self, cx: &Context, name: HostId) -> bool {
-        let answers = |host| cx.chain().is_member(host) && !cx.link().is_suspect(host);
         let mut views = self.lot(name).into_iter().flat_map(|lot| &lot.copies);
-        answers(name) && views.any(|it| self.is_level(it) && answers(it.copy.host))
+        answers(cx, name) && views.any(|it| self.is_level(it) && answers(cx, it.copy.host))
     }
 
     /// Whether every flow is on as many hosts as a verdict needs. With two copies, each of those must have
@@ -294,11 +297,34 @@ impl Crew {
         holders.into_iter().map(holding).collect()
     }
 
-    /// The lots of a complete coflow that are on fewer hosts or racks than it wants.
+    /// The whole holders of a lot that have neither answered their last share, nor proved silent.
+    fn unheard_holders(
+        &self,
+        cx: &Context,
+        record: &Record,
+        name: HostId,
+    ) -> impl Iterator<Item = HostId> {
+        let holders = self.holders_of(cx, record, name).into_iter().map(|it| it.0);
+        let unheard =
+            holders.filter(|it| it.is_whole && it.stock == Stock::Unknown && it.answers());
+        unheard.map(|it| it.host)
+    }
+
+    pub fn has_heard_all_holders(&self, cx: &Context, record: &Record) -> bool {
+        (self.lots(record)).all(|name| self.unheard_holders(cx, record, name).next().is_none())
+    }
+
+    /// The lots of a complete coflow that are on fewer hosts or racks than it wants. Only a holder that has
+    /// spoken to this term, in its present boot, counts.
     pub fn risks(&self, cx: &Context, record: &Record) -> Vec<Risk> {
         let racks = std::cell::LazyCell::new(|| Racks::of(cx.chain()));
         let risk = |name| {
-            let holders = self.holdings_of(cx, record, name);
+            let mut holders = self.holdings_of(cx, record, name);
+            for host in self.unheard_holders(cx, record, name) {
+                for holder in holders.iter_mut().filter(|it| it.host == host) {
+                    holder.state = HolderState::Silent;
+                }
+            }
             let whole = || holders.iter().filter(|it| it.state == HolderState::Whole);
             let has_partner =
                 |a: &Holding| whole().any(|b| a != b && racks.are_apart(a.host, b.host));
