@@ -67,6 +67,8 @@ pub struct Ahead {
     length: u64,
     /// By number, the blocks that have been begun.
     blocks: Latch<BTreeMap<u64, Weak<Block>>>,
+    /// The source that is sent after this one.
+    next: OnceLock<Weak<Ahead>>,
 }
 
 /// For pieces that lie end to end, each that has some of `bytes`, and which of its own those are.
@@ -104,13 +106,39 @@ impl Ahead {
             read: Arc::new(read),
             length,
             blocks: Latch::new(BTreeMap::new()),
+            next: OnceLock::new(),
         }
     }
 
-    /// Begins to read these bytes and some after them, as far as there is memory.
+    pub fn go_on_with(&self, next: &Arc<Self>) {
+        _ = self.next.set(Arc::downgrade(next));
+    }
+
+    /// Begins to read these bytes and some after them, here or in the next sources.
     pub fn begin(&self, bytes: &Range<u64>) {
         let end = bytes.end.div_ceil(BLOCK_BYTES) + BLOCKS_AHEAD;
-        for number in bytes.start / BLOCK_BYTES..end.min(self.length.div_ceil(BLOCK_BYTES)) {
+        self.begin_blocks(bytes.start / BLOCK_BYTES..end);
+        let (mut left, mut next) = (end.saturating_sub(self.block_count()), self.successor());
+        while let Some(source) = next.filter(|_| left > 0) {
+            source.begin_blocks(0..left);
+            (left, next) = (
+                left.saturating_sub(source.block_count()),
+                source.successor(),
+            );
+        }
+    }
+
+    fn successor(&self) -> Option<Arc<Self>> {
+        self.next.get()?.upgrade()
+    }
+
+    fn block_count(&self) -> u64 {
+        self.length.div_ceil(BLOCK_BYTES)
+    }
+
+    /// As far as there is memory.
+    fn begin_blocks(&self, numbers: Range<u64>) {
+        for number in numbers.start..numbers.end.min(self.block_count()) {
             let bytes = number * BLOCK_BYTES..self.length.min((number + 1) * BLOCK_BYTES);
             let mut blocks = self.blocks.lock();
             if blocks.contains_key(&number) {

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::io::IoSliceMut;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tagflow_protocol::FlowKey;
 use tagflow_protocol::request::{Code, Error};
@@ -16,7 +17,7 @@ pub struct Saved {
     reader: Reader,
     /// Each part's copy, and its length.
     flows: Vec<(FlowKey, u64)>,
-    ahead: Ahead,
+    ahead: Arc<Ahead>,
 }
 
 impl fmt::Debug for Saved {
@@ -26,13 +27,24 @@ impl fmt::Debug for Saved {
 }
 
 impl Opened {
-    pub fn of_saved(reader: Reader, flows: Vec<(FlowKey, u64)>) -> Self {
+    /// If its flows carry on from those of the `previous` source, so does the reading ahead.
+    pub fn of_saved(reader: Reader, flows: Vec<(FlowKey, u64)>, previous: Option<&Self>) -> Self {
         let whole = |&(key, length)| Span {
             key,
             offset: 0,
             length,
         };
-        let ahead = Ahead::new(reader.clone(), flows.iter().map(whole).collect());
+        let ahead = Arc::new(Ahead::new(
+            reader.clone(),
+            flows.iter().map(whole).collect(),
+        ));
+        if let Some(Fileless::Supply(previous)) = previous.and_then(|it| it.saved.as_deref())
+            && let Some(((last, _), (first, _))) = previous.flows.last().zip(flows.first())
+            && last.ticket == first.ticket
+            && last.flow < first.flow
+        {
+            previous.ahead.go_on_with(&ahead);
+        }
         Self {
             saved: Some(Box::new(Fileless::Supply(Saved {
                 reader,
