@@ -51,6 +51,11 @@ impl Member {
         }
     }
 
+    /// An operator may have been told that this host can go, and an independent coflow's sources go before its verdict.
+    pub(super) fn takes_no_more(&self, cx: &Context) -> bool {
+        self.batches.is_some() && cx.is_draining() && !self.needs_host(cx)
+    }
+
     /// See [`Report::held`](crate::control::message::Report::held).
     pub(super) fn held_sum(&self) -> Option<Digest> {
         match self.saved {

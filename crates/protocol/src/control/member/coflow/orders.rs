@@ -142,12 +142,10 @@ impl Member {
             Order::Add(share) => {
                 self.excuse.take_if(|_| self.copy_of.is_none());
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
-                // An operator may have been told that this host can go.
-                let admitted =
-                    match self.batches.is_some() && cx.is_draining() && !self.needs_host(cx) {
-                        true => Err(draining(cx)),
-                        false => all.ledger.admit(cx, &self.tenant, Some(had), demand),
-                    };
+                let admitted = match self.takes_no_more(cx) {
+                    true => Err(draining(cx)),
+                    false => all.ledger.admit(cx, &self.tenant, Some(had), demand),
+                };
                 match admitted {
                     Ok(()) => {
                         let grows = demand.charge.bytes() > had.bytes();

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Member;
 use crate::control::context::Context;
+use crate::control::member::ledger::draining;
 use crate::control::member::resources::Resources;
 use crate::control::member::state::Outcome;
 use crate::control::message::Share;
@@ -70,6 +71,10 @@ impl Member {
     ) -> Option<Error> {
         if shares::routed(&share.parts) <= self.routed() {
             return None;
+        }
+        let adds_flows = |part: &Part| !part.receives.is_empty() && !self.has(part);
+        if self.takes_no_more(cx) && share.parts.iter().any(adds_flows) {
+            return Some(draining(cx));
         }
         // The steward has dropped its fault, which the reroute may explain. If not, it is found again.
         let changes = share.parts.iter().filter(|part| !self.has(part));
