@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tagflow_measure::draw::Draw;
 use tagflow_measure::history::Event;
-use tagflow_protocol::request::{Call, Code, Error, Request, RequestId, Status, Verdict};
+use tagflow_protocol::request::{Call, Code, Error, Request, RequestId, Risk, Status, Verdict};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::{FlowId, HostId, Nanos, Run, SECOND, Ticket};
 
@@ -294,6 +294,12 @@ impl Chaos<'_> {
         }
     }
 
+    /// No healing lifts a tight limit, so a lot may then wait, if its status says so.
+    fn waits_for_room(&self, risk: &Risk) -> bool {
+        let code = risk.obstacle.as_ref().map(|it| it.code);
+        self.operator.rationed && matches!(code, Some(Code::OverQuota | Code::Overloaded))
+    }
+
     /// Checks a complete coflow's status against the disks.
     pub(super) fn check_holders(
         &mut self,
@@ -338,7 +344,10 @@ impl Chaos<'_> {
         {
             return Ok(());
         } else if !status.risks.is_empty() {
-            return Err(format!("{:?} in a healed cluster", status.risks));
+            return match (status.risks.iter()).all(|it| self.waits_for_room(it)) {
+                true => Ok(()),
+                false => Err(format!("{:?} in a healed cluster", status.risks)),
+            };
         }
         for flow in job.added_flows() {
             let members = world
