@@ -695,3 +695,55 @@ fn no_single_loss_at_any_step_costs_a_flow() {
         }
     }
 }
+
+#[test]
+fn a_sources_late_answer_loses_no_flow_that_a_returned_holder_has() {
+    let mut cluster = Cluster::new(12);
+    set_capacities(&mut cluster, [0, 1, 5], FLOW_BYTES / 2);
+    let id = complete(&mut cluster, 2);
+    let second = second(&cluster);
+    delete_sources(&mut cluster);
+    cluster.kill(second);
+    crate::moves::isolate(&mut cluster, &[0]);
+    cluster.sleep(8 * SECOND);
+    cluster.unreadable.extend(cluster.disks[&2].flows.keys());
+    for key in cluster.unreadable.clone() {
+        cluster.on(2, |host, now| host.handle_damage(now, key));
+    }
+    cluster.sleep(SECOND);
+    cluster.network.data_delay = 2 * SECOND;
+    cluster.boot(second);
+    cluster.sleep(SECOND);
+    cluster.network.cuts.clear();
+    assert_eq!(read(&mut cluster, 2, id), Ok(0));
+}
+
+#[test]
+fn a_copy_gets_a_flow_again_though_its_request_overtakes_its_acknowledgement() {
+    for steps in 0..12 {
+        let mut cluster = Cluster::new(8);
+        (cluster.caller.spare_copies, cluster.reread_time) = (1, 0);
+        let (id, batch) = (cluster.id(), shuffle(&[0, 1], &[2]));
+        cluster.ok(5, id, open());
+        cluster.start(5, id, Call::Add { number: 0, batch });
+        let (host, key) = loop {
+            cluster.step(u64::MAX);
+            let disks = cluster.disks.iter().filter(|it| *it.0 != 2);
+            let mut flows =
+                disks.flat_map(|(&host, it)| it.flows.values().map(move |it| (host, it)));
+            if let Some((host, flow)) = flows.find(|it| it.1.sums.is_some()) {
+                break (host, flow.key);
+            }
+        };
+        (0..steps).for_each(|_| _ = cluster.step(u64::MAX));
+        cluster.unreadable.insert(key);
+        cluster.on(host, |host, now| host.handle_damage(now, key));
+        cluster.ok(5, id, Call::Seal);
+        cluster.sleep(3 * SECOND);
+        assert_eq!(
+            cluster.ok(5, id, Call::Status).verdict,
+            Some(Verdict::Complete),
+            "{steps}"
+        );
+    }
+}

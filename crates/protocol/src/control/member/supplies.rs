@@ -49,6 +49,8 @@ struct Feeding {
     waiting: BTreeSet<FlowId>,
     /// Each with the copy that it is read from.
     offered: BTreeMap<FlowId, (Outgoing, FlowKey)>,
+    /// Those of them that have been asked for since. The word that ends such an offer may be older than the request.
+    reordered: BTreeSet<FlowId>,
     /// When its first order came, and its latest.
     since: Nanos,
     ordered_at: Nanos,
@@ -106,10 +108,13 @@ impl Supplies {
 
     /// The holder has saved the flow, or no longer wants it. Returns whether it was on offer.
     pub fn on_unwanted(&mut self, cx: &mut Context, key: FlowKey) -> bool {
-        let has_it = |it: &(_, &Feeding)| it.1.offered.contains_key(&key.flow);
-        let found = self.all.range(starting_with(key.ticket)).find(has_it);
-        let route = found.map(|it| *it.0);
-        route.is_some_and(|route| self.take_off_offer(cx, route, key.flow).is_some())
+        let has_it = |it: &(_, &mut Feeding)| it.1.offered.contains_key(&key.flow);
+        let found = self.all.range_mut(starting_with(key.ticket)).find(has_it);
+        let Some((&route, feeding)) = found else {
+            return false;
+        };
+        feeding.unseen.extend(feeding.reordered.take(&key.flow));
+        self.take_off_offer(cx, route, key.flow).is_some()
     }
 
     /// Returns the copy that it was read from.
@@ -130,7 +135,7 @@ impl Supplies {
         let Some(feeding) = self.all.get_mut(&route) else {
             return;
         };
-        (feeding.unseen, feeding.waiting) = Default::default();
+        (feeding.unseen, feeding.waiting, feeding.reordered) = Default::default();
         for flow in Vec::from_iter(feeding.offered.keys().copied()) {
             let ticket = route.0;
             net.cancel(FlowKey { ticket, flow });
@@ -169,6 +174,9 @@ impl Members {
         if is_unwanted || holder.is_none_or(|it| order.is_complete && !it.is_complete()) {
             return;
         }
+        // Loans repeat their requests, and so does every holder after the verdict.
+        let asks_once = !order.is_complete
+            && holder.is_some_and(|it| order.profile.ticket.is_copy_of(it.coflow_ticket()));
         let (supplies, route) = (&mut self.all.supplies, (order.profile.ticket, from));
         net.open(order.profile);
         if let Some(stake) = order.stake.take() {
@@ -181,6 +189,7 @@ impl Members {
             unseen: BTreeSet::new(),
             waiting: BTreeSet::new(),
             offered: BTreeMap::new(),
+            reordered: BTreeSet::new(),
             since: cx.now(),
             ordered_at: cx.now(),
         });
@@ -202,6 +211,8 @@ impl Members {
                 misdirected.extend(offered.map(|it| it.key));
                 feeding.waiting.remove(&flow);
                 feeding.unseen.insert(flow);
+            } else if asks_once {
+                feeding.reordered.insert(flow);
             }
         }
         for key in misdirected {

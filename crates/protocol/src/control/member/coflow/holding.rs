@@ -211,6 +211,9 @@ impl Member {
 
     /// The other holders have changed, so what could not be had before is worth asking for at once.
     pub fn ask_again(&mut self, cx: &Context, silent_holder: Option<HostId>) {
+        if self.is_complete() && self.silent_holder.is_some() && silent_holder.is_none() {
+            self.distrust_answers(cx);
+        }
         (self.silent_holder, self.given_up) = (silent_holder, None);
         self.forget_answers();
         self.fetch_at = Some(cx.now());

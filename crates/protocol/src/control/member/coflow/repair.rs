@@ -86,7 +86,7 @@ impl Member {
                 all.readers.refuse(cx, self.key_of(flow), &error);
             } else if self.is_complete() && !self.incoming.contains_key(&flow) {
                 self.sources.decline(cx, (net, &mut all.tokens), flow);
-            } else if self.is_complete() {
+            } else if self.is_complete() && !self.may_hear_stale_answers(cx) {
                 let message = format!("host {host} lost its copy of the flow, and {cause}");
                 let mut error = Error::new(code, message);
                 error.host = cause.host;

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::Member;
+use super::repair::refetch_interval;
 use crate::control::context::Context;
 use crate::control::member::choice::choice_that_makes;
 use crate::control::member::content::{Aside, term};
@@ -30,6 +31,8 @@ pub struct Terms {
     known: BTreeMap<FlowId, Digest>,
     /// The answer to the last request for each flow, and when it came.
     answers: BTreeMap<FlowId, (Answer, Nanos)>,
+    /// Until then an answer may be to a request that passed over a silent holder, which has since returned.
+    stale_until: Nanos,
     /// The copies on the shelf have been read for their digests.
     has_read_shelf: bool,
     /// No review starts before then, and whether one is owed.
@@ -92,7 +95,7 @@ impl Member {
         answer: Answer,
     ) {
         let is_open = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
-        if self.is_complete() && is_open {
+        if self.is_complete() && is_open && !self.may_hear_stale_answers(cx) {
             let terms = self.terms.get_or_insert_default();
             terms.answers.insert(flow, (answer, cx.now()));
             self.refuse_if_hopeless(cx, all, flow, None);
@@ -332,6 +335,15 @@ impl Member {
             Some(&Ok(told)) => (self.right_term(flow)).map_or(has_failed, |right| right != told),
             None => false,
         }
+    }
+
+    /// A source's word shows a flow lost only if the other holders were asked first. So none counts until the request is next repeated.
+    pub(super) fn distrust_answers(&mut self, cx: &Context) {
+        self.terms.get_or_insert_default().stale_until = cx.now() + refetch_interval(cx) * 3 / 4;
+    }
+
+    pub(super) fn may_hear_stale_answers(&self, cx: &Context) -> bool {
+        (self.terms.as_ref()).is_some_and(|it| cx.now() < it.stale_until)
     }
 
     pub(super) fn forget_answers(&mut self) {
