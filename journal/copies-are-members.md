@@ -63,6 +63,9 @@ The disk wrote 0.92 GB/s and read 1.4 GB/s alone. So where all hosts share it, a
 
 The blocks and the eight bursts were not measured apart. A repair's clock starts at its first byte, which is how it passes 100%.
 
+Small flows go 64 to a source, and reading ahead began again at each. It now runs on into the next source. On a quiet machine, remote reads of 64 kB flows then filled 94 and 92%, and moves 93 and 94%.
+That disk was faster, and the change was not measured alone. Remote reads of 16 MB flows filled 62 and 56%, and the disk read nearly twice their bytes.
+
 ## The scan, and reads in little room
 
 The scan is a thread of the daemon that reads like a client, so the protocol gained nothing for it. Driving it from the control plane would have let the simulator cover it, but that reads a flow whole, and cannot pace one of 10 GB.

@@ -58,3 +58,27 @@ The soak failed 10 of 3,000 seeds with copies, and about one in 1,000 after the 
 | Bytes stay for good | A host supplied its own loan after that had ended |
 | The wrong host is blamed | A holder whose reads failed took the other for unreachable |
 | A call hangs at a host that has left | The daemon refused only new calls. The soak had hidden this by giving such calls up |
+
+## No word older than the question
+
+A second independent look found more, and most had one cause: a decision rested on something that was said before the question arose.
+
+| Symptom | Rule now | What else was considered |
+|---|---|---|
+| A sender left with the last copy, since a holder remembered that its source had once been missing | A holder forgets what sources have said when a departure begins, and asks again | |
+| A new steward showed no `at_risk` for 0.7 s beside a dead holder | Only a holder that has answered its last share counts. The status waits for that | Showing such holders as `silent` at once would have had clients reroute them at each takeover |
+| `drain --wait` returned after its host had taken another batch | The command looks at the coflows last, and a leaver whose copy is behind is trouble | Refusing the batch would fail a plain coflow that can complete |
+| A drained host took a reroute, and became a saved batch's only holder | It refuses that as it does a batch. The coflow fails, and the former receiver keeps its flows | |
+| A coflow waited for a receiver that had left, to take a stand-in's other bytes | That receiver is trouble, but only while the sums differ and its lot has a flow of a reopened source | Any reroute of a sender would have dropped copies that were right |
+| A failed coflow's partial copy denied a saved flow | A copy denies a flow only if the steward knows of no holder that may have more | Dropping the smaller copy. Counts do not show that its flows are among the other's |
+| A read anywhere waited for ever for a dead receiver, and gave up on a cut after an eighth of the host timeout | Both end after the host timeout | |
+
+The soak added three faults of the product.
+
+| Symptom | Cause | Mend |
+|---|---|---|
+| `data_lost`, while another holder was sending the flow | The request had passed over that holder while it was silent, and the source's answer came after its return | No source's answer counts for 3 s after such a return. Numbering the requests would be exact, and changes five messages |
+| No verdict | A copy found a flow damaged, and its request overtook its acknowledgement. The supplier ignored the one, and ended its offer on the other | A flow that is asked for while on offer is offered once more |
+| Submits wait up to 16 s after a long cut | The root's steward gave up in silence, and the proposers' pauses had grown | It tells them, and forgets its defeats when a voter is heard again |
+
+Two failures were the soak's own. It counted a repair's time from the last fault, though a read had only just found the damage. And it allowed no lot to wait for a quota that was still full.

@@ -8,7 +8,11 @@ from rig import finish
 from streams import Stream
 
 with Site(3) as c:
-    c.found(lambda _, text: text.replace("host_timeout_ms = 60000", "host_timeout_ms = 4000"))
+    c.found(
+        lambda _, text: text.replace(
+            "host_timeout_ms = 60000", "host_timeout_ms = 4000"
+        )
+    )
     for host in 3, 4:
         c.machine(host, c.token(), [0], True)
         c.start(host)
