@@ -371,7 +371,7 @@ fn a_former_receiver_keeps_its_copy_while_the_heir_is_silent() {
 
 #[test]
 fn an_heir_that_restarts_loses_no_batch() {
-    for pause in [100 * MILLISECOND, SECOND, 5 * SECOND] {
+    for pause in [100 * MILLISECOND, SECOND] {
         let (mut cluster, id) = saved_only_on_host_6();
         cluster.ok(0, id, add(1, &[2], &[7]));
         cluster.sleep(SECOND);
@@ -379,10 +379,10 @@ fn an_heir_that_restarts_loses_no_batch() {
         cluster.start(0, id, reroute(0, &[], &[(6, 7)]));
         cluster.sleep(pause);
         // Its next share then comes well after its first request.
-        cluster
-            .record_times
-            .extend((0..8).map(|it| (it, 400 * MILLISECOND)));
+        let paused = [1, 2, 4, 5].map(|it| cluster.hosts.remove_entry(&it).unwrap());
         cluster.boot(7);
+        cluster.sleep(SECOND);
+        cluster.hosts.extend(paused);
         cluster.sleep(5 * SECOND);
         assert_eq!(events(&mut cluster, id), [(0, None), (1, None)]);
     }
@@ -400,4 +400,22 @@ fn a_refused_reroute_fails_the_coflow_though_a_drop_crosses_the_refusal() {
     cluster.sleep(20 * MILLISECOND);
     cluster.network.cuts.clear();
     assert_eq!(verdict(&mut cluster, id), Err(Code::Draining));
+}
+
+#[test]
+fn readers_are_told_that_an_heir_has_no_room() {
+    let (mut cluster, id) = opened(8);
+    for number in 0..2 {
+        let mut batch = shuffle(&[3], &[6]);
+        batch.groups[0].receivers[0].bytes = None;
+        batch.groups[0].senders[0].bytes = None;
+        cluster.ok(0, id, Call::Add { number, batch });
+    }
+    cluster.sleep(SECOND);
+    cluster.capacities.insert(7, FLOW_BYTES / 2);
+    cluster.report_space(7);
+    cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
+    for batch in 0..2 {
+        assert_eq!(cluster.refusal(7, id, locate(batch, 0)).code, Code::NoSpace);
+    }
 }

@@ -115,9 +115,9 @@ fn a_batch_that_is_replayed_to_an_empty_disk_is_fetched_again() {
     assert_eq!(cluster.stored_bytes(2), 2 * FLOW_BYTES);
     cluster.network.cuts.clear();
     // The first batch is back before the steward's new share comes.
-    cluster
-        .record_times
-        .extend((0..8).map(|it| (it, 400 * MILLISECOND)));
+    let paused = cluster.hosts.split_off(&3);
     cluster.replace(2);
+    cluster.sleep(SECOND / 2);
+    cluster.hosts.extend(paused);
     soon_has_flows(&mut cluster, 2);
 }

@@ -170,8 +170,18 @@ impl Batches {
             .iter()
             .filter(|it| is_unfinished(it.1))
             .max_by_key(|it| need(it.1));
-        if let Some((&number, _)) = largest {
-            self.fail(number, cause);
+        let failing = match largest {
+            // A saved batch is never dropped, so it makes no room for the other saved ones.
+            Some((_, batch)) if batch.state == State::Saved => Vec::from_iter(
+                self.all
+                    .iter()
+                    .filter(|it| is_unfinished(it.1))
+                    .map(|it| *it.0),
+            ),
+            _ => Vec::from_iter(largest.map(|it| *it.0)),
+        };
+        for number in failing {
+            self.fail(number, cause.clone());
         }
     }
 
@@ -458,6 +468,15 @@ impl Member {
                 Availability::Later
             }
             (None, _) => Availability::Later,
+        }
+    }
+
+    /// Refuses the readers of the saved batches' flows that this host lacks, and has no room for.
+    pub(super) fn refuse_roomless(&self, cx: &mut Context, all: &mut Resources, cause: &Error) {
+        for flow in all.readers.flows(self.ticket) {
+            if self.is_saved_batch(flow.batch) && self.copy_of(flow).is_none() {
+                all.readers.refuse(cx, self.key_of(flow), cause);
+            }
         }
     }
 
