@@ -63,9 +63,10 @@ That left a file that must not be kept, and a test kept it. Two founders of thre
 | Stop at a stranger's handshake | Anyone could stop a new cluster, and hosts that were added to the list before its first start would |
 | **A copy expires, and until then the cluster calls** | Chosen |
 
-The file has the time of `init`. The one that `init` wrote is known by its time of change, which no copy can have. The daemon empties that very file, so it never expires and needs no listening.
-A copy is good for an hour. A daemon that has run for an hour knows that all copies have expired, so it calls only before then, and the chain needs no date.
+The file has the time of `init`. The one that `init` wrote is known by its time of change, which no copy can have. The daemon empties that very file, so it needs no listening.
+At first it never expired either. But a block image keeps times of change, so one from before the first start founded the cluster again at any age. Such a start is just like a late first one, which must therefore wait too.
+So every file is good for an hour. A daemon that has run for an hour knows that all copies have expired, so it calls only before then, and the chain needs no date.
 Three hosts that are not among the root's first voters call those twice a second, which is at most 36 small datagrams a second in the whole cluster.
 
 What is left is a quorum of the first voters that are reinstalled within that hour, while no caller reaches them for the first 1.2 s. Their files, their disks, their clocks and all that they receive are then those of a first start,
-and a first start must found the cluster. The same goes for a block snapshot from before the first start.
+and a first start must found the cluster. A block image of `init --in-place` from before the first start founds it again within that hour too, and does not listen first.

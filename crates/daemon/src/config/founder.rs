@@ -2,7 +2,7 @@
 //!
 //! While the chain is at its first epoch, to found it again gives the same chain. After that it would
 //! give a second cluster with the same hosts, so the daemon then empties the file. It cannot empty a
-//! copy, so **a copy is good only for [`LIFE_OF_COPY`], in which a cluster that has grown calls its founders**.
+//! copy or a machine's image, so **the file is good only for [`LIFE_OF_COPY`], in which a cluster that has grown calls its founders**.
 //! `journal/founding.md` says why no more can be done.
 
 use std::fs::File;
@@ -29,7 +29,7 @@ pub struct Grant {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The very file that `init` wrote. No program can give a copy its time of change.
+    /// The very file that `init` wrote, or a block image of it. No program can give a copy its time of change.
     Original,
     /// A copy, or a file that was written by hand.
     Recent,
@@ -74,12 +74,12 @@ fn parse(text: &str, changed_s: f64, now_s: f64) -> Option<Grant> {
     let mut words = text.split_whitespace();
     let last = words.next()?.parse().ok()?;
     let made_s: f64 = words.next().unwrap_or("0").parse().ok()?;
-    let kind = if words.next() == Some(BY_INIT) && (changed_s - made_s).abs() < WRITING_S {
-        Kind::Original
-    } else if (now_s - made_s).abs() < LIFE_OF_COPY.as_secs_f64() {
-        Kind::Recent
-    } else {
+    let kind = if (now_s - made_s).abs() >= LIFE_OF_COPY.as_secs_f64() || made_s.is_nan() {
         Kind::Expired
+    } else if words.next() == Some(BY_INIT) && (changed_s - made_s).abs() < WRITING_S {
+        Kind::Original
+    } else {
+        Kind::Recent
     };
     Some(Grant { last, kind })
 }
@@ -110,9 +110,10 @@ pub fn revoke(key_file: &Path) -> std::io::Result<()> {
 }
 
 #[test]
-fn only_the_file_that_init_wrote_outlasts_an_hour() {
+fn no_file_outlasts_an_hour() {
     for (text, changed_s, now_s, kind) in [
-        ("5 9000.5 init", 9000.501, 1e9, Kind::Original),
+        ("5 9000.5 init", 9000.501, 9002.0, Kind::Original),
+        ("5 9000.5 init", 9000.501, 13_000.0, Kind::Expired),
         ("5 9000.5 init", 9001.0, 9002.0, Kind::Recent),
         ("5 9000.5 init", 9001.0, 13_000.0, Kind::Expired),
         ("5 9000.5 init", 10.0, 20.0, Kind::Expired),
