@@ -73,7 +73,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [one-key-two-machines.md](one-key-two-machines.md) | One key on two machines: generations name addresses, and a move fences the first |
 | | [inheritance.md](inheritance.md) | How records reach their groups in the upgrade |
 | | [copies-are-members.md](copies-are-members.md) | One mechanism for second copies, repairs, moves and remote reads |
-| | [leaving-with-the-last-copy.md](leaving-with-the-last-copy.md) | When a host may leave, and what the soak and a tester found in copies |
+| | [leaving-with-the-last-copy.md](leaving-with-the-last-copy.md) | When a host may leave, and what the soak and a test found in copies |
 | | [batches-have-fates.md](batches-have-fates.md) | Why a batch's fate is an entry in its coflow's log |
 | | [ranges-of-partitions.md](ranges-of-partitions.md) | Why the steward names the flows of a range of partitions |
 | | [sources-in-the-store.md](sources-in-the-store.md) | Why a source that is taken over is a flow from its host to itself |
