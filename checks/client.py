@@ -8,6 +8,7 @@ import struct
 import time
 import uuid
 from dataclasses import replace
+from pathlib import Path
 
 from .record import Call, Json, Recorder
 from .sources import digest
@@ -17,6 +18,8 @@ ROUTES = {
     "submit": "PUT /v1/coflows/{id}",
     "add": "PUT /v1/coflows/{id}/batches/{batch}",
     "withdraw": "DELETE /v1/coflows/{id}/batches/{batch}",
+    "keep_files": "PUT /v1/coflows/{id}/batches/{batch}/files",
+    "keep_bytes": "PUT /v1/coflows/{id}/batches/{batch}/bytes",
     "follow": "GET /v1/coflows/{id}/batches?wait_ms=1000",
     "reroute": "PUT /v1/coflows/{id}/reroutes/{batch}",
     "watch": "GET /v1/coflows/{id}?wait_ms=300&until=trouble",
@@ -30,11 +33,14 @@ ROUTES = {
     "ready": "POST /v1/coflows/{id}/ready",
     "read": "GET /v1/coflows/{id}/flows/{batch}/{index}?offset={offset}",
     "read_many": "POST /v1/coflows/{id}/read",
+    "partitions": "POST /v1/coflows/{id}/partitions",
+    "membership": "GET /v1/membership",
     "host": "GET /v1/host?queue=100",
     "move": "PUT /v1/host/drain?move=true",
     "stay": "DELETE /v1/host/drain",
     "health": "GET /healthz",
 }
+FRAMED = "read_many", "partitions"
 UNREADABLE = 2**64 - 1
 
 
@@ -48,6 +54,8 @@ class Client:
         """`apis` holds each host's socket path or HOST:PORT, or NEW,OLD if it will be replaced."""
         self.apis, self.recorder, self.token = apis, recorder, token
         self.hosts = list(range(len(apis)))
+        # The hosts that have left. A call that must stay at one is given up.
+        self.gone: set[int] = set()
         self.give_up = float("inf")
         # The token of the tenant with a quota, if there is one, and the coflows that are called with it.
         self.rationed_token = ""
@@ -72,7 +80,8 @@ class Client:
         timeout = random.choice([0.002, 0.02]) if random.random() < 0.08 else 4.0
         while True:
             result = self.once(call, timeout)
-            if result.settled or time.time() > self.give_up:
+            is_stranded = call.host in self.gone and not roam
+            if result.settled or is_stranded or time.time() > self.give_up:
                 return result
             time.sleep(random.uniform(0, 0.3))
             timeout = random.choice([4.0, 4.0, 25.0])
@@ -114,11 +123,11 @@ class Client:
             headers["Tagflow-Key"] = f"{whose}-{call.id}"
         if token := self.rationed_token if call.id in self.rationed else self.token:
             headers["Authorization"] = f"Bearer {token}"
-        body = (
-            json.dumps(call.request)
-            if call.op in ("submit", "add", "reroute", "read_many")
-            else None
-        )
+        body = None
+        if call.op == "keep_bytes":
+            body = Path(call.request["paths"][0]).read_bytes()
+        elif call.op in ("submit", "add", "reroute", "keep_files", *FRAMED):
+            body = json.dumps(call.request).encode()
         place = call.request if call.op == "read" else {}
         for name in ("crc32c", "digest"):
             if name in place:
@@ -132,7 +141,7 @@ class Client:
         )
         response = connection.getresponse()
         time.sleep(call.stall)
-        if response.status == 200 and call.op == "read_many":
+        if response.status == 200 and call.op in FRAMED:
             call.http = 200
             self._frames(response, call)
             return
@@ -161,4 +170,5 @@ class Client:
             if crc := header[16:]:
                 call.crcs.append(int.from_bytes(crc))
             call.got.append([batch, index, length, digest(data)])
-        call.broken = len(call.got) < len(call.asked)
+        due = int(response.getheader("Tagflow-Frames", len(call.asked)))
+        call.broken = len(call.got) < due

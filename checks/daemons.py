@@ -23,11 +23,11 @@ LINK_GBPS = 1
 PORTS = count(random.randrange(10_000, 30_000))
 
 
-def free_address() -> str:
+def free_address(ip: str = "127.0.0.1") -> str:
     while True:
         with socket.socket(type=socket.SOCK_DGRAM) as probe, suppress(OSError):
-            probe.bind(("127.0.0.1", port := next(PORTS)))
-            return f"127.0.0.1:{port}"
+            probe.bind((ip, port := next(PORTS)))
+            return f"{ip}:{port}"
 
 
 class Daemons:
@@ -36,12 +36,15 @@ class Daemons:
     def __init__(self, binary: str, data: Path, root: Path, racks: int = 0) -> None:
         self.data, self.root = data, root
         self.addresses = [
-            free_address() + (f" rack=r{host % racks}" if racks else "")
+            free_address(self.ip(host)) + (f" rack=r{host % racks}" if racks else "")
             for host in HOSTS
         ]
         self.init(binary)
         self.homes = [data / f"host-{host}" for host in HOSTS]
         self.running: list[subprocess.Popen[bytes]] = []
+
+    def ip(self, host: int) -> str:
+        return "127.0.0.1"
 
     def init(self, binary: str, *flags: str) -> None:
         path = self.data / "addresses"

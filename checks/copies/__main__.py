@@ -2,7 +2,6 @@
 
 import argparse
 import random
-import re
 import shutil
 import sys
 import tempfile
@@ -12,24 +11,15 @@ from contextlib import suppress
 from pathlib import Path
 
 from ..client import Client
-from ..daemons import HOSTS, Daemons
+from ..daemons import HOSTS
 from ..load import await_empty_hosts
 from ..record import Recorder, read_record
-from .faults import PATIENCE_S, Faults, Stuck
-from .rules import RACKS, report
+from . import machines
+from .faults import EVERY, NEED_ROOT, PATIENCE_S, USUAL, Faults, Stuck
+from .fleet import HOST_TIMEOUT_S, Fleet
+from .history import RACKS
+from .rules import report
 from .work import Work
-
-# A silent holder is replaced after a quarter of this.
-HOST_TIMEOUT_S = 8
-SETTINGS = {"host_timeout_ms": HOST_TIMEOUT_S * 1000, "realtime": "false"}
-
-
-def configure(path: Path) -> None:
-    text = path.read_text()
-    for key, value in SETTINGS.items():
-        text, count = re.subn(rf"(?m)^{key} = .*$", f"{key} = {value}", text)
-        assert count == 1, f"{path} has no line for {key}"
-    path.write_text(text)
 
 
 def plant(faults: Faults) -> None:
@@ -58,13 +48,17 @@ def run(args: argparse.Namespace, faults: Faults) -> None:
         finally:
             work.over.set()
         list(clients)
-    for job in work.shelf:
-        for host in HOSTS:
+    for job in work.complete.jobs:
+        client.give_up = time.time() + PATIENCE_S
+        for host in client.hosts:
             job.read_all(host, tag="last")
     if not args.plant:
-        faults.await_copies(0)
-    for job in work.shelf:
+        faults.await_copies(client.hosts[0])
+    for job in work.complete.jobs:
         job.ask("flows")
+        job.release()
+    for job in work.cancelled.jobs:
+        job.search(client.hosts)
         job.release()
     await_empty_hosts(client)
 
@@ -83,27 +77,38 @@ def main() -> None:
     parser.add_argument(
         "--plant", action="store_true", help="lose flows in secret, so the check fails"
     )
+    parser.add_argument(
+        "--faults",
+        nargs="+",
+        choices=["all", *EVERY],
+        default=USUAL,
+        help=f"these need root: {', '.join(NEED_ROOT)}",
+    )
     args = parser.parse_args()
     if args.binary is None:
         parser.error("the check needs the tagflow binary")
+    kinds = EVERY if "all" in args.faults else args.faults
+    if {*kinds} & {*NEED_ROOT}:
+        machines.isolate()
     recorder = Recorder(args.record)
     recorder.write("host_timeout", HOST_TIMEOUT_S)
     with tempfile.TemporaryDirectory(prefix="check-") as name:
         data = Path(name).resolve()
         (root := data / "sources").mkdir()
-        daemons = Daemons(args.binary, data, root, RACKS)
-        for home in daemons.homes:
-            configure(home / "tagflow.toml")
-        client = Client([f"{home}/api.sock" for home in daemons.homes], recorder)
-        faults = Faults(args.binary, daemons, Work(client, root), args.seed)
+        fleet = Fleet(args.binary, data, root)
+        client = Client([fleet.api(host) for host in HOSTS], recorder)
+        faults = Faults(fleet, Work(client, root), kinds, args.seed)
         try:
-            daemons.start(args.binary)
+            for host in HOSTS:
+                faults.boot(host)
             with suppress(Stuck):
                 run(args, faults)
             faults.note_exits()
         finally:
-            daemons.kill()
-            daemons.keep_logs(recorder, args.record.with_suffix(".log"))
+            fleet.kill()
+            for home in fleet.homes:
+                machines.remove_disk(home / "data")
+            fleet.keep_logs(recorder, args.record.with_suffix(".log"))
     sys.exit(report(read_record([args.record])))
 
 

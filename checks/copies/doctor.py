@@ -1,35 +1,80 @@
-"""Falsifies a clean record once for each rule, which must catch that."""
+"""Falsifies a clean record in ways that the rules must catch, at least one for each rule."""
 
 import argparse
 import copy
 import sys
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
-from ..record import Call, Record, read_record
-from .rules import COFLOW_RULES, RACKS, RECORD_RULES, History, histories_of, judge
+from ..record import Call, Fault, Json, Record, read_record
+from .history import RACKS, History, histories_of
+from .rules import COFLOW_RULES, RECORD_RULES, judge
+
+# Further forgeries for a rule, each with what it plants.
+VARIANTS = [
+    "saved_stays_readable: a lone copy is lost in a move",
+    "saved_stays_readable: a lone copy goes with a host that has left",
+    "saved_stays_readable: a lone copy is lost in a power cut",
+    "saved_stays_readable: a host is blamed long after its return",
+    "right_partitions: other bytes",
+    "failures_have_causes: a batch is refused",
+]
 
 
-def last_read(history: History) -> Call:
-    return [call for call in history.of("read_many") if call.got][-1]
+def last_read(history: History, op: str = "read_many") -> Call:
+    return [call for call in history.of(op) if call.got and call.settled][-1]
 
 
-def forge(rule: str, record: Record) -> None:
-    copied, batched = histories_of(record)
+def lose(history: History, kind: str, how: str, code: str) -> None:
+    """Has a read fail a minute after the run's only fault, which was on its flow's receiver."""
+    read = last_read(history)
+    batch, index = read.asked[0]
+    flow = history.flows[batch, index]
+    fault = Fault(kind, [flow["to"]], read.start - 70, read.start - 60, how)
+    history.calls[0].start = fault.start
+    history.record.faults[:] = [fault]
+    history.record.calls[:] = [
+        it for it in history.calls if it is read or it not in history.reads
+    ]
+    read.got = []
+    read.answer = {"code": code, "host": flow["to"], "flow": [batch, index]}
+
+
+def forge(name: str, record: Record) -> None:
+    copied, batched, shuffled, cancelled = histories_of(record)
     read, (_, verdict) = last_read(copied), copied.verdicts[0]
     loser = next(it for it in batched.events if it["state"] == "superseded")
-    looks = {call.tag: call.answer for call in record.calls}
-    match rule:
+    looks: dict[str, Json] = {call.tag: call.answer for call in record.calls}
+    match name.split(": ")[-1]:
         case "right_bytes":
             read.got[0][3] = "another hash"
+        case "right_partitions":
+            last_read(shuffled, "partitions").got.pop()
+        case "other bytes":
+            last_read(shuffled, "partitions").got[0][3] = "another hash"
         case "each_flow_once":
             read.got.append(read.got[0])
+        case "never_forgotten":
+            copied.of("flows")[-1].answer = {"code": "not_found"}
         case "one_verdict":
             verdict["state"] = "failed"
         case "complete_is_whole":
             batched.verdicts[0][1]["flows"] += 1
         case "saved_stays_readable":
             read.got, read.answer = [], {"code": "data_lost"}
+        case "a lone copy is lost in a move":
+            lose(batched, "down", "move", "data_lost")
+        case "a lone copy goes with a host that has left":
+            lose(batched, "down", "leave", "host_lost")
+        case "a lone copy is lost in a power cut":
+            lose(batched, "down", "power cut", "data_lost")
+        case "a host is blamed long after its return":
+            lose(batched, "cut", "cut host", "host_lost")
+        case "failed_keeps_its_flows":
+            record.faults.clear()
+            for call in cancelled.reads:
+                call.got = []
         case "copies_are_apart":
             lot = {"holders": [{"host": 0}, {"host": RACKS}]}
             copied.of("flows")[-1].answer["receivers"] = [lot]
@@ -46,22 +91,45 @@ def forge(rule: str, record: Record) -> None:
             last_read(batched).got.append([loser["batch"], 0, *content])
         case "failures_have_causes":
             loser |= {"state": "failed", "cause": {"code": "source_changed"}}
+        case "a batch is refused":
+            batched.of("add")[-1].answer = {"code": "conflict"}
         case "everything_ends":
             read.broken = True
         case "hosts_settle":
-            looks["moved"]["unmoved_coflows"] = 1
+            looks["caught up"]["handovers_left"] = 1
+        case "hosts_come_and_go":
+            record.calls.append(Call("leave", 0, answer={"exit": 1}))
+        case "copies_stay_sound":
+            record.damage.append((0, "cannot read saved flows"))
         case "hosts_end_clean":
             looks["end"]["stored_bytes"] = 1
 
 
 def sample(record: Record) -> Record:
-    """A coflow with two copies and an independent one, which were both read at the end."""
-    kept = [it for it in histories_of(record) if it.of("flows")]
-    kept = [it for it in kept if it.released > it.of("flows")[0].end]
-    copied = next(it for it in kept if it.copies == 2)
-    batched = next(it for it in kept if ["superseded"] in it.paths.values())
-    others = [call for call in record.calls if call.op == "host"]
-    return replace(record, calls=copied.calls + batched.calls + others)
+    """Four coflows, of the kinds that `forge` needs."""
+    histories = histories_of(record)
+
+    def take(fits: Callable[[History], object]) -> list[Call]:
+        histories.remove(history := next(filter(fits, histories)))
+        return history.calls
+
+    def lasts(it: History, op: str) -> bool:
+        return any(call.end < it.released for call in it.of(op))
+
+    calls = take(lambda it: lasts(it, "flows") and it.copies == 2)
+    calls += take(
+        lambda it: (
+            lasts(it, "flows") and it.kept and ["superseded"] in it.paths.values()
+        )
+    )
+    calls += take(
+        lambda it: (
+            any(c.got and c.settled for c in it.of("partitions"))
+            and not any(c.code for c in it.reads)
+        )
+    )
+    calls += take(lambda it: it.of("search") and it.reads[-1].end < it.released)
+    return replace(record, calls=calls + [it for it in record.calls if it.op == "host"])
 
 
 def main() -> None:
@@ -71,11 +139,11 @@ def main() -> None:
     if judge(clean):
         sys.exit("The record already breaks a rule.")
     missed = 0
-    for rule in [rule.__name__ for rule in (*COFLOW_RULES, *RECORD_RULES)]:
-        forge(rule, record := copy.deepcopy(clean))
-        caught = rule in judge(record)
+    for name in [rule.__name__ for rule in (*COFLOW_RULES, *RECORD_RULES)] + VARIANTS:
+        forge(name, record := copy.deepcopy(clean))
+        caught = name.split(":")[0] in judge(record)
         missed += not caught
-        print(f"{'caught' if caught else 'MISSED'}  {rule}")
+        print(f"{'caught' if caught else 'MISSED'}  {name}")
     sys.exit(missed)
 
 

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from ..coflow import Finding, Findings
 from ..judge import hosts_end_clean, print_findings
-from ..record import Call, Fault, Json, Record, read_record
+from ..record import Call, Json, Record, read_record
+from .history import KEPT, MOVES, RACKS, History, histories_of
 
-RACKS = 3
 # The states that a batch may go through.
 PATHS = [
     ["saved"],
@@ -21,99 +21,35 @@ PATHS = [
     ["superseded"],
     ["withdrawn"],
 ]
-KEPT = "saved", "lost"
-
-
-class History:
-    """What the record has of one coflow."""
-
-    def __init__(self, calls: list[Call], record: Record) -> None:
-        self.calls, self.record = calls, record
-        self.manifest = next((call.request for call in self.of("submit")), {})
-        self.copies = self.manifest.get("copies", 1)
-        self.flows: dict[tuple[int, int], Json] = {
-            (call.batch, index): flow
-            for call in self.of("write")
-            for index, flow in enumerate(call.request["flows"])
-        }
-        self.reads = self.of("read", "read_many")
-        self.verdicts = [
-            (call, status)
-            for call in calls
-            if (status := call.answer.get("status", call.answer)).get("state")
-            in ("complete", "failed")
-        ]
-        self.released = min((c.start for c in self.of("release")), default=float("inf"))
-        self.follows = [call for call in self.of("follow") if call.http == 200]
-        # The owner follows from each answer's `next`, so these are all the events that it has had.
-        self.events: list[Json] = []
-        place = 0
-        for call in self.follows:
-            if call.query["after"] == place:
-                self.events += call.answer["events"]
-                place = call.answer["next"]
-        self.paths: dict[int, list[str]] = {}
-        for event in self.events:
-            self.paths.setdefault(event["batch"], []).append(event["state"])
-        if not self.manifest.get("independent"):
-            self.paths = {0: ["saved"]}
-        self.kept = {batch for batch, path in self.paths.items() if path[-1] in KEPT}
-
-    def of(self, *ops: str) -> list[Call]:
-        return [call for call in self.calls if call.op in ops]
-
-    def did(self, op: str, batch: int, before: float) -> bool:
-        return any(call.batch == batch and call.start < before for call in self.of(op))
-
-    def faults(self, since: float, until: float) -> list[Fault]:
-        return [f for f in self.record.faults if f.end > since and f.start < until]
-
-    def may_be_lost(self, flow: tuple[int, int], by: float) -> bool:
-        """Whether its source has gone, and a disk that may have had its only copy."""
-        faults = self.faults(self.calls[0].start, by)
-        receiver = self.flows[flow]["to"]
-        moves = [f.start for f in faults if f.how == "move" and receiver in f.hosts]
-        return (
-            self.copies == 1
-            and self.did("spoil", flow[0], by)
-            and any(
-                receiver in fault.hosts or min(moves, default=by) < fault.start
-                for fault in faults
-                if fault.kind == "disk"
-            )
-        )
-
-    def explains(self, cause: Json, flows: list[tuple[int, int]], by: float) -> bool:
-        """Whether something has happened that can give these flows this error."""
-        faults = self.faults(self.calls[0].start - self.record.host_timeout, by)
-        match cause["code"]:
-            case "data_lost":
-                return any(self.may_be_lost(flow, by) for flow in flows)
-            case "source_missing":
-                return any(self.did("omit", batch, by) for batch, _ in flows)
-            case "withdrawn":
-                return any(self.did("withdraw", batch, by) for batch, _ in flows)
-            case "superseded":
-                return any(self.paths.get(b) == ["superseded"] for b, _ in flows)
-            case "draining":
-                faults = [fault for fault in faults if fault.how == "move"]
-            case "host_lost":
-                least = self.record.host_timeout / 4
-                faults = [fault for fault in faults if fault.end - fault.start > least]
-            case _:
-                return False
-        return any(cause.get("host") in fault.hosts for fault in faults)
+# How long hosts may take to notice that a peer is back.
+NOTICE_S = 2
+# The calls that change a coflow.
+CHANGES = "submit", "add", "keep_files", "keep_bytes", "withdraw", "reroute", "seal"
 
 
 def right_bytes(history: History) -> Findings:
-    for call in history.reads:
+    for call in history.of("read", "read_many"):
         for batch, index, *content in call.got:
             if content != history.flows.get((batch, index), {}).get("content"):
                 yield call, f"flow {batch}/{index} is not what its owner wrote"
 
 
+def right_partitions(history: History) -> Findings:
+    for call in history.of("partitions"):
+        asked, due = call.request, []
+        for (batch, index), flow in sorted(history.flows.items()):
+            first, end = flow.get("partitions", (0, 0))
+            first, end = max(first, asked["first"]), min(end, asked["end"])
+            if first < end and batch in asked.get("batches", history.kept):
+                due.append([batch, index, *flow["ranges"][f"{first}-{end}"]])
+        due = due[asked.get("skip", 0) :]
+        is_whole = call.settled and not call.code
+        if call.got != (due if is_whole else due[: len(call.got)]):
+            yield call, f"{asked} gave {call.got}, and not {due}"
+
+
 def each_flow_once(history: History) -> Findings:
-    for call in history.reads:
+    for call in history.of("read", "read_many"):
         got = [entry[:2] for entry in call.got]
         got = sorted(got) if call.request.get("any_order") else got
         if call.settled and not call.code and got != call.asked:
@@ -126,17 +62,30 @@ def one_verdict(history: History) -> Findings:
             yield call, "it is both complete and failed"
 
 
+def never_forgotten(history: History) -> Findings:
+    admitted = [call.end for call in history.of("submit") if call.http == 200]
+    for call in history.of("status", "wait", "follow", "flows"):
+        is_denied = call.settled and (call.code or call.answer.get("released"))
+        if (
+            admitted
+            and admitted[0] < call.start < call.end < history.released
+            and is_denied
+        ):
+            yield call, f"it is admitted and unreleased, and a call gave {call.answer}"
+
+
 def complete_is_whole(history: History) -> Findings:
     sizes = [
         flow["content"][0]
         for (batch, _), flow in history.flows.items()
         if batch in history.kept
     ]
-    added = {call.batch for call in history.of("add") if call.http == 200}
     for call, status in history.verdicts:
         if status["state"] != "complete" or call.end > history.released:
             continue
-        if fateless := added - history.paths.keys():
+        if history.manifest.get("open") and not history.did("seal", 0, call.end):
+            yield call, "it is complete, and was not sealed"
+        if fateless := history.added - history.paths.keys():
             yield call, f"batches {sorted(fateless)} have no fate"
         if (status["flows"], status["bytes_saved"]) != (len(sizes), sum(sizes)):
             yield call, f"it keeps {len(sizes)} flows of {sum(sizes)} bytes: {status}"
@@ -145,23 +94,51 @@ def complete_is_whole(history: History) -> Findings:
 def is_its_hosts_doing(history: History, read: Call) -> bool:
     """Whether the reading host has moved the flow away, or was itself out of its holders' reach."""
     faults = history.faults(history.calls[0].start, read.end)
-    own = [fault for fault in faults if read.host in fault.hosts]
+    own = [it for it in faults if read.host in it.hosts or it.kind == "cut"]
     if read.code == "wrong_host" and read.op == "read" and not read.query:
-        return any(fault.how == "move" for fault in own)
-    return read.code == "host_lost" and any(fault.end > read.start for fault in own)
+        return any(fault.how in MOVES for fault in own)
+    return read.code == "host_lost" and any(
+        fault.end + NOTICE_S > read.start for fault in own
+    )
 
 
 def saved_stays_readable(history: History) -> Findings:
+    failures = [it["failure"]["code"] for _, it in history.verdicts if "failure" in it]
     for call in history.reads:
         if not (call.settled and call.code) or call.end > history.released:
             continue
-        asked = [call.answer["flow"]] if "flow" in call.answer else call.asked
-        flows = [(batch, index) for batch, index in asked if batch in history.kept]
-        if is_its_hosts_doing(history, call):
+        # Flows that are fetched together can share one error, which may name another's sender.
+        is_shared = call.code == "host_lost" or "flow" not in call.answer
+        asked = call.asked if is_shared else [call.answer["flow"]]
+        flows = [(b, index) for b, index in asked or history.flows if b in history.kept]
+        if not flows or is_its_hosts_doing(history, call):
+            continue
+        if failures and not history.manifest.get("independent"):
+            # Nothing says that the flow was saved. `failed_keeps_its_flows` judges those that were.
+            continue
+        if call.code in failures and any(
+            history.may_lack_copy(it, call.end) for it in flows
+        ):
             continue
         excusable = history.copies == 1 and call.code in ("data_lost", "host_lost")
-        if flows and not (excusable and history.explains(call.answer, flows, call.end)):
+        if not (
+            excusable and history.explains(call.answer, flows, call.start, call.end)
+        ):
             yield call, f"copies={history.copies}, and a read gave {call.answer}"
+
+
+def failed_keeps_its_flows(history: History) -> Findings:
+    for search in history.of("search"):
+        flow = search.batch, search.request["index"]
+        reads = [
+            it
+            for it in history.reads
+            if it.start >= search.start and it.asked == [[*flow]]
+        ]
+        if any(read.got or read.end > history.released for read in reads):
+            continue
+        if not history.may_lack_copy(flow, search.start):
+            yield search, f"flow {flow} was read before the failure, and no host has it"
 
 
 def copies_are_apart(history: History) -> Findings:
@@ -192,7 +169,7 @@ def fates_are_final(history: History) -> Findings:
 
 
 def one_attempt_is_kept(history: History) -> Findings:
-    tasks = {call.batch: call.query["task"] for call in history.of("add")}
+    tasks = {call.batch: call.query.get("task") for call in history.of("add")}
     winners: set[int] = set()
     for event in history.events:
         batch, state = event["batch"], event["state"]
@@ -216,24 +193,31 @@ def dropped_is_not_read(history: History) -> Findings:
 
 
 def failures_have_causes(history: History) -> Findings:
-    everything = list(history.flows)
+    everything, since = list(history.flows), history.calls[0].start
     for call in history.follows:
         for event in call.answer["events"]:
             batch, cause = event["batch"], event.get("cause")
             flows = [flow for flow in everything if flow[0] == batch] or [(batch, 0)]
-            if cause and not history.explains(cause, flows, call.end):
+            if cause and not history.explains(cause, flows, since, call.end):
                 yield call, f"nothing explains {event}"
     failures = [(call, it.get("failure")) for call, it in history.verdicts]
-    failures += [(c, c.answer) for c in history.of("submit") if c.settled and c.code]
+    failures += [(c, c.answer) for c in history.of(*CHANGES) if c.settled and c.code]
     for call, cause in failures:
         is_owners = call.end > history.released
-        if cause and not (is_owners or history.explains(cause, everything, call.end)):
+        if cause and not (
+            is_owners or history.explains(cause, everything, since, call.end)
+        ):
             yield call, f"nothing explains {cause}"
 
 
 def everything_ends(history: History) -> Findings:
     is_admitted = any(call.http == 200 for call in history.of("submit"))
-    if is_admitted and all(c.end > history.released for c, _ in history.verdicts):
+    is_sealed = history.of("seal") or not history.manifest.get("open")
+    if (
+        is_admitted
+        and is_sealed
+        and all(c.end > history.released for c, _ in history.verdicts)
+    ):
         yield history.calls[-1], "its owner got no verdict"
     for call in {(c.host, c.tag): c for c in history.reads if c.tag}.values():
         if not call.settled:
@@ -247,18 +231,48 @@ def copies_are_made_again(history: History) -> Findings:
 
 
 def hosts_settle(record: Record) -> Findings:
-    for tag, count in ("moved", "unmoved_coflows"), ("caught up", "handovers_left"):
+    for tag, count in {
+        "moved": "unmoved_coflows",
+        "caught up": "handovers_left",
+        "regrouped": "groups_to_move",
+    }.items():
         for call in {c.host: c for c in record.calls if c.tag == tag}.values():
             if call.answer.get(count) != 0:
                 yield call, f"{count} stays at {call.answer.get(count)}"
 
 
+def hosts_come_and_go(record: Record) -> Findings:
+    looks = [call for call in record.calls if call.tag == "standing"]
+    for call in {str(call.request): call for call in looks}.values():
+        if not has_standing(call.answer, **call.request):
+            yield call, f"the cluster never listed {call.request}"
+    for call in record.calls:
+        if call.op == "leave" and call.answer["exit"] != 0:
+            yield call, f"`tagflow leave` failed or never ended: {call.answer}"
+
+
+def has_standing(membership: Json, host: int, standing: str) -> bool:
+    hosts = membership.get("hosts", [])
+    return any((it["host"], it["standing"]) == (host, standing) for it in hosts)
+
+
+def copies_stay_sound(record: Record) -> Findings:
+    """No fault here damages a byte, and a repair would hide the damage from readers."""
+    for host, line in record.damage:
+        # A read that crosses a move or a release finds its copy gone.
+        if "the saved copy is gone" not in line:
+            yield None, f"host {host} logged: {line}"
+
+
 COFLOW_RULES: list[Callable[[History], Findings]] = [
     right_bytes,
+    right_partitions,
     each_flow_once,
+    never_forgotten,
     one_verdict,
     complete_is_whole,
     saved_stays_readable,
+    failed_keeps_its_flows,
     copies_are_apart,
     copies_are_made_again,
     same_events,
@@ -268,15 +282,12 @@ COFLOW_RULES: list[Callable[[History], Findings]] = [
     failures_have_causes,
     everything_ends,
 ]
-RECORD_RULES: list[Callable[[Record], Findings]] = [hosts_settle, hosts_end_clean]
-
-
-def histories_of(record: Record) -> list[History]:
-    calls: dict[str, list[Call]] = {}
-    for call in record.calls:
-        if call.id:
-            calls.setdefault(call.id, []).append(call)
-    return [History(group, record) for group in calls.values()]
+RECORD_RULES: list[Callable[[Record], Findings]] = [
+    hosts_settle,
+    hosts_come_and_go,
+    copies_stay_sound,
+    hosts_end_clean,
+]
 
 
 def judge(record: Record) -> dict[str, list[Finding]]:
