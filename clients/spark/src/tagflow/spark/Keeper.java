@@ -46,9 +46,6 @@ final class Keeper {
   /** How long a host that has failed a deposit gets no other, and the longest pause of a sender. */
   private static final Duration AVOIDANCE = Duration.ofSeconds(30);
 
-  /** Under adaptive execution, no job has a shuffle for a moment between its maps and its reads. */
-  private static final Duration BETWEEN_JOBS = Duration.ofSeconds(1);
-
   private static final class Sender {
     long credit;
     int idlePulses;
@@ -57,23 +54,12 @@ final class Keeper {
     long pausedUntilNanos = System.nanoTime();
   }
 
-  /** Why a deposit is made. */
-  private enum Motive {
-    /** Its executor is being decommissioned. */
-    URGENCY,
-    /** Its maps are to outlive their executor. */
-    SAFETY,
-    /** A running job's reducers will find their blocks in place. */
-    SPEED
-  }
-
-  private record Order(String executor, Outputs shuffle, Deposit deposit, Motive motive) {}
+  private record Order(String executor, Outputs shuffle, Deposit deposit) {}
 
   private final Map<String, Sender> senders = new HashMap<>();
   private final Map<Coflow, Order> orders = new HashMap<>();
   private final Map<Integer, Long> avoidedSinceNanos = new HashMap<>();
   private final Map<Outputs, Plan> steered = new WeakHashMap<>();
-  private final Map<Outputs, Long> paidAtNanos = new WeakHashMap<>();
   private final Scheduler scheduler;
   private final Executors executors;
   private final Shuffles shuffles;
@@ -156,7 +142,7 @@ final class Keeper {
   /** Releases the deposits on a host whose sources are in reach. They are not made again. */
   void evict(int host) {
     avoidedSinceNanos.put(host, System.nanoTime());
-    cancel(order -> order.deposit.receivers().contains(host), false);
+    cancel(order -> order.deposit.receivers().contains(host));
     for (Outputs shuffle : shuffles.all()) {
       for (Deposit deposit : shuffle.spareOn(host)) {
         LOG.info("Giving up deposit {}: host {} is short of room", deposit.coflow(), host);
@@ -165,18 +151,16 @@ final class Keeper {
     }
   }
 
-  /** With {@code again}, their maps wait for other deposits. */
-  private void cancel(Predicate<Order> test, boolean again) {
+  private void cancel(Predicate<Order> test) {
     for (Order order : orders.values().stream().filter(test).toList()) {
       orders.remove(order.deposit.coflow());
       senders.get(order.executor).underWay--;
-      order.shuffle.abandon(order.deposit, again);
+      order.shuffle.abandon(order.deposit, false);
     }
   }
 
   void tick() {
-    cancel(order -> !executors.isRunning(order.executor), false);
-    cancel(this::isTooLate, true);
+    cancel(order -> !executors.isRunning(order.executor));
     senders.keySet().removeIf(executor -> !executors.isRunning(executor));
     Set<String> leaving = scheduler.decommissioned().keySet();
     List<Outputs> all = shuffles.all();
@@ -187,9 +171,6 @@ final class Keeper {
     // The newest first: they are the likeliest to be read.
     for (Outputs shuffle : all) {
       boolean pays = pays(shuffle);
-      if (pays) {
-        paidAtNanos.put(shuffle, System.nanoTime());
-      }
       long before = shuffle.bytesDeposited();
       if (shuffle.bytesExpected() * (scheduler.givesBackFiles() ? 2 : 1) - before <= room) {
         for (var waiting : shuffle.bytesWaiting().entrySet()) {
@@ -206,12 +187,6 @@ final class Keeper {
     }
   }
 
-  /** On busy links a deposit can outlast the job that it was to speed up, and delay the next's. */
-  private boolean isTooLate(Order order) {
-    return order.motive == Motive.SPEED
-        && Daemon.passed(paidAtNanos.get(order.shuffle), BETWEEN_JOBS);
-  }
-
   private void consider(
       Outputs shuffle, String executor, long bytes, boolean pays, boolean isUrgent) {
     Sender sender = senders.get(executor);
@@ -219,14 +194,10 @@ final class Keeper {
       return;
     }
     boolean mayLeave = scheduler.givesBackFiles() && sender.idlePulses > 1;
-    if (isUrgent) {
-      order(shuffle, executor, Motive.URGENCY);
-    } else if (keep == Keep.ALWAYS || mayLeave || pays && scheduler.givesBackFiles()) {
-      order(shuffle, executor, Motive.SAFETY);
-    } else if (pays) {
-      order(shuffle, executor, Motive.SPEED);
+    if (keep == Keep.ALWAYS || pays || isUrgent || mayLeave) {
+      order(shuffle, executor, isUrgent);
     } else if (bytes + BYTES_PER_DEPOSIT <= sender.credit && scheduler.hasShuffleInUse()) {
-      Deposit deposit = order(shuffle, executor, Motive.SAFETY);
+      Deposit deposit = order(shuffle, executor, false);
       sender.credit -= deposit == null ? 0 : deposit.bytes() + BYTES_PER_DEPOSIT;
     }
   }
@@ -270,8 +241,7 @@ final class Keeper {
   }
 
   /** Null if the executor can send none now. */
-  private Deposit order(Outputs shuffle, String executor, Motive motive) {
-    boolean isUrgent = motive == Motive.URGENCY;
+  private Deposit order(Outputs shuffle, String executor, boolean isUrgent) {
     Sender sender = senders.get(executor);
     Site site = executors.site(executor);
     Pulse pulse = site.host() == null ? null : sentry.pulse(site.host());
@@ -307,7 +277,7 @@ final class Keeper {
     Deposit deposit = shuffle.begin(executor, mapsMax, pulse.linkBytesPerSecond() / 2, maker);
     if (deposit != null) {
       sender.underWay++;
-      orders.put(coflow, new Order(executor, shuffle, deposit, motive));
+      orders.put(coflow, new Order(executor, shuffle, deposit));
       String label = scheduler.label("kept maps of shuffle " + id);
       Integer priority = isUrgent ? null : BACKGROUND;
       executors.tell(executor, new DepositOrder(deposit, site, label, priority));
