@@ -57,6 +57,7 @@ final class Keeping {
     Threads.every(orderer, Keeper.INTERVAL, keeper::tick);
     Threads.every(watcher, REVIEW_INTERVAL, this::watch);
     Threads.every(watcher, MEND_INTERVAL, this::mend);
+    Threads.every(watcher, MEND_INTERVAL, upkeep::repeatReleases);
     Duration renewal = settings.lease().dividedBy(RENEWALS_PER_LEASE);
     Threads.every(watcher, renewal, () -> shuffles.all().forEach(upkeep::renew));
     if (Allocation.tracksShuffles(scheduler)) {
@@ -133,6 +134,13 @@ final class Keeping {
   private void watch() {
     if (scheduler.hasShuffleInUse()) {
       sentry.tryTheQuiet(executors::isRunning);
+    }
+    if (scheduler.givesBackFiles()) {
+      // An executor deletes its files as it exits, which can be 5 s before Spark drops its outputs.
+      var running = executors.running().stream().map(Site::executor);
+      for (String executor : running.filter(scheduler::isEnding).toList()) {
+        shuffles.all().forEach(each -> each.orphanFrom(at -> at.executorId().equals(executor)));
+      }
     }
   }
 

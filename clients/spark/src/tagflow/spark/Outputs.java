@@ -152,6 +152,11 @@ final class Outputs extends StatusBase {
       }
     }
     // Running tasks still look at the origin for an output that decommissioning has moved.
+    orphanFrom(isLost);
+  }
+
+  /** Sends readers to the complete deposits of these executors. It drops no output. */
+  synchronized void orphanFrom(Predicate<BlockManagerId> isLost) {
     holdings.values().stream()
         .filter(holding -> isLost.test(holding.outputs.get(0).origin))
         .forEach(this::orphan);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
 import org.apache.spark.scheduler.Schedulable;
@@ -45,6 +46,13 @@ record Scheduler(SparkContext spark, boolean givesBackFiles) {
       states.foreach(each -> leaving.put(each._1(), each._2().workerHost().isDefined()));
     }
     return leaving;
+  }
+
+  /** Whether Spark has asked for the executor's end, or lost its connection. */
+  boolean isEnding(String executor) {
+    return spark.schedulerBackend() instanceof ExecutorAllocationClient cluster
+        && !cluster.isExecutorActive(executor)
+        && !decommissioned().containsKey(executor);
   }
 
   /**

@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.util.ThreadUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Coflow;
 
 /** On the driver: renews complete deposits, and moves them off hosts that are down or leaving. */
 final class Upkeep {
@@ -30,6 +33,12 @@ final class Upkeep {
   private final Set<Deposit> renewing = ConcurrentHashMap.newKeySet();
 
   private final Set<Deposit> moving = ConcurrentHashMap.newKeySet();
+
+  /** Those whose release got no answer. */
+  private final Set<Coflow> unreleased = ConcurrentHashMap.newKeySet();
+
+  private final AtomicBoolean isRepeating = new AtomicBoolean();
+  private final AtomicLong releases = new AtomicLong();
   private final Daemon daemon;
   private int reroutes;
   private volatile String lastWarning;
@@ -136,14 +145,41 @@ final class Upkeep {
   }
 
   void release(Deposit deposit) {
-    start(
-        () -> {
-          try {
-            daemon.call("DELETE", deposit.coflow(), "", null);
-          } catch (Unserved e) {
-            LOG.debug("Deposit {} is left to its lease: {}", deposit.coflow(), e.getMessage());
-          }
-        });
+    start(() -> delete(deposit.coflow()));
+  }
+
+  /** Returns whether Tagflow answered. */
+  private boolean delete(Coflow deposit) {
+    try {
+      daemon.call("DELETE", deposit, "", null);
+    } catch (Unserved e) {
+      LOG.debug("Could not release deposit {}: {}", deposit, e.getMessage());
+      if (e.code.isEmpty()) {
+        unreleased.add(deposit);
+        return false;
+      }
+    }
+    unreleased.remove(deposit);
+    releases.incrementAndGet();
+    return true;
+  }
+
+  /** On one thread, so that calls with no answer leave the others free. */
+  void repeatReleases() {
+    if (!unreleased.isEmpty() && isRepeating.compareAndSet(false, true)) {
+      start(
+          () -> {
+            try {
+              for (Coflow deposit : unreleased) {
+                if (!delete(deposit)) {
+                  break;
+                }
+              }
+            } finally {
+              isRepeating.set(false);
+            }
+          });
+    }
   }
 
   private synchronized void start(Runnable job) {
@@ -152,10 +188,16 @@ final class Upkeep {
     }
   }
 
+  /** Waits for as long as releases are answered. The rest are left to their leases. */
   void stop() {
+    repeatReleases();
     synchronized (this) {
       threads.shutdown();
     }
-    Threads.await(threads, STOP_WAIT);
+    long before;
+    do {
+      before = releases.get();
+      Threads.await(threads, STOP_WAIT);
+    } while (releases.get() != before);
   }
 }
