@@ -124,6 +124,11 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
         return [
             ("main", faults.AWKWARD_NAME, main),
             ("kept", kept.ALWAYS, [kept.plans_outlive_executors]),
+            (
+                "unkept",
+                kept.NEVER,
+                [width.small_blocks, faults.drain_waits_for_a_stage],
+            ),
         ]
     encrypted = {
         "spark.io.encryption.enabled": "true",
@@ -145,6 +150,18 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
         ("kept-eager", kept.ALWAYS | kept.EAGER_SPECULATION, attempts),
         ("unkept-eager", kept.NEVER | kept.EAGER_SPECULATION, attempts),
         ("wide", {}, [width.uneven_packs, width.packed_output_is_lost, width.widest]),
+        # These scenarios require more where there are no deposits.
+        ("unkept-wide", kept.NEVER, [width.small_blocks, width.widest]),
+        (
+            "unkept-drain",
+            kept.NEVER,
+            [metrics_and_verdicts, faults.drain_waits_for_a_stage],
+        ),
+        (
+            "unkept-bereft",
+            {**lost.GIVING_UP, **kept.NEVER},
+            [lost.executor_pauses_with_no_daemon],
+        ),
         ("serial", width.SMALL_COFLOWS, [width.coflows_in_turn, width.many_batches]),
         ("jars", driver_side.by_jars(spark), [driver_side.loaded_by_jars]),
         ("deaf", driver_side.SMALL_EVENT_QUEUE, [driver_side.events_are_dropped]),
