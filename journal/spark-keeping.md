@@ -46,12 +46,12 @@ I first meant to pass over shuffles that no running job has. That is wrong for `
 
 | Job | Goal | Measured |
 |---|---|---|
-| A crash | 1.6 | 1.55 |
+| A crash | 1.6 | 1.55 in three runs, and later 1.57 in five |
 | Silence | 4 | 4.19, in one run |
 | Notice | 1.3 | 1.58 |
-| Slow maps on slow links | 1.5, and ahead of Spark's push | 1.33, against its 1.31 |
-| Congested links | 1.7 | 1.12, on a disturbed machine |
-| TPC-H, a sort, a skewed join, a wide stage | 0.97 | 1.02 in one round, 0.78, 0.79, 1.54 |
+| Slow maps on slow links | 1.5, and ahead of Spark's push | 1.33 against its 1.31, and later 1.18 against its 1.26, with 5% of the CPU time stolen |
+| Congested links | 1.7 | 1.12 on one disk of a disturbed machine, and 2.31 in memory |
+| TPC-H, a sort, a skewed join, a wide stage | 0.97 | 1.02 in one round, 0.78 (0.84 in memory), 0.79 (0.86), 1.54 |
 | Random keys on 3.5, 50 crashes | Right rows | 50 of 50, with no map rerun |
 
 `auto` allows 8 MiB for each second of task time. That was an estimate, from about 2 CPU-seconds for each GB, of what costs under 2%. No other value was tried. The sort bears it out: in four runs in turn, in memory, stock shuffle took
@@ -60,7 +60,24 @@ would mend that. `never` was not timed on the other jobs, nor `always` on any.
 
 On slow links each host sends 450 MB, which takes 12 s, so no order could reach 1.65. An eighth of that is the host's own run, which goes only for safety. Sending it last is untried.
 
-The congested run is unexplained. Deposits of the two large jobs fill the idle moments of the links and share the one disk, and may be the cause. It needs a run with `never` beside it.
+## Where the misses come from
+
+The study now reports each job's parts. These are medians on 32 cores, in memory, with the daemon built by thin optimisation.
+
+| Job | Stock | `auto` | Cause |
+|---|---|---|---|
+| The sort | 1.53 s mapping, 1.69 reading, 79 CPU-seconds | 1.76, 2.08, 101 | Readers use the same CPU, but wait 6.3 s against 0.5, or 0.24 s for each of 24 slots. The other 21 CPU-seconds were not profiled. Spark's push takes 119, and is slower still |
+| The skewed join | 1.67, 1.27, 63 | 1.75, 1.64, 81 | The same: 3.7 s of waits against 0.5 |
+| Slow maps | 7.8 s mapping, 12.1 reading | 8.3, 7.8 | The daemons move 4.11 GB, which is 13.7 s of the links. Readers need 3.04, of which 1.20 was there early. The goal of 1.5 allows 13.5 s for the whole job |
+| A crash | 21.0 s mapping, 33.1 reading | 17.3, 16.6 | The job's sleeps alone take 29 s. All waits for bytes are 18 s, or 0.9 s for each slot, and the goal is 0.6 s away |
+
+A deposit that is under way does not help a reader, which pulls its blocks again. Withdrawing the flows of partitions whose reducers have begun would save that, but the map would then not be kept. It is untried.
+
+On congested links the order gives the whole gain: under 0.01 GB was in place early, since full links leave the lowest priority no time. The largest job waits behind the other two, which never pause. It took 27.9 and 36.5 s against 19.8, with 491 and 700 s of
+waits for bytes. The earlier 55 s did not recur in memory, so the shared disk or the stolen CPU time remains the suspect. Stock shuffle ranged from 9.3 to 20.7 s for the smallest job, so 2.31 is not a steady figure.
+
+A log showed deposits of a finished job holding both of an executor's places for up to 24 s. `74b32ab9` withdrew those. The smallest job then took 7.62 s (7.35 to 10.33) against 7.47 (7.29 to 8.71), and still nothing was early, so `acd56e2d` removed it.
+The later figures in memory are from the first of these commits, and the second congested run is without it. Giving early deposits their job's priority and rank was tried once, on a busy machine, and showed nothing: 10.4 s against 11.3, where neither change had given 9.6.
 
 ## Wrong guesses
 
@@ -72,3 +89,7 @@ The congested run is unexplained. Deposits of the two large jobs fill the idle m
 - Room was first judged by what had been deposited, so the first deposit always fitted, however large. A shuffle now needs room for all that it is expected to have.
 - While a map stage runs with no shuffle service, Spark reruns a lost executor's maps without asking its tracker. `Scheduler.neverResubmit` is for that.
 - The harness took an executor's "Successfully connected" line for its start. One executor in five never logged it.
+- The scenarios took any 5 MB for a stage's transfer. Deposits move while maps run, so `executor_is_lost` could strike in the map stage, where Spark reruns maps with no new attempt. It failed one run in four. Bytes now count from the reading stage's coflow, and `deposits_are_interrupted` keeps the earlier moment.
+- `neverResubmit` looked for stages in Spark's sorted queue, which leaves out one whose tasks have all started. So maps of the last wave ran again although they were kept. It showed only on a loaded machine, and `newest_maps_host_crashes` now aims at it.
+- I took an executor's files to last until Spark drops its outputs. One that dynamic allocation gives back deletes them about 5 s sooner, and a new executor that started in that time had a fetch failure. Its deposits are now read as soon as Spark asks for its end.
+- A deposit's release was tried once, and the driver's stop waited 5 s for all of them. After a lost quorum, or with 5,000 deposits, some stayed until their leases ended.

@@ -207,3 +207,99 @@ to 90% of the link (`--share 0.9`) speeds up the queries and slows down the sort
 | Links | Layout | Rounds | Whole queries | Ratio | All sorts | Largest sort |
 |---|---|---|---|---|---|---|
 | 200 Mbit/s | Separate | 3 | 4.93 / 2.69 | **1.84** (1.80 to 1.91) | 1.08 | 0.70 |
+
+## Four workers, before maps were kept
+
+    clients/spark/bench congested --seed 2 --rounds 3 --machines ... --machine N --mtu 60000
+    clients/spark/bench congested --seed 2 --rounds 1
+    clients/spark/bench idle --rounds 1
+    clients/spark/bench sort --rounds 2
+    clients/spark/bench small --rounds 4
+
+There are four workers, and one host for the drivers. They are laid out in one of two ways:
+
+- **One machine**, which needs root. Each host is a network namespace. Its link has the same `tc` cap each way for
+  both systems, an MTU of 9000, and a drop-tail queue of 1.3 ms or 256 KiB, whichever is more. All hosts share the cores
+  and one virtual disk. `net.core.rmem_max` and `wmem_max` are 16 MiB.
+- **Separate machines**, with `--machines` and `--mtu 60000`. Their traffic goes through tunnels, which apply the caps,
+  use the machines' cores, and carry only 1 to 2 Gbps.
+
+The machines' speed varied by over a factor of two between runs, so compare times only within one.
+
+Each application has one executor of two cores on each worker. After a warm-up, the two systems take turns. A run fails
+if their results differ, or if one remote byte did not go by Tagflow. A query's result is all its rows. A sort's rows do not
+compress, and its result is their count and a sum of their hashes.
+
+A *stage* here is one that reads from another host. Its time includes the tasks' computing. Times are means in seconds.
+Ratios are stock over Tagflow, so above 1 Tagflow is faster. Brackets hold a 95% bootstrap interval
+over the rounds, which is too narrow where those are few.
+
+### Congested links
+
+Five applications start together. Two share the 22 TPC-H queries at scale 1, and three sort: 1,200 MB once, 600 MB
+twice, and 300 MB four times. A round of this *mix* moves 2.8 GB between hosts, 87% of it for the sorts.
+
+Five separate machines of 8 cores have links of 200 Mbit/s. With no sorts, a query takes 2.62 s on stock shuffle, which shows how much there is to gain.
+
+| | Stock | Tagflow | Ratio |
+|---|---|---|---|
+| **Whole queries** | 5.25 | 3.22 | **1.63** (1.59 to 1.66) |
+| Stages under 10 MB | 0.602 | 0.261 | 2.30 (2.22 to 2.45) |
+| All stages | 2.28 | 1.73 | 1.32 (1.26 to 1.41) |
+| All sorts | 16.0 | 14.1 | 1.14 (1.12 to 1.18) |
+| The largest sort | 30.3 | 40.8 | 0.74 (0.70 to 0.80) |
+
+On one machine of 18 cores, with the same links, the sorts cost the queries less. A query takes 2.19 s with no sorts.
+
+| One round | Stock | Tagflow | Ratio |
+|---|---|---|---|
+| **Whole queries** | 4.14 | 3.26 | **1.27** |
+| Stages under 10 MB | 0.257 | 0.230 | 1.11 |
+| All stages | 1.98 | 1.58 | 1.25 |
+| All sorts | 15.4 | 14.8 | 1.04 |
+| The largest sort | 33.5 | 41.1 | 0.82 |
+
+Both tables predate 0.4.0. On one machine of 32 cores, in three rounds, its queries finish 1.39 to 1.43 times sooner than on stock shuffle, where 0.3.0's gain 1.44 to 1.59. They take 4% longer than 0.3.0's, and their stages under 10 MB 16%.
+The journal has [each run](cost-of-the-fixes.md#spark).
+
+The mix does not congest faster or more links, and there is then little to gain. `--link-gbps 1 --scale 3 --sort-scale 5` has enough data for 1 Gbps.
+
+### Idle network
+
+One job at a time, on one machine of 8 cores with links of 10 Gbps. Spark keeps those cores full.
+
+| One round | Stock | Tagflow | Ratio |
+|---|---|---|---|
+| **Whole queries** | 1.78 | 1.71 | **1.04** |
+| The worst query, Q10 | 1.99 | 2.35 | 0.84 |
+| Stages under 10 MB | 0.074 | 0.076 | 0.97 |
+| Larger stages of queries | 0.753 | 0.689 | 1.09 |
+| The sort of 1,200 MB, once | 4.03 | 4.64 | 0.87 |
+
+One set of JVMs can stay several percent faster than another, so read the queries as level. `sort` times the large sort apart: each round starts new JVMs, and sorts six
+times on each system.
+
+| Two rounds | Stock | Tagflow | Ratio |
+|---|---|---|---|
+| **The whole sort** | 4.33 | 4.49 | **0.97** (0.95 to 0.98) |
+| Its stage | 1.89 | 2.06 | 0.92 (0.89 to 0.95) |
+
+### Small blocks and wide stages
+
+One job shuffles 20 million rows from 1,000 maps to 2,000 tasks, 313 MB of them between hosts. It has four executors of
+one core, on one machine of 8 cores with links of 10 Gbps.
+
+| | Stock | Tagflow | Ratio |
+|---|---|---|---|
+| **The reading stage** | 23.9 | 11.7 | **2.05** (1.80 to 2.36) |
+| The whole job | 36.1 | 23.0 | 1.57 (1.47 to 1.68) |
+| CPU-seconds of Spark's processes and the daemons | 227 | 129 | 1.76 (1.57 to 1.95) |
+| Control traffic from the drivers' host | | 7.1 MB | |
+
+`clients/spark/check widest` runs 10,000 maps by 10,000 tasks on three executors, with 10 million rows. Every remote byte
+goes by Tagflow, and no daemon's memory peaks above 90 MiB.
+
+### A lost host
+
+`clients/spark/check host_is_lost host_is_lost_before_packing` freezes every process of one worker. With `spark.tagflow.lostAfter=8s`, the job that needs its outputs takes 10 to 17 s, with the
+rerun of its maps. By default the plugin leaves a host whose maps are not kept to Spark, which waits a minute.
