@@ -32,6 +32,6 @@ One real daemon, on busy cores, took 3.6 million coflows of no flows and release
 
 That start decoded a record's rest twice for each record, and now does so twice for each page. We have not timed it again.
 
-Six hosts on 16 Zen 3 cores ran 1,760 to 2,050 checked stages a second for 16 s with a retention of 4 s, in three runs. Six hosts have not run for a whole hour.
+Six hosts on 16 Zen 3 cores ran 1,760 to 2,050 checked stages a second for 16 s with a retention of 4 s, in three runs. A [later run](fleet-targets.md) kept up 1,000 a second for 72 minutes.
 
 At 1,000 a second the 262,144 tombstones last four minutes. A host that is down for over an hour then gets no proof for the flows that were released meanwhile, and keeps them until an operator releases them.
