@@ -18,7 +18,8 @@ mod state;
 mod wanted;
 
 pub use self::entry::{
-    Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId,
+    Change, DiskName, Entry, Epoch, Machine, PublicKey, Seat, SeatedDisk, Standing, Tip, Token,
+    TokenId,
 };
 pub use self::group::{GroupId, Groups, Voters};
 pub use self::list::HostList;
