@@ -156,7 +156,7 @@ impl Plane {
 
     /// What to tell an operator while this machine stands in for one that had another disk.
     pub fn while_bare(&self) -> Option<&'static str> {
-        self.control.membership.while_bare(&self.control.cx)
+        (self.control.cx.is_bare).then_some(super::context::substitute::WHILE_BARE)
     }
 
     /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.

@@ -35,9 +35,6 @@ fn it_is_awaited_again_when_a_receiver_loses_one() {
     cluster.kill(1);
     cluster.sleep(30 * SECOND);
     cluster.replace(3);
-    // The two dead hosts could be cut off together with host 3's old machine.
-    assert_eq!(cluster.refusal(5, id, Call::Status).code, Code::Unavailable);
-    cluster.boot(0);
     cluster.ok(5, id, Call::Seal);
     assert_eq!(fails(&mut cluster, id), Code::HostLost);
 }

@@ -304,13 +304,6 @@ impl Cluster {
         self.boot(host);
     }
 
-    /// An operator runs `tagflow restore accept` on each.
-    pub fn accept_disks(&mut self, hosts: impl IntoIterator<Item = HostId>) {
-        for host in hosts {
-            self.on(host, |it, now| it.handle_restore_accepted(now));
-        }
-    }
-
     pub fn on<T>(&mut self, host: HostId, action: impl FnOnce(&mut Host, Nanos) -> T) -> T {
         let wall = self.wall(host);
         let running = self.hosts.get_mut(&host).expect("the host is up");

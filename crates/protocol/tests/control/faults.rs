@@ -193,25 +193,16 @@ fn a_refusal_shuts_out_an_admission_that_a_dead_steward_had_begun_to_write() {
 }
 
 #[test]
-fn a_keeper_with_an_empty_disk_fills_no_quorum_and_one_that_only_restarts_does() {
+fn a_keeper_with_an_empty_disk_promises_nothing_until_its_live_peers_have_answered() {
     for replaced in [false, true] {
         let mut cluster = Cluster::new(6);
         cluster.kill(3);
         cluster.kill(4);
-        let start = cluster.now;
-        if replaced {
-            cluster.replace(5);
-            let id = cluster.id();
-            let error = cluster.refusal(0, id, open());
-            assert!(
-                error
-                    .message
-                    .contains("Start host 3, host 4, or run `tagflow hosts destroyed")
-            );
-            cluster.boot(4);
-        } else {
-            cluster.boot(5);
+        match replaced {
+            true => cluster.replace(5),
+            false => cluster.boot(5),
         }
+        let start = cluster.now;
         cluster.submit(0, shuffle(&[1], &[2]));
         assert_eq!(cluster.now - start > SECOND / 2, replaced);
     }

@@ -334,18 +334,18 @@ fn keepers_that_missed_a_coflow_or_forgot_it_do_not_call_it_expired() {
 
 #[test]
 fn a_keeper_that_missed_a_release_revives_nothing_though_the_tombstones_are_gone() {
-    let mut cluster = forgetful(6);
+    let mut cluster = forgetful(4);
     let ids = complete(&mut cluster, 1);
-    cluster.kill(5);
+    cluster.kill(3);
     cluster.ok(0, ids[0], Call::Release);
     drop_tombstones(&mut cluster);
-    for host in 0..5 {
+    for host in 0..3 {
         cluster.replace(host);
         cluster.sleep(20 * SECOND);
     }
-    cluster.boot(5);
+    cluster.boot(3);
     cluster.sleep(30 * SECOND);
-    assert_eq!(cluster.refusal(5, ids[0], Call::Status).code, Code::Expired);
+    assert_eq!(cluster.refusal(3, ids[0], Call::Status).code, Code::Expired);
     cluster.sleep(SECOND);
     assert_eq!(cluster.total(|stats| stats.coflows_kept), 0);
 }

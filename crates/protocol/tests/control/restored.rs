@@ -125,14 +125,6 @@ fn any_number_may_forget_while_one_keeper_remembers() {
         cluster.sleep(200 * SECOND);
         assert_eq!(cluster.refusal(1, id, open()).code, Code::Unavailable);
         cluster.boot(0);
-        if empty {
-            let error = cluster.refusal(1, id, Call::Cancel);
-            assert!(
-                error.message.contains("`tagflow restore accept`"),
-                "{error:?}"
-            );
-            cluster.accept_disks(1..size);
-        }
         let verdict = cluster.ok(1, id, Call::Cancel).verdict;
         assert_eq!(verdict, Some(Verdict::Complete));
     }

@@ -160,7 +160,6 @@ fn empty_disks_call_no_coflow_expired_while_a_keeper_that_remembers_it_is_down()
         }
         (0..4).for_each(|host| cluster.kill(host));
         (0..3).for_each(|host| cluster.replace(host));
-        cluster.accept_disks(0..3);
         cluster.sleep(20 * SECOND);
         for &id in &ids {
             let answer = cluster.call(4, id, Call::Status);

@@ -202,8 +202,7 @@ fn a_source_that_is_opened_again_around_the_verdict_still_proves_its_flows() {
         |cluster| cluster.replace(1),
         |cluster| cluster.replace(2),
     ];
-    for (kind, hops) in (0..3).flat_map(|kind| (0..32).map(move |hops| (kind, hops))) {
-        let (fault, is_sender_wiped) = (faults[kind], kind == 1);
+    for (fault, hops) in (0..3).flat_map(|fault| (0..32).map(move |hops| (faults[fault], hops))) {
         let mut cluster = Cluster::new(6);
         let id = cluster.id();
         cluster.start(0, id, whole(shuffle(&[1, 3], &[2])));
@@ -213,10 +212,6 @@ fn a_source_that_is_opened_again_around_the_verdict_still_proves_its_flows() {
         assert_eq!(outcome(&mut cluster, id), Ok(()));
         cluster.kill(3);
         cluster.replace(2);
-        // Two empty disks and a dead host leave no quorum.
-        if is_sender_wiped {
-            crate::membership::destroy(&mut cluster, 3);
-        }
         assert_eq!(read(&mut cluster, id, 0), Ok(0), "after {hops} hops");
     }
 }

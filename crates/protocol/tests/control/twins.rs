@@ -1,4 +1,4 @@
-//! A host's key starts on a second machine, at another address or with another disk, while the first is only paused.
+//! A host's key starts on a second machine, at another address, while the first is only paused.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use tagflow_protocol::request::{Call, Code, Verdict};
 use tagflow_protocol::{CoflowId, Host, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
-use crate::membership::{await_handovers, change_list};
+use crate::membership::await_handovers;
 use crate::moves::{admit, ask, isolate};
 
 /// Starts the second machine with an empty disk, and returns the first.
@@ -54,89 +54,6 @@ fn the_two_never_both_make_a_quorum() {
     }
 }
 
-/// The second machine has the first one's address. The host is a founder, or joined later.
-#[test]
-fn nor_do_they_at_one_address() {
-    for (founders, has_changed) in [(3, false), (3, true), (1, true)] {
-        let mut cluster = Cluster::new(founders);
-        if has_changed {
-            change_list(&mut cluster, 0..3);
-            cluster.join(3, false);
-            cluster.boot(3);
-            await_handovers(&mut cluster);
-        }
-        let ids = admit(&mut cluster, 2);
-        let (first, disk) = (cluster.hosts.remove(&2).unwrap(), cluster.disks[&2].clone());
-        cluster.replace(2);
-        await_handovers(&mut cluster);
-        isolate(&mut cluster, &[0]);
-        let cancelled = ask(&mut cluster, 1, &ids, Call::Cancel);
-        cluster.kill(2);
-        cluster.network.cuts.clear();
-        isolate(&mut cluster, &[1]);
-        cluster.hosts.insert(2, first);
-        cluster.disks.insert(2, disk);
-        ask(&mut cluster, 2, &ids, Call::Seal);
-        let sealed = ask(&mut cluster, 2, &ids, Call::Wait);
-        for answers in cancelled.into_iter().zip(sealed) {
-            assert!(
-                matches!(
-                    answers,
-                    (Ok(Some(Verdict::Failed(_))), Err(Code::Unavailable))
-                ),
-                "{answers:?}"
-            );
-        }
-        cluster.network.cuts.clear();
-        await_handovers(&mut cluster);
-        cluster.kill(1);
-        for answer in ask(&mut cluster, 2, &ids, Call::Status) {
-            assert!(matches!(answer, Ok(Some(Verdict::Failed(_)))), "{answer:?}");
-        }
-    }
-}
-
-#[test]
-fn all_but_a_quorum_may_lose_their_disks_at_once_with_no_operator() {
-    for (size, wiped, down) in [
-        (2, 1, 0),
-        (3, 1, 1),
-        (4, 2, 1),
-        (5, 2, 1),
-        (6, 3, 2),
-        (12, 3, 2),
-    ] {
-        let mut cluster = Cluster::new(size);
-        let ids = admit(&mut cluster, 0);
-        (0..wiped).for_each(|host| cluster.replace(host));
-        let start = cluster.now;
-        assert_eq!(cluster.ok(0, ids[0], Call::Status).verdict, None);
-        assert!(cluster.now - start < 3 * SECOND);
-        await_handovers(&mut cluster);
-        (size - down..size).for_each(|host| cluster.kill(host));
-        assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), vec![Ok(None); 8]);
-    }
-}
-
-#[test]
-fn founders_that_first_start_after_a_change_are_no_substitutes() {
-    let mut cluster = Cluster::new(0);
-    cluster.found(16);
-    let root = cluster.hosts[&0]
-        .chain()
-        .voters(GroupId::ROOT)
-        .unwrap()
-        .hosts
-        .clone();
-    let late = Vec::from_iter((0..16).filter(|host| !root.contains(host)));
-    late.iter().for_each(|&host| cluster.kill(host));
-    cluster.sleep(5 * SECOND);
-    cluster.join(16, false);
-    late.iter().for_each(|&host| cluster.replace(host));
-    await_handovers(&mut cluster);
-    assert_eq!(cluster.hosts[&0].chain().epoch(), 2);
-}
-
 #[test]
 fn a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart() {
     let mut cluster = Cluster::new(3);
@@ -149,7 +66,9 @@ fn a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart() {
         assert_eq!(answers, vec![Err(Code::Unavailable); 8]);
         cluster.boot(restarted);
     }
-    cluster.accept_disks([1, 2]);
+    for host in [1, 2] {
+        cluster.on(host, |it, now| it.handle_restore_accepted(now));
+    }
     for host in [1, 2] {
         record(&mut cluster, host);
     }
@@ -227,16 +146,12 @@ fn a_second_machine_that_starts_empty_at_a_recorded_address_completes_no_quorum(
 fn no_order_of_pauses_cuts_and_records_gives_two_verdicts() {
     let seeds = std::env::var("TAGFLOW_SEEDS").map_or(12, |it| it.parse().unwrap());
     let mut decided = 0;
-    for (seed, has_one_address) in (0..seeds).flat_map(|it| [(it, false), (it, true)]) {
+    for seed in 0..seeds {
         let mut rng = fastrand::Rng::with_seed(seed);
         let count = [3, 4, 6, 8][seed as usize % 4];
         let (mut cluster, twin) = (Cluster::new(count as _), rng.u32(..count));
         let ids = [admit(&mut cluster, twin), admit(&mut cluster, 0)].concat();
         let mut paused = supplant(&mut cluster, twin);
-        if has_one_address {
-            cluster.elsewhere.clear();
-            cluster.replace(twin);
-        }
         let mut verdicts = BTreeMap::new();
         for _ in 0..40 {
             match rng.u32(..6) {
@@ -249,7 +164,7 @@ fn no_order_of_pauses_cuts_and_records_gives_two_verdicts() {
                     cluster.network.cuts = cuts;
                     std::mem::swap(cluster.hosts.get_mut(&twin).unwrap(), &mut paused.0);
                     std::mem::swap(cluster.disks.get_mut(&twin).unwrap(), &mut paused.1);
-                    if cluster.elsewhere.pop().is_none() && !has_one_address {
+                    if cluster.elsewhere.pop().is_none() {
                         cluster.elsewhere.push(twin);
                     }
                     cluster.on(twin, |_, _| ());
@@ -287,5 +202,5 @@ fn no_order_of_pauses_cuts_and_records_gives_two_verdicts() {
         }
         decided += verdicts.len() as u64;
     }
-    assert!(decided > 16 * seeds, "{decided}");
+    assert!(decided > 8 * seeds, "{decided}");
 }

@@ -49,20 +49,6 @@ pub enum Standing {
     Destroyed,
 }
 
-/// Random, and drawn when a host finds its disks empty. Those from before the upgrade have 0.
-pub type DiskName = u64;
-
-/// The disk with which a host votes. See [`crate::control::substitute`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(flat)]
-pub enum SeatedDisk {
-    /// Whichever disk the founder first ran with.
-    #[n(0)]
-    First,
-    #[n(1)]
-    Named(#[n(0)] DiskName),
-}
-
 /// What the chain has on one host.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Seat {
@@ -82,15 +68,12 @@ pub struct Seat {
     /// An operator has drained it for removal, so it is given no votes though it may be stable.
     #[n(5)]
     pub retiring: bool,
-    /// The epoch in which it last took another address or disk, or 0 if it never has.
+    /// The epoch in which it last took another address, or 0 if it never has.
     #[n(7)]
     pub relocated: Epoch,
     /// The keys that it has replaced, each by its [prefix](PublicKey::prefix).
     #[n(8)]
     pub former_keys: Vec<u64>,
-    /// A host that has joined has none until it is to vote.
-    #[n(9)]
-    pub disk: Option<SeatedDisk>,
 }
 
 impl Seat {
@@ -187,14 +170,6 @@ pub enum Change {
         #[n(1)]
         hosts: Vec<HostId>,
     },
-    /// The host is to vote with this disk.
-    #[n(11)]
-    SetDisk {
-        #[n(0)]
-        host: HostId,
-        #[n(1)]
-        name: DiskName,
-    },
 }
 
 impl Change {
@@ -205,7 +180,6 @@ impl Change {
             | Self::Update { host, .. }
             | Self::SetStable { host, .. }
             | Self::SetRetiring { host, .. }
-            | Self::SetDisk { host, .. }
             | Self::Evict(host)
             | Self::Leave(host)
             | Self::Destroyed(host) => Some(host),

@@ -80,7 +80,7 @@ pub struct Voters {
     /// Some registers from before the upgrade may still be with their old keepers alone.
     #[n(3)]
     pub inherits: bool,
-    /// It means the machines with the addresses and disks of this epoch. See [`crate::control::substitute`].
+    /// It means the machines at the addresses of this epoch. See [`crate::control::substitute`].
     #[n(4)]
     pub addresses: Epoch,
 }

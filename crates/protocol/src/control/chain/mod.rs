@@ -18,8 +18,7 @@ mod state;
 mod wanted;
 
 pub use self::entry::{
-    Change, DiskName, Entry, Epoch, Machine, PublicKey, Seat, SeatedDisk, Standing, Tip, Token,
-    TokenId,
+    Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId,
 };
 pub use self::group::{GroupId, Groups, Voters};
 pub use self::list::HostList;

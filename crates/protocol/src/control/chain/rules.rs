@@ -6,9 +6,7 @@
 use minicbor::{Decode, Encode};
 
 use super::state::MAX_TOKENS;
-use super::{
-    Chain, Change, Epoch, GroupId, Machine, Seat, SeatedDisk, Standing, Token, TokenId, Voters,
-};
+use super::{Chain, Change, Epoch, GroupId, Machine, Seat, Standing, Token, TokenId, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;
 use crate::request::{Code, Error};
@@ -129,10 +127,6 @@ impl Chain {
                 self.check_not_last(host, seat)?;
                 unchanged_since(host, seat, seen)
             }
-            &Change::SetDisk { host, name } => match self.present_seat(host, seen)? {
-                seat if seat.disk == Some(SeatedDisk::Named(name)) => Ok(false),
-                seat => unchanged_since(host, seat, seen),
-            },
             &Change::Evict(host) => match self.known_seat(host, seen)? {
                 seat if seat.standing == Standing::Active => unchanged_since(host, seat, seen),
                 _ => Ok(false),

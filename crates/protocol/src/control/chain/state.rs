@@ -21,9 +21,7 @@ use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::entry::{
-    Change, Entry, Epoch, Machine, PublicKey, Seat, SeatedDisk, Standing, Tip, Token, TokenId,
-};
+use super::entry::{Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId};
 use super::{GroupId, Groups, HostList, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;
@@ -178,7 +176,7 @@ impl Chain {
         Some(self.seat(host)?.joined)
     }
 
-    /// The last epoch in which any of these hosts took another address or disk, or 0.
+    /// The last epoch in which any of these hosts took another address, or 0.
     pub fn last_relocation(&self, hosts: &[HostId]) -> Epoch {
         let seats = hosts.iter().filter_map(|&host| self.seat(host));
         seats.map(|seat| seat.relocated).max().unwrap_or(0)
@@ -323,11 +321,6 @@ impl Chain {
             Change::SetRetiring { host, retiring } => {
                 self.edit(host, |seat| seat.retiring = retiring)
             }
-            Change::SetDisk { host, name } => self.edit(host, |seat| {
-                if seat.disk.replace(SeatedDisk::Named(name)).is_some() {
-                    seat.relocated = epoch;
-                }
-            }),
             Change::Evict(host) => self.demote(host, Standing::Evicted),
             Change::Leave(host) => self.demote(host, Standing::Left),
             Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
@@ -362,7 +355,6 @@ impl Chain {
             retiring: false,
             relocated: 0,
             former_keys: Vec::new(),
-            disk: (self.epoch() == 1).then_some(SeatedDisk::First),
         };
         self.used.insert(host..host + 1);
         self.index.note(host, &seat);

@@ -84,8 +84,10 @@ impl Context {
 
 /// A simulator's founders start out sure, so their disks must look as if the first write had been made.
 pub fn skip_first_write(cx: &mut Context) {
-    cx.root.slot.accepted = Some((Version::default(), Head::At(cx.chain().tip())));
-    cx.store(Key::Root, &cx.root.copy());
+    if (cx.generation(GroupId::ROOT)).is_some_and(|it| it.hosts.contains(&cx.host())) {
+        cx.root.slot.accepted = Some((Version::default(), Head::At(cx.chain().tip())));
+        cx.store(Key::Root, &cx.root.copy());
+    }
 }
 
 /// Takes a request that the keeper has admitted. The head of a write must follow the chain.

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Key, StoredLists, decode, since_ms};
-use crate::HostId;
-use crate::control::chain::{DiskName, Entry};
+use crate::control::chain::Entry;
 
 /// A disk's records, all in the present format.
 #[derive(Default)]
@@ -21,15 +20,6 @@ impl Found {
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let all = self.named.range(Key::Epoch(0)..=Key::Epoch(u64::MAX));
         all.filter_map(|(_, value)| decode(value))
-    }
-
-    pub fn first_disks(&self) -> BTreeMap<HostId, DiskName> {
-        let all = (self.named).range(Key::FirstDisk(0)..=Key::FirstDisk(HostId::MAX));
-        let names = all.filter_map(|(key, value)| match *key {
-            Key::FirstDisk(host) => Some((host, decode(value)?)),
-            _ => None,
-        });
-        names.collect()
     }
 
     pub fn is_unconfirmed(&self) -> bool {

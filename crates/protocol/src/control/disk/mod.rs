@@ -16,11 +16,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::found::Found;
 use crate::codec::{self, Owned, Skipped};
-use crate::control::chain::{DiskName, Epoch, GroupId, HostList};
+use crate::control::chain::{Epoch, GroupId, HostList};
 use crate::control::positional;
 use crate::control::record::Value;
 use crate::control::register::Slot;
-use crate::{CoflowId, FlowId, HostId, Ticket};
+use crate::{CoflowId, FlowId, Ticket};
 
 /// Starts every key of format 4. Those of earlier formats start with a lower byte.
 const KEY_MARK: u8 = 0x40;
@@ -75,10 +75,6 @@ pub enum Key {
     Moving,
     /// The disk is that of a [bare](crate::control::register::Substitute::Bare) substitute.
     Bare,
-    /// The name of this host's disk.
-    Disk,
-    /// The first name that a witness has heard for a founder's disk.
-    FirstDisk(HostId),
 }
 
 impl Key {
@@ -102,16 +98,6 @@ pub struct StoredLists {
     /// The disk had been empty, and was still being repaired.
     #[n(2)]
     pub under_repair: bool,
-}
-
-/// The value under [`Key::Disk`].
-#[derive(Clone, Copy, Encode, Decode)]
-pub struct StoredDisk {
-    #[n(0)]
-    pub name: DiskName,
-    /// The root's first voters have agreed that a founder had no disk before this one.
-    #[n(1)]
-    pub is_first: bool,
 }
 
 /// The value under [`Key::Slot`].

@@ -88,9 +88,7 @@ impl Control {
         let is_late = unissued.until <= cx.now();
         // Where every group has the same voters, no answer could lead to a better draw.
         let has_choice = cx.chain().stable().len() > cx.keepers_of(id).len();
-        // Founders that are still meeting are sure only of the IDs that they are told of, and one may die.
-        let awaits_all = has_choice || self.membership.is_meeting(cx, &self.keeper);
-        if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !awaits_all || is_late) {
+        if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !has_choice || is_late) {
             for (host, boot) in boots {
                 cx.tell_keeper(host, id, ToKeeper::Issued { boot });
             }

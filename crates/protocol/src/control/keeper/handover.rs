@@ -35,11 +35,7 @@ impl Keeper {
         message: ToVoter,
     ) {
         self.on_generation(cx, group, voters.clone().into());
-        // No group moves onto a host whose disk the chain does not mean, since that would be a substitute.
-        let has_seat = match voters.hosts.contains(&cx.host()) {
-            true => cx.chain().joined(cx.host()).is_some(),
-            false => cx.has_seated_disk(),
-        };
+        let has_seat = cx.chain().joined(cx.host()).is_some();
         match Self::compare(cx, from, group, voters.generation) {
             Fence::Open if has_seat => {}
             Fence::Shut => return,

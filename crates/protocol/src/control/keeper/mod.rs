@@ -264,18 +264,8 @@ impl Keeper {
         self.last_token
     }
 
-    /// Stores a record that whatever is next [sent when synced](Self::send_when_synced) waits for.
-    pub fn store_before_answers(
-        &mut self,
-        cx: &mut Context,
-        key: Key,
-        value: &impl minicbor::Encode<()>,
-    ) {
-        cx.persist(key, Some(disk::encode(value)), Some(self.next_token()));
-    }
-
     /// Even a vote that wrote nothing may speak of an earlier write that is not yet synced.
-    pub fn send_when_synced(&mut self, cx: &mut Context, to: HostId, vote: Message) {
+    fn send_when_synced(&mut self, cx: &mut Context, to: HostId, vote: Message) {
         if self.synced_token == self.last_token {
             return cx.send(to, vote);
         }

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 
 use super::GroupId;
 use crate::control::context::Context;
-use crate::control::keeper::Keeper;
 use crate::control::message::membership::{Head, Message, Testimony};
 use crate::control::register::Keepers;
 use crate::{HostId, Nanos};
@@ -103,29 +102,28 @@ impl Founding {
         (cx.chain().active().iter()).any(|&host| cx.link().is_doubtful(host) && !is_heard(host))
     }
 
-    fn ask(&self, cx: &mut Context, keeper: &mut Keeper, voter: HostId) {
+    fn ask(&self, cx: &mut Context, voter: HostId) {
         if let Some(address) = cx.chain().seat(cx.host()).map(|it| it.machine.address) {
-            // It then shares a datagram with the question about the disk.
-            keeper.send_when_synced(cx, voter, Message::IsNew(self.number, address).into());
+            cx.send(voter, Message::IsNew(self.number, address).into());
         }
     }
 
     /// The question or its answer may have been lost.
-    pub fn on_reset(&self, cx: &mut Context, keeper: &mut Keeper, peer: HostId) {
+    pub fn on_reset(&self, cx: &mut Context, peer: HostId) {
         if first_voters(cx).is_some_and(|it| it.hosts.contains(&peer)) && !cx.is_young() {
-            self.ask(cx, keeper, peer);
+            self.ask(cx, peer);
         }
     }
 
     /// Asks if that is due, and returns when to call it again.
-    pub fn advance(&mut self, cx: &mut Context, keeper: &mut Keeper) -> Option<Nanos> {
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Nanos> {
         let voters = first_voters(cx).filter(|_| !cx.is_young())?;
         if self.ask_at.is_some_and(|at| at <= cx.now()) {
             self.ask_at = (!cx.is_confirmed()).then(|| cx.now() + cx.link().patience());
             for host in voters.hosts {
                 // What a silent host has been sent is still on its way.
                 if !cx.link().is_suspect(host) {
-                    self.ask(cx, keeper, host);
+                    self.ask(cx, host);
                 }
             }
         }

@@ -10,7 +10,6 @@
 //!    cannot tell how old a peer's chain is. In a [new cluster](founding) a quorum's word does that.
 //! 3. **Suspicion changes no quorum.** An eviction only changes which voters a group wants.
 
-mod first_disks;
 mod founding;
 mod neighbours;
 mod proposals;

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use super::first_disks::FirstDisks;
 use super::founding::Founding;
 use super::neighbours::{BEATS_TO_EVICT, Neighbours};
 use super::proposals::{Proposals, root_advice};
@@ -15,9 +14,8 @@ use super::{
     Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Seat, Snapshot, Standing, Tip,
     replica,
 };
-use crate::control::context::substitute::WHILE_BARE;
 use crate::control::context::{Clients, Context, Epochs, Records, Timer, root};
-use crate::control::disk::{Found, Key, StoredLists};
+use crate::control::disk::{Key, StoredLists};
 use crate::control::keeper::Keeper;
 use crate::control::message::membership::{Head, Message, ToVoter};
 use crate::control::mover::Movers;
@@ -33,12 +31,11 @@ pub struct Membership {
     steward: RootSteward,
     /// Only a boot at the first epoch has it.
     founding: Option<Founding>,
-    first_disks: FirstDisks,
     /// Only a disk from before the upgrade has them, until it is confirmed.
     seconders: Option<Seconders>,
     /// The hosts that such a disk last ran with, and that the host list lacks.
     unlisted: Vec<HostId>,
-    /// The last request to the root that this host's chain was too short for, or its disk too new.
+    /// The last write to the root that this host's chain was too short for.
     early_write: Option<(HostId, ToVoter)>,
     /// What the driver says of this machine, and whether the latest epoch has been seen to say the same.
     machine: Option<Machine>,
@@ -61,16 +58,8 @@ pub enum News {
     Anything,
 }
 
-fn is_root_voter(cx: &Context) -> bool {
-    (cx.generation(GroupId::ROOT)).is_some_and(|it| it.hosts.contains(&cx.host()))
-}
-
 impl Membership {
-    pub fn boot(cx: &mut Context, replica: Replica, contacts: Vec<HostId>, found: &Found) -> Self {
-        let disk = cx.disk;
-        if !disk.is_first && found.value(Key::Disk).is_none() {
-            cx.store(Key::Disk, &disk);
-        }
+    pub fn boot(cx: &mut Context, replica: Replica, contacts: Vec<HostId>) -> Self {
         let mut pull = Pull::default();
         pull.contacts = contacts;
         Self {
@@ -80,7 +69,6 @@ impl Membership {
             proposals: Proposals::new(cx.rng().u32(..)),
             steward: RootSteward::default(),
             founding: None,
-            first_disks: FirstDisks::new(found.first_disks()),
             seconders: None,
             unlisted: Vec::new(),
             early_write: None,
@@ -105,9 +93,8 @@ impl Membership {
         if let Some(first) = first {
             self.replica.replace(cx, first);
         }
-        if cx.is_confirmed() && is_root_voter(cx) {
+        if cx.is_confirmed() {
             root::skip_first_write(cx);
-            self.first_disks.skip_meeting(cx);
         }
     }
 
@@ -139,24 +126,13 @@ impl Membership {
         }
     }
 
-    /// What to tell an operator while this machine stands in for one that had another disk.
-    pub fn while_bare(&self, cx: &Context) -> Option<&'static str> {
-        (cx.is_bare && !self.first_disks.is_in_doubt(cx)).then_some(WHILE_BARE)
-    }
-
-    /// What a host that is not yet confirmed, or is bare, waits for, if it knows.
+    /// What a host that is not yet confirmed waits for, if it knows.
     pub fn awaited(&self, cx: &Context) -> Option<String> {
         let Some(seconders) = &self.seconders else {
-            let bare = cx.is_bare.then_some(WHILE_BARE);
-            let Some(advice) = root_advice(cx).filter(|_| !cx.is_confirmed() || cx.is_provisional)
-            else {
-                return bare.map(String::from);
-            };
+            let advice = root_advice(cx).filter(|_| !cx.is_confirmed() || cx.is_provisional)?;
             return Some(format!(
                 "this host's disk was empty, and it votes on no older ID until the hosts that keep the \
-                 membership have answered. {advice}{}",
-                bare.map(|it| format!(". Besides, {it}"))
-                    .unwrap_or_default()
+                 membership have answered. {advice}"
             ));
         };
         match cx.chain().epoch() {
@@ -171,12 +147,11 @@ impl Membership {
         root::on_persisted(cx, token)
     }
 
-    pub fn on_reset(&mut self, cx: &mut Context, keeper: &mut Keeper, peer: HostId) {
-        self.first_disks.ask_again(cx, keeper, peer);
+    pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         self.proposals.on_reset(peer);
         self.steward.on_reset(cx, peer);
         if let Some(founding) = &self.founding {
-            founding.on_reset(cx, keeper, peer);
+            founding.on_reset(cx, peer);
         }
         cx.hasten_timer(Timer::Membership, cx.now());
     }
@@ -276,14 +251,11 @@ impl Membership {
         // Until the root has answered, the seat may be of an old epoch.
         let is_unchecked = claim.is_some() && !self.has_heard_root;
         self.is_seated |= claim == Some(&seat.machine) && !is_unchecked;
-        let has_new_disk = cx.needs_disk_seated() && !self.first_disks.is_in_doubt(cx);
-        let proposal = if has_new_disk && !cx.is_away_from_seat() {
-            let name = cx.disk.name;
-            Proposal::Change(Change::SetDisk { host, name })
-        } else if is_stale || seat.standing == Standing::Evicted {
+        let is_voter = (cx.generation(GroupId::ROOT)).is_some_and(|it| it.hosts.contains(&host));
+        let proposal = if is_stale || seat.standing == Standing::Evicted {
             let machine = machine.clone();
             Proposal::Change(Change::Update { host, machine })
-        } else if is_unchecked || !cx.is_confirmed() || is_root_voter(cx) && !cx.is_sure_of_root() {
+        } else if is_unchecked || !cx.is_confirmed() || is_voter && !cx.is_sure_of_root() {
             Proposal::Confirm
         } else if seat.retiring && !seat.has_left() && !cx.is_draining() {
             // A drain is on the disk, and ends with it.
@@ -365,23 +337,18 @@ impl Membership {
                 let tenure = keeper.office(GroupId::ROOT);
                 let is_open = tenure.is_some_and(|it| !it.is_sealed())
                     && !cx.is_copy
-                    && (cx.substitute(GroupId::ROOT).is_none()
-                        || self.first_disks.is_in_doubt(cx) && !cx.is_away_from_seat());
+                    && cx.substitute(GroupId::ROOT).is_none();
                 let answer = match &self.founding {
                     Some(founding) => Message::Testimony(founding.testify(cx, number, is_open)),
                     None => Message::At(cx.chain().tip()),
                 };
-                keeper.send_when_synced(cx, from, answer.into());
+                cx.send(from, answer.into());
             }
             Message::Testimony(testimony) => {
                 if let Some(founding) = &mut self.founding {
                     founding.hear(cx, from, testimony);
                 }
                 return self.handle(cx, keeper, from, Message::At(testimony.tip));
-            }
-            Message::IsFirstDisk(name) => self.first_disks.answer(cx, keeper, from, name),
-            Message::FirstDisk(name, agrees) => {
-                news = (self.first_disks.hear(cx, from, name, agrees)).then_some(News::Anything);
             }
             Message::Voter(request) => self.vote_on_root(cx, keeper, from, request),
             Message::Steward(vote) => {
@@ -406,10 +373,7 @@ impl Membership {
     pub fn is_meeting(&self, cx: &Context, keeper: &Keeper) -> bool {
         let is_unsure = || {
             let is_voter = keeper.office(GroupId::ROOT).is_some();
-            !self.has_heard_root
-                || self.first_disks.is_in_doubt(cx)
-                || is_voter && !cx.is_sure_of_root()
-                || keeper.recalls_left(cx) > 0
+            !self.has_heard_root || is_voter && !cx.is_sure_of_root() || keeper.recalls_left(cx) > 0
         };
         (self.founding.as_ref()).is_some_and(|it| it.was_empty && is_unsure() && !it.misses_one(cx))
     }
@@ -425,8 +389,6 @@ impl Membership {
             && !head.follows(cx.chain())
         {
             self.pull.hear(cx, from, head.base());
-            self.early_write = Some((from, request));
-        } else if self.first_disks.is_in_doubt(cx) {
             self.early_write = Some((from, request));
         } else if keeper.admits(cx, from, GroupId::ROOT, request.ballot().generation) {
             root::vote(cx, from, request);
@@ -473,10 +435,7 @@ impl Membership {
         let has_heard_root = self.has_heard_root;
         let is_young =
             |it: &Founding| it.shows_youth(cx) || has_heard_root && cx.chain().epoch() == 1;
-        if !cx.is_young()
-            && self.founding.as_ref().is_some_and(is_young)
-            && !self.first_disks.is_in_doubt(cx)
-        {
+        if !cx.is_young() && self.founding.as_ref().is_some_and(is_young) {
             cx.be_young();
             keeper.on_young(cx);
         }
@@ -497,15 +456,14 @@ impl Membership {
     }
 
     /// Does what is due, and sets the timer.
-    pub fn advance(&mut self, cx: &mut Context, keeper: &mut Keeper) {
+    pub fn advance(&mut self, cx: &mut Context) {
         if cx.now() >= self.beat_at {
             self.beat(cx);
         }
         let due = [
-            self.first_disks.advance(cx, keeper),
             self.propose_own(cx),
             self.seconders.as_mut().and_then(|it| it.advance(cx)),
-            self.founding.as_mut().and_then(|it| it.advance(cx, keeper)),
+            self.founding.as_mut().and_then(|it| it.advance(cx)),
             self.pull.advance(cx),
             self.proposals.advance(cx),
             self.steward.advance(cx),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use minicbor::{Decode, Encode};
 
-use crate::control::chain::{Chain, DiskName, Entry, Epoch, Proposal, Tip};
+use crate::control::chain::{Chain, Entry, Epoch, Proposal, Tip};
 use crate::control::packed::Packed;
 use crate::control::register::{Ballot, Memory, Slot, Version};
 use crate::request::Error;
@@ -43,11 +43,6 @@ pub enum Message {
     /// The steward has given up on the host's proposals. Those that are still wanted must be made again.
     #[n(11)]
     GaveUp,
-    /// Asks one of the root's first voters whether this is the first disk that it has heard of from the asker.
-    #[n(12)]
-    IsFirstDisk(#[n(0)] DiskName),
-    #[n(13)]
-    FirstDisk(#[n(0)] DiskName, #[n(1)] bool),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

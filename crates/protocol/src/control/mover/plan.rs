@@ -27,7 +27,7 @@ pub struct Plan {
     /// The chain has this generation, so what it wants is no older than that.
     pub is_recorded: bool,
     holds_back_nominee: bool,
-    /// A voter has a new address or disk, and is only a substitute until the group has moved.
+    /// A voter has a new address, and is only a substitute until the group has moved.
     has_relocated: bool,
     /// What this voter has of the registers from before the upgrade, if the group has yet to bring them in.
     estate: Option<Estate>,

@@ -288,9 +288,7 @@ impl Move {
         if self.hosts().iter().any(is_awaited) && !self.has_waited(cx, LOOK_PATIENCES) {
             return;
         }
-        // A new voter waits for the root to record its disk, and the root may be waiting for this move.
-        let frees_root = self.group == GroupId::ROOT && old.hosts.len() < self.plan.old.hosts.len();
-        if !(self.plan.is_sealed || can_count && (can_install || frees_root)) {
+        if !(self.plan.is_sealed || (can_count && can_install)) {
             return self.end = Some(End::Resigned);
         }
         if !can_install {

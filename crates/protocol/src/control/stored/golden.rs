@@ -320,15 +320,6 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         ("gap", Key::Gap, encode(&())),
         ("moving", Key::Moving, encode(&())),
         ("bare", Key::Bare, encode(&())),
-        (
-            "disk",
-            Key::Disk,
-            encode(&super::StoredDisk {
-                name: 7,
-                is_first: true,
-            }),
-        ),
-        ("first-disk", Key::FirstDisk(3), encode(&7u64)),
         ("holdings", Key::Final(ID), encode_since(&copied, 113)),
         ("mark", Key::Mark, encode_since(&MARK, 103)),
         (

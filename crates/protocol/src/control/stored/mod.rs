@@ -21,9 +21,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, btree_map};
 
 pub use self::returned::missed_records;
-use super::chain::DiskName;
 use super::context::Records;
-use super::disk::{self, Found, Key, StoredCharge, StoredDisk, StoredLists, StoredSlot, since_ms};
+use super::disk::{self, Found, Key, StoredCharge, StoredLists, StoredSlot, since_ms};
 use super::keeper::{LastPage, StoredTenure, TombstonePage};
 use super::member::{Fingerprint, NotePage, ProofPage};
 use super::message::membership::RootCopy;
@@ -116,8 +115,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
     match key {
         Key::Hosts => is::<StoredLists>(value),
         Key::Draining | Key::Moving | Key::Bare | Key::Gap | Key::Unconfirmed => is::<()>(value),
-        Key::Disk => is::<StoredDisk>(value),
-        Key::FirstDisk(_) => is::<DiskName>(value),
+
         Key::Chain => membership::unpack(value).is_some(),
         Key::Epoch(_) => is::<chain::Entry>(value),
         Key::Root => is::<RootCopy>(value),

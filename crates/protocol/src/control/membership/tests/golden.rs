@@ -28,7 +28,6 @@ fn entry(parent: Tip) -> Entry {
             host,
             stable: false,
         },
-        Change::SetDisk { host: 1, name: 7 },
         Change::SetRetiring {
             host: 2,
             retiring: true,
@@ -91,8 +90,6 @@ fn the_chain_keeps_its_bytes() {
         ("is-new", Message::IsNew(7, ([10, 0, 0, 1], 7400).into())),
         ("testimony", Message::Testimony(Default::default())),
         ("gave-up", Message::GaveUp),
-        ("is-first-disk", Message::IsFirstDisk(7)),
-        ("first-disk", Message::FirstDisk(7, true)),
         ("pull", Message::Pull(tip)),
         ("entries", Message::Entries(vec![entry])),
         ("propose", Message::Propose(proposals.map(numbered).into())),
