@@ -43,3 +43,27 @@ An empty disk could be told apart, but then each wiped host would count as down 
 So for one address the fence is at the peers. Each run of a daemon has a number, and a peer that finds a run alive after another has taken its place gives it no session, and tells it to stop.
 Every quorum has a voter that the second machine caught up from. What is left is a steward that has not met the second machine, and that reaches the first at that address before any such voter does.
 It also takes a group of three, or a second fault, since larger quorums share two voters.
+
+## An empty disk as another machine: built, and not released
+
+3361440a closes that case for an empty disk, and 8cbcdd85 takes it out again.
+
+**The rule.** An empty disk draws a random name, and the chain records each voter's. Any other disk is a substitute, and its record moves the host's groups as a new address does.
+A founder's first disk is empty too. To record those would give every new cluster a second epoch, and so end its [youth](founding.md). Instead the root's first voters store the first name that they hear from each founder.
+
+**What it keeps.** Three of six, two of four, and one of three or of two can still lose their disks at once. Calls were answered within 3 s, and the groups moved with no operator.
+
+**What it costs.** Both costs are needed by any rule that closes the case, and 0.4.0 promises otherwise. Six tests of the control plane had to change.
+
+| Case | It now waits for | Why it must |
+|---|---|---|
+| One empty disk beside two dead voters of six, or one of four. Or two beside one dead of six | A dead host's return, or `tagflow hosts destroyed` | Let the new machine and voters 1 to 3 choose a verdict. Voter 3 is then restored, and meets the old machine and voters 4 and 5. Those four see only a restart beside two dead hosts, and must go on |
+| A quorum of empty disks | `tagflow restore accept` on each | Their old machines are a quorum too, and no host can tell destroyed from paused |
+
+A disk that waits is not restocked either. So someone who wipes three of four hosts in turn beside a dead one, and ignores the wait, loses verdicts that survive today. A second machine with a copied disk stays possible.
+
+**What went wrong on the way.** Hosts that first ran in an upgrade passed for second machines. A root that had to move without a destroyed voter waited for a newcomer, whose disk only that root could record.
+Witnesses that had been wiped themselves vouched for the next empty disk. And with the question in datagrams of its own, 60 founders on a starved network took their first call after 3.1 s, where 2 are allowed.
+
+**Why it is out.** Its checks were not done when the release closed. Of the control plane's tests 583 passed, and `a_founder_may_die_at_any_point_of_the_first_exchange` failed. The commit has a guess at that, which was never compiled.
+300 soak seeds passed, and 16 fault scripts on an earlier draft. The unit, simulator and service tests never ran, the golden files lack the new messages, and its new tests were not run without the rule.
