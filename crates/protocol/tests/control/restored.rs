@@ -401,3 +401,28 @@ fn among_three_a_dead_host_with_a_wrong_clock_holds_up_no_new_coflow() {
     cluster.submit(0, shuffle(&[0], &[1]));
     assert!(cluster.now - start < 10 * MILLISECOND);
 }
+
+/// An operator may then wipe its mate, and a power cut may follow.
+#[test]
+fn a_keeper_is_repaired_only_once_the_releases_that_it_recalled_are_synced() {
+    let mut cluster = Cluster::new(2);
+    let id = cluster.submit(0, shuffle(&[0], &[1]));
+    cluster.ok(0, id, Call::Release);
+    cluster.sleep(SECOND);
+    cluster.replace(0);
+    let end = cluster.now + 10 * SECOND;
+    while !cluster.disks[&0]
+        .records
+        .keys()
+        .any(|key| key.ends_with(&id.0))
+    {
+        assert!(cluster.step(end));
+    }
+    let written_at = cluster.now;
+    while cluster.total(|stats| stats.handovers_left) > 0 {
+        assert!(cluster.step(end));
+    }
+    let covers =
+        |&(host, at): &(HostId, u64)| host == 0 && written_at <= at && at + SYNC <= cluster.now;
+    assert!(cluster.awaited_syncs.iter().any(covers));
+}

@@ -80,6 +80,10 @@ pub struct Keeper {
     synced_token: u64,
     /// The latest write of the drain.
     settings_token: u64,
+    /// Its token for the last write before a recall's latest answer.
+    recalled_token: u64,
+    /// It has heard of a release since that answer. Nothing else waits for a release's sync.
+    has_new_releases: bool,
 }
 
 impl Keeper {
@@ -181,9 +185,12 @@ impl Keeper {
         self.copies.len() + self.archive.len()
     }
 
-    /// The unreleased coflows that it has yet to catch up on, and the groups that it has yet to recall.
+    /// The unreleased coflows that it has yet to catch up on, and the groups that it has yet to recall. What
+    /// it has recalled must be synced too, since an operator may next wipe the mates that it came from.
     pub fn repairs(&self, cx: &Context) -> usize {
-        self.usage.total.unsure + self.recalls_left(cx) + usize::from(!self.settings_synced())
+        self.usage.total.unsure
+            + self.recalls_left(cx)
+            + usize::from(!self.settings_synced() || self.synced_token < self.recalled_token)
     }
 
     pub fn set_draining(&mut self, cx: &mut Context, draining: bool) {
@@ -290,6 +297,7 @@ impl Keeper {
     }
 
     pub fn on_final(&mut self, cx: &mut Context, id: CoflowId, last: &Final) {
+        self.has_new_releases = true;
         self.tell_forebears(cx, id, last);
         self.archive.add(cx, &mut self.usage, id, last);
         self.forget(cx, id);
@@ -303,6 +311,7 @@ impl Keeper {
     }
 
     pub fn on_tombstones(&mut self, cx: &mut Context, all: TombstonePage) {
+        self.has_new_releases = true;
         self.archive.bury(cx, &all);
         // Any copy is stale, and would answer in the tombstone's place.
         all.into_iter().for_each(|(id, _)| self.forget(cx, id));
