@@ -92,4 +92,5 @@ The later figures in memory are from the first of these commits, and the second 
 - The scenarios took any 5 MB for a stage's transfer. Deposits move while maps run, so `executor_is_lost` could strike in the map stage, where Spark reruns maps with no new attempt. It failed one run in four. Bytes now count from the reading stage's coflow, and `deposits_are_interrupted` keeps the earlier moment.
 - `neverResubmit` looked for stages in Spark's sorted queue, which leaves out one whose tasks have all started. So maps of the last wave ran again although they were kept. It showed only on a loaded machine, and `newest_maps_host_crashes` now aims at it.
 - I took an executor's files to last until Spark drops its outputs. One that dynamic allocation gives back deletes them about 5 s sooner, and a new executor that started in that time had a fetch failure. Its deposits are now read as soon as Spark asks for its end.
-- A deposit's release was tried once, and the driver's stop waited 5 s for all of them. After a lost quorum, or with 5,000 deposits, some stayed until their leases ended.
+- A deposit's release was tried once, and the driver's stop waited 5 s for all of them. With 5,000 deposits, some stayed until their leases ended.
+- Repeating those releases did not mend `block_changes_before_fallback`. What it had left behind were the driver's empty trials of silent hosts, which now have short leases.

@@ -115,7 +115,7 @@ final class Daemon implements AutoCloseable {
   /** Without a lease of its own, a complete coflow would outlive a dead driver for ever. */
   JsonNode submit(Coflow coflow, String label, Map<String, Object> fields) throws Unserved {
     var body = new HashMap<>(fields);
-    body.put("lease_ms", lease.toMillis());
+    body.putIfAbsent("lease_ms", lease.toMillis());
     body.put("label", legal(label));
     return call("PUT", coflow, "", body);
   }
@@ -137,12 +137,18 @@ final class Daemon implements AutoCloseable {
   /** Runs a few empty flows as a coflow of their own, and gives the state that it soon reaches. */
   String trial(List<Object> flows) throws Unserved {
     Coflow coflow = newCoflow();
-    submit(coflow, TRIAL_LABEL, Map.of("flows", flows));
+    submitTrial(coflow, flows);
     try {
       return awaitVerdict(coflow).path("state").asText();
     } finally {
       call("DELETE", coflow, "", null);
     }
+  }
+
+  /** A trial is released only once, often amid faults, so its lease just outlasts its calls. */
+  private JsonNode submitTrial(Coflow coflow, List<Object> flows) throws Unserved {
+    long leaseMs = Math.min(lease.toMillis(), 2 * (patience.toMillis() + VERDICT_WAIT_MS));
+    return submit(coflow, TRIAL_LABEL, Map.of("flows", flows, "lease_ms", leaseMs));
   }
 
   /** An empty flow from a host to itself. */
@@ -153,7 +159,7 @@ final class Daemon implements AutoCloseable {
   /** The answer to a submission names the hosts that did not take their part. */
   boolean findsSilent(int host) throws Unserved {
     Coflow coflow = newCoflow();
-    JsonNode status = submit(coflow, TRIAL_LABEL, Map.of("flows", nothingFrom(host)));
+    JsonNode status = submitTrial(coflow, nothingFrom(host));
     call("DELETE", coflow, "", null);
     return Lookout.silentHosts(status).contains(host);
   }
