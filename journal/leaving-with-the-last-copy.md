@@ -82,3 +82,5 @@ The soak added three faults of the product.
 | Submits wait up to 16 s after a long cut | The root's steward gave up in silence, and the proposers' pauses had grown | It tells them, and forgets its defeats when a voter is heard again |
 
 Two failures were the soak's own. It counted a repair's time from the last fault, though a read had only just found the damage. And it allowed no lot to wait for a quota that was still full.
+
+The directed tests for the first two rows pass without their mends, so they guard neither. The first row's seed failed with the mends switched off, and passed with them. The second rests on its trace alone.
