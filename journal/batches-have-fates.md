@@ -36,7 +36,7 @@ Six daemons on four shared cores, with one Python client, which was the limit.
   Now the former receiver feeds the new one, and stays until that has the batch. The soak missed it, because its checker took any reroute of a receiver as an excuse for a loss.
 - **A sender whose batches all had fates stayed marked as settled when it got another.** If it was dead, that batch never failed. The soak missed it, because it looks for hangs only after its hosts have healed.
 - **A receiver's word that it has a batch stood for ever.** A batch was declared saved 20 s after one of its receivers had been destroyed, and a verdict on a dead heir's word deleted the former receiver's copy, which was the last.
-  Now no word of a silent or removed host counts. Both waits end with the host timeout.
+  Now no word of a silent or removed host counts. Both waits end with the host timeout. A bit that had flipped on the heir's disk cost the batch in the same way, so the heir now reads it back first.
 - **Any reason why a former receiver did not send was taken for its lack of the flows.** Two were not: a link to the heir that was cut for an eighth of the host timeout, and a request from a restarted heir that came before its new share.
   Either declared a batch lost with its copy intact. The soak found both within 4,000 seeds, once its checker asked for a fault on one of the batch's own holders.
 - **A host that had refused the coflow was asked afresh with only the new batch.** It had heard none of the drops, so a late offer of a dropped batch took its room, and it failed that batch again and again while the others waited.

@@ -371,7 +371,7 @@ fn a_former_receiver_keeps_its_copy_while_the_heir_is_silent() {
 
 #[test]
 fn an_heir_that_restarts_loses_no_batch() {
-    for pause in [100 * MILLISECOND, SECOND] {
+    for pause in [100 * MILLISECOND, SECOND, 5 * SECOND] {
         let (mut cluster, id) = saved_only_on_host_6();
         cluster.ok(0, id, add(1, &[2], &[7]));
         cluster.sleep(SECOND);
@@ -417,5 +417,24 @@ fn readers_are_told_that_an_heir_has_no_room() {
     cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
     for batch in 0..2 {
         assert_eq!(cluster.refusal(7, id, locate(batch, 0)).code, Code::NoSpace);
+    }
+}
+
+#[test]
+fn an_heir_reads_its_batch_back_before_the_former_copy_goes() {
+    for leaves in [false, true] {
+        let (mut cluster, id) = saved_only_on_host_6();
+        cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
+        cluster.sleep(SECOND);
+        cluster.disks.get_mut(&7).unwrap().flows.clear();
+        if leaves {
+            start_moving(&mut cluster, 6);
+            while unmoved(&cluster, 6) != Some(0) {
+                assert!(cluster.step(60 * SECOND));
+            }
+            cluster.kill(6);
+        }
+        assert_eq!(verdict(&mut cluster, id), Ok(1));
+        assert_eq!(cluster.stored_bytes(7), FLOW_BYTES);
     }
 }

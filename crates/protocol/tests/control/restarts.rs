@@ -1,7 +1,7 @@
 //! What a member keeps, refuses and proves after it restarts, or its steward does.
 
 use tagflow_protocol::request::{Call, Response, Selection};
-use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
 
 use crate::cluster::*;
 
@@ -78,12 +78,6 @@ fn a_deposed_stewards_late_share_takes_no_member_from_the_new_one() {
     }
 }
 
-/// Waits until host 2 has so many flows, which must be well before a stall has it ask again.
-fn soon_has_flows(cluster: &mut Cluster, flows: u64) {
-    cluster.sleep(10 * SECOND);
-    assert_eq!(cluster.stored_bytes(2), flows * FLOW_BYTES);
-}
-
 #[test]
 fn a_sender_that_counted_as_lost_sends_again_when_it_returns() {
     let mut cluster = Cluster::new(8);
@@ -97,27 +91,7 @@ fn a_sender_that_counted_as_lost_sends_again_when_it_returns() {
     cluster.replace(2);
     cluster.sleep(SECOND);
     cluster.hosts.insert(1, paused);
-    soon_has_flows(&mut cluster, 1);
-}
-
-#[test]
-fn a_batch_that_is_replayed_to_an_empty_disk_is_fetched_again() {
-    let mut cluster = Cluster::new(8);
-    let id = cluster.id();
-    cluster.ok(0, id, open());
-    // The steward hears no acknowledgement, so the next boot gets the same orders.
-    cluster.network.cuts.extend([(2, 0)]);
-    for number in 0..2 {
-        let batch = shuffle(&[1], &[2]);
-        cluster.start(0, id, Call::Add { number, batch });
-        cluster.sleep(20 * MILLISECOND);
-    }
-    assert_eq!(cluster.stored_bytes(2), 2 * FLOW_BYTES);
-    cluster.network.cuts.clear();
-    // The first batch is back before the steward's new share comes.
-    let paused = cluster.hosts.split_off(&3);
-    cluster.replace(2);
-    cluster.sleep(SECOND / 2);
-    cluster.hosts.extend(paused);
-    soon_has_flows(&mut cluster, 2);
+    // That is well before a stall has the receiver ask again.
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
 }

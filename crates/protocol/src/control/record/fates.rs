@@ -39,6 +39,7 @@ pub struct Fates {
     #[n(4)]
     pub routed: u32,
     /// Those of the saved batches that a reroute has moved to a host which does not have them yet.
+    /// In an order to that host, those that it must read back before it says that it has them.
     #[n(5)]
     pub owed: Vec<u32>,
 }

@@ -110,6 +110,12 @@ impl Batches {
         (self.owed.iter()).any(|number| self.all.get(number).is_some_and(|it| it.is_former))
     }
 
+    pub fn has_handed_on(&self) -> bool {
+        self.all
+            .values()
+            .any(|it| it.is_former && it.state == State::Saved)
+    }
+
     /// Whether it has a part in a batch with no fate.
     pub fn is_moving(&self) -> bool {
         self.all
@@ -471,10 +477,32 @@ impl Member {
         }
     }
 
+    /// Reads its flows of those of these batches that it has inherited, and then says afresh that it has them.
+    pub(super) fn read_back(&mut self, cx: &mut Context, numbers: &[u32]) {
+        for &number in numbers {
+            let Some(batches) = &mut self.batches else {
+                return;
+            };
+            let batch = batches.edit(number);
+            if !batch.is_heir {
+                continue;
+            } else if batch.told == Told::Inherited {
+                batch.told = Told::Nothing;
+            }
+            for flow in Vec::from_iter(batch.incoming(number)) {
+                if let Some(copy) = self.copy_of(flow) {
+                    self.on_damage(cx, self.key_of(flow).with_copy(copy.number));
+                }
+            }
+        }
+    }
+
     /// Refuses the readers of the saved batches' flows that this host lacks, and has no room for.
     pub(super) fn refuse_roomless(&self, cx: &mut Context, all: &mut Resources, cause: &Error) {
         for flow in all.readers.flows(self.ticket) {
-            if self.is_saved_batch(flow.batch) && self.copy_of(flow).is_none() {
+            let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
+            let is_lost = batch.is_some_and(|it| it.state == State::Saved && it.fault.is_some());
+            if is_lost && self.copy_of(flow).is_none() {
                 all.readers.refuse(cx, self.key_of(flow), cause);
             }
         }

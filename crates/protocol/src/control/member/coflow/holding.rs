@@ -45,7 +45,11 @@ impl Member {
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
             (_, Some(batches)) => {
-                self.holds_flows() || is_busy || batches.is_moving() || self.owes_former_copies()
+                self.holds_flows()
+                    || is_busy
+                    || batches.is_moving()
+                    || self.owes_former_copies()
+                    || (excuse.is_none() && batches.has_handed_on())
             }
             (_, None) => self.lacks_flows() || is_busy || !is_handed_over,
         }

@@ -175,6 +175,7 @@ impl Member {
                     fates.saved.clear();
                 }
                 self.hear_fates(cx, all, net, &fates);
+                self.read_back(cx, &fates.owed);
                 self.follow_fates(cx, all, net, *fates);
                 self.settle(cx, all, net);
                 self.check_room(cx, all, net);
@@ -286,6 +287,8 @@ impl Member {
         let verdict = decision.verdict.clone();
         if !self.is_decided() {
             self.sources.untold.clear();
+            // An independent coflow's excuse was only for the batches that it has handed on.
+            self.excuse.take_if(|_| self.batches.is_some());
         }
         if verdict != Verdict::Complete {
             // What was saved can still be read, but nothing more moves.

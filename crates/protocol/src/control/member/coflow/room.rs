@@ -290,8 +290,8 @@ impl Member {
             self.refuse_unheld(cx, all, &no_room_to_repair(cx, &error));
             self.room.retry_at = Some(cx.now() + SECOND);
         } else {
+            self.fail(error.clone());
             self.refuse_roomless(cx, all, &error);
-            self.fail(error);
             // The other batches have waited as long.
             self.room.retry_at = self.batches.is_some().then(|| cx.now() + RETRY);
         }

@@ -2,7 +2,8 @@
 //!
 //! Their sources may be gone, so the new receiver, their *heir*, gets them from the former ones, and from the
 //! sources only what none of those has. A former receiver may not leave while an heir lacks one of its batches
-//! or is absent. Nor may the coflow complete, which would delete its copies.
+//! or is absent. Nor may the coflow complete, which would delete its copies. An index proves no bytes, so before
+//! either the heirs read those batches back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,13 +11,13 @@ use super::Crew;
 use super::batches::{is_absent, next_look};
 use super::dealing::parts_of;
 use crate::control::context::Context;
-use crate::control::message::{Order, Shortage, Supply, ToMember};
+use crate::control::message::{Excuse, Order, Shortage, Supply, ToMember};
 use crate::control::record::fates::Fates;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::Plans;
 use crate::control::shares::survey::Survey;
 use crate::request::Code;
-use crate::{FlowId, HostId, Nanos, Run};
+use crate::{Digest, FlowId, HostId, Nanos, Run};
 
 /// The hosts between which a batch has moved since it was saved.
 #[derive(Default)]
@@ -43,6 +44,8 @@ pub struct Reach {
     warned: BTreeSet<HostId>,
     /// Each heir, with whether it was absent at the last review. `None` once the successions have changed.
     pub(super) reviewed: Option<BTreeMap<HostId, bool>>,
+    /// The heirs have been told to read their batches back for the verdict.
+    has_asked_for_verdict: bool,
 }
 
 impl Reach {
@@ -88,6 +91,10 @@ impl Succession {
         (!succession.formers.is_empty()).then_some(succession)
     }
 
+    fn may_have_former_copies(&self, cx: &Context) -> bool {
+        self.formers.iter().any(|&it| cx.chain().is_member(it))
+    }
+
     pub fn is_owed(&self) -> bool {
         self.heirs.values().any(|it| !it.has_all || it.is_absent)
     }
@@ -123,6 +130,66 @@ impl Crew {
         }
     }
 
+    /// Has the heirs of each former receiver that wants to leave read back what they have from it.
+    pub fn answer_leaving_formers(&mut self, cx: &mut Context) {
+        if self.batches.is_none() || !self.has_leaver {
+            return;
+        }
+        for at in 0..self.members.len() {
+            let member = &mut self.members[at];
+            if let Some(number) = member.departure.filter(|_| member.has_former_copies)
+                && member.answered_departure.replace(number) != Some(number)
+            {
+                let (host, held) = (member.host, Digest::default());
+                self.ask_to_read_back(cx, |_, it| it.formers.contains(&host));
+                // It has just been told that it owes those batches again.
+                let excuse = ToMember::Excused(Some(Excuse { number, held }));
+                cx.tell_member(host, self.ticket(), excuse);
+            }
+        }
+    }
+
+    /// Whether a verdict may delete the former receivers' copies.
+    pub fn confirm_heirs(&mut self, cx: &mut Context) -> bool {
+        let Some(batches) = &mut self.batches else {
+            return true;
+        };
+        if !std::mem::replace(&mut batches.reach.has_asked_for_verdict, true) {
+            self.ask_to_read_back(cx, |cx, it| it.may_have_former_copies(cx));
+        }
+        let mut moved = self.batches.iter().flat_map(|it| it.moved.values());
+        !moved.any(|it| it.is_owed() && it.may_have_former_copies(cx))
+    }
+
+    fn ask_to_read_back(
+        &mut self,
+        cx: &mut Context,
+        wanted: impl Fn(&Context, &Succession) -> bool,
+    ) {
+        let moved = self.batches.iter().flat_map(|it| &it.moved);
+        let mut by_heir = BTreeMap::<HostId, Vec<u32>>::new();
+        for (&batch, succession) in moved.filter(|it| wanted(cx, it.1)) {
+            for &heir in succession.heirs.keys() {
+                by_heir.entry(heir).or_default().push(batch);
+            }
+        }
+        for (heir, owed) in by_heir {
+            for &batch in &owed {
+                self.hear_heir(cx, heir, batch, false);
+            }
+            let (ticket, fates) = (
+                self.ticket(),
+                Fates {
+                    owed,
+                    ..Fates::default()
+                },
+            );
+            if let Some(at) = self.find(heir) {
+                self.members[at].order(cx, ticket, Order::Fates(fates.into()));
+            }
+        }
+    }
+
     /// The absent heirs of batches that a former receiver may still have.
     pub fn absent_heirs(&self, cx: &Context) -> impl Iterator<Item = HostId> {
         let all = self
@@ -131,9 +198,7 @@ impl Crew {
             .flat_map(|it| it.reach.reviewed.iter().flatten());
         all.filter(|it| *it.1).map(|it| *it.0).filter(|host| {
             let mut moved = self.batches.iter().flat_map(|it| it.moved.values());
-            moved.any(|it| {
-                it.heirs.contains_key(host) && it.formers.iter().any(|&it| cx.chain().is_member(it))
-            })
+            moved.any(|it| it.heirs.contains_key(host) && it.may_have_former_copies(cx))
         })
     }
 

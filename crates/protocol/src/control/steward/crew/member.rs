@@ -56,6 +56,8 @@ pub(super) struct MemberView {
     pub owes_copy: bool,
     /// See [`Report::departure`](crate::control::message::Report::departure).
     pub departure: Option<u32>,
+    /// The last one for which the heirs of its saved batches were told to read them back.
+    pub answered_departure: Option<u32>,
     pub held: Option<Box<Digest>>,
     /// Each batch that it sends in has a fate, so nothing waits for its sources.
     pub is_settled: bool,
