@@ -129,11 +129,19 @@ class History:
                 return any(name in cause["message"] for name in names)
             case "host_lost":
                 return self.was_silent(host, since, by) or any(
-                    host in self.leavers(by) & self.hosts(it, "senders")
+                    host in self.leavers(by) & self.provers(it, by)
                     and self.may_need_sender(it, by)
                     for it in known
                 )
         return False
+
+    def provers(self, flow: Flow, by: float) -> set[int]:
+        """The senders that a repair can wait for. A changed source is judged by its receiver's whole sum."""
+        lot = [flow]
+        if self.may_lack_source(flow, by):
+            receivers = self.hosts(flow, "receivers")
+            lot = [it for it in self.flows if receivers & self.hosts(it, "receivers")]
+        return {host for it in lot for host in self.hosts(it, "senders")}
 
     def may_need_sender(self, flow: Flow, by: float) -> bool:
         """Whether a saved flow may have to be sent again."""
