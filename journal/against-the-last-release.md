@@ -141,3 +141,35 @@ stages pass the backlog ([store-layout.md](store-layout.md#passing-the-backlog))
 
 `ee1907f` also uses fewer lanes. Before it, bulk rates were 46 Gbps one way, 27 each way at once and 44
 from 32 senders, for about the same CPU a byte. Those were measured on another machine of the same kind.
+
+## 0.5.0 against 0.4.0
+
+Real runs on 32 virtual Zen 3 cores, with default settings and every byte checked. A cell is one run: the mean, the smallest quarter and the p99 in ms, CPU-seconds for each GB, and the share of the time that the hypervisor took.
+Three seeds were planned, and time ran out in the second. 0.5.0 is `6066e1e3`.
+
+| Case, seed | Gain | 0.5.0 | 0.4.0 | `pooled` | `cubic` | Ideal mean |
+|---|---|---|---|---|---|---|
+| `fast` 8401 | 0.93 | 62.9, 13.8, 785, 3.14, 12% | 495, 114, 5838, 4.15, 45% | 69.6, 13.6, 647, 2.29, 9% | 58.5, 8.5, 591, 1.45, 3% | 23.3 |
+| `fast` 8402 | 1.97 | 42.4, 5.9, 553, 2.46, 1% | 58.3, 8.9, 814, 2.72, 4% | 83.7, 9.2, 780, 2.22, 0% | 89.2, 9.3, 912, 1.43, 0% | 33.1 |
+| `blocks` 8401 | 1.09 | 69.6, 22.3, 614, 3.27, 7% | 3170, 2157, 11220, 8.79, 42% | 75.9, 32.7, 977, 2.63, 6% | | 25.0 |
+| `blocks` 8402 | 1.76 | 34.9, 9.5, 506, 2.79, 0% | 344, 122, 2411, 5.17, 0% | 61.2, 38.6, 494, 2.63, 0% | | 22.5 |
+| `volleys` 8401 | 1.01 | 15.5, 7.5, 42, 3.73, 5% | 207, 185, 921, 5.86, 21% | 15.7, 3.0, 142, 2.66, 4% | 44.4, 23.8, 344, 3.06, 6% | 6.4 |
+| `hundred` 8401 | 1.01 | 23.4, 10.6, 197, 2.28, 3% | 150, 35.2, 3460, 4.06, 20% | 23.6, 6.6, 212, 1.63, 1% | 142, 122, 630, 1.65, 7% | 7.4 |
+| `busy-plain` 8401 | 1.30 | 73.9, 20.9, 834, 2.52, 3% | 373, 67.9, 5988, 3.43, 21% | 96.2, 23.5, 854, 1.61, 3% | 186, 55.5, 1733, 1.49, 6% | 23.3 |
+| `disk` 8401 | 0.95 | 25.5, 11.4, 200, 2.29, 0% | 27.8, 16.3, 187, 3.31, 1% | 24.1, 12.8, 159, 1.97, 0% | 28.9, 18.5, 166, 1.13, 0% | 5.8 |
+
+No other case was to get over 5% worse. That is **not shown**. These are the mean and the p99 in ms, with 0.5.0 at `fb0e8485`, or at `4059e4c4` on seeds 8301 to 8303. `racks` and `gray-link` ran at once, on 16 cores each.
+
+| Case, seed | 0.5.0 | 0.4.0 | Stolen |
+|---|---|---|---|
+| `beside` 8301 | 311, 5742 | 322, 4684 | 0%, 1% |
+| `beside` 8302 | 279, 3908 | 229, 2542 | 5%, 0% |
+| `beside` 8303 | 264, 2371 | 268, 2883 | 1%, 0% |
+| `beside` 8351 | 556, 6065 | 2062, 19256 | 15%, 38% |
+| `beside` 8352 | 277, 3058 | 256, 2453 | 1%, 0% |
+| `stolen` 8351 | 2494, 16695 | 2794, 16771 | 57%, 63% |
+| `racks` 8351 | 81.5, 1099 | 85.1, 1202 | 1%, 4% |
+| `gray-link` 8351 | 569, 8719 | 595, 9136 | 1%, 4% |
+
+Two more checks ran on a busy Xeon, with no bytes read back and no link-time optimisation for 0.5.0. `stolen`, cut to 3 s on seed 2, took 39.2, 38.5 and 40.7 ms against 37.3, 37.9 and 39.6, and its smallest quarter 16 to 20% longer.
+`beside`, cut to four hosts at 2 Gbps, ran three times on each of four seeds. The medians were 131, 117, 126 and 129 ms, against 137, 134, 150 and 162, and the worst run took 280. The other traffic was slower beside 0.5.0 on every seed.
