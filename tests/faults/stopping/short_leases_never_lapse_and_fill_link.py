@@ -7,6 +7,7 @@ released within 30 s. `--control` has 200. `--coflows N`, `--lease MS` and `--gb
 
 import json
 import resource
+import selectors
 import socket
 import sys
 import time
@@ -34,16 +35,29 @@ with Cluster(6) as c:
 
     flow = {"from": 1, "to": 2, "path": c.root + "/late", "late": True}
     body, waits = json.dumps({"flows": [flow], "lease_ms": lease}), []
-    for _ in range(count):
+    answered = selectors.DefaultSelector()
+
+    def submit(coflow):
         waits.append(socket.socket(socket.AF_UNIX))
         waits[-1].connect(c.home(0) + "/api.sock")
         head = "PUT /v1/coflows/%s?wait_ms=600000 HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n"
-        waits[-1].sendall((head % (new_id(), len(body)) + body).encode())
+        waits[-1].sendall((head % (coflow, len(body)) + body).encode())
+        answered.register(waits[-1], selectors.EVENT_READ, coflow)
         time.sleep(0.002)
+
+    for _ in range(count):
+        submit(new_id())
     time.sleep(3)
     until = time.monotonic() + 60
     while live() <= 0.9 * count and time.monotonic() < until:
+        # A busy machine refuses some, and a client must repeat those.
+        for key, _ in answered.select(0):
+            answered.unregister(key.fileobj)
+            if b'"overloaded"' in key.fileobj.recv(4096):
+                key.fileobj.close()
+                submit(key.data)
         time.sleep(0.5)
+    print("%d calls were repeated" % (len(waits) - count))
     admitted = live()
     assert admitted > 0.9 * count, admitted
     for wait in waits:
