@@ -117,5 +117,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [relay-timing.md](relay-timing.md) | How the fabric keeps time |
 | | [replay-checking-bytes.md](replay-checking-bytes.md) | Checking every byte without changing the timing |
 | | [measuring-against-tcp.md](measuring-against-tcp.md) | Links that the kernel enforces, and delay without `netem` |
+| | [layers.md](layers.md) | Why the control plane's and the store's folders lie as they do, and which circles remain |
+| | [fleet-targets.md](fleet-targets.md) | 800 real daemons, 72 minutes at 1,000 stages a second, and where overload collapses |
+| | [earlier-figures.md](earlier-figures.md) | Real figures against TCP and of the data path, up to 0.4.0 |
 | | [ci-time.md](ci-time.md) | Fitting every check into two cores, and three tests that failed by chance |
 | | [cluster-cleanup.md](cluster-cleanup.md) | Leaving nothing behind |
