@@ -11,6 +11,7 @@ import pytest
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SECONDS = 900
+SCRIPTS = sorted(p for p in HERE.glob("*/*.py") if p.parent.name != "rigs")
 
 
 class Broken(Exception):
@@ -31,9 +32,9 @@ def case(script):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.parametrize("script", [case(p) for p in sorted(HERE.glob("*/*.py"))])
+@pytest.mark.parametrize("script", [case(p) for p in SCRIPTS])
 def test_fault(script):
-    env = {**os.environ, "PYTHONPATH": str(HERE)}
+    env = {**os.environ, "PYTHONPATH": f"{HERE}:{ROOT}/clients/python/src"}
     for mark, name in (("Upgrades from", "OLD"), ("By way of", "MIDDLE")):
         if old := re.search(rf"^# {mark} (\w+)$", script.read_text(), re.MULTILINE):
             built = subprocess.check_output([HERE / "release", old[1]], text=True)

@@ -35,7 +35,7 @@ with Cluster(6) as c:
 
         def await_status(reached):
             while (
-                not reached(body := c.call(0, "GET", url)[1])  # noqa: B023
+                not reached(body := c.call(0, "GET", url)[1])
                 and body["state"] == "running"
             ):
                 time.sleep(0.005)
@@ -47,7 +47,7 @@ with Cluster(6) as c:
         early = "--control" in sys.argv
         await_status(
             lambda body: (
-                body["bytes_saved"] > SIZE // 2 if early else body["flows_saved"] == 1  # noqa: B023
+                body["bytes_saved"] > SIZE // 2 if early else body["flows_saved"] == 1
             )
         )
         c.kill(2)

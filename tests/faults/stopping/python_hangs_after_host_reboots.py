@@ -41,7 +41,7 @@ def call(name, *args):
     try:
         getattr(Client("http://127.0.0.1:7401", token=TOKEN), name)(*args)
         ends[name] = "returned"
-    except Exception as error:  # noqa: BLE001
+    except Exception as error:
         ends[name] = "raised " + type(error).__name__
 
 

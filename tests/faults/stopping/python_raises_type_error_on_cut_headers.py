@@ -46,6 +46,6 @@ with Cluster(3) as c:
         breaks.append(True)
         try:
             ends.append(call())
-        except Exception as error:  # noqa: BLE001
+        except Exception as error:
             ends.append(type(error).__name__)
 finish(ends == [b"rows", "complete"], "`read` and `wait` gave %s" % ends)

@@ -40,7 +40,7 @@ with Cluster(6) as c:
             while part := answer.read(MIB // 8):
                 got.extend(part)
                 time.sleep(0.07)
-        except Exception:  # noqa: BLE001, S110
+        except Exception:  # noqa: S110
             pass
 
     def stall(on):
