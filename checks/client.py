@@ -30,6 +30,8 @@ ROUTES = {
     "long_wait": "GET /v1/coflows/{id}?wait_ms=20000",
     "cancel": "POST /v1/coflows/{id}/cancel",
     "release": "DELETE /v1/coflows/{id}",
+    "hold": "PUT /v1/coflows/{id}/holds/{batch}",
+    "unhold": "DELETE /v1/coflows/{id}/holds/{batch}",
     "ready": "POST /v1/coflows/{id}/ready",
     "read": "GET /v1/coflows/{id}/flows/{batch}/{index}?offset={offset}",
     "read_many": "POST /v1/coflows/{id}/read",

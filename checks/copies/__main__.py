@@ -42,6 +42,9 @@ def run(args: argparse.Namespace, faults: Faults) -> None:
         try:
             if args.plant:
                 plant(faults)
+            elif args.roll_to:
+                faults.roll(args.roll_to)
+                faults.roll(args.binary)
             else:
                 faults.run(args.seconds)
             client.give_up = time.time() + PATIENCE_S
@@ -83,6 +86,11 @@ def main() -> None:
         choices=["all", *EVERY],
         default=USUAL,
         help=f"these need root: {', '.join(NEED_ROOT)}",
+    )
+    parser.add_argument(
+        "--roll-to",
+        metavar="BINARY",
+        help="roll this release out and back, in place of the faults",
     )
     args = parser.parse_args()
     if args.binary is None:

@@ -17,6 +17,7 @@ VARIANTS = [
     "saved_stays_readable: a lone copy goes with a host that has left",
     "saved_stays_readable: a lone copy is lost in a power cut",
     "saved_stays_readable: a host is blamed long after its return",
+    "saved_stays_readable: a held lease lapses",
     "right_partitions: other bytes",
     "failures_have_causes: a batch is refused",
 ]
@@ -71,6 +72,16 @@ def forge(name: str, record: Record) -> None:
             lose(batched, "down", "power cut", "data_lost")
         case "a host is blamed long after its return":
             lose(batched, "cut", "cut host", "host_lost")
+        case "a held lease lapses":
+            record.faults.clear()
+            copied.manifest["lease_ms"] = 2000
+            began = copied.of("submit")[0].start
+            hold = Call("hold", 0, read.id, start=began, end=began)
+            record.calls.insert(0, replace(hold, answer={"held": True}))
+            record.calls[:] = [
+                it for it in record.calls if it.id == read.id and not it.code
+            ]
+            read.got, read.answer = [], {"code": "released"}
         case "failed_keeps_its_flows":
             record.faults.clear()
             for call in cancelled.reads:

@@ -37,12 +37,32 @@ class Faults:
         time.sleep(2)
         while True:
             for kind in self.rng.sample(self.kinds, len(self.kinds)):
-                self.client.give_up = time.time() + PATIENCE_S
-                getattr(self, kind)(self.rng.choice(self.client.hosts))
-                self.await_keepers()
-                time.sleep(self.rng.uniform(0.5, 1.5))
+                self.make(getattr(self, kind), self.rng.choice(self.client.hosts))
             if time.time() > end:
                 return
+
+    def make(self, fault: Callable[[int], None], host: int) -> None:
+        self.client.give_up = time.time() + PATIENCE_S
+        fault(host)
+        self.await_keepers()
+        time.sleep(self.rng.uniform(0.5, 1.5))
+
+    def roll(self, program: str) -> None:
+        """Gives each host this program in turn. Half-way a host is replaced, and at the end one is emptied."""
+
+        def restart(host: int) -> None:
+            self.note_exits()
+            self.fleet.upgraded[host] = program
+            with self.noted("down", [host], "change release"):
+                self.fleet.restart(host, program)
+
+        for host in self.rng.sample(self.client.hosts, len(self.client.hosts) // 2):
+            self.make(restart, host)
+        self.make(self.replace, host)
+        for host in self.client.hosts:
+            if self.fleet.program(host) != program:
+                self.make(restart, host)
+        self.make(self.move, self.rng.choice(self.client.hosts))
 
     def others(self, hosts: list[int]) -> list[int]:
         return [host for host in self.client.hosts if host not in hosts]
@@ -53,7 +73,7 @@ class Faults:
     def boot(self, host: int) -> None:
         if any(kind.startswith("power_cut") for kind in self.kinds):
             machines.make_disk(self.fleet.homes[host] / "data")
-        daemon = self.fleet.launch(self.fleet.homes[host], self.fleet.binary)
+        daemon = self.fleet.launch(self.fleet.homes[host], self.fleet.program(host))
         self.fleet.running.append(daemon)
 
     def until(self, call: Call, holds: Callable[[Json], bool]) -> None:
@@ -104,7 +124,7 @@ class Faults:
             yield
         finally:
             for host in hosts:
-                self.fleet.restart(host, self.fleet.binary, keep_disk)
+                self.fleet.restart(host, self.fleet.program(host), keep_disk)
 
     def kill(self, host: int) -> None:
         with self.noted("down", [host], "kill"), self.dead([host]):

@@ -1,5 +1,7 @@
 """What a record has of one coflow, and which errors its faults explain."""
 
+from math import inf
+
 from ..record import Call, Fault, Json, Record
 
 RACKS = 3
@@ -27,7 +29,8 @@ class History:
             if (status := call.answer.get("status", call.answer)).get("state")
             in ("complete", "failed")
         ]
-        self.released = min((c.start for c in self.of("release")), default=float("inf"))
+        self.given_up = min((call.start for call in self.of("release")), default=inf)
+        self.released = min(self.given_up, self.first_lapse())
         self.follows = [call for call in self.of("follow") if call.http == 200]
         # The owner follows from each answer's `next`, so these are all the events that it has had.
         self.events: list[Json] = []
@@ -53,6 +56,24 @@ class History:
 
     def faults(self, since: float, until: float) -> list[Fault]:
         return [f for f in self.record.faults if f.end > since and f.start < until]
+
+    def first_lapse(self) -> float:
+        """When the owner's lease may have run out: before its hold began, or once the hold's host is lost."""
+        if "lease_ms" not in self.manifest:
+            return inf
+        lease: float = self.manifest["lease_ms"] / 1000
+        unheld = self.of("submit")[0].start + lease
+        holds = [call for call in self.of("hold") if call.answer.get("held")]
+        if not holds or holds[0].end > unheld:
+            return unheld
+        patience = self.record.host_timeout * 3 / 4
+        ends = [
+            fault.start if fault.how == "leave" else fault.start + patience
+            for fault in self.faults(holds[0].start, inf)
+            if fault.kind == "cut" or holds[0].host in fault.hosts
+            if fault.how == "leave" or fault.end - fault.start > patience
+        ]
+        return max(unheld, min(ends, default=inf))
 
     def leavers(self, by: float) -> set[int]:
         return {it.hosts[0] for it in self.faults(0, by) if it.how == "leave"}

@@ -1,5 +1,6 @@
 """One coflow as its owner knows it. It records what it writes into each source, so the judge needs no file."""
 
+import os
 import random
 import struct
 import time
@@ -30,6 +31,7 @@ class Job:
         self.kept: set[int] = set()
         # The flows that were read before the coflow was cancelled.
         self.salvage: list[tuple[int, int]] = []
+        self.held_at: int | None = None
 
     def ask(
         self, op: str, batch: int = 0, body: Json | None = None, **query: int
@@ -208,8 +210,16 @@ class Job:
                 read.tag = "search"
                 self.client.settle(read, roam=False)
 
+    def hold(self) -> None:
+        """Holds the lease at one host, for as long as this process runs."""
+        self.held_at = self.any_host()
+        call = Call("hold", self.held_at, self.id, query={"pid": os.getpid()})
+        self.client.settle(call, roam=False)
+
     def release(self) -> None:
         self.ask("release")
+        if self.held_at is not None:
+            self.client.settle(Call("unhold", self.held_at, self.id), roam=False)
         for files in self.files.values():
             for path in files:
                 path.unlink(missing_ok=True)

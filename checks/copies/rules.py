@@ -216,7 +216,7 @@ def everything_ends(history: History) -> Findings:
     if (
         is_admitted
         and is_sealed
-        and all(c.end > history.released for c, _ in history.verdicts)
+        and all(c.end > history.given_up for c, _ in history.verdicts)
     ):
         yield history.calls[-1], "its owner got no verdict"
     for call in {(c.host, c.tag): c for c in history.reads if c.tag}.values():

@@ -36,6 +36,16 @@ def whole(job: Job) -> bool:
     return conclude(job)
 
 
+def held(job: Job) -> bool:
+    """Its lease is far shorter than its stay on the shelf."""
+    job.copies = job.rng.choice([1, 2])
+    terms = {"copies": job.copies, "lease_ms": 2000}
+    job.ask("submit", 0, write_any(job, 0, 4) | terms)
+    job.hold()
+    job.kept.add(0)
+    return conclude(job)
+
+
 def add_batches(job: Job, most: int) -> bool:
     if job.ask("submit", 0, {"open": True, "copies": job.copies}).http != 200:
         return False
@@ -121,4 +131,4 @@ def taken_over(job: Job) -> bool:
     return follow_to_verdict(job, {"next": 0})
 
 
-STORIES = [*[whole, independent] * 3, *[in_batches, taken_over] * 2, cancelled]
+STORIES = [*[whole, independent] * 3, *[in_batches, taken_over] * 2, cancelled, held]
