@@ -22,7 +22,8 @@ def case(script):
     lines = script.read_text().splitlines()
     marks = []
     if "# Expected to fail" in lines:
-        known = pytest.mark.xfail(reason="a known issue", raises=Broken, strict=True)
+        always = "# Shows by chance" not in lines
+        known = pytest.mark.xfail(reason="a known issue", raises=Broken, strict=always)
         marks.append(known)
     if "# Needs a quiet machine" in lines:
         marks.append(pytest.mark.quiet)
