@@ -105,6 +105,7 @@ class Maintenance:
             daemon = self.daemons.running.pop()
             daemon.terminate()
             daemon.wait()
+        self.at(HOSTS[0], "hosts", "remove", *map(str, ADDED))
         lines = path.read_text().splitlines(keepends=True)
         path.write_text("".join(lines[: -len(ADDED)]))
         self.reload(HOSTS)

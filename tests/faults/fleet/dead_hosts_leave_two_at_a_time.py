@@ -2,7 +2,7 @@
 """An elastic fleet loses scattered hosts by the dozen, and must be rid of them as fast.
 
 Of 100 hosts in 10 racks, some die, each in another rack. No coflow has ever been submitted, so none can need them.
-One list without them is rolled out, and must be taken.
+They are removed. One list without them is rolled out, and must be taken.
 
 Trigger: three have died. With --control two have."""
 
@@ -17,6 +17,8 @@ with Cluster(100) as c:
     time.sleep(5)
     for host in GONE:
         c.kill(host)
+    for host in GONE:
+        assert c.call(0, "DELETE", f"/v1/hosts/{host}")[0] == 204
     kept = [
         line
         for line in open(c.dir + "/c/hosts.txt")

@@ -29,6 +29,7 @@ with Cluster(30) as c:
     c.kill(2)
     for gone in GONE:
         c.kill(gone)
+        assert c.call(0, "DELETE", f"/v1/hosts/{gone}")[0] == 204
         kept = [
             line
             for line in open(c.dir + "/c/hosts.txt")

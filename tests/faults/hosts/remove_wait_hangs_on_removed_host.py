@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`tagflow hosts remove HOST... --wait` never returns if it is run on one of those hosts.
 
 Promise (membership.md): "Removes hosts for good, live or dead. `--wait` returns once the groups have moved".

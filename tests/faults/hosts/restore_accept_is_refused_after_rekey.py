@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/storage.md: "If every host has been restored, give one of them the present host list and end its wait. It then
 confirms the others." docs/operating.md, on `before-finish.key`: "Then delete those files."
 

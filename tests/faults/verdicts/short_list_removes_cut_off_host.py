@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A reload of an older host list removes a live host for good, if that is cut off just then.
 
 Promise: P5, "cutting off ... a host may cost time, never a right answer". membership.md admits it: "The reload is

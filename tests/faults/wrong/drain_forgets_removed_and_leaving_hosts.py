@@ -29,6 +29,8 @@ def command(host, *words, seconds=60):
 
 
 def unlist(hosts):
+    for host in hosts:
+        assert c.call(0, "DELETE", f"/v1/hosts/{host}")[0] == 204
     path = c.dir + "/c/hosts.txt"
     lines = [it for it in open(path) if it.split()[:1] not in [[str(h)] for h in hosts]]
     open(path, "w").writelines(lines)

@@ -56,6 +56,7 @@ with Cluster(8) as c, ThreadPoolExecutor(HELD) as pool:
         )
     kept = c.call(DRAINED, "GET", "/v1/host")[1]["kept_coflows"]
     c.kill(DRAINED)
+    assert c.call(0, "DELETE", f"/v1/hosts/{DRAINED}")[0] == 204
     lines = [
         line for line in open(c.dir + "/c/hosts.txt") if line.split()[0] != str(DRAINED)
     ]

@@ -58,6 +58,8 @@ with Cluster(9) as c, ThreadPoolExecutor(HELD) as pool:
         )
     for host in RACK:
         c.kill(host)
+    for host in RACK:
+        assert c.call(0, "DELETE", f"/v1/hosts/{host}")[0] == 204
     lines = [
         line
         for line in open(c.dir + "/c/hosts.txt")

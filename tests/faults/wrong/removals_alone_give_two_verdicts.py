@@ -32,6 +32,7 @@ with Machines(2) as c, ThreadPoolExecutor(12) as pool:
         for host in gone:
             run("sed", "-i", "/^%d /d" % host, c.dir + "/master/hosts.txt")
         # A refusal is a right answer.
+        list(pool.map(lambda it: c.call(2, "DELETE", f"/v1/hosts/{it}"), gone))
         for host in 2, 3:
             c.give_list(host)
             if "--restarts" in sys.argv:

@@ -61,6 +61,8 @@ with Cluster(HOSTS) as c:
         c.kill(host)
     for gone in lost[:2], lost[2:4], lost[4:] if "--control" in sys.argv else others:
         time.sleep(15)
+        for host in gone:
+            c.call(front, "DELETE", f"/v1/hosts/{host}")
         kept = [
             line
             for line in open(c.dir + "/c/hosts.txt")

@@ -1,5 +1,6 @@
 //! Who this host is: a line of a host list, or a machine that has made its own key and joined.
 
+use std::fmt;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
@@ -9,10 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tagflow_protocol::HostId;
 use tagflow_protocol::control::Past;
-use tagflow_protocol::control::membership::{Chain, Machine, lacks_hosts};
+use tagflow_protocol::control::membership::{Chain, Machine, Seat, lacks_hosts};
 
 use super::calling;
 use crate::config::{Config, HostEntry, HostList, Join, PrivateKey, PrivateKeys, files, founder};
+use crate::ops::host_ranges;
 use crate::ops::rekey::BOTH_KEYS_FILE;
 use crate::random::random;
 use crate::seal::gate::{Answer, Knock, Purpose, Visit};
@@ -28,6 +30,21 @@ pub struct Identity {
     pub machine: Machine,
     /// The operator's host list, or the hosts that a seed named when this one joined.
     pub list: HostList,
+}
+
+/// A reloaded host list has lost the lines of these members.
+#[derive(Debug)]
+pub struct DroppedLines(Vec<HostId>);
+
+impl fmt::Display for DroppedLines {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            f,
+            "the new host list lacks {}, and a reload removes no host. Put the lines back, or first run \
+             `tagflow hosts remove HOST...`",
+            host_ranges(&self.0)
+        )
+    }
 }
 
 impl Identity {
@@ -162,7 +179,21 @@ impl Identity {
                 );
             }
         }
-        new.check_keys(chain)
+        let is_dropped = |line: &&HostEntry| {
+            let has_key = |seat: &Seat| {
+                seat.machine.key == line.key.into() || seat.has_replaced(line.key.into())
+            };
+            new.list.get(line.host).is_none()
+                && (chain.seat(line.host)).is_some_and(|seat| !seat.has_left() && has_key(seat))
+        };
+        let dropped = self.list.entries().iter().filter(is_dropped);
+        let dropped = Vec::from_iter(dropped.map(|line| line.host));
+        ensure!(dropped.is_empty(), DroppedLines(dropped));
+        // A restored chain may have a key that the host has long given up.
+        match self.check_keys(chain) {
+            Ok(()) => new.check_keys(chain),
+            Err(_) => Ok(()),
+        }
     }
 
     /// Refuses a key file with which no peer that has this chain would talk to the host.

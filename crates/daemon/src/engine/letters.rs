@@ -88,7 +88,6 @@ impl Node {
             config,
             identity,
             confined,
-            ..
         } = files;
         self.plane.set_limits(config.control());
         self.plane.describe(now, identity.machine.clone());

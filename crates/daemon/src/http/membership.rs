@@ -6,11 +6,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use futures_util::future::try_join_all;
 use serde::Deserialize;
 use tagflow_api::{Code, HostId, Member, Membership, NewToken, Standing, TokenInfo};
 use tagflow_protocol::CoflowId;
-use tagflow_protocol::control::membership::{self, Change, GroupId, Proposal, Token};
+use tagflow_protocol::control::membership::{self, Change, GroupId, Proposal, Seat, Token};
 use tagflow_protocol::request::{self, Call, Caller, Error, Request};
 use utoipa::IntoParams;
 
@@ -20,7 +19,7 @@ use super::extract::{Path, Query};
 use super::host::long_answer;
 use super::{App, Refusal, fleet};
 use crate::config::JoinToken;
-use crate::ops::host_ranges;
+use crate::engine::{DroppedLines, Reload};
 
 /// A change that another has overtaken is made again, so many times at most.
 const TRIES: usize = 3;
@@ -57,14 +56,7 @@ pub async fn membership(
             false => chain.ties_of(host),
         } as u32,
     });
-    let is_to_move = |&group: &GroupId| {
-        let (recorded, wanted) = (chain.voters(group), chain.wanted(group));
-        chain.inherits(group)
-            || chain.holds_back_nominee(group)
-            || recorded.is_some_and(|it| {
-                it.hosts.len() != wanted.len() || wanted.iter().any(|host| !it.hosts.contains(host))
-            })
-    };
+    let is_to_move = |&group: &GroupId| chain.is_to_move(group);
     let mut upgrade_awaits = chain.forebears().map_or(Vec::new(), |it| it.hosts.clone());
     upgrade_awaits.retain(|&host| !chain.is_destroyed(host));
     let running = fleet::answering(&app, &upgrade_awaits).await;
@@ -134,23 +126,19 @@ pub async fn remove(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Removes the hosts whose lines have been deleted from the host list. A list that was cut short must
-/// not do that, so it is refused if any of them runs.
-pub async fn remove_unlisted(app: &App, hosts: &[HostId]) -> anyhow::Result<()> {
-    let running = fleet::answering(app, hosts).await;
-    anyhow::ensure!(
-        running.is_empty(),
-        "the new host list lacks {}, which still run. Stop them, or run `tagflow leave` there or \
-         `tagflow hosts remove` here",
-        host_ranges(&running)
-    );
-    try_join_all(
-        hosts
-            .iter()
-            .map(|&host| propose(app, Proposal::Unlist(host))),
-    )
-    .await?;
-    Ok(())
+/// Reads the files for a reload. A host whose line is gone may just have been removed at another host.
+pub async fn read_files(app: &App) -> anyhow::Result<Reload> {
+    let read = || {
+        let engine = app.engine.clone();
+        app.threads.pool.for_operator(move || engine.read_files())
+    };
+    match read().await? {
+        Err(error) if error.is::<DroppedLines>() => match propose(app, Proposal::Confirm).await {
+            Ok(()) => read().await?,
+            Err(_) => Err(error),
+        },
+        files => files,
+    }
 }
 
 /// Waits until the chain has the host's listed key, since the next step of `rekey` drops the old one.
@@ -173,14 +161,18 @@ pub async fn await_own_key(app: &App) -> Result<(), Refusal> {
 /// Has groups take their votes from this host, or give them back.
 pub async fn set_retiring(app: &App, retiring: bool) -> Result<(), Error> {
     let (host, chain) = (app.engine.host(), app.engine.chain());
-    let seat = chain
-        .seat(host)
-        .filter(|seat| seat.stable && !seat.has_left());
-    // A lone host has nobody to give them to.
-    if seat.is_some_and(|seat| seat.retiring != retiring) && chain.active() != [host] {
-        change(app, Change::SetRetiring { host, retiring }).await?;
+    let may_vote = |seat: &Seat| seat.stable && !seat.has_left();
+    // A lone host has nobody to give them to. One whose peers are only evicted is not alone.
+    let has_peers = (chain.seats()).any(|(other, _)| other != host && chain.is_peer(other));
+    match chain.seat(host) {
+        Some(seat) if !may_vote(seat) || !has_peers => Ok(()),
+        Some(seat) if seat.retiring != retiring => {
+            change(app, Change::SetRetiring { host, retiring }).await
+        }
+        // The caller is about to count its votes in this chain, which may be an old one.
+        _ if retiring => propose(app, Proposal::Confirm).await,
+        _ => Ok(()),
     }
-    Ok(())
 }
 
 /// Have groups give a host votes (operators only)

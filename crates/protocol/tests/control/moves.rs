@@ -248,7 +248,7 @@ fn a_call_that_took_effect_may_be_repeated_after_a_host_that_it_names_has_left()
 }
 
 #[test]
-fn a_host_that_is_cut_off_unlists_only_those_that_the_root_finds_silent_too() {
+fn a_reload_under_the_last_release_removes_no_host() {
     let mut cluster = Cluster::new(8);
     cluster.kill(7);
     isolate(&mut cluster, &[0]);
@@ -259,7 +259,7 @@ fn a_host_that_is_cut_off_unlists_only_those_that_the_root_finds_silent_too() {
     cluster.network.cuts.clear();
     cluster.sleep(30 * SECOND);
     let chain = cluster.hosts[&1].chain();
-    assert!(chain.is_member(6) && !chain.is_member(7));
+    assert!(chain.is_member(6) && chain.is_member(7));
 }
 
 #[test]

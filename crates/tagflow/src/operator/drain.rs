@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tagflow_api::{Client, Condition, HostId, HostInfo, Risk, State};
+use tagflow_api::{Client, Condition, HostId, HostInfo, Member, Risk, Standing, State};
 use tagflow_daemon::ops::host_ranges;
 
 use crate::client::connect::Connect;
@@ -46,7 +46,11 @@ pub fn run(args: Args) -> Result<()> {
         } = watch(client, args.wait).await?;
         if args.wait {
             client.retire().await?;
-            if client.hosts().await?.len() > 1 {
+            let is_peer = |it: &Member| {
+                let has_left = matches!(it.standing, Standing::Left | Standing::Destroyed);
+                it.host != host && (!has_left || it.groups > 0)
+            };
+            if client.membership().await?.hosts.iter().any(is_peer) {
                 await_moves(client, |info| info.groups == 0).await?;
             }
             // An open coflow may have given it another batch meanwhile.

@@ -75,17 +75,29 @@ pub fn run(
         }
         outcomes.into_iter().collect::<Result<Vec<_>>>()?;
         if chosen.wait {
-            await_moves(client).await?;
+            await_moves(client, &chosen.hosts).await?;
         }
         Ok(())
     })
 }
 
-async fn await_moves(client: &Client) -> Result<()> {
+async fn await_moves(client: &Client, hosts: &[HostId]) -> Result<()> {
     for polls in 1.. {
+        let own = client.host().await?;
         let membership = client.membership().await?;
         let left = membership.groups_to_move;
         if left == 0 {
+            break;
+        } else if own.has_left {
+            // No group needs this host, so it hears of no more moves.
+            let is_unknown =
+                |it: &Member| it.host != own.host && it.groups > 0 && hosts.contains(&it.host);
+            anyhow::ensure!(
+                !membership.hosts.iter().any(is_unknown),
+                "host {} has left and can be stopped, but cannot tell whether the others still vote. \
+                 Repeat the command on a host that stays",
+                own.host
+            );
             break;
         } else if let Some(wait) = upgrade_wait(&membership) {
             anyhow::bail!("the groups cannot all move yet: the upgrade {wait}");

@@ -218,7 +218,7 @@ fn a_host_that_returns_when_every_peer_is_new_keeps_its_flows() {
 }
 
 #[test]
-fn deleting_a_line_of_the_host_list_removes_that_host_unless_it_runs() {
+fn a_list_that_lacks_a_host_is_refused_until_that_is_removed() {
     let mut site = Site::running(1, GBPS);
     let first = fs::read_to_string(site.path("hosts.txt")).unwrap();
     site.ports.insert(1, 7_401);
@@ -236,6 +236,8 @@ fn deleting_a_line_of_the_host_list_removes_that_host_unless_it_runs() {
     });
     site.run(1, "drain --wait").unwrap();
     site.stop(1, Signal::TERM);
+    assert_eq!(site.run(0, "reload").unwrap_err(), refusal);
+    site.run(0, "hosts remove 1").unwrap();
     site.run(0, "reload").unwrap();
     site.await_standing(1, Standing::Left);
 }

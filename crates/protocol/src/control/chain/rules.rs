@@ -32,7 +32,7 @@ pub enum Proposal {
     /// An operator's or a host's own word.
     #[n(2)]
     Change(#[n(0)] Change),
-    /// Has the host leave, if the root's steward finds it silent. A host list that lacks it may be cut short.
+    /// What a reload under 0.5.0 asks for a host whose line is gone. It is refused.
     #[n(3)]
     Unlist(#[n(0)] HostId),
 }
@@ -41,7 +41,7 @@ impl Proposal {
     /// The host whose silence it rests on. A proposer that is cut off finds every host silent.
     pub(in crate::control) fn suspect(&self) -> Option<HostId> {
         match *self {
-            Self::Change(Change::Evict(host)) | Self::Unlist(host) => Some(host),
+            Self::Change(Change::Evict(host)) => Some(host),
             _ => None,
         }
     }
@@ -76,7 +76,11 @@ impl Chain {
         let change = match proposal.clone() {
             Proposal::Confirm => return Ok(None),
             Proposal::Change(change) => change,
-            Proposal::Unlist(host) => Change::Leave(host),
+            Proposal::Unlist(host) => {
+                return Err(conflict(format!(
+                    "a reload removes no host. Run `tagflow hosts remove {host}`"
+                )));
+            }
             Proposal::Admit {
                 machine,
                 stable,

@@ -34,6 +34,23 @@ impl Chain {
         hosts
     }
 
+    /// Whether the group's recorded voters are not those that it should have. That holds too while it has
+    /// nowhere to go, and so wants a voter that is on its way out.
+    pub fn is_to_move(&self, group: GroupId) -> bool {
+        let Some(voters) = self.voters(group) else {
+            return false;
+        };
+        let wanted = self.wanted(group);
+        let stays = |&host: &HostId| {
+            wanted.contains(&host) && !self.is_departing(host) && !self.is_destroyed(host)
+        };
+        voters.inherits
+            || self.holds_back_nominee(group)
+            || self.last_relocation(&voters.hosts) > voters.addresses
+            || voters.hosts.len() != wanted.len()
+            || !voters.hosts.iter().all(stays)
+    }
+
     /// The root's voters in a first epoch of the founders that still have seats.
     pub fn first_root_voters(&self) -> Vec<HostId> {
         let founders = self.seats().filter(|(_, seat)| seat.joined == 1);

@@ -26,7 +26,7 @@ struct Queued {
     numbered: Numbered,
     /// An eviction waits while the steward listens for the host itself.
     ready_at: Nanos,
-    /// The steward has lacked a quorum since it came, so the silence that it found may be its own.
+    /// The steward has lacked a quorum since it came.
     was_cut_off: bool,
 }
 
@@ -75,11 +75,6 @@ impl RootSteward {
             {
                 cx.probe(host);
                 ready_at += 2 * cx.link().suspect_after();
-            }
-            if matches!(numbered.proposal, Proposal::Unlist(_)) {
-                for voter in other_voters(cx) {
-                    cx.probe(voter);
-                }
             }
             let name = (from, numbered.number);
             (self.queue.entry(name)).or_insert(Queued {
@@ -313,9 +308,7 @@ fn draft(
     for (
         &name,
         Queued {
-            numbered,
-            ready_at,
-            was_cut_off,
+            numbered, ready_at, ..
         },
     ) in queue
     {
@@ -325,10 +318,6 @@ fn draft(
         let outcome = match numbered.proposal.suspect() {
             Some(host) if next.is_member(host) && !cx.link().is_suspect(host) => {
                 Err(Error::new(Code::Conflict, format!("host {host} answers")))
-            }
-            _ if *was_cut_off && matches!(numbered.proposal, Proposal::Unlist(_)) => {
-                let message = "too few hosts have answered to tell which are stopped";
-                Err(Error::new(Code::Unavailable, message))
             }
             _ => next.judge(&numbered.proposal, numbered.seen, cx.wall_ms()),
         };
