@@ -62,13 +62,16 @@ def shares(data):
 
 
 def restart_with(present):
+    """Returns the segments from before the start, since a compaction can follow it at once."""
     c.kill(1)
     for disk in disks:
         if os.path.ismount(disk):
             run("umount", disk)
         if disk in present:
             run("mount", "-o", "loop", disk + ".image", disk)
+    before = set().union(*map(segments, present))
     c.start(1)
+    return before
 
 
 def release():
@@ -132,8 +135,7 @@ with Cluster(4) as c:
         time.sleep(3)
         compacted = []
         for disk in disks:
-            restart_with([disk])
-            old = segments(disk)
+            old = restart_with([disk])
             if "--control" not in sys.argv:
                 release()
             end = time.time() + (14 if "--control" in sys.argv else 60)
