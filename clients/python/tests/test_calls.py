@@ -1,6 +1,7 @@
 """Finding a daemon, kept connections, timeouts, buffers, refusals and asyncio."""
 
 import asyncio
+import http.client
 import inspect
 import itertools
 import json
@@ -275,7 +276,7 @@ def test_a_read_resumes_at_its_place_in_the_buffer(cluster, monkeypatch):
         if next(turns) % 2:
             return fill(response, view)
         view[:] = bytes(len(view))
-        raise ConnectionResetError
+        raise http.client.IncompleteRead(b"")
 
     monkeypatch.setattr(_http, "fill", breaking)
     assert cluster.client(1).read_many_into(

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 from contextlib import contextmanager
 
 import dask.dataframe as dd
@@ -148,34 +147,10 @@ def test_a_killed_worker_changes_no_row(client, events, phase):
     assert len([event for event in events() if "coflow" in event]) >= 2
 
 
-def test_no_map_runs_again_for_a_daemon_that_is_away_from_readers(
-    cluster, client, events
-):
-    @contextmanager
-    def away():
-        cluster.run("kill", 2)
-        restart = threading.Timer(8, cluster.run, ["restart", 2])
-        restart.start()
-        try:
-            yield
-        finally:
-            restart.join()
-
-    disturbed(client, "reduce", away)
-    assert [set(event) for event in events()] == [{"shuffle", "coflow"}] * 2
-
-
-def test_a_query_fails_if_a_daemon_stays_away_from_readers(cluster, client, events):
-    def try_reads_for(seconds):
-        sys.modules["tagflow.dask._worker"]._READ_SECONDS = seconds
-
-    client.run(try_reads_for, 0)
-    try:
-        with pytest.raises(tagflow.UnreachableError):
-            disturbed(client, "reduce", lambda: without(cluster, 2))
-    finally:
-        client.run(try_reads_for, 60)
-    assert not any("fallback" in event for event in events())
+def test_readers_go_on_without_a_daemon_that_stays_away(cluster, client, events):
+    disturbed(client, "reduce", lambda: without(cluster, 2))
+    assert len([event for event in events() if "coflow" in event]) == 2
+    assert any("fallback" in event for event in events())
 
 
 def test_a_dead_daemon_changes_no_row(cluster, client, events):

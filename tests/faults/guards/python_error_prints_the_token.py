@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """No page promises this in words. The command keeps the same token or key out of its error.
 
 Steps: $TAGFLOW_TOKEN or $TAGFLOW_KEY ends in a newline, as a Kubernetes secret made with `--from-file` does. A Python

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A daemon's restart cancels a Dask query whose input was scattered, and loses its persisted dataframe.
 
 Promise (clients/python/README.md): "Queries need no change". A shuffle "starts again on [Dask's own] if Tagflow fails

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A daemon's restart makes a Dask query with a single shuffle repeat some rows and drop others, with no error.
 
 Promise (clients/python/README.md): "Queries need no change, and partitions have the same rows". The page knows that

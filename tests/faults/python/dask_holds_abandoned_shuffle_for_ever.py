@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A shuffle that falls back while the daemons are away keeps its bytes and files for as long as a Dask worker lives.
 
 Promise (clients/python/README.md): a shuffle's release "frees the bytes and the files". docs/leases.md: when the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """With the plug-in, any user of a worker's host can read a query's rows, though the query has a `TAGFLOW_KEY`.
 
 Promise (docs/api.md): a key "ties a coflow to one application, so that only calls with the same tenant and key may use

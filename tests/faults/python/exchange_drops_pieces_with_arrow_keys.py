@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An `Exchange` completes with no rows, and no error, if a map's dictionary has Arrow's integers as its keys.
 
 Promise (clients/python/README.md): "Each map gives Arrow tables or bytes: one piece for each partition, or a

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A lost host fails an `Exchange` under `run`, if its maps are not all written again within the host timeout.
 
 Promise (clients/python/README.md): when a host is lost before the shuffle is finished, "within about 3 s, `run` or

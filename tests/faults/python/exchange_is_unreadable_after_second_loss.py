@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Once a host that has taken over another's partition is down, no partition of an `Exchange` can be read.
 
 Promise (clients/python/README.md): when a host is lost "afterwards, with one copy", "a reader has the partition sent

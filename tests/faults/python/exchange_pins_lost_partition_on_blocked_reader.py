@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A lost partition can never be read, because the reader of another partition took it to a host with no room.
 
 Promise (clients/python/README.md): when a host is lost "afterwards, with one copy", "a reader has the partition sent

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`run` waits 30 s for a map whose daemon has died, and then counts that as a failure of the task.
 
 Promise (clients/python/README.md): "A task that raises gets three `attempts`, and one whose host is lost is run

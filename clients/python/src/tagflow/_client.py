@@ -88,10 +88,9 @@ class Client:
         place = named if host is None else operator.index(host)
         headers: dict[str, str | bytes] = {"Content-Type": "application/json"}
         if key := key or os.environ.get("TAGFLOW_KEY"):
-            # As UTF-8, like the other clients. The HTTP library would use Latin-1.
-            headers["Tagflow-Key"] = key.encode(errors="surrogateescape")
+            headers["Tagflow-Key"] = _secret("key", key)
         if token := token or os.environ.get("TAGFLOW_TOKEN"):
-            headers["Authorization"] = f"Bearer {token}"
+            headers["Authorization"] = b"Bearer " + _secret("token", token)
         self._daemon = _http.Daemon(place, headers, patience, always_check)
 
     @property
@@ -105,6 +104,13 @@ class Client:
         if isinstance(place, str) and self._daemon.is_tcp:
             place = None
         twin._daemon = self._daemon.at(os.environ.get("TAGFLOW_SOCKET") or place)
+        return twin
+
+    def _giving_up(self, seconds: float) -> "Self":
+        """The same client, which waits no longer than that for a daemon that is away."""
+        twin = copy.copy(self)
+        twin._daemon = copy.copy(self._daemon)
+        twin._daemon.most_absence = seconds
         return twin
 
     def close(self) -> None:
@@ -438,7 +444,7 @@ class Client:
         read = Read(self._daemon, coflow, anywhere, timeout)
         request = {
             "first": first,
-            "end": first + 1 if end is None else end,
+            "end": operator.index(first) + 1 if end is None else end,
             "batches": None if batches is None else list(batches),
         }
         yield from self._leased(read, read.partitions(request))
@@ -493,6 +499,13 @@ class Client:
             self._daemon, method, path, Deadline(timeout), _http.encode(body)
         )
         return json.loads(answer) if answer else None
+
+
+def _secret(what: str, text: str) -> bytes:
+    """As UTF-8, like the other clients. The HTTP library would use Latin-1, and quote it in an error."""
+    if any(it != "\t" and (it < " " or it == "\x7f") for it in text):
+        raise ValueError(f"the {what} has a line break or another control character")
+    return text.encode(errors="surrogateescape")
 
 
 def _query(wait: float) -> str:

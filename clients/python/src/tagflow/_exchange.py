@@ -7,7 +7,6 @@ import math
 import operator
 import pathlib
 import secrets
-import struct
 import time
 import uuid
 from collections import Counter
@@ -18,17 +17,24 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from . import _lost
 from ._client import Client
 from ._deadline import Deadline
-from ._errors import CoflowFailedError, MapsLostError, TagflowError
+from ._errors import (
+    CoflowFailedError,
+    MapsLostError,
+    NoDaemonError,
+    TagflowError,
+    UnreachableError,
+)
+from ._files import MapFiles, Pieces, within
 from ._read import B
+from ._refetch import refetching
 from ._refusals import (
     BadManifestError,
     ConflictError,
-    HostLostError,
     SealedError,
     SourceForbiddenError,
 )
 from ._spool import Spool
-from ._types import Estimate, FlowRange, Path, Receiver, Sender, Shuffle, Source, Status
+from ._types import Estimate, FlowRange, Path, Receiver, Sender, Shuffle, Status
 
 if TYPE_CHECKING:
     from typing import Self
@@ -41,9 +47,11 @@ _LEASE_MS = 600_000
 _LOOK_SECONDS = 1.0
 # Between two looks at a trouble that has not passed.
 _PAUSE_SECONDS = 0.1
-
-# Arrow tables, or bytes of any kind: one for each partition, or some by their partition's number.
-Pieces = Iterable[Any] | Mapping[int, Any]
+# How long a status can still show a parked map that has been written again.
+_STALE_SECONDS = 3.0
+# Under `run`, how long a map waits for its own daemon, and how long the owner waits for any map that has one.
+_ABSENCE_SECONDS = 3.0
+_OUTAGE_SECONDS = 90.0
 
 
 class Written(NamedTuple):
@@ -86,6 +94,7 @@ class Exchange:
         self._client = client = client or Client()
         self._directory = pathlib.Path(directory).absolute() if directory else None
         self._spool: Spool | None = None
+        self._parked_at: dict[int, int] = {}
         self._held = ExitStack()
         deadline = Deadline(timeout)
         if hosts is None:
@@ -147,7 +156,8 @@ class Exchange:
                 threads.shutdown(wait=False)
         deadline, look = Deadline(timeout), Deadline(_LOOK_SECONDS)
         due, failures = list(range(self.maps)), Counter[int]()
-        running: dict[concurrent.futures.Future[Written], int] = {}
+        running: dict[concurrent.futures.Future[Written | UnreachableError], int] = {}
+        outage: Deadline | None = None
         senders: dict[int, int | None] = {}
         try:
             while deadline.left:
@@ -164,12 +174,15 @@ class Exchange:
                 )
                 for future in done:
                     number = running.pop(future)
-                    if (error := future.exception()) is None:
-                        senders[number] = future.result().host
+                    if (error := future.exception()) is not None:
+                        failures[number] += 1
+                        if failures[number] >= attempts:
+                            raise error
+                    elif isinstance(result := future.result(), Written):
+                        senders[number], outage = result.host, None
                         continue
-                    failures[number] += 1
-                    if failures[number] >= attempts:
-                        raise error
+                    elif not (outage := outage or Deadline(_OUTAGE_SECONDS)).left:
+                        raise result
                     due.append(number)
                 if not (running or due):
                     try:
@@ -178,9 +191,7 @@ class Exchange:
                         due = lost.maps
                 elif not look.left:
                     status = self._unless_failed(deadline)
-                    due += _lost.mend(
-                        self._client, status, senders, self.hosts, deadline
-                    )
+                    due += self._mend(status, senders, deadline)
                     look.renew()
             raise TimeoutError(f"the maps were not all written after {timeout} s")
         finally:
@@ -190,37 +201,15 @@ class Exchange:
     def write(self, map: int, pieces: Pieces, *, timeout: float = math.inf) -> Written:
         """Starts to send one map's pieces, from files on this host.
 
-        It is safe to repeat, anywhere and with other rows. The first attempt stands, unless its host is silent.
+        It is safe to repeat, anywhere and with other rows. The first attempt stands, unless a host is lost.
         """
-        map = _within(map, self.maps, "map")
-        deadline = Deadline(timeout)
-        spool = self._spool = self._spool or Spool(
-            self._client, self._directory, deadline.left
-        )
-        data = spool.directory(self.coflow) / f"{map}-{secrets.token_hex(8)}"
-        index = data.with_suffix(".index")
-        with ExitStack() as unless_sent:
-            for path in data, index:
-                unless_sent.callback(path.unlink, missing_ok=True)
-            ordered = self._in_order(pieces)
-            # A generator may use a piece's memory again, so each is written before the next is made.
-            groups = (
-                [ordered] if isinstance(pieces, list | tuple | dict) else zip(ordered)
-            )
-            sizes = _write_files(data, index, groups)
-            # A call that raises may still take effect, and then the files are needed.
-            delete = unless_sent.pop_all()
-        sender = Sender(spool.host, data, index=index, bytes=sum(sizes))
-        try:
-            self._add(map, sender, sizes, deadline)
-        except (ConflictError, SealedError):
-            source = Source(data, index=index, bytes=sender.bytes)
-            if not _lost.take_over(
-                self._client, self.coflow, map, spool.host, source, deadline
-            ):
-                delete.close()
-                return Written(map, None)
-        return Written(map, spool.host)
+        deadline, hosts = Deadline(timeout), list(self.hosts)
+        files = self._save(map, pieces, deadline)
+        written = self._send(files, deadline)
+        # Otherwise the earlier attempt could be this very one, as it was first added.
+        if written.host is None and hosts == self.hosts:
+            files.delete()
+        return written
 
     def finish(
         self,
@@ -238,9 +227,16 @@ class Exchange:
         status = self._unless_failed(deadline)
         if (found := status.flows // self.partitions) != self.maps:
             raise ValueError(f"{found} of the shuffle's {self.maps} maps are written")
+        stale = Deadline(_STALE_SECONDS)
         while status.state != "complete":
-            if maps := _lost.mend(self._client, status, senders, self.hosts, deadline):
+            if maps := self._mend(status, senders, deadline):
                 raise MapsLostError(maps)
+            if not _lost.parking_hosts(status):
+                stale.renew()
+            elif not stale.left:
+                stocks = self._client.inventory(self.coflow, timeout=deadline.left)
+                missing = {flows.batch for it in stocks for flows in it.missing}
+                raise MapsLostError(sorted(missing or self._parked_at or senders))
             if _lost.silent_hosts(status):
                 # A seal now could complete on a dead receiver's word, and no map can be run again after that.
                 time.sleep(_PAUSE_SECONDS)
@@ -248,9 +244,7 @@ class Exchange:
             elif status.state == "open":
                 status = self._client.seal(self.coflow, timeout=deadline.left)
             else:
-                status = self._client.watch(
-                    self.coflow, known=status.troubles, timeout=deadline.left
-                )
+                status = self._unless_failed(deadline, wait=_LOOK_SECONDS / 2)
         return status
 
     def read(self, partition: int, *, timeout: float = math.inf) -> list[bytearray]:
@@ -270,8 +264,42 @@ class Exchange:
             self._client.release(self.coflow, timeout=deadline.left)
         # A host with no root has no files.
         with suppress(SourceForbiddenError):
-            spool = self._spool or Spool(self._client, self._directory, deadline.left)
-            spool.delete(self.coflow)
+            self._find_spool(deadline).delete(self.coflow)
+
+    def _find_spool(self, deadline: Deadline) -> Spool:
+        self._spool = self._spool or Spool(self._client, self._directory, deadline.left)
+        return self._spool
+
+    def _save(self, map: int, pieces: Pieces, deadline: Deadline) -> MapFiles:
+        map = within(map, self.maps, "map")
+        directory = self._find_spool(deadline).directory(self.coflow)
+        return MapFiles(directory, map, pieces, self.partitions)
+
+    def _send(self, files: MapFiles, deadline: Deadline) -> Written:
+        """A call that raises may still take effect, and then the files are needed."""
+        spool, sizes = self._find_spool(deadline), files.sizes
+        sender = Sender(spool.host, files.data, index=files.index, bytes=sum(sizes))
+        try:
+            self._add(files.map, sender, sizes, deadline)
+        except (ConflictError, SealedError):
+            parked_at = self._parked_at.get(files.map)
+            if not _lost.take_over(
+                self._client, self.coflow, spool, files, parked_at, deadline
+            ):
+                return Written(files.map, None)
+        return Written(files.map, spool.host)
+
+    def _mend(
+        self, status: Status, senders: Mapping[int, int | None], deadline: Deadline
+    ) -> list[int]:
+        def park(places: list[tuple[int, int]]) -> None:
+            client = self._client
+            host = _lost.park(client, self.coflow, self._find_spool, places, deadline)
+            if host is not None:
+                # Another thread may be pickling the old one.
+                self._parked_at = self._parked_at | dict.fromkeys(dict(places), host)
+
+        return _lost.mend(self._client, status, senders, self.hosts, park, deadline)
 
     def _add(
         self, map: int, sender: Sender, sizes: list[int], deadline: Deadline
@@ -298,15 +326,10 @@ class Exchange:
     def _read(
         self, partition: int, allocate: Callable[[int], B], timeout: float
     ) -> list[B]:
-        partition = _within(partition, self.partitions, "partition")
+        partition = within(partition, self.partitions, "partition")
         flows = [FlowRange(partition, batch=number) for number in range(self.maps)]
         client, deadline = self._client, Deadline(timeout)
-
-        def replace_lost_holders() -> bool:
-            status = client.wait(self.coflow, timeout=deadline.left)
-            return _lost.fetch_again(client, status, deadline)
-
-        def read() -> list[B]:
+        with refetching(client, self.coflow, partition, deadline):
             return client.read_many_into(
                 self.coflow,
                 *flows,
@@ -315,64 +338,26 @@ class Exchange:
                 timeout=deadline.left,
             )
 
-        replace_lost_holders()
-        try:
-            return read()
-        except HostLostError:
-            if not replace_lost_holders():
-                raise
-        return read()
-
-    def _unless_failed(self, deadline: Deadline) -> Status:
-        status = self._client.status(self.coflow, timeout=deadline.left)
+    def _unless_failed(self, deadline: Deadline, wait: float = 0.0) -> Status:
+        status = self._client.status(self.coflow, wait=wait, timeout=deadline.left)
         if status.state == "failed":
             raise CoflowFailedError(status)
         return status
 
-    def _in_order(self, pieces: Pieces) -> Iterable[Any]:
-        if isinstance(pieces, Mapping):
-            for partition in pieces:
-                _within(partition, self.partitions, "partition")
-            pieces = [pieces.get(p, b"") for p in range(self.partitions)]
-        count = 0
-        for count, piece in enumerate(pieces, 1):
-            if count > self.partitions:
-                break
-            yield piece
-        if count != self.partitions:
-            raise ValueError(f"a map must give {self.partitions} pieces, or a mapping")
-
 
 def _attempt(
     shuffle: Exchange, task: Callable[[int], Pieces], number: int, _nonce: int
-) -> Written:
-    """The nonce keeps an executor that remembers results, as Dask's does, from giving an earlier attempt's."""
-    return shuffle.write(number, task(number))
+) -> Written | UnreachableError:
+    """It returns the error that is its host's fault, and raises the task's.
 
-
-def _within(number: int, count: int, what: str) -> int:
-    if not 0 <= (number := operator.index(number)) < count:
-        raise IndexError(f"the shuffle has {count} {what}s, and no {what} {number}")
-    return number
-
-
-def _write_files(
-    data: pathlib.Path, index: pathlib.Path, groups: Iterable[Iterable[Any]]
-) -> list[int]:
-    """Returns each piece's size."""
-    sizes: list[int] = []
-    with data.open("xb", buffering=1 << 18) as file:
-        for pieces in groups:
-            for is_table, run in itertools.groupby(
-                pieces, lambda it: hasattr(it, "schema")
-            ):
-                if is_table:
-                    # Only a shuffle of tables needs Arrow.
-                    from . import _ipc
-
-                    sizes += _ipc.write(file, run)
-                else:
-                    sizes += map(file.write, run)
-    offsets = itertools.accumulate(sizes, initial=0)
-    index.write_bytes(struct.pack(f">{len(sizes) + 1}Q", *offsets))
-    return sizes
+    The nonce keeps an executor that remembers results, as Dask's does, from giving an earlier attempt's.
+    """
+    pieces = task(number)
+    try:
+        return shuffle.via(shuffle._client._giving_up(_ABSENCE_SECONDS)).write(
+            number, pieces
+        )
+    except NoDaemonError:
+        raise
+    except UnreachableError as error:
+        return error

@@ -1,21 +1,22 @@
 """Keeps a coflow's lease while the application is busy."""
 
 import json
-import math
 import os
 import secrets
 import socket
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, closing, suppress
 from typing import IO, NamedTuple
 
 from ._deadline import Deadline, shut_down
-from ._errors import RefusedError, TagflowError
+from ._errors import RefusedError, TagflowError, UnreachableError
 from ._http import Daemon, coflow_path
 from ._read import Read
+from ._refusals import OverloadedError, UnavailableError
 from ._retry import call
 
 # Under half of the least lease.
@@ -44,13 +45,9 @@ def leased(
     the rest is taken at once, as soon as it `is_saved` and so keeps no part waiting.
     """
 
-    def timed() -> Iterator[Piece]:
-        for data, is_last in parts:
-            yield Piece(data, is_last, read.lease)
-            read.deadline.renew()
-
     with closing(parts), ExitStack() as files, ExitStack() as held:
-        rest = pieces = timed()
+        rest: Iterator[Piece]
+        rest = pieces = (Piece(*part, read.lease) for part in parts)
         is_firm = None
         while piece := next(rest, None):
             if piece.is_last:
@@ -61,6 +58,7 @@ def leased(
             if is_at_risk and rest is pieces and is_saved():
                 rest = drained(pieces, files)
             yield piece.data
+            read.deadline.renew()
 
 
 def hold(daemon: Daemon, coflow: str, until: ExitStack, deadline: Deadline) -> bool:
@@ -81,18 +79,25 @@ def hold(daemon: Daemon, coflow: str, until: ExitStack, deadline: Deadline) -> b
 
 
 def _end_hold(daemon: Daemon, path: str) -> None:
-    def end(seconds: float) -> None:
-        # A hold that is not ended here ends with this process.
-        with suppress(TagflowError):
-            call(daemon, "DELETE", path, Deadline(seconds))
+    """The daemon keeps a hold across its restarts, so this goes on until it answers, or the process ends."""
 
-    try:
-        end(_END_SECONDS)
-    except TimeoutError:
-        # While the interpreter exits, starting a thread would wait for ever.
-        if not sys.is_finalizing():
-            with suppress(RuntimeError):
-                threading.Thread(target=end, args=(math.inf,), daemon=True).start()
+    def has_ended(deadline: Deadline) -> bool:
+        try:
+            call(daemon, "DELETE", path, deadline)
+        except (TimeoutError, UnreachableError, UnavailableError, OverloadedError):
+            return False
+        except TagflowError:
+            pass
+        return True
+
+    def insist() -> None:
+        while not has_ended(Deadline()):
+            time.sleep(_END_SECONDS)
+
+    # While the interpreter exits, starting a thread would wait for ever.
+    if not has_ended(Deadline(_END_SECONDS)) and not sys.is_finalizing():
+        with suppress(RuntimeError):
+            threading.Thread(target=insist, daemon=True).start()
 
 
 class ConnectedHold:

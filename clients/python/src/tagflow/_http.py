@@ -4,9 +4,11 @@ import functools
 import http.client
 import io
 import json
+import math
 import socket
 import ssl
 import struct
+import sys
 import traceback
 import uuid
 from collections.abc import Callable, Iterator
@@ -51,17 +53,24 @@ class Daemon:
 
     # Its endpoint, or its number in the local cluster, or None for any on this machine.
     place: str | int | None
-    headers: dict[str, str | bytes]
+    headers: dict[str, str | bytes] = field(repr=False)
     patience: float
     always_check: bool
     pool: Pool = field(default_factory=Pool, init=False)
+    # Caps the patience with a daemon that does not answer at all.
+    most_absence: float = field(default=math.inf, init=False)
+    _found: str | None = field(default=None, init=False)
 
     def at(self, place: str | int | None) -> "Daemon":
         return Daemon(place, self.headers, self.patience, self.always_check)
 
-    @functools.cached_property
+    @property
     def endpoint(self) -> str:
-        return self.place if isinstance(self.place, str) else find(self.place)
+        # Before Python 3.12, `cached_property` has a lock that a fork can copy while it is held.
+        if isinstance(self.place, str):
+            return self.place
+        self._found = self._found or find(self.place)
+        return self._found
 
     @property
     def stands_for_local_cluster(self) -> bool:
@@ -71,7 +80,7 @@ class Daemon:
     def is_tcp(self) -> bool:
         return self.endpoint.startswith(("http://", "https://"))
 
-    @functools.cached_property
+    @property
     def is_checked(self) -> bool:
         """Over a Unix socket the kernel copies bytes that the daemon has just checked."""
         return self.always_check or self.is_tcp
@@ -79,7 +88,8 @@ class Daemon:
     @property
     def _silence(self) -> float:
         """How long a call may hear nothing before a probe, and then the probe."""
-        return min(max(self.patience / 2, _LEAST_SILENCE_SECONDS), _LONGEST_SECONDS)
+        patience = min(self.patience, self.most_absence)
+        return min(max(patience / 2, _LEAST_SILENCE_SECONDS), _LONGEST_SECONDS)
 
     @contextmanager
     def exchange(
@@ -205,7 +215,7 @@ class Daemon:
         try:
             yield
         except (OSError, http.client.HTTPException) as error:
-            if _is_applications(error):
+            if isinstance(error, OSError) and _is_applications(error):
                 raise
             message = f"no answer from the daemon at {self.endpoint}: {error}"
             raise UnreachableError(message) from error
@@ -242,11 +252,11 @@ def _tls() -> ssl.SSLContext:
 
 
 def _is_applications(error: BaseException) -> bool:
-    """Whether a signal handler raised this timeout. A socket's own comes from no Python code."""
-    if not isinstance(error, TimeoutError) or error.errno:
-        return False
+    """Whether the application's code raised it, as a signal handler does."""
     frame, _ = list(traceback.walk_tb(error.__traceback__))[-1]
-    return frame.f_globals.get("__name__") not in (__name__, "socket", "ssl")
+    package = frame.f_globals.get("__name__", "").partition(".")[0]
+    is_ours = frame.f_globals.get("__package__") == __package__
+    return not is_ours and package not in sys.stdlib_module_names
 
 
 def refusal(body: bytes, status: int | None = None) -> TagflowError:

@@ -1,17 +1,30 @@
-"""How a shuffle goes on without a host. See docs/lost-hosts.md."""
+"""How an unfinished shuffle goes on without a host. See docs/lost-hosts.md.
+
+A lost map is *parked* until it has been written again: it becomes a late source of the owner's host.
+So the shuffle no longer needs the lost host, however long the map takes, and whatever that host returns with.
+"""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from pathlib import Path
 
 from ._client import Client
 from ._deadline import Deadline
-from ._refusals import ConflictError, DecidedError
+from ._files import MapFiles
+from ._refusals import ConflictError, DecidedError, SourceForbiddenError
+from ._spool import Spool, publish
 from ._types import Move, Source, Status
+
+_NO_HOST = 2**32 - 1
 
 
 def silent_hosts(status: Status) -> set[int]:
     return {trouble.host for trouble in status.troubles if trouble.kind == "silent"}
+
+
+def parking_hosts(status: Status) -> set[int]:
+    return {it.host for it in status.holdups if it.cause == "late_source"}
 
 
 def mend(
@@ -19,6 +32,7 @@ def mend(
     status: Status,
     senders: Mapping[int, int | None],
     receivers: list[int],
+    park: Callable[[list[tuple[int, int]]], None],
     deadline: Deadline,
 ) -> list[int]:
     """Takes one step past the silent hosts of an undecided shuffle. Returns the maps to run again.
@@ -29,16 +43,18 @@ def mend(
     if not (silent := silent_hosts(status)):
         return []
     stocks = client.inventory(status.id, timeout=deadline.left)
-    lost = [stock for stock in stocks if stock.host in silent and not stock.answered]
-    if not lost:
-        # A receiver that has answered is back.
-        silent -= {stock.host for stock in stocks if stock.answered}
-        missing = {flows.batch for stock in stocks for flows in stock.missing}
-        return sorted(
-            n
-            for n in missing & senders.keys()
-            if senders[n] in silent or (silent and senders[n] is None)
-        )
+    # A receiver that has answered is back.
+    silent -= {stock.host for stock in stocks if stock.answered}
+    lost = [stock for stock in stocks if stock.host in silent]
+    missing = {flows.batch for stock in stocks for flows in stock.missing}
+    places = [
+        (number, host)
+        for number, sender in senders.items()
+        for host in silent
+        if (sender == host if lost else number in missing and sender in (host, None))
+    ]
+    if places:
+        park(places)
     loads = Counter({stock.host: stock.flows for stock in stocks if stock.answered})
     for stock in lost:
         for stand_in in _stand_ins(client, loads, deadline):
@@ -53,7 +69,7 @@ def mend(
                     stand_in if it == stock.host else it for it in receivers
                 ]
                 break
-    return sorted(n for n, host in senders.items() if host in silent)
+    return sorted({number for number, _ in places})
 
 
 def _stand_ins(
@@ -66,36 +82,66 @@ def _stand_ins(
     )
 
 
+def park(
+    client: Client,
+    coflow: str,
+    find_spool: Callable[[Deadline], Spool],
+    places: list[tuple[int, int]],
+    deadline: Deadline,
+) -> int | None:
+    """Parks each of these maps that is on the host beside it. Returns this host, if it can take any."""
+    with suppress(SourceForbiddenError, DecidedError):
+        spool = find_spool(deadline)
+        # A stand-in that cannot take its part would fail the shuffle.
+        if not spool.can_send(deadline.left):
+            return None
+        home = spool.rewrites(coflow)
+        moves = [_move(*it, spool.host, home) for it in places if it[1] != spool.host]
+        # A reroute may name a map once, and is refused whole.
+        is_plain = len(dict(places)) == len(moves)
+        if not (is_plain and _reroute(client, coflow, moves, deadline)):
+            for move in moves:
+                _reroute(client, coflow, [move], deadline)
+        return spool.host
+    return None
+
+
 def take_over(
     client: Client,
     coflow: str,
-    batch: int,
-    host: int,
-    source: Source,
+    spool: Spool,
+    files: MapFiles,
+    parked_at: int | None,
     deadline: Deadline,
 ) -> bool:
-    """Has a map sent from `host` instead, if its sender is silent. Returns whether it is."""
-    for silent in silent_hosts(client.status(coflow, timeout=deadline.left)) - {host}:
-        move = Move(silent, host, flow=0, batch=batch, source=source)
-        # Another host has the map, or the shuffle has completed with it.
-        with suppress(ConflictError, DecidedError):
-            client.reroute(coflow, senders=[move], timeout=deadline.left)
-            return True
+    """Has a map sent from these files instead, if it is lost. Returns whether it is."""
+    status = client.status(coflow, timeout=deadline.left)
+    hosts = silent_hosts(status) | parking_hosts(status)
+    # It has completed with the earlier attempt.
+    with suppress(DecidedError):
+        for host in hosts if parked_at is None else hosts | {parked_at}:
+            home = spool.rewrites(coflow)
+            # A move needs two hosts, and succeeds if it has been made before.
+            old = _NO_HOST if host == spool.host else host
+            move = _move(files.map, old, spool.host, home)
+            if _reroute(client, coflow, [move], deadline):
+                links = {"data": files.data, "index": files.index}
+                is_first = publish(home / str(files.map), links)
+                client.ready(coflow, timeout=deadline.left)
+                return is_first
     return False
 
 
-def fetch_again(client: Client, status: Status, deadline: Deadline) -> bool:
-    """Has this host fetch from their sources the flows of a complete shuffle whose holders are all silent."""
-    lost = [
-        risk.holders[0].host
-        for risk in status.at_risk
-        if {holder.state for holder in risk.holders} == {"silent"}
-    ]
-    if lost:
-        here = client.host(timeout=deadline.left)["host"]
-        moves = [Move(host, here) for host in lost if host != here]
-        if moves:
-            # Another reader may have been first.
-            with suppress(ConflictError):
-                client.reroute(status.id, receivers=moves, timeout=deadline.left)
-    return bool(lost)
+def _move(map: int, old: int, new: int, home: Path) -> Move:
+    source = Source(home / f"{map}/data", index=home / f"{map}/index")
+    return Move(old, new, flow=0, batch=map, source=source, late=True)
+
+
+def _reroute(
+    client: Client, coflow: str, moves: list[Move], deadline: Deadline
+) -> bool:
+    """Returns False if a map is on another host, or this one has had it."""
+    with suppress(ConflictError):
+        client.reroute(coflow, senders=moves, timeout=deadline.left)
+        return True
+    return False

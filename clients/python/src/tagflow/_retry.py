@@ -75,7 +75,10 @@ class Retry:
         ) and error.problem.retry_after_ms in range(1000)
         self._first_failure = self._first_failure or time.monotonic()
         waited = time.monotonic() - self._first_failure
-        if not (unknown or overloaded) or waited >= self._daemon.patience:
+        patience = self._daemon.patience
+        if isinstance(error, UnreachableError):
+            patience = min(patience, self._daemon.most_absence)
+        if not (unknown or overloaded) or waited >= patience:
             raise error
         pause = 0.2 if overloaded else min(max(waited, 0.005), 0.2)
         time.sleep(self._deadline.cap(pause))

@@ -1,12 +1,15 @@
 """The files that maps write. They are the flows' sources, so they go only once the coflow is released."""
 
+import errno
 import hashlib
 import math
 import os
+import secrets
 import shutil
 import threading
 import time
 import uuid
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,6 +18,8 @@ from ._errors import TagflowError
 from ._refusals import ExpiredError, ForbiddenError, NotFoundError, SourceForbiddenError
 from ._types import Problem
 
+# The daemon may be any user, so all may pass. They cannot list the names, which are secret.
+_UNLISTED = 0o711
 _GROWTH = 1.25
 _PAUSE_SECONDS = 0.5
 
@@ -41,7 +46,7 @@ class Spool:
     def directory(self, coflow: str) -> Path:
         """Makes it. It is deleted after the release, as are any that dead processes have left."""
         directory = self._parent / f"tagflow.{coflow}.{self._daemon}"
-        directory.mkdir(exist_ok=True)
+        directory.mkdir(_UNLISTED, exist_ok=True)
         if (os.getpid(), directory) not in _swept:
             for found in self._parent.glob(f"tagflow.*.{self._daemon}"):
                 thread = threading.Thread(
@@ -51,10 +56,45 @@ class Spool:
                     thread.start()
         return directory
 
+    def rewrites(self, coflow: str) -> Path:
+        """The directory for maps that are written again. All of this host's processes get the same."""
+        parent = self.directory(coflow) / "again"
+        if not parent.exists():
+            publish(parent, {secrets.token_hex(16): None})
+        return next(parent.iterdir())
+
+    def can_send(self, timeout: float) -> bool:
+        """Whether this process can write files here that its daemon would take."""
+        about = self._client.host(timeout=timeout)
+        return (
+            not about["draining"]
+            and any(map(self._parent.is_relative_to, about["roots"]))
+            and os.access(self._parent, os.W_OK | os.X_OK)
+        )
+
     def delete(self, coflow: str) -> None:
         """Deletes a released coflow's files on this machine."""
         for directory in self._parent.glob(f"tagflow.{coflow}.*"):
             shutil.rmtree(directory, ignore_errors=True)
+
+
+def publish(directory: Path, entries: Mapping[str, Path | None]) -> bool:
+    """Makes it in one step, with links to these files or with empty directories. Returns False if it exists."""
+    draft = directory.with_name(secrets.token_hex(16))
+    draft.mkdir(_UNLISTED)
+    for name, file in entries.items():
+        if file:
+            os.link(file, draft / name)
+        else:
+            (draft / name).mkdir(_UNLISTED)
+    try:
+        draft.rename(directory)
+    except OSError as error:
+        if error.errno not in (errno.EEXIST, errno.ENOTEMPTY):
+            raise
+        shutil.rmtree(draft)
+        return False
+    return True
 
 
 def _sweep(client: Client, directory: Path) -> None:

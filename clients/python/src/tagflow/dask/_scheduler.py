@@ -1,11 +1,18 @@
 """Chooses for each run of a shuffle between Tagflow and Dask's own transport."""
 
 import logging
+from dataclasses import dataclass, field
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import pandas as pd  # type: ignore[import-untyped]
 from distributed import Scheduler
-from distributed.shuffle._core import ShuffleId, ShuffleRunSpec, barrier_key
+from distributed.shuffle._core import (
+    SchedulerShuffleState,
+    ShuffleId,
+    ShuffleRunSpec,
+    barrier_key,
+)
 from distributed.shuffle._scheduler_plugin import ShuffleSchedulerPlugin
 from distributed.shuffle._shuffle import DataFrameShuffleSpec
 
@@ -16,21 +23,29 @@ logger = logging.getLogger("distributed.shuffle.tagflow")
 
 # The daemon's limit for one coflow.
 _MOST_FLOWS = 4_000_000
-# In the annotations of a shuffle's barrier, why a run on Tagflow failed.
-_FAILURE = "tagflow_failure"
-# Likewise the last run of which a partition has been read.
-_READ = "tagflow_read"
 
 
 def install(scheduler: Scheduler) -> None:
     scheduler.remove_plugin("shuffle")
     scheduler.extensions["shuffle"] = plugin = Plugin(scheduler)
     scheduler.handlers["tagflow_failed"] = plugin.failed
-    scheduler.handlers["tagflow_read"] = plugin.read
+    scheduler.handlers["tagflow_wrote"] = plugin.wrote
+    scheduler.handlers["tagflow_writers"] = plugin.writers
+
+
+@dataclass
+class _Run:
+    # The worker whose attempt at each map counts, on either transport.
+    writers: dict[int, str] = field(default_factory=dict)
+    has_failed: bool = False
 
 
 class Plugin(ShuffleSchedulerPlugin):
-    """All the workers of one run use the same transport, since the choice is in its specification."""
+    """It never has a task run again, since that could repeat some rows and drop others."""
+
+    def __init__(self, scheduler: Scheduler) -> None:
+        super().__init__(scheduler)
+        self._runs = WeakKeyDictionary[SchedulerShuffleState[Any], _Run]()
 
     def _create(
         self, shuffle_id: ShuffleId, key: Any, worker: str
@@ -50,9 +65,7 @@ class Plugin(ShuffleSchedulerPlugin):
             for address in {*hosts, *run.worker_for.values()}
             if hosts.get(address) is None
         ]
-        if failure := (barrier.annotations or {}).get(_FAILURE):
-            reason = f"its run on Tagflow failed: {failure}"
-        elif lacking:
+        if lacking:
             reason = f"no daemon answers the worker {lacking[0]}"
         elif not isinstance(run.spec.meta, pd.DataFrame):
             reason = "its dataframes are not those of pandas"
@@ -66,42 +79,44 @@ class Plugin(ShuffleSchedulerPlugin):
             spec = Spec(**vars(run.spec), coflow=new_id(), maps=maps, host_for=host_for)
             run = ShuffleRunSpec(spec, run.worker_for, run.span_id)
             self.active_shuffles[shuffle_id].run_spec = run
+            self._runs[self.active_shuffles[shuffle_id]] = _Run()
             self.scheduler.log_event(
                 "tagflow", {"shuffle": shuffle_id, "coflow": spec.coflow}
             )
             return run
-        logger.warning("Shuffle %s does not use Tagflow: %s", shuffle_id, reason)
-        self.scheduler.log_event("tagflow", {"shuffle": shuffle_id, "fallback": reason})
+        self._log_fallback(shuffle_id, reason)
         return run
 
-    def read(self, id: ShuffleId, run_id: int) -> bool:
-        """Whether the run's partitions may be used. If so, it no longer falls back."""
-        shuffle = self.active_shuffles.get(id)
-        if shuffle is None or shuffle.run_id != run_id:
-            return False
-        barrier = self.scheduler.tasks[barrier_key(id)]
-        barrier.annotations = {**(barrier.annotations or {}), _READ: run_id}
-        return True
+    def _log_fallback(self, id: ShuffleId, reason: str) -> None:
+        logger.warning("Shuffle %s does not use Tagflow: %s", id, reason)
+        self.scheduler.log_event("tagflow", {"shuffle": id, "fallback": reason})
 
-    def failed(self, id: ShuffleId, run_id: int, reason: str) -> bool:
-        """Starts the shuffle again without Tagflow, by the steps that Dask takes when a worker leaves.
-
-        Returns whether the run is over. One that has been read goes on, as new maps could deal the rows differently.
-        """
+    def _run(self, id: ShuffleId, run_id: int) -> _Run | None:
         shuffle = self.active_shuffles.get(id)
-        if shuffle is None or shuffle.run_id != run_id:
-            return True
-        barrier = self.scheduler.tasks[barrier_key(id)]
-        if (barrier.annotations or {}).get(_READ) == run_id:
-            return False
-        barrier.annotations = {**(barrier.annotations or {}), _FAILURE: reason}
-        stimulus = f"tagflow-failed-{run_id}"
-        self._fail_on_workers(shuffle, reason)
-        self._clean_on_scheduler(id, stimulus)
-        self._restart_shuffle(id, self.scheduler, stimulus_id=stimulus)
-        # The other side of a join has the same readers, and could not fall back once some had read it.
-        for other in list(self.active_shuffles.values()):
-            readers = self.scheduler.tasks[barrier_key(other.id)].dependents
-            if isinstance(other.run_spec.spec, Spec) and readers & barrier.dependents:
-                self.failed(other.id, other.run_id, reason)
-        return True
+        return self._runs[shuffle] if shuffle and shuffle.run_id == run_id else None
+
+    # Each of these answers None if the run is over.
+
+    def wrote(
+        self, id: ShuffleId, run_id: int, map: int, worker: str
+    ) -> dict[str, bool] | None:
+        """Whether this worker is to send the map through Tagflow."""
+        if not (run := self._run(id, run_id)):
+            return None
+        counts = run.writers.setdefault(map, worker) == worker
+        return {"send": counts and not run.has_failed}
+
+    def failed(self, id: ShuffleId, run_id: int, reason: str) -> dict[str, bool] | None:
+        """Has the run go on without Tagflow."""
+        if not (run := self._run(id, run_id)):
+            return None
+        if not run.has_failed:
+            run.has_failed = True
+            self._log_fallback(id, f"its run on Tagflow failed: {reason}")
+        return {}
+
+    def writers(self, id: ShuffleId, run_id: int) -> dict[str, Any] | None:
+        """Each map's worker, if the run has failed on Tagflow."""
+        if not (run := self._run(id, run_id)):
+            return None
+        return {"writers": list(run.writers.items()) if run.has_failed else []}

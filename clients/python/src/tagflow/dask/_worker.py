@@ -1,25 +1,36 @@
-"""A worker's part in a shuffle through Tagflow."""
+"""A worker's part in a shuffle through Tagflow.
 
+Each map's files stay on its worker until the run ends. If Tagflow fails, readers fetch their pieces
+from those files over Dask's connections. So both transports give the same rows, and no task runs again.
+"""
+
+import asyncio
+import shutil
 import threading
-import time
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import pandas as pd  # type: ignore[import-untyped]
 from distributed import Reschedule, Worker
+from distributed.protocol.serialize import to_serialize
 from distributed.shuffle._exceptions import ShuffleClosedError
 from distributed.shuffle._shuffle import DataFrameShuffleRun, DataFrameShuffleSpec
 from distributed.shuffle._worker_plugin import ShuffleWorkerPlugin
 from distributed.utils import sync
+from distributed.utils_comm import retry
 from tornado.ioloop import PeriodicCallback
 
+from .. import _ipc
 from .._async import AsyncClient, in_thread
 from .._client import Client
 from .._deadline import Deadline
 from .._errors import TagflowError
 from .._exchange import Exchange
+from .._files import MapFiles, Pieces
 from . import _frames
 
 # In each heartbeat: the worker's host, or None while it has no daemon that takes new coflows.
@@ -27,8 +38,6 @@ HOST_METRIC = "tagflow_host"
 _PROBE_SECONDS = 2.0
 # After this long without its daemon, a shuffle is better off on Dask's own transport.
 _PATIENCE_SECONDS = 5.0
-# A read cannot fall back, so it is tried for this long.
-_READ_SECONDS = 60.0
 
 
 async def install(worker: Worker) -> None:
@@ -43,7 +52,12 @@ async def install(worker: Worker) -> None:
         except TagflowError:
             host = None
 
+    async def pieces(id: Any, run_id: int, part: int, maps: Sequence[int]) -> Any:
+        run = await worker.extensions["shuffle"]._get_shuffle_run(id, run_id)
+        return to_serialize(await run.offload(run.pieces, part, maps))  # type: ignore[no-untyped-call]
+
     await probe()
+    worker.handlers["tagflow_pieces"] = pieces
     worker.metrics[HOST_METRIC] = lambda _: host
     worker.periodic_callbacks["tagflow"] = PeriodicCallback(
         probe, _PROBE_SECONDS * 1000
@@ -67,6 +81,7 @@ class Spec(DataFrameShuffleSpec):
         worker = plugin.worker
         return Run(
             self,
+            Path(worker.local_directory, f"tagflow.{self.coflow}"),
             column=self.column,
             meta=self.meta,
             drop_column=self.drop_column,
@@ -91,13 +106,17 @@ class Spec(DataFrameShuffleSpec):
 class Run(DataFrameShuffleRun):
     """One run is one coflow. Dask starts another run whenever a worker leaves."""
 
-    def __init__(self, spec: Spec, **dasks: Any) -> None:
+    def __init__(self, spec: Spec, scratch: Path, **dasks: Any) -> None:
         super().__init__(**dasks)
         self._spec = spec
         self._place = {part: place for place, part in enumerate(spec.host_for)}
         self._opening = threading.Lock()
         self._opened: Exchange | None = None
-        self._is_read = False
+        # For the maps that cannot be written under the daemon's root.
+        self._scratch = scratch
+        self._maps: dict[int, MapFiles] = {}
+        self._has_failed = False
+        self._writers: dict[int, str] | None = None
 
     def _open(self) -> Exchange:
         with self._opening:
@@ -113,24 +132,36 @@ class Run(DataFrameShuffleRun):
             return self._opened
 
     @contextmanager
-    def _exchange(self) -> Iterator[Exchange]:
-        """Gives the shuffle. If its use fails, the scheduler starts it again without Tagflow."""
+    def _or_fall_back(self) -> Iterator[None]:
+        """An error ends the block, and the run goes on without Tagflow."""
         try:
-            yield self._open()
-        except (TagflowError, OSError) as error:
-            self._fall_back(error)
-            raise
+            yield
+        except (TagflowError, OSError, ValueError) as error:
+            reason = f"{self.local_address}: {error}"
+            self._ask(self.scheduler.tagflow_failed, reason=reason)
+            self._has_failed = True
 
-    def _ask(self, question: Any, **details: str) -> bool:
-        return bool(
-            sync(self._loop, question, id=self.id, run_id=self.run_id, **details)
-        )
+    def _ask(self, question: Any, **details: Any) -> Any:
+        if not self.closed:
+            details |= {"id": self.id, "run_id": self.run_id}
+            if (answer := sync(self._loop, question, **details)) is not None:
+                return answer
+        raise ShuffleClosedError(f"{self} is over")
 
-    def _fall_back(self, error: Exception) -> None:
-        """Ends the run, unless a partition of it has been read."""
-        reason = f"{self.local_address}: {error}"
-        if self.closed or self._ask(self.scheduler.tagflow_failed, reason=reason):
-            raise ShuffleClosedError(str(error)) from error
+    def _find_writers(self) -> dict[int, str]:
+        """Once all maps are written, each one's worker. It is empty while Tagflow serves this worker."""
+        writers = self._writers
+        if writers is None or (self._has_failed and not writers):
+            answer = self._ask(self.scheduler.tagflow_writers)
+            writers = self._writers = dict(answer["writers"])
+        return writers
+
+    def _save(self, map: int, pieces: Pieces) -> MapFiles:
+        if not self._has_failed:
+            with self._or_fall_back():
+                return self._open()._save(map, pieces, Deadline())
+        self._scratch.mkdir(0o700, exist_ok=True)
+        return MapFiles(self._scratch, map, pieces, len(self._place))
 
     def add_partition(self, data: pd.DataFrame, partition_id: int) -> int:
         self.raise_if_closed()
@@ -146,14 +177,20 @@ class Run(DataFrameShuffleRun):
             for part, place in self._place.items()
             if len(tables[part])
         }
-        with self._exchange() as exchange:
-            exchange.write(partition_id, pieces)
+        files = self._maps.setdefault(partition_id, self._save(partition_id, pieces))
+        answer = self._ask(
+            self.scheduler.tagflow_wrote, map=partition_id, worker=self.local_address
+        )
+        if answer["send"] and not self._has_failed:
+            with self._or_fall_back():
+                self._open()._send(files, Deadline())
         return self.run_id
 
     async def barrier(self, run_ids: Sequence[int]) -> int:
         def finish() -> None:
-            with self._exchange() as exchange:
-                exchange.finish()
+            if not self._find_writers():
+                with self._or_fall_back():
+                    self._open().finish()
 
         # Otherwise some maps went to an earlier run, and Dask starts again.
         if all(run_id == self.run_id for run_id in run_ids):
@@ -166,22 +203,39 @@ class Run(DataFrameShuffleRun):
     def _get_output_partition(
         self, partition_id: int, key: Any, **_: Any
     ) -> pd.DataFrame:
-        deadline = None
-        while True:
-            try:
-                table = self._open().read_table(self._place[partition_id])
-                break
-            except (TagflowError, OSError) as error:
-                self._fall_back(error)
-                deadline = deadline or Deadline(_READ_SECONDS)
-                if not deadline.left:
-                    raise
-                time.sleep(_PROBE_SECONDS / 10)
-        self._is_read = self._is_read or self._ask(self.scheduler.tagflow_read)
-        if not self._is_read:
-            raise ShuffleClosedError(f"{self} has been started again")
         meta = self.meta.drop(columns=self.column) if self.drop_column else self.meta
-        return _frames.to_frame(table, meta)
+        return _frames.to_frame(self._read(partition_id), meta)
+
+    def _read(self, part: int) -> Any:
+        if not self._find_writers():
+            with self._or_fall_back():
+                return self._open().read_table(self._place[part])
+        writers = self._find_writers()
+        maps = defaultdict[str, list[int]](list)
+        for map in range(self._spec.maps):
+            maps[writers[map]].append(map)
+        pieces = sync(self._loop, self._fetch, part, maps)
+        return _ipc.join(pieces[map] for map in range(self._spec.maps))
+
+    async def _fetch(self, part: int, maps: dict[str, list[int]]) -> dict[int, Any]:
+        async def from_worker(address: str) -> Any:
+            async def once() -> Any:
+                # A worker that has left ends the run.
+                self.raise_if_closed()
+                return await self.rpc(address).tagflow_pieces(
+                    id=self.id, run_id=self.run_id, part=part, maps=maps[address]
+                )
+
+            pieces = await retry(
+                once, self.RETRY_COUNT, self.RETRY_DELAY_MIN, self.RETRY_DELAY_MAX
+            )
+            return zip(maps[address], pieces, strict=True)
+
+        answers = await asyncio.gather(*map(from_worker, maps))
+        return {number: piece for answer in answers for number, piece in answer}
+
+    def pieces(self, part: int, maps: Sequence[int]) -> list[bytes]:
+        return [self._maps[map].piece(self._place[part]) for map in maps]
 
     async def close(self) -> None:
         def release() -> None:
@@ -189,6 +243,9 @@ class Run(DataFrameShuffleRun):
                 if self._opened:
                     # Should this fail, another worker's release or the lease ends the coflow.
                     self._opened.release(timeout=_PATIENCE_SECONDS)
+            for files in list(self._maps.values()):
+                files.delete()
+            shutil.rmtree(self._scratch, ignore_errors=True)
 
         await super().close()
         await in_thread(release)

@@ -1,0 +1,76 @@
+"""How a finished shuffle's partition is read though no host has it any more."""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from ._client import Client
+from ._deadline import Deadline
+from ._errors import TagflowError
+from ._refusals import ConflictError
+from ._types import Move, Status, Stock
+
+_LOOK_SECONDS = 2.0
+
+
+@contextmanager
+def refetching(
+    client: Client, coflow: str, partition: int, deadline: Deadline
+) -> Iterator[None]:
+    """Waits for the verdict. Then, and until the block ends, it has the partition sent again if that is lost."""
+    is_over = threading.Event()
+    refused: set[int] = set()
+
+    def look() -> None:
+        status = client.wait(coflow, timeout=deadline.left)
+        _fetch_again(client, status, partition, refused, deadline)
+
+    def keep_looking() -> None:
+        while not is_over.wait(_LOOK_SECONDS):
+            # The read gives its own error.
+            with suppress(TagflowError, TimeoutError):
+                look()
+
+    look()
+    threading.Thread(target=keep_looking, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_over.set()
+
+
+def _fetch_again(
+    client: Client,
+    status: Status,
+    partition: int,
+    refused: set[int],
+    deadline: Deadline,
+) -> None:
+    """The stand-in is this host, unless it is among those that have `refused` the flows."""
+    lost = [
+        risk.holders
+        for risk in status.at_risk
+        if risk.holders and {it.state for it in risk.holders} <= {"silent", "blocked"}
+    ]
+    if not lost:
+        return
+    stocks = client.inventory(status.id, timeout=deadline.left)
+    if any(_has(lot, partition) for it in stocks for lot in it.lots or [it]):
+        return
+    holders = [holder for holders in lost for holder in holders]
+    refused |= {it.host for it in holders if it.state == "blocked"}
+    hosts = client.hosts(available=True, timeout=deadline.left).keys()
+    here = client.host(timeout=deadline.left)["host"]
+    if able := hosts - refused - {it.host for it in holders}:
+        stand_in = min(able, key=lambda host: (host < here, host))
+        moves = [Move(old, stand_in) for old in {it[0].host for it in lost}]
+        # Another reader may have been first.
+        with suppress(ConflictError):
+            client.reroute(status.id, receivers=moves, timeout=deadline.left)
+
+
+def _has(lot: Stock, partition: int) -> bool:
+    return not lot.missing and any(
+        partition in range(it.index, it.index + it.count * it.stride, it.stride)
+        for it in lot.saved
+    )
