@@ -120,6 +120,10 @@ pub enum SourceNews {
 pub struct History {
     /// When its share came, if its call was made while this process ran. That may have been long before.
     pub heard_at: Option<Nanos>,
+    /// When that call was made, which may be before this process began. A steward of 0.5.0 does not say.
+    pub called_at: Option<i64>,
+    /// Its files need not have existed then.
+    pub is_late: bool,
     pub footing: Option<Footing>,
     /// It was first opened long after its call began, so no digest excuses a sign of a failed writeback.
     pub was_unwatched: bool,

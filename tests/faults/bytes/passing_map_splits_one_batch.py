@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A coflow completes only with one version of each path (docs/sources.md), also within one batch.
 
 A finished, closed file on tmpfs goes from host 0 to hosts 1 and 2 in one manifest, while host 2 is paused. Once host 1's flow has been

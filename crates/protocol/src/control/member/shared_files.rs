@@ -28,7 +28,8 @@ pub struct Look {
     pub is_free: bool,
     /// This source has been neither looked at nor recalled.
     pub is_first: bool,
-    /// Sources with the same number were named by one call, during which nobody may write to them.
+    /// Sources with the same number were named by one call, during which nobody may write to them. Only
+    /// a first look can be part of that call.
     pub call: u64,
 }
 
@@ -65,13 +66,14 @@ impl Seen {
         }
     }
 
-    fn stands(&self, file: &FileState, call: u64) -> bool {
+    fn stands(&self, file: &FileState, look: &Look) -> bool {
         let is_unbroken = match self.assurance {
             Assurance::Settled => true,
             Assurance::Watched { id, .. } => file.watch == Some(id),
             Assurance::Nothing => false,
         };
-        self.state == Some(file.state) && (is_unbroken || self.call == call)
+        let is_same_call = look.is_first && self.call == look.call;
+        self.state == Some(file.state) && (is_unbroken || is_same_call)
     }
 }
 
@@ -136,7 +138,7 @@ impl SharedFiles {
             if look.is_first {
                 seen.add(look.first);
             }
-            if seen.stands(&file, look.call) {
+            if seen.stands(&file, look) {
                 continue;
             }
             if look.is_free || seen.state.is_none() {

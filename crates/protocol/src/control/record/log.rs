@@ -81,6 +81,9 @@ pub struct Entry {
     /// The task that its batch is an attempt at.
     #[n(3)]
     pub task: Option<u32>,
+    /// The logical clock's reading when a steward took its call. A host of 0.5.0 drops it.
+    #[n(4)]
+    pub date: Option<u32>,
 }
 
 impl Entry {
@@ -181,6 +184,7 @@ impl Entry {
             digest,
             body,
             task: None,
+            date: None,
         }
     }
 
@@ -206,6 +210,7 @@ impl Entry {
             digest: xxh3_64(&plain),
             body: Arc::new(Packed::new(&plain)),
             task: None,
+            date: None,
         })
     }
 

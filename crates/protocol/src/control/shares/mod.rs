@@ -6,6 +6,7 @@
 //!    over hands out what the last one did.
 //! 2. **Each flow has one sender and one receiver** at each length of the log. Only a [reroute](routes) changes them.
 
+pub mod date;
 pub(super) mod footprint;
 #[cfg(test)]
 mod model;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 
+use self::date::CallDate;
 use self::sizes::{declared, groups, total, width};
 use self::survey::Survey;
 use super::chain::Chain;
@@ -51,6 +53,9 @@ pub struct Part {
     /// that.
     #[n(6)]
     pub call: Option<u32>,
+    /// When that call was made, answered or not.
+    #[n(7)]
+    pub date: Option<CallDate>,
 }
 
 /// What one reroute takes from a host in one batch, and what it does to the other ends of its flows.

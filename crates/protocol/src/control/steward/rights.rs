@@ -32,7 +32,8 @@ impl Steward {
         if let Some(mut batch) = entry.unpack() {
             (batch.senders()).try_for_each(|sender| permit(sender.source.user()))?;
             batch.limit_to(ROOT_RIGHTS);
-            return Entry::pack(entry.number(), &batch);
+            let packed = Entry::pack(entry.number(), &batch)?;
+            return Ok(entry.task.into_iter().fold(packed, Entry::of_task));
         }
         let mut reroute = entry.unpack_reroute().ok_or_else(undecodable)?;
         for one in &mut reroute.senders {

@@ -9,7 +9,7 @@ use super::{NO_CALL, Steward};
 use crate::control::context::Context;
 use crate::control::message::{DigestStage, Digesting, Finding, ToMember};
 use crate::sparse::Sparse;
-use crate::{HostId, Nanos, SECOND, Ticket};
+use crate::{HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
 /// The calls that this term took first and has not answered, by their positions in the log.
 #[derive(Default)]
@@ -21,6 +21,9 @@ const SEARCH_GAP: u64 = 3;
 /// A sparse file looks like one whose writeback has failed. It counts as submitted that way only if its
 /// sender has watched it since this far into the call.
 const MOST_UNWATCHED: Nanos = SECOND;
+/// A call that a sender has not checked takes this long, so that a file which is written after the answer
+/// has a later time than the call, in spite of coarse clocks.
+const LEAST_UNCHECKED_CALL: Nanos = 60 * MILLISECOND;
 
 #[derive(Default)]
 struct Call {
@@ -63,7 +66,9 @@ impl Call {
             self.probe_at = now + cx.link().patience() / 2;
             self.holders.keys().for_each(|&host| cx.probe(host));
         }
-        (self.holders.iter()).any(|(&host, it)| it.is_expected || !cx.link().is_silent(host))
+        let is_young = now < self.began + LEAST_UNCHECKED_CALL;
+        (self.holders.iter())
+            .any(|(&host, it)| is_young || it.is_expected || !cx.link().is_silent(host))
     }
 }
 
@@ -121,7 +126,7 @@ impl Unanswered {
         let waiting = self.0.values().filter(|call| !call.holders.is_empty());
         let times = waiting.flat_map(|call| {
             let ends = call.holders.values().map(Holder::until);
-            ends.chain([call.probe_at])
+            ends.chain([call.probe_at, call.began + LEAST_UNCHECKED_CALL])
         });
         times.filter(|&at| at > now).min()
     }

@@ -33,6 +33,8 @@ impl Sources {
         if let Some(call) = part.call {
             (self.own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
         }
+        let age = (part.date).map(|it| it.age(cx.clock_reading(), 2 * cx.config().host_timeout));
+        let called_at = age.map(|age| cx.now() as i64 - age as i64);
         let (ticket, batch) = (self.ticket, part.batch);
         let key = |index| FlowKey {
             ticket,
@@ -82,6 +84,7 @@ impl Sources {
             self.with(flow, |source| {
                 source.expected = expected;
                 source.history.footing = found.footing;
+                (source.history.called_at, source.history.is_late) = (called_at, source.late);
                 source.history.heard_at = is_current.then_some(cx.now());
                 (source.fingerprint, source.again) = (stored, again || stored.is_some());
                 if start.is_some() {

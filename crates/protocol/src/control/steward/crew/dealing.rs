@@ -85,13 +85,19 @@ pub(super) fn parts_of(
 
 impl Crew {
     /// Shares out the log's next batch.
-    pub fn share(&mut self, cx: &mut Context, record: &Record, number: u32, batch: Batch) {
+    pub fn share(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        (number, date): (u32, Option<u32>),
+        batch: Batch,
+    ) {
         self.note_sources(number, sizes::fans(number, &batch));
         if let Some(batches) = &mut self.batches {
             batches.track(number, &batch);
         }
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
-        self.hand_out(cx, record, Phase::Admitted, parts);
+        self.hand_out(cx, record, (Phase::Admitted, date), parts);
     }
 
     /// Gathers the crew of a whole coflow's draft, and shares that out.
@@ -105,7 +111,7 @@ impl Crew {
         let mut crew = Self::new(cx, id, ballot, record, cut.survey);
         crew.unanswered.add(0, cx.now());
         crew.note_sources(0, cut.fans);
-        crew.hand_out(cx, record, Phase::Draft, cut.parts);
+        crew.hand_out(cx, record, (Phase::Draft, None), cut.parts);
         crew
     }
 
@@ -113,7 +119,7 @@ impl Crew {
         &mut self,
         cx: &mut Context,
         record: &Record,
-        phase: Phase,
+        (phase, date): (Phase, Option<u32>),
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
@@ -121,7 +127,7 @@ impl Crew {
         self.members
             .reserve_exact(parts.len().saturating_sub(self.members.len()));
         for (host, mut part) in parts {
-            self.name_call(cx, record, host, &mut part, position);
+            self.name_call(cx, record, host, &mut part, position, |_| date);
             let refusal = self
                 .batches
                 .as_ref()
@@ -240,7 +246,9 @@ impl Crew {
                 }
                 for mut part in parts {
                     if !is_settled {
-                        self.name_call(cx, record, host, &mut part, position);
+                        self.name_call(cx, record, host, &mut part, position, |at| {
+                            log.get(at).date
+                        });
                     }
                     if record.is_relieved(host) {
                         part.drop_receives();
