@@ -19,14 +19,16 @@ with Cluster(3) as c:
     disk = xfs_device(c.dir + "/xfs", c.root + "/disk")
     c.boot()
     client = Client(c.home(0) + "/api.sock")
-    shuffle = Exchange(1, 1, client=client, directory=c.root + "/disk")
+    shuffle = Exchange(2, 1, client=client, directory=c.root + "/disk")
+    # After this, making a file needs no read of the disk.
+    shuffle.write(1, [b"x" * MIB])
     disk.error = errno.EIO if FAILS else 0
     try:
         got = shuffle.write(0, [b"x" * MIB])
     except OSError as error:
         got = error
     disk.error = 0
-    flows = client.status(shuffle.coflow).flows
+    flows = client.status(shuffle.coflow).flows - 1
     c.kill(0)
     disk.remove()
 finish(flows == (not FAILS), f"`write` gives {got!r}, and adds {flows} flows")
