@@ -238,9 +238,9 @@ fn random_loss_does_not_shut_a_racks_link() {
         loss: 0.1,
         ..in_racks()
     };
-    let (times, _) = times_ms(vec![mesh(0, 8, 0.0, 2_000)], &options);
-    // With no exchange it takes 2.2 s.
-    assert!(times[0] < 3_000.0, "{times:?}");
+    let (times, _) = on_five_seeds(&[mesh(0, 8, 0.0, 2_000)], &options);
+    // With no exchange it takes 2.2 s. The median, since one run in five is unlucky in what it loses.
+    assert!(times[0][2] < 3_000.0, "{times:?}");
 }
 
 /// The median of five seeds, which range from 2.1 to 2.9 s.
