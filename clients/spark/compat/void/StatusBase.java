@@ -3,10 +3,10 @@ package tagflow.spark;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.scheduler.MapStatus;
 
-/** For the versions of Spark whose {@link ShuffleStatus} takes two arguments. */
-abstract class StatusBase extends ShuffleStatus {
+/** For the versions of Spark whose {@link ShuffleStatus#addMapOutput} returns nothing. */
+abstract class StatusBase extends StatusCopy {
   StatusBase(ShuffleStatus like) {
-    super(like.mapStatuses().length, like.mergeStatuses().length);
+    super(like);
   }
 
   abstract void onAdded(int index, MapStatus status);

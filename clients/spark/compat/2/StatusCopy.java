@@ -1,0 +1,10 @@
+package tagflow.spark;
+
+import org.apache.spark.ShuffleStatus;
+
+/** For the versions of Spark whose {@link ShuffleStatus} takes two arguments. */
+abstract class StatusCopy extends ShuffleStatus {
+  StatusCopy(ShuffleStatus like) {
+    super(like.mapStatuses().length, like.mergeStatuses().length);
+  }
+}
