@@ -13,6 +13,7 @@ from typing import Any, TextIO
 from pyspark.sql import SparkSession
 
 from harness.jobs import Jobs
+from harness.row_jobs import RowJobs
 
 
 def run(jobs: Jobs, name: str, arguments: list[object], answers: TextIO) -> None:
@@ -40,7 +41,7 @@ def main() -> None:
     answers = os.fdopen(os.dup(1), "w")
     os.dup2(2, 1)
     spark = SparkSession.builder.getOrCreate()
-    jobs = Jobs(spark, Path(sys.argv[1]))
+    jobs = RowJobs(spark, Path(sys.argv[1]))
     print(
         json.dumps({"id": spark.sparkContext.applicationId}), file=answers, flush=True
     )

@@ -31,10 +31,10 @@ def stopped(pids: list[int]) -> Iterator[None]:
                 os.kill(pid, signal.SIGCONT)
 
 
-def processes(bed: Testbed) -> list[int]:
+def processes(bed: Testbed, host: int = HOST) -> list[int]:
     """The host's daemon, worker and executor."""
-    executors = map(int, bed.executors(HOST))
-    return [bed.host_info(HOST)["pid"], bed.worker_pids[HOST], *executors]
+    executors = map(int, bed.executors(host))
+    return [bed.host_info(host)["pid"], bed.worker_pids[host], *executors]
 
 
 def host_pauses(judge: Judge) -> None:

@@ -60,3 +60,11 @@ def capped(count: int, gbps: float, mtu: int) -> Iterator[list[Host]]:
             run(f"tc -n {inside} qdisc add dev eth0 {cap}")
             run(f"tc -n {switch} qdisc add dev port{n} {cap}")
         yield hosts
+
+
+def drop_datagrams(at: Host, match: str = "") -> None:
+    chain = "type filter hook input priority 0"
+    table = (
+        f"table ip cut {{ chain in {{ {chain}; {match} meta l4proto udp drop; }}; }}"
+    )
+    subprocess.run([*at.enter, "nft", table], check=True)

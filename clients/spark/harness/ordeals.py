@@ -22,7 +22,20 @@ from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
 
-from harness import disks, install, lost, network, outliving, stalling
+from harness import (
+    disks,
+    freezes,
+    halves,
+    install,
+    lost,
+    network,
+    outliving,
+    readers,
+    reruns,
+    shaken,
+    stalling,
+    upkeep,
+)
 from harness.application import Application, Job, Outcome, Settings
 from harness.kept import ALWAYS, NEVER
 from harness.ordeal import ExpectedFailure, Ordeal, Skipped, counted, no_task_failed
@@ -201,14 +214,6 @@ def drivers_daemon_dies(ordeal: Ordeal) -> None:
     in_mid_transfer(ordeal, lambda: ordeal.bed.daemon("kill", 3), STALL_SECONDS, 3)
 
 
-def drop_datagrams(at: network.Host, match: str = "") -> None:
-    chain = "type filter hook input priority 0"
-    table = (
-        f"table ip cut {{ chain in {{ {chain}; {match} meta l4proto udp drop; }}; }}"
-    )
-    subprocess.run([*at.enter, "nft", table], check=True)
-
-
 @contextmanager
 def reads_held(directory: Path) -> Iterator[None]:
     """Plays a virus scanner that never answers for the files in a directory."""
@@ -226,7 +231,7 @@ def reads_held(directory: Path) -> Iterator[None]:
 def cut_apart(bed: Testbed) -> None:
     """Two daemons lose each other's datagrams. Both still hear the steward, so neither is silent."""
     for near, far in bed.hosts[2:], bed.hosts[:1:-1]:
-        drop_datagrams(near, f"ip saddr {far.address}")
+        network.drop_datagrams(near, f"ip saddr {far.address}")
 
 
 def workers_are_cut_apart(ordeal: Ordeal) -> None:
@@ -266,7 +271,7 @@ def reader_is_cut_off(ordeal: Ordeal) -> None:
     bed = ordeal.bed
     outputs = "*/*/*/*/shuffle_0_*.data"
     idle = next(n for n in bed.workers if not any(bed.scratch(n).glob(outputs)))
-    drop_datagrams(bed.hosts[idle])
+    network.drop_datagrams(bed.hosts[idle])
     await_memory(app, ("reread", rows), rows)
 
 
@@ -441,6 +446,19 @@ def pack_finds_disk_full(ordeal: Ordeal) -> None:
     pack_meets(ordeal, disks.full)
 
 
+def unchecked_files_are_synced(ordeal: Ordeal) -> None:
+    """ext4 gives a file its blocks only as it writes it out."""
+    bed = ordeal.bed
+    if not disks.mount(bed.scratch(1), ordeal.cleanup):
+        raise Skipped("it needs the right to mount an image")
+    app = halves.application(ordeal, NEVER | {"spark.shuffle.compress": "false"})
+    counted(app.run(("reread", 10_000, 600)), 10_000)
+    for ending in "data", "index":
+        (file,) = bed.scratch(1).glob(f"*/*/*/*/shuffle_*.{ending}")
+        extents = subprocess.check_output(["filefrag", "-v", file], text=True)
+        require("delalloc" not in extents, f"{file.name} is only in memory")
+
+
 @contextmanager
 def long_stage(
     ordeal: Ordeal, host_timeout_ms: int = 600_000, dead: int | None = None
@@ -503,11 +521,7 @@ def daemon_returns_after_host_timeout(ordeal: Ordeal) -> None:
             step()
             time.sleep(2)
         ordeal.bed.daemon("restart", host)
-        for _ in range(20):
-            time.sleep(1.5)
-            if step():
-                return
-    raise ExpectedFailure("the stage went on without the daemon that had returned")
+        within_stage("the daemon that had returned", step)
 
 
 def coflow_fails_while_tasks_compute(ordeal: Ordeal) -> None:
@@ -532,12 +546,19 @@ CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {
     workers_are_cut_apart: 0.05,
     workers_stay_cut_apart: 1,
     reader_is_cut_off: 1,
+    freezes.executor_pauses_with_daemon_cut_off: 1,
 }
 
 # Each with its number of hosts.
 ORDEALS: dict[Callable[[Ordeal], None], int] = {
     many_reads_in_a_task: 5,
     few_descriptors: 3,
+    shaken.random_faults: 5,
+    reruns.moved_rows_fail_the_job: 4,
+    reruns.harmless_reruns_pass: 4,
+    freezes.receivers_host_freezes: 4,
+    freezes.executor_pauses_with_daemon_cut_off: 4,
+    upkeep.copies_expire: 4,
     daemon_dies_out_of_order: 4,
     executor_dies_out_of_order: 4,
     host_freezes: 4,
@@ -563,6 +584,22 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     shuffle_is_cleaned: 4,
     outliving.executors_leave: 4,
     outliving.random_keys_outlive_crash: 4,
+    freezes.host_freezes_beside_one_without_daemon: 5,
+    freezes.host_freezes_under_barrier: 4,
+    freezes.frozen_host_is_given_up: 4,
+    readers.reader_is_at_its_quota: 4,
+    readers.readers_daemon_is_away: 4,
+    readers.maps_migrate_beside_host_without_daemon: 4,
+    readers.neighbour_is_given_back: 3,
+    readers.kept_index_is_damaged: 4,
+    upkeep.idle_executor_is_decommissioned: 4,
+    upkeep.unrelated_disk_is_full: 4,
+    upkeep.host_dies_between_jobs: 4,
+    upkeep.service_outlives_executor: 4,
+    upkeep.holder_is_overloaded: 4,
+    upkeep.drivers_daemon_is_away: 4,
+    reruns.unseen_moves: 4,
+    unchecked_files_are_synced: 2,
 }
 
 # These run only by name, or with --all.

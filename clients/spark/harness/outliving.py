@@ -88,7 +88,10 @@ def newest_maps_host_crashes(ordeal: Ordeal) -> None:
 
 
 def silent_host_is_given_up(ordeal: Ordeal) -> None:
-    bed, app = ordeal.bed, ordeal.application(1, ALWAYS | ONE_EACH)
+    bed, app = (
+        ordeal.bed,
+        ordeal.application(1, {**lost.GIVING_UP, **ALWAYS, **ONE_EACH}),
+    )
     with start_reducing(bed, app):
         ordeal.cleanup.enter_context(lost.stopped(lost.processes(bed)))
     outcome = no_map_ran_again(app.finish())

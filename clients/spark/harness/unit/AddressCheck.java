@@ -24,7 +24,7 @@ final class AddressCheck {
 
   private static void start(String executor, int host, String address) {
     var server = new Server(address, 7337);
-    EXECUTORS.update(new Site(executor, host, null, new String[0], 1, server, server), null);
+    EXECUTORS.update(new Site(executor, host, null, new String[0], 1, server, server), null, null);
   }
 
   private static void expect(Set<String> wanted) {

@@ -42,9 +42,16 @@ final class Allocation extends SparkListener {
     }
     for (Outputs shuffle : shuffles.all()) {
       int id = shuffle.ledger.shuffle;
+      var unwanted = shuffle.unwanted();
       // The tracking adds a shuffle for each map that ends, even one that Spark does not list.
-      if (shuffle.takeChange() || scheduler.isInUse(id)) {
-        hold(id, shuffle.executorsNeeded(host -> false));
+      if (shuffle.takeChange() || scheduler.isInUse(id) || !unwanted.isEmpty()) {
+        hold(id, shuffle.executorsNeeded());
+      }
+      if (!unwanted.isEmpty()) {
+        // Spark chooses idle executors and ends them under this lock. So each is held, or ending.
+        synchronized (scheduler.spark().executorAllocationManager().get()) {
+          shuffle.shed(unwanted, scheduler::isLosingFiles);
+        }
       }
     }
   }

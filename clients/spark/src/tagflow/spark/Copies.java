@@ -17,7 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.commons.lang3.ObjectUtils;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.util.TaskCompletionListener;
+import tagflow.spark.Messages.Finding;
+import tagflow.spark.Messages.Relayed;
 import tagflow.spark.Read.Block;
 
 /**
@@ -27,6 +32,8 @@ import tagflow.spark.Read.Block;
 final class Copies implements Flows {
   /** Deposits that are asked for before their turn, so that remote ones arrive meanwhile. */
   private static final int READ_AHEAD = 8;
+
+  private static final long RETRY_INTERVAL_MS = 500;
 
   final List<Batch.Flow> flows = new ArrayList<>();
 
@@ -52,7 +59,7 @@ final class Copies implements Flows {
     this.router = router;
     wanted.forEach(
         (deposit, all) -> {
-          var bands = new Bands(deposit, all.get(0));
+          var bands = new Bands(deposit, all);
           deposits.put(deposit, bands);
           Map<Integer, List<Block>> byBand = new TreeMap<>();
           Comparator<Block> byMap = Comparator.comparingLong(block -> block.id().mapId());
@@ -82,6 +89,7 @@ final class Copies implements Flows {
           }
           return copies.isBetweenMaps() ? -1 : copies.read(into, at, count);
         } catch (Unserved e) {
+          copies.noteFailure(e);
           throw block.fail(e.getMessage(), e);
         }
       }
@@ -105,6 +113,7 @@ final class Copies implements Flows {
     if (source == null || source.unstarted().isEmpty()) {
       waiting.stream().limit(READ_AHEAD).forEach(Bands::askEarly);
       source = waiting.remove();
+      source.begin();
     }
     int place = source.next();
     flow = flows.get(place);
@@ -173,9 +182,20 @@ final class Copies implements Flows {
   public void noteUndecodable(Block block) {
     for (Deposit deposit : deposits.keySet()) {
       if (Arrays.binarySearch(deposit.maps(), block.id().mapId()) >= 0) {
-        router.agent.reportUnreadable(router.read.task(), deposit, block.id() + " is corrupt");
+        report(deposit, Finding.CORRUPT, block.id() + " is corrupt");
       }
     }
+  }
+
+  /** A deposit that is damaged would be so again, however often it was read. */
+  void noteFailure(Unserved cause) {
+    if (cause.code.equals(Unserved.DAMAGED)) {
+      report(source.deposit, Finding.CORRUPT, cause.getMessage());
+    }
+  }
+
+  private void report(Deposit deposit, Finding finding, String reason) {
+    router.agent.reportUnreadable(router.read.task(), deposit, finding, reason);
   }
 
   @Override
@@ -184,17 +204,31 @@ final class Copies implements Flows {
   }
 
   /**
-   * One deposit's flows. While its sources are in reach, trouble sends the read to them. An orphan
-   * is the last copy, so it is waited for as long as stock shuffle waits for a host.
+   * One deposit's flows. While its sources are in reach, trouble sends the read to them. A last
+   * copy is asked of this host's daemon and of others by turns, until the driver withdraws it. Only
+   * then can there be a fetch failure.
    */
   private final class Bands extends SavedFlows {
     final Deposit deposit;
-    private final Block blamed;
+    private final List<Block> wanted;
+    private Duration patience = super.patience();
+    private boolean isRelayed;
 
-    Bands(Deposit deposit, Block blamed) {
+    /** Why this host's daemon last failed, or null. */
+    private String ownTrouble;
+
+    Bands(Deposit deposit, List<Block> wanted) {
       super(Copies.this.router, deposit.coflow(), true);
       this.deposit = deposit;
-      this.blamed = blamed;
+      this.wanted = wanted;
+    }
+
+    /** Its turn has come. It need not find out what an earlier read has just found. */
+    void begin() {
+      isRelayed = router.agent.links().needsHelp() && isLastCopy();
+      if (isRelayed) {
+        close();
+      }
     }
 
     @Override
@@ -204,23 +238,53 @@ final class Copies implements Flows {
 
     @Override
     Duration patience() {
-      return isLastCopy() ? router.agent.settings().lastCopyWait() : super.patience();
+      return patience;
+    }
+
+    @Override
+    Detour detour() {
+      return isRelayed ? this::relay : null;
+    }
+
+    private InputStream relay(String suffix, Object flows) throws Unserved {
+      int holder = deposit.receiver(deposit.bandOf(wanted.get(0).partition()));
+      String reader = SparkEnv.get().executorId();
+      var read = new Relayed(UUID.randomUUID(), reader, null, coflow, suffix, flows, holder);
+      InputStream body = Relay.open(read, each -> router.agent.askForHelp(each, patience));
+      if (ownTrouble != null) {
+        router.agent.links().noteHelped(ownTrouble);
+      }
+      return body;
     }
 
     @Override
     void onUnserved(Unserved cause, long sinceNanos) throws Unserved {
+      Duration waited = Duration.ofNanos(System.nanoTime() - sinceNanos);
+      Duration limit = router.agent.settings().lastCopyWait();
+      boolean isOverdue = waited.compareTo(limit) > 0;
+      if (isRelayed && cause.isLoss()) {
+        report(deposit, Finding.LOST, cause.getMessage());
+      } else if (isRelayed) {
+        report(deposit, isOverdue ? Finding.OVERDUE : Finding.UNREACHED, cause.getMessage());
+      }
       if (!isLastCopy()) {
         throw cause;
-      } else if (cause.isLoss()
-          || !router.agent.daemon().hasEverAnswered()
-          || Daemon.passed(sinceNanos, patience())) {
-        router.agent.reportUnreadable(router.read.task(), deposit, cause.getMessage());
-        throw blamed.fail("no copy of a kept map can be read: " + cause.getMessage(), null);
+      } else if (!isRelayed) {
+        ownTrouble = cause.getMessage();
+      } else if (Daemon.passed(sinceNanos, limit.multipliedBy(2))) {
+        throw new IllegalStateException(
+            "Tagflow holds a kept map, but no daemon gives it: " + cause.getMessage());
+      } else {
+        Daemon.pause(RETRY_INTERVAL_MS);
       }
+      isRelayed = !isRelayed;
+      // A large flow, or one that waits for its turn, needs a longer attempt.
+      patience = ObjectUtils.max(patience, waited.dividedBy(3));
     }
 
     private boolean isLastCopy() {
-      return router.whereabouts().isOrphan(deposit);
+      Whereabouts whereabouts = router.whereabouts();
+      return wanted.stream().anyMatch(block -> deposit.equals(router.lastCopy(block, whereabouts)));
     }
   }
 }

@@ -221,8 +221,12 @@ final class Daemon implements AutoCloseable {
   }
 
   private UnixSocket.Watch deadline(long startNanos) {
+    return deadline(startNanos, patience);
+  }
+
+  static UnixSocket.Watch deadline(long startNanos, Duration limit) {
     return () -> {
-      if (passed(startNanos, patience)) {
+      if (passed(startNanos, limit)) {
         throw new SocketTimeoutException("late");
       }
     };
@@ -336,7 +340,7 @@ final class Daemon implements AutoCloseable {
     stopIfKilled();
   }
 
-  private static void stopIfKilled() {
+  static void stopIfKilled() {
     TaskContext task = TaskContext.get();
     if (task != null) {
       task.killTaskIfInterrupted();

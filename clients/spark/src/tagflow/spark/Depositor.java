@@ -13,16 +13,18 @@ import tagflow.spark.Messages.DepositOrder;
 import tagflow.spark.Messages.Deposited;
 import tagflow.spark.Messages.Failure;
 
-/** On an executor: submits the deposits that the driver orders, and reports their verdicts. */
+/** Submits the deposits that the driver orders, and reports their verdicts. */
 final class Depositor {
   private final ExecutorService threads = ThreadUtils.newDaemonCachedThreadPool("tagflow-keep");
   private final Daemon daemon;
   private final Duration patience;
+  private final Duration lease;
   private final Consumer<Deposited> driver;
 
-  Depositor(Daemon daemon, Duration patience, Consumer<Deposited> driver) {
+  Depositor(Daemon daemon, Settings settings, Consumer<Deposited> driver) {
     this.daemon = daemon;
-    this.patience = patience;
+    patience = settings.patience();
+    lease = settings.depositLease();
     this.driver = driver;
   }
 
@@ -40,10 +42,24 @@ final class Depositor {
     fields.put("priority", order.priority());
     fields.put("estimate", estimate.fields());
     try {
-      daemon.submit(coflow, order.label(), fields);
+      submit(coflow, order.label(), fields);
       return new Deposited(coflow, awaitVerdict(coflow));
     } catch (Unserved e) {
       return new Deposited(coflow, new Failure(coflow, e.code, e.host, e.getMessage()));
+    }
+  }
+
+  /** The operator may not allow so long a lease. The usual one then does. */
+  private void submit(Coflow coflow, String label, Map<String, Object> fields) throws Unserved {
+    try {
+      fields.put("lease_ms", lease.toMillis());
+      daemon.submit(coflow, label, fields);
+    } catch (Unserved e) {
+      if (!e.code.equals("bad_manifest")) {
+        throw e;
+      }
+      fields.remove("lease_ms");
+      daemon.submit(coflow, label, fields);
     }
   }
 

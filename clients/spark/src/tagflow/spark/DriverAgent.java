@@ -15,6 +15,7 @@ import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.rpc.RpcEndpointRef;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Admit;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Crowded;
 import tagflow.spark.Messages.Declined;
@@ -30,8 +31,8 @@ import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
+import tagflow.spark.Messages.Tallied;
 import tagflow.spark.Messages.Testimony;
-import tagflow.spark.Messages.Unreadable;
 
 /** Opens a coflow for each stage attempt that reads across hosts, and keeps it until the end. */
 final class DriverAgent implements DriverPlugin {
@@ -72,7 +73,7 @@ final class DriverAgent implements DriverPlugin {
     health = new Health(daemon, executors, patience);
     scheduler = Scheduler.of(spark);
     keeping = new Keeping(scheduler, executors, daemon, settings);
-    inquiries = new Inquiries(spark, executors, health, settings.lostAfter(), keeping::canSpare);
+    inquiries = new Inquiries(spark, executors, health, settings.lostAfter());
     leases = new Leases(daemon, new Lookout(daemon, patience, this::noteTrouble), settings.lease());
     priority = context.conf().get(Settings.PRIORITY, "");
     context.metricRegistry().register("coflows", coflowsOpened);
@@ -82,13 +83,14 @@ final class DriverAgent implements DriverPlugin {
       Setup.warnUnused(obstacle);
       return Map.of();
     }
-    keeping.install();
+    boolean keeps = keeping.install();
     probe();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);
     Threads.every(sweeper, SWEEP_INTERVAL, this::sweep);
+    Threads.every(sweeper, SWEEP_INTERVAL, keeping.shuffles::forgetEndedReaders);
     Threads.every(trier, Health.TRIAL_INTERVAL, health::tryAgain);
     spark.addSparkListener(listener);
-    return Map.of();
+    return Map.of(Messages.KEEPS, Boolean.toString(keeps));
   }
 
   /** Spark calls this once its schedulers have started. */
@@ -119,7 +121,8 @@ final class DriverAgent implements DriverPlugin {
   @Override
   public Object receive(Object bytes) {
     if (bytes instanceof Object[] hello) {
-      executors.update((Site) Wire.decode(hello[0]), (RpcEndpointRef) hello[1]);
+      var site = (Site) Wire.decode(hello[0]);
+      executors.update(site, (RpcEndpointRef) hello[1], (RpcEndpointRef) hello[2]);
       return true;
     }
     Object message = Wire.decode(bytes);
@@ -127,6 +130,10 @@ final class DriverAgent implements DriverPlugin {
       return Wire.encode(join(join));
     } else if (message instanceof ReadLedger request) {
       return Wire.encode(keeping.read(request));
+    } else if (message instanceof Admit request) {
+      return Wire.encode(keeping.shuffles.admit(request, Stage.find(spark, request.stage())));
+    } else if (message instanceof Tallied report) {
+      keeping.shuffles.onTallied(report);
     } else if (message instanceof FindPacks find) {
       return Wire.encode(findPacks(find));
     } else if (message instanceof PackReport report) {
@@ -138,9 +145,6 @@ final class DriverAgent implements DriverPlugin {
       keeping.onPulse(pulse);
     } else if (message instanceof Deposited report) {
       keeping.onDeposited(report);
-    } else if (message instanceof Unreadable report) {
-      keeping.onUnreadable(report);
-      return Wire.encode(true);
     } else if (message instanceof Testimony testimony) {
       inquiries.onTestimony(testimony);
     } else if (message instanceof Crowded crowded) {
@@ -157,9 +161,10 @@ final class DriverAgent implements DriverPlugin {
    */
   private synchronized void vacate(int host, boolean lostTask) {
     String reason = "host " + host + " is short of disk space";
-    keeping.makeRoom(host);
     if (lostTask) {
       keeping.makeRoomEverywhere();
+    } else {
+      keeping.makeRoom(host);
     }
     for (Stage stage : stages.values()) {
       if (lostTask) {
@@ -219,7 +224,12 @@ final class DriverAgent implements DriverPlugin {
   }
 
   private Stage running(StageAttempt attempt) {
-    return stages.computeIfAbsent(attempt, a -> Stage.find(spark, a));
+    return stages.computeIfAbsent(
+        attempt,
+        a -> {
+          Stage stage = Stage.find(spark, a);
+          return stage == null || stage.hasEnded() ? null : stage;
+        });
   }
 
   /** Returns whether the stage needs a new coflow, which will leave out the host at fault. */
@@ -232,11 +242,13 @@ final class DriverAgent implements DriverPlugin {
       stage.failures++;
     }
     if (failure.host() != null) {
-      stage.avoided.put(failure.host(), failure.reason());
-      // Other troubles, such as a lack of space, may not stop the next stage.
-      if (failure.code().equals("host_lost") || failure.code().equals("draining")) {
+      // A trial shows the end of these. Others, such as a lack of space, last for the stage.
+      if (failure.code().matches("host_lost|draining")) {
         health.shun(failure.host(), failure.reason());
-      } else if (failure.code().matches("no_space|over_quota|overloaded")) {
+      } else {
+        stage.avoided.put(failure.host(), failure.reason());
+      }
+      if (failure.code().matches("no_space|over_quota")) {
         keeping.makeRoom(failure.host());
       }
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskFailedReason;
+import org.apache.spark.TaskKilledException;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.rpc.RpcEndpointRef;
@@ -22,6 +24,7 @@ import org.apache.spark.rpc.RpcEnv;
 import org.apache.spark.unsafe.Platform;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Admit;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Crowded;
 import tagflow.spark.Messages.Declined;
@@ -30,17 +33,21 @@ import tagflow.spark.Messages.Discard;
 import tagflow.spark.Messages.Failure;
 import tagflow.spark.Messages.FellBack;
 import tagflow.spark.Messages.FindPacks;
+import tagflow.spark.Messages.Finding;
 import tagflow.spark.Messages.Join;
 import tagflow.spark.Messages.Joined;
 import tagflow.spark.Messages.Knock;
 import tagflow.spark.Messages.LedgerChanged;
+import tagflow.spark.Messages.MayExit;
 import tagflow.spark.Messages.PackOrder;
 import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.PackState;
 import tagflow.spark.Messages.Packed;
 import tagflow.spark.Messages.Page;
+import tagflow.spark.Messages.Piece;
 import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
+import tagflow.spark.Messages.Relayed;
 import tagflow.spark.Messages.Shunned;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
@@ -64,6 +71,9 @@ final class ExecutorAgent implements ExecutorPlugin {
     long bytes;
     Failure failure;
     final Map<Pack, Set<String>> packed = new HashMap<>();
+
+    /** By shuffle, the epoch of Spark's tracker in which the stage was last admitted to it. */
+    final Map<Integer, Long> admitted = new HashMap<>();
   }
 
   /** Where one read's batches go, and the hosts that it must leave out. */
@@ -91,6 +101,9 @@ final class ExecutorAgent implements ExecutorPlugin {
   private Depositor depositor;
   private Surveyor surveyor;
   private RpcEndpointRef mailbox;
+  private RpcEndpointRef desk;
+  private RpcEndpointRef driversDesk;
+  private Anchor anchor;
 
   /** Null if the application does not use Tagflow. */
   static ExecutorAgent current() {
@@ -103,17 +116,25 @@ final class ExecutorAgent implements ExecutorPlugin {
     settings = Settings.of(context.conf());
     daemon = new Daemon(settings);
     links = new Links(daemon);
-    depositor = new Depositor(daemon, settings.patience(), this::tell);
+    depositor = new Depositor(daemon, settings, this::tell);
+    boolean keeps = Boolean.parseBoolean(fromDriver.get(Messages.KEEPS));
+    anchor = new Anchor(keeps && context.conf().getBoolean("spark.decommission.enabled", false));
     if (Setup.obstacle(context.conf()) != null) {
       return;
     }
     surveyor = new Surveyor(context.executorID(), daemon, settings);
     RpcEnv rpc = SparkEnv.get().rpcEnv();
     mailbox = rpc.setupEndpoint("tagflow", new Mailbox(rpc, this::hear));
+    var relay = new Relay(context.executorID(), daemon);
+    if (keeps) {
+      desk = Desk.open((read, left) -> relay.next((Relayed) read, left));
+      driversDesk = Desk.ofDriver();
+    }
     // No task runs before this returns, so the driver knows the site of every map output.
     announce();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::announce);
     Threads.every(reassurer, Daemon.PROBE_INTERVAL, packer::reassure);
+    Threads.every(reassurer, Daemon.PROBE_INTERVAL, relay::closeIdle);
     Threads.every(trier, Health.TRIAL_INTERVAL, this::tryLinks);
     Threads.every(measurer, Room.INTERVAL, this::measureRoom);
     current = this;
@@ -139,7 +160,7 @@ final class ExecutorAgent implements ExecutorPlugin {
       room.note(host);
       Site site = surveyor.survey(host);
       if (site != null && (own == null || !Objects.equals(own.host(), site.host()))) {
-        context.ask(new Object[] {Wire.encode(site), mailbox});
+        context.ask(new Object[] {Wire.encode(site), mailbox, desk});
         own = site;
       }
       if (host != null && own != null && settings.keep() != Settings.Keep.NEVER) {
@@ -192,6 +213,8 @@ final class ExecutorAgent implements ExecutorPlugin {
       shuffles.getOrDefault(changed.shuffle(), new Whereabouts()).noteChange();
     } else if (message instanceof DepositOrder order) {
       depositor.start(order);
+    } else if (message instanceof MayExit) {
+      anchor.weigh();
     } else if (message instanceof Knock knock) {
       witness.start(knock);
     } else if (message instanceof PackOrder order) {
@@ -210,13 +233,19 @@ final class ExecutorAgent implements ExecutorPlugin {
     return known;
   }
 
-  /** The driver has acted on it before Spark hears of the fetch failure. */
-  void reportUnreadable(TaskContext task, Deposit deposit, String reason) {
+  /** Once this returns, the shuffle's whereabouts have what the driver made of it. */
+  void reportUnreadable(TaskContext task, Deposit deposit, Finding finding, String reason) {
+    var report = new Unreadable(StageAttempt.of(task), deposit, finding, reason);
     try {
-      ask(new Unreadable(StageAttempt.of(task), deposit, reason));
+      Desk.ask(driversDesk, report, settings.lastCopyWait());
     } catch (Unserved e) {
-      LOG.warn("The stage's next attempt will try deposit {} again", deposit.coflow(), e);
+      throw new IllegalStateException("Tagflow cannot give a kept map: " + reason, e);
     }
+    hear(new LedgerChanged(deposit.shuffle()));
+  }
+
+  Piece askForHelp(Relayed read, Duration limit) throws Unserved {
+    return (Piece) Desk.ask(driversDesk, read, limit);
   }
 
   /** This executor's, or null while it has no daemon in use. */
@@ -231,6 +260,29 @@ final class ExecutorAgent implements ExecutorPlugin {
 
   private void reportPack(Pack pack, PackState state) {
     tell(new PackReport(pack, context.executorID(), state));
+  }
+
+  /** One task asks for all, and again only once the executor may have other map statuses. */
+  void awaitAdmission(TaskContext task, int shuffle) {
+    var request = new Admit(StageAttempt.of(task), task.numPartitions(), shuffle);
+    var admitted = stages.computeIfAbsent(request.stage(), a -> new Membership()).admitted;
+    Long epoch = SparkEnv.get().mapOutputTracker().epoch();
+    while (true) {
+      synchronized (admitted) {
+        try {
+          Object answer = epoch.equals(admitted.get(shuffle)) ? true : ask(request);
+          if (answer instanceof Declined declined) {
+            throw new TaskKilledException(declined.reason());
+          } else if (answer != null) {
+            admitted.put(shuffle, epoch);
+            return;
+          }
+        } catch (Unserved e) {
+          throw new IllegalStateException(e.getMessage());
+        }
+      }
+      Daemon.pause(POLL_MS_MAX);
+    }
   }
 
   /** The executors that have this pack, once they have all had their chance. */
@@ -332,6 +384,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   public void onTaskStart() {
     TaskContext task = TaskContext.get();
     room.noteStart(task);
+    anchor.drop(task);
     var stage = new Membership();
     Site site = own;
     if (site != null
@@ -399,7 +452,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     tell(new FellBack(StageAttempt.of(task), context.executorID(), reason));
   }
 
-  private void tell(Serializable message) {
+  void tell(Serializable message) {
     try {
       context.send(Wire.encode(message));
     } catch (IOException e) {

@@ -15,15 +15,19 @@ import tagflow.spark.Messages.Site;
 
 /** What the driver knows of its executors. A site outlives its executor, as map outputs can. */
 final class Executors {
+  static final String DRIVER = "driver";
+
   private record Known(long version, Site site) {}
 
   private final Map<String, Known> sites = new HashMap<>();
   private final Map<String, RpcEndpointRef> mailboxes = new HashMap<>();
+  private final Map<String, RpcEndpointRef> desks = new HashMap<>();
   private long version;
 
-  synchronized void update(Site site, RpcEndpointRef mailbox) {
+  synchronized void update(Site site, RpcEndpointRef mailbox, RpcEndpointRef desk) {
     Known before = sites.put(site.executor(), new Known(++version, site));
     mailboxes.put(site.executor(), mailbox);
+    desks.put(site.executor(), desk);
     if (before != null && site.host() != null) {
       // Its daemon is back. The others would hear of that only when they next join a stage.
       tellAll(site);
@@ -32,6 +36,14 @@ final class Executors {
 
   synchronized void onExit(String executor) {
     mailboxes.remove(executor);
+    desks.remove(executor);
+  }
+
+  synchronized RpcEndpointRef desk(String executor) throws Unserved {
+    if (!isRunning(executor)) {
+      throw new Unserved("executor " + executor + " has gone");
+    }
+    return desks.get(executor);
   }
 
   synchronized long version() {

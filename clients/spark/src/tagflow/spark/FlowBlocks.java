@@ -148,7 +148,8 @@ final class FlowBlocks implements Iterator<InputStream> {
       long[] lengths = flow.pack() == null ? measureByIndex(run) : measureByHeader(run);
       if (lengths == null) {
         int shuffle = read.dependency().shuffleId();
-        throw new Unserved("the files of shuffle " + shuffle + " disagree with its map statuses");
+        throw Unserved.damaged(
+            "the files of shuffle " + shuffle + " disagree with its map statuses");
       }
       for (int i = 0; i < lengths.length; i++) {
         parts.add(new Part(run.get(i), lengths[i]));

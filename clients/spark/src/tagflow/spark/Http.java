@@ -86,9 +86,13 @@ final class Http implements AutoCloseable {
       this.connection = connection;
     }
 
+    void watchWith(UnixSocket.Watch watch) {
+      connection.socket.watchWith(watch);
+    }
+
     /** Reads the answer up to its body. */
     Response await(UnixSocket.Watch watch) throws IOException {
-      connection.socket.watchWith(watch);
+      watchWith(watch);
       step(
           http -> {
             HttpResponse head = http.receiveResponseHeader();

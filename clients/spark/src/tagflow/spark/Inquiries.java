@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BiPredicate;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.ExecutorProcessLost;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
@@ -27,17 +26,14 @@ import tagflow.spark.Messages.Testimony;
  * there is no other until the daemon has been heard again. So a long garbage collection on a host
  * that has no daemon is never taken for its death.
  *
- * <p>Nothing tells a frozen host from a dead one. So unless the user has chosen otherwise, there is
- * an inquiry only if a wrong guess could change no row.
+ * <p>Nothing tells a frozen host from a dead one, nor whether its tasks can run again unharmed. So
+ * there is no inquiry unless the user has asked for them.
  */
 final class Inquiries {
   private static final Logger LOG = LoggerFactory.getLogger(Inquiries.class);
 
   /** One may be on a host that was lost at the same time, and another cut off from this one. */
   private static final int WITNESSES = 3;
-
-  /** For a host that can be spared. A wrong guess then costs only its running tasks. */
-  private static final Duration BRIEF_KNOCK = Duration.ofSeconds(3);
 
   private static final class Inquiry {
     final long number;
@@ -56,31 +52,17 @@ final class Inquiries {
   private final SparkContext spark;
   private final Executors executors;
   private final Health health;
-  private final Duration lostAfter;
   private final Duration knock;
-  private final BiPredicate<Integer, Set<Integer>> canSpare;
   private final ScheduledExecutorService remover = Threads.named("remove");
   private final Map<Integer, Inquiry> byHost = new HashMap<>();
   private Set<Integer> silent = Set.of();
   private long opened;
 
-  /** {@code canSpare} is given a host, and all that are silent. */
-  Inquiries(
-      SparkContext spark,
-      Executors executors,
-      Health health,
-      Duration lostAfter,
-      BiPredicate<Integer, Set<Integer>> canSpare) {
+  Inquiries(SparkContext spark, Executors executors, Health health, Duration lostAfter) {
     this.spark = spark;
     this.executors = executors;
     this.health = health;
-    this.lostAfter = lostAfter;
-    this.canSpare = canSpare;
-    knock = lostAfter.isZero() ? BRIEF_KNOCK : lostAfter;
-  }
-
-  private boolean mayGiveUp(int host) {
-    return !lostAfter.isZero() || canSpare.test(host, silent);
+    knock = lostAfter;
   }
 
   /** Takes, again and again, the hosts that running stages need and whose daemons are silent. */
@@ -99,7 +81,7 @@ final class Inquiries {
   }
 
   private void open(int host) {
-    if (byHost.containsKey(host) || !mayGiveUp(host)) {
+    if (byHost.containsKey(host) || knock.isZero()) {
       return;
     }
     var inquiry = new Inquiry(++opened, executors.sitesOn(host));
@@ -131,14 +113,14 @@ final class Inquiries {
       // The witnesses may have gone too.
       inquiry.closed |= System.nanoTime() - inquiry.startNanos > 2 * knock.toNanos();
       if (!silent.contains(host)) {
-        if (inquiry.wasSilent || inquiry.unanswered || inquiry.closed) {
+        inquiry.closed |= inquiry.wasSilent || inquiry.unanswered;
+        // No coflow names a shunned host, so none calls it silent. It has yet to be heard.
+        if (inquiry.closed && !health.shunned().hosts().containsKey(host)) {
           byHost.remove(host);
         }
       } else if (!inquiry.closed && inquiry.unanswered) {
         inquiry.closed = true;
-        if (mayGiveUp(host)) {
-          giveUp(host, inquiry.sites);
-        }
+        giveUp(host, inquiry.sites);
       } else {
         inquiry.wasSilent = true;
         if (!inquiry.closed) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.DepositOrder;
 import tagflow.spark.Messages.Deposited;
 import tagflow.spark.Messages.Failure;
+import tagflow.spark.Messages.MayExit;
 import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Settings.Keep;
@@ -43,6 +45,12 @@ final class Keeper {
   /** A host gets deposits while it has this many times its share of them free. */
   private static final int FREE_PER_SHARE = 4;
 
+  /** Deposits are not blamed for a full disk on a host that has this many times their size free. */
+  private static final int AMPLE_FREE_PER_SHARE = 100;
+
+  /** Time for a map that has just ended to be listed. */
+  private static final Duration LISTING = Duration.ofSeconds(1);
+
   /** How long a host that has failed a deposit gets no other, and the longest pause of a sender. */
   private static final Duration AVOIDANCE = Duration.ofSeconds(30);
 
@@ -52,9 +60,16 @@ final class Keeper {
     int underWay;
     int failures;
     long pausedUntilNanos = System.nanoTime();
+
+    /** Of one that is decommissioned: when it last had a task or a deposit, and last kept one. */
+    Long busyAtNanos;
+
+    long progressAtNanos;
+    boolean mayExit;
   }
 
-  private record Order(String executor, Outputs shuffle, Deposit deposit) {}
+  /** The {@code executor} has the maps, and the {@code agent} submits them. */
+  private record Order(String executor, String agent, Outputs shuffle, Deposit deposit) {}
 
   private final Map<String, Sender> senders = new HashMap<>();
   private final Map<Coflow, Order> orders = new HashMap<>();
@@ -65,7 +80,8 @@ final class Keeper {
   private final Shuffles shuffles;
   private final Sentry sentry;
   private final Daemon daemon;
-  private final Keep keep;
+  private final Settings settings;
+  private final Depositor depositor;
   private volatile Plan plan = Plan.NONE;
 
   /** The most hosts that deposits have been spread over. Their executors may have left since. */
@@ -81,13 +97,15 @@ final class Keeper {
       Shuffles shuffles,
       Sentry sentry,
       Daemon daemon,
-      Keep keep) {
+      Settings settings,
+      Depositor depositor) {
     this.scheduler = scheduler;
     this.executors = executors;
     this.shuffles = shuffles;
     this.sentry = sentry;
     this.daemon = daemon;
-    this.keep = keep;
+    this.settings = settings;
+    this.depositor = depositor;
   }
 
   Plan plan() {
@@ -114,13 +132,16 @@ final class Keeper {
             .formatted(deposit.maps().length, deposit.shuffle(), order.executor);
     if (failure == null) {
       sender.failures = 0;
-      order.shuffle.complete(deposit);
+      sender.progressAtNanos = System.nanoTime();
       scheduler.neverResubmit(deposit.maps());
+      order.shuffle.complete(deposit);
       LOG.info("Kept {} in {}", what, deposit.coflow());
       return;
     }
     boolean isOfFiles = failure.code().startsWith("source_");
-    if (!order.shuffle.abandon(deposit, !isOfFiles)) {
+    // The driver's user may not be the one that owns the files.
+    boolean mayPass = !isOfFiles || failure.code().equals("source_forbidden");
+    if (!order.shuffle.abandon(deposit, mayPass)) {
       return;
     }
     // Spark deletes a shuffle's files before it forgets the shuffle.
@@ -130,38 +151,53 @@ final class Keeper {
       LOG.warn("Could not keep {}: {}", what, failure.reason());
       hasWarned = true;
     }
-    if (!isOfFiles) {
+    if (mayPass) {
       long seconds = Math.min(++sender.failures, AVOIDANCE.toSeconds());
       sender.pausedUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
-      if (failure.host() != null) {
+      if (failure.host() != null && !isOfFiles) {
         avoidedSinceNanos.put(failure.host(), System.nanoTime());
       }
     }
   }
 
-  /** Releases the deposits on a host whose sources are in reach. They are not made again. */
+  /** Releases the deposits on a host whose sources stay. They are made again where there is room. */
   void evict(int host) {
     avoidedSinceNanos.put(host, System.nanoTime());
     cancel(order -> order.deposit.receivers().contains(host));
     for (Outputs shuffle : shuffles.all()) {
       for (Deposit deposit : shuffle.spareOn(host)) {
         LOG.info("Giving up deposit {}: host {} is short of room", deposit.coflow(), host);
-        shuffle.abandon(deposit, false);
+        shuffle.noteUnwanted(deposit);
+      }
+      if (!Allocation.tracksShuffles(scheduler)) {
+        shuffle.shed(shuffle.unwanted(), scheduler::isLosingFiles);
       }
     }
+  }
+
+  /** A task has found some disk full, and its next attempt may be on any host. */
+  void evictWhereItCounts() {
+    long share = shuffles.all().stream().mapToLong(Outputs::bytesDeposited).sum() / hostsMax;
+    var hosts = executors.running().stream().map(Site::host).filter(Objects::nonNull).distinct();
+    hosts
+        .map(sentry::pulse)
+        .filter(pulse -> pulse != null && pulse.freeBytes() / AMPLE_FREE_PER_SHARE <= share)
+        .forEach(pulse -> evict(pulse.host()));
   }
 
   private void cancel(Predicate<Order> test) {
     for (Order order : orders.values().stream().filter(test).toList()) {
       orders.remove(order.deposit.coflow());
       senders.get(order.executor).underWay--;
-      order.shuffle.abandon(order.deposit, false);
+      order.shuffle.abandon(order.deposit, true);
     }
   }
 
   void tick() {
-    cancel(order -> !executors.isRunning(order.executor));
-    senders.keySet().removeIf(executor -> !executors.isRunning(executor));
+    cancel(order -> !executors.isRunning(order.agent) && !order.agent.equals(Executors.DRIVER));
+    if (!scheduler.hasService()) {
+      senders.keySet().removeIf(id -> !executors.isRunning(id) && senders.get(id).underWay == 0);
+    }
     Set<String> leaving = scheduler.decommissioned().keySet();
     List<Outputs> all = shuffles.all();
     long deposited = all.stream().mapToLong(Outputs::bytesDeposited).sum();
@@ -185,6 +221,24 @@ final class Keeper {
         wanted.steer(shuffle);
       }
     }
+    leaving.forEach(executor -> seeOff(executor, all));
+  }
+
+  /** Lets a decommissioned executor exit once its maps are kept, or are getting no nearer to it. */
+  private void seeOff(String executor, List<Outputs> all) {
+    Sender sender = senders.computeIfAbsent(executor, e -> new Sender());
+    if (sender.busyAtNanos == null || scheduler.isBusy(executor)) {
+      sender.busyAtNanos = sender.progressAtNanos = System.nanoTime();
+    } else if (sender.underWay > 0) {
+      sender.busyAtNanos = System.nanoTime();
+    }
+    boolean hasMaps = all.stream().anyMatch(each -> each.bytesWaiting().containsKey(executor));
+    boolean isDone =
+        Daemon.passed(sender.busyAtNanos, hasMaps ? settings.patience() : LISTING)
+            || Daemon.passed(sender.progressAtNanos, settings.lastCopyWait());
+    if (isDone && !sender.mayExit) {
+      sender.mayExit = executors.tell(executor, new MayExit());
+    }
   }
 
   private void consider(
@@ -194,7 +248,7 @@ final class Keeper {
       return;
     }
     boolean mayLeave = scheduler.givesBackFiles() && sender.idlePulses > 1;
-    if (keep == Keep.ALWAYS || pays || isUrgent || mayLeave) {
+    if (settings.keep() == Keep.ALWAYS || pays || isUrgent || mayLeave) {
       order(shuffle, executor, isUrgent);
     } else if (bytes + BYTES_PER_DEPOSIT <= sender.credit && scheduler.hasShuffleInUse()) {
       Deposit deposit = order(shuffle, executor, false);
@@ -277,11 +331,27 @@ final class Keeper {
     Deposit deposit = shuffle.begin(executor, mapsMax, pulse.linkBytesPerSecond() / 2, maker);
     if (deposit != null) {
       sender.underWay++;
-      orders.put(coflow, new Order(executor, shuffle, deposit));
+      String agent = agentFor(executor);
+      orders.put(coflow, new Order(executor, agent, shuffle, deposit));
       String label = scheduler.label("kept maps of shuffle " + id);
-      Integer priority = isUrgent ? null : BACKGROUND;
-      executors.tell(executor, new DepositOrder(deposit, site, label, priority));
+      var order = new DepositOrder(deposit, site, label, isUrgent ? null : BACKGROUND);
+      if (agent.equals(Executors.DRIVER)) {
+        depositor.start(order);
+      } else {
+        executors.tell(agent, order);
+      }
     }
     return deposit;
+  }
+
+  /** A shuffle service has the files of one that has left, and any host can name them. */
+  private String agentFor(String executor) {
+    if (!scheduler.hasService() || executors.isRunning(executor)) {
+      return executor;
+    }
+    var others = executors.running().stream().filter(site -> site.host() != null).toList();
+    return others.isEmpty()
+        ? Executors.DRIVER
+        : others.get(Math.floorMod(turn, others.size())).executor();
   }
 }

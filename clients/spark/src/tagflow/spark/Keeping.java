@@ -1,18 +1,17 @@
 package tagflow.spark;
 
+import java.io.Serializable;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tagflow.spark.Messages.Deposited;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
+import tagflow.spark.Messages.Relayed;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.Unreadable;
 import tagflow.spark.Settings.Keep;
@@ -23,15 +22,19 @@ final class Keeping {
   private static final Duration MEND_INTERVAL = Duration.ofSeconds(1);
   private static final int RENEWALS_PER_LEASE = 4;
 
+  final Shuffles shuffles;
   private final ScheduledExecutorService orderer = Threads.named("keep");
   private final ScheduledExecutorService watcher = Threads.named("watch");
   private final Scheduler scheduler;
   private final Executors executors;
   private final Settings settings;
   private final Upkeep upkeep;
-  private final Shuffles shuffles;
   private final Sentry sentry;
+  private final Depositor depositor;
   private final Keeper keeper;
+  private final Relay relay;
+  private final Helpers helpers;
+  private final Inquest inquest;
   private boolean isOn;
 
   Keeping(Scheduler scheduler, Executors executors, Daemon daemon, Settings settings) {
@@ -41,12 +44,29 @@ final class Keeping {
     upkeep = new Upkeep(daemon);
     shuffles = new Shuffles(executors, upkeep::release);
     sentry = new Sentry(daemon, settings.patience());
-    keeper = new Keeper(scheduler, executors, shuffles, sentry, daemon, settings.keep());
+    depositor = new Depositor(daemon, settings, this::onDeposited);
+    keeper = new Keeper(scheduler, executors, shuffles, sentry, daemon, settings, depositor);
+    relay = new Relay(Executors.DRIVER, daemon);
+    helpers = new Helpers(executors, relay);
+    inquest = new Inquest(shuffles, upkeep, sentry, executors);
   }
 
-  void install() {
+  /** Returns whether maps may be kept. */
+  boolean install() {
     boolean isWanted = settings.keep() != Keep.NEVER && !scheduler.spark().isLocal();
     isOn = shuffles.install(isWanted) && isWanted;
+    if (isOn) {
+      Desk.open(this::answer);
+    }
+    return isOn;
+  }
+
+  private Serializable answer(Object question, Duration left) throws Unserved {
+    if (question instanceof Unreadable report) {
+      inquest.hold(report);
+      return true;
+    }
+    return helpers.next((Relayed) question, left);
   }
 
   /** Spark's schedulers must exist by now. */
@@ -58,6 +78,7 @@ final class Keeping {
     Threads.every(watcher, REVIEW_INTERVAL, this::watch);
     Threads.every(watcher, MEND_INTERVAL, this::mend);
     Threads.every(watcher, MEND_INTERVAL, upkeep::repeatReleases);
+    Threads.every(watcher, MEND_INTERVAL, relay::closeIdle);
     Duration renewal = settings.lease().dividedBy(RENEWALS_PER_LEASE);
     Threads.every(watcher, renewal, () -> shuffles.all().forEach(upkeep::renew));
     if (Allocation.tracksShuffles(scheduler)) {
@@ -85,7 +106,7 @@ final class Keeping {
   }
 
   void makeRoomEverywhere() {
-    keeper.plan().hosts().forEach(this::makeRoom);
+    tellKeeper(keeper::evictWhereItCounts);
   }
 
   private synchronized void tellKeeper(Runnable news) {
@@ -94,45 +115,14 @@ final class Keeping {
     }
   }
 
-  /**
-   * Deposits share their holders, so one that cannot be read speaks for the shuffle's other
-   * orphans. A stage has few attempts, so in a later one it speaks for every shuffle's. Spark then
-   * lists just what it would without keeping.
-   */
-  void onUnreadable(Unreadable report) {
-    Deposit deposit = report.deposit();
-    if (shuffles.get(deposit.shuffle()) instanceof Outputs own
-        && own.deposits().contains(deposit)) {
-      upkeep.lose(own, deposit, report.reason());
-      for (Outputs shuffle : report.stage().attempt() == 0 ? List.of(own) : shuffles.all()) {
-        shuffle.orphans().forEach(orphan -> shuffle.abandon(orphan, true));
-      }
-    }
-  }
-
   Set<Integer> silentHosts() {
     return sentry.silent();
   }
 
-  /**
-   * Whether giving up a silent host's executors could change no row, even if it has only frozen:
-   * nothing that a task may have read would be computed again.
-   */
-  boolean canSpare(int host, Set<Integer> silent) {
-    if (!isOn) {
-      return false;
-    }
-    var going = executors.sitesOn(host).stream().map(Site::executor).collect(Collectors.toSet());
-    Predicate<Integer> isDoubted = other -> other != host && silent.contains(other);
-    var read = shuffles.all().stream().filter(shuffle -> shuffle.ledger.hasHadReader());
-    return going.stream().anyMatch(executors::isRunning)
-        && read.allMatch(shuffle -> Collections.disjoint(shuffle.executorsNeeded(isDoubted), going))
-        && shuffles.all().stream().flatMap(shuffle -> single(shuffle.orphansOn(host))).count() == 0
-        && !scheduler.caches(going);
-  }
-
   private void watch() {
-    if (scheduler.hasShuffleInUse()) {
+    // Only the driver replaces a single copy.
+    var singles = shuffles.all().stream().flatMap(shuffle -> single(shuffle.deposits()));
+    if (scheduler.hasShuffleInUse() || singles.findAny().isPresent()) {
       sentry.tryTheQuiet(executors::isRunning);
     }
     if (scheduler.givesBackFiles()) {
@@ -160,10 +150,6 @@ final class Keeping {
       // The daemons mend a deposit that has two copies by themselves.
       for (int host : down) {
         single(shuffle.spareOn(host)).forEach(each -> upkeep.move(shuffle, each, host, plan));
-        // If its executor lives, the daemon may only be restarting, and readers wait for it.
-        if (!executors.isRunning(sentry.pulse(host).executor())) {
-          single(shuffle.orphansOn(host)).forEach(each -> upkeep.loseWith(shuffle, each, host));
-        }
       }
     }
   }
@@ -176,6 +162,7 @@ final class Keeping {
     orderer.shutdownNow();
     watcher.shutdownNow();
     sentry.stop();
+    depositor.stop();
     shuffles.all().forEach(Outputs::close);
     upkeep.stop();
   }

@@ -23,8 +23,8 @@ final class Ledger {
 
   record Kept(Deposit deposit) implements Entry {}
 
-  /** The deposit's sources are out of reach. */
-  record Orphaned(Coflow deposit) implements Entry {}
+  /** The deposit's sources at this executor are out of reach. Another may have them by now. */
+  record Orphaned(Coflow deposit, String executor) implements Entry {}
 
   record Withdrawn(Coflow deposit) implements Entry {}
 
@@ -38,7 +38,6 @@ final class Ledger {
   private final Executors executors;
   private final List<Entry> entries = new ArrayList<>();
   private final Set<String> readersUpToDate = new HashSet<>();
-  private boolean hasHadReader;
 
   Ledger(int shuffle, Executors executors) {
     this.shuffle = shuffle;
@@ -55,13 +54,7 @@ final class Ledger {
     readersUpToDate.clear();
   }
 
-  /** Every read of the shuffle begins with the ledger. */
-  synchronized boolean hasHadReader() {
-    return hasHadReader;
-  }
-
   synchronized Page read(ReadLedger request) {
-    hasHadReader = true;
     readersUpToDate.add(request.executor());
     int first = request.edition() == edition ? request.seen() : 0;
     return new Page(edition, List.copyOf(entries.subList(first, entries.size())));

@@ -1,8 +1,10 @@
 package tagflow.spark;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.LoggerFactory;
 
 /**
  * On an executor: remembers the hosts whose flows did not get here, so that only one read waits to
@@ -13,6 +15,8 @@ final class Links {
   private static final Map<String, Object> SAMPLE =
       Map.of("path", "tagflow:filler", "length", 32 << 10);
 
+  private static final Duration HELP_SPELL = Duration.ofSeconds(30);
+
   private final Daemon daemon;
 
   /** By sending host, with the reason. This executor's own host stands for all. */
@@ -20,6 +24,8 @@ final class Links {
 
   /** Whether a read has wanted one of them since the last trial. An idle executor makes none. */
   private volatile boolean wanted;
+
+  private volatile long needsHelpUntilNanos = System.nanoTime();
 
   Links(Daemon daemon) {
     this.daemon = daemon;
@@ -37,6 +43,19 @@ final class Links {
       wanted = true;
     }
     return reason;
+  }
+
+  /** Another host's daemon has given a kept map that this one's could not. */
+  void noteHelped(String trouble) {
+    if (!needsHelp()) {
+      LoggerFactory.getLogger(Links.class)
+          .warn("Reading kept maps by way of the driver: {}", trouble);
+    }
+    needsHelpUntilNanos = System.nanoTime() + HELP_SPELL.toNanos();
+  }
+
+  boolean needsHelp() {
+    return System.nanoTime() - needsHelpUntilNanos < 0;
   }
 
   /** Has each of those hosts send a small flow, to see whether the trouble is over. */

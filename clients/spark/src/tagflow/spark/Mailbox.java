@@ -11,6 +11,10 @@ import scala.runtime.BoxedUnit;
 record Mailbox(RpcEnv rpcEnv, Consumer<Object> reader) implements RpcEndpoint {
   @Override
   public PartialFunction<Object, BoxedUnit> receive() {
+    return reading(reader);
+  }
+
+  static PartialFunction<Object, BoxedUnit> reading(Consumer<Object> reader) {
     return new AbstractPartialFunction<>() {
       @Override
       public boolean isDefinedAt(Object message) {

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.TaskContext;
@@ -15,6 +16,9 @@ import org.apache.spark.storage.BlockManagerId;
 /** What executors and the driver tell each other over Spark's RPC. */
 final class Messages {
   static final String ENDED = "the stage has ended";
+
+  /** The key under which the driver tells a new executor whether maps may be kept. */
+  static final String KEEPS = "keeps";
 
   private Messages() {}
 
@@ -198,8 +202,49 @@ final class Messages {
   /** {@code failure} is null if the deposit is complete. */
   record Deposited(Coflow coflow, Failure failure) implements Serializable {}
 
-  /** A task is about to report a fetch failure, since it cannot read this deposit. */
-  record Unreadable(StageAttempt stage, Deposit deposit, String reason) implements Serializable {}
+  record Tallied(int shuffle, long map, Tally tally) implements Serializable {}
+
+  /**
+   * An executor asks whether a stage may read the outputs that Spark now lists. The answer is true,
+   * a {@link Declined}, or null for "ask again".
+   */
+  record Admit(StageAttempt stage, int partitions, int shuffle) implements Serializable {}
+
+  /** A decommissioned executor has no more maps that can be kept. */
+  record MayExit() implements Serializable {}
+
+  /** What a task knows of a deposit that it cannot read. */
+  enum Finding {
+    /** Neither its own daemon nor another has given it so far. */
+    UNREACHED,
+    /** The same, for as long as stock shuffle waits for a host. */
+    OVERDUE,
+    /** Its own daemon has failed, and another says that the bytes are gone. */
+    LOST,
+    /** The bytes came as they were sent, and are no map's output. */
+    CORRUPT
+  }
+
+  /** The answer comes once the driver has acted on it. */
+  record Unreadable(StageAttempt stage, Deposit deposit, Finding finding, String reason)
+      implements Serializable {}
+
+  /**
+   * Asks for the next {@link Piece} of a read that another process makes of its own daemon.
+   *
+   * @param helper the executor or driver that gave the last piece, or null for the first
+   * @param flows the body of a read of many flows, or null for a read of one
+   * @param holder the host that probably has them
+   */
+  record Relayed(
+      UUID id, String reader, String helper, Coflow coflow, String suffix, Object flows, int holder)
+      implements Serializable {
+    Relayed from(String helper) {
+      return new Relayed(id, reader, helper, coflow, suffix, flows, holder);
+    }
+  }
+
+  record Piece(String helper, byte[] bytes, boolean isLast) implements Serializable {}
 
   /** A task has read some blocks by stock shuffle. */
   record FellBack(StageAttempt stage, String executor, String reason) implements Serializable {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,16 +30,23 @@ final class Outputs extends StatusBase {
   private static final class Output {
     final int index;
     final MapStatus status;
-    final BlockManagerId origin;
     final long bytes;
+
+    /** Where its files have been. Running tasks still look there after they have migrated. */
+    final List<BlockManagerId> places = new ArrayList<>(1);
+
     Holding holding;
     boolean isSpared;
 
     Output(int index, MapStatus status, int partitions) {
       this.index = index;
       this.status = status;
-      origin = status.location();
+      places.add(status.location());
       bytes = IntStream.range(0, partitions).mapToLong(status::getSizeForBlock).sum();
+    }
+
+    String executor() {
+      return places.get(places.size() - 1).executorId();
     }
 
     /** An empty output has no block to lose. */
@@ -63,6 +71,15 @@ final class Outputs extends StatusBase {
 
     State state = State.UNDER_WAY;
 
+    /** The executors that readers have been told to go without. */
+    final Set<String> lostSources = new HashSet<>();
+
+    /** Whether the daemons' answer to the latest question was that every copy is whole. */
+    boolean isSound = true;
+
+    /** It is to make room, as soon as its sources are sure to stay. */
+    boolean isUnwanted;
+
     Holding(Deposit deposit, List<Output> outputs) {
       this.deposit = deposit;
       this.outputs = outputs;
@@ -75,6 +92,13 @@ final class Outputs extends StatusBase {
   }
 
   final Ledger ledger;
+  final Attempts attempts = new Attempts();
+  final Readers readers = new Readers();
+
+  /** Those of the shuffles that its maps read. */
+  private final Set<Attempts> inputs = new HashSet<>();
+
+  private long inputsChangedAt;
 
   private final Consumer<Deposit> release;
   private final Map<Long, Output> byMap = new HashMap<>();
@@ -108,12 +132,49 @@ final class Outputs extends StatusBase {
       hasChanged = true;
       enqueue(output);
     }
+    attempts.noteListed(index, status.mapId(), Scheduler.nextTask());
+    dropOutdated(status.mapId());
+  }
+
+  synchronized void noteInput(Attempts input) {
+    inputs.add(input);
+  }
+
+  /**
+   * No output is listed beside one that was made from another version of its input. Spark finds
+   * them missing at the end of the stage, and runs them again.
+   */
+  private void dropOutdated(long newest) {
+    long changedAt = inputs.stream().mapToLong(Attempts::changedAt).max().orElse(0);
+    if (changedAt > inputsChangedAt || newest < changedAt) {
+      inputsChangedAt = changedAt;
+      MapStatus[] maps = withMapStatuses(MapStatus[]::clone);
+      for (int index = 0; index < maps.length; index++) {
+        if (maps[index] != null && maps[index].mapId() < changedAt) {
+          attempts.noteForfeited(maps[index].mapId());
+          drop(index, maps[index]);
+        }
+      }
+    }
   }
 
   private void enqueue(Output output) {
-    if (!output.isKept() && isListed(output)) {
-      backlogs.computeIfAbsent(output.origin.executorId(), e -> new ArrayDeque<>()).add(output);
-      backlogBytes.merge(output.origin.executorId(), output.bytes, Long::sum);
+    if (output.bytes > 0 && output.holding == null && isListed(output)) {
+      backlogs.computeIfAbsent(output.executor(), e -> new ArrayDeque<>()).add(output);
+      backlogBytes.merge(output.executor(), output.bytes, Long::sum);
+    }
+  }
+
+  /** Decommissioning has moved an output's files. */
+  @Override
+  public synchronized void updateMapOutput(long map, BlockManagerId address) {
+    super.updateMapOutput(map, address);
+    Output output = byMap.get(map);
+    if (output != null && output.status.location().equals(address)) {
+      output.places.add(address);
+      output.isSpared = false;
+      hasChanged = true;
+      enqueue(output);
     }
   }
 
@@ -151,15 +212,15 @@ final class Outputs extends StatusBase {
         lose(index, maps[index]);
       }
     }
-    // Running tasks still look at the origin for an output that decommissioning has moved.
     orphanFrom(isLost);
   }
 
   /** Sends readers to the complete deposits of these executors. It drops no output. */
   synchronized void orphanFrom(Predicate<BlockManagerId> isLost) {
-    holdings.values().stream()
-        .filter(holding -> isLost.test(holding.outputs.get(0).origin))
-        .forEach(this::orphan);
+    for (Holding holding : holdings.values()) {
+      var places = holding.outputs.stream().flatMap(output -> output.places.stream());
+      places.filter(isLost).forEach(place -> orphan(holding, place));
+    }
   }
 
   private void lose(int index, MapStatus status) {
@@ -168,14 +229,14 @@ final class Outputs extends StatusBase {
       drop(index, status);
     } else if (output.holding != null) {
       output.isSpared = true;
-      orphan(output.holding);
+      orphan(output.holding, status.location());
     }
   }
 
-  private void orphan(Holding holding) {
-    if (holding.state == State.COMPLETE) {
+  private void orphan(Holding holding, BlockManagerId source) {
+    if (holding.state != State.UNDER_WAY && holding.lostSources.add(source.executorId())) {
       holding.state = State.ORPHAN;
-      ledger.add(new Ledger.Orphaned(holding.deposit.coflow()));
+      ledger.add(new Ledger.Orphaned(holding.deposit.coflow(), source.executorId()));
     }
   }
 
@@ -193,13 +254,14 @@ final class Outputs extends StatusBase {
   /** Puts an executor's oldest waiting outputs in a deposit. Null if none is still listed. */
   synchronized Deposit begin(String executor, int mapsMax, long bytesWanted, Maker maker) {
     Deque<Output> backlog = backlogs.getOrDefault(executor, new ArrayDeque<>());
-    List<Output> taken = new ArrayList<>();
+    Set<Output> taken = new LinkedHashSet<>();
     long bytes = 0;
     while (!backlog.isEmpty() && taken.size() < mapsMax && bytes < bytesWanted) {
       Output output = backlog.remove();
       backlogBytes.merge(executor, -output.bytes, Long::sum);
-      if (isListed(output)) {
-        taken.add(output);
+      // One that has migrated is in more than one backlog.
+      boolean waitsHere = output.holding == null && output.executor().equals(executor);
+      if (waitsHere && isListed(output) && taken.add(output)) {
         bytes += output.bytes;
       }
     }
@@ -208,7 +270,7 @@ final class Outputs extends StatusBase {
       return null;
     }
     long[] maps = taken.stream().mapToLong(output -> output.status.mapId()).sorted().toArray();
-    var holding = new Holding(maker.make(maps, bytes), taken);
+    var holding = new Holding(maker.make(maps, bytes), List.copyOf(taken));
     taken.forEach(output -> output.holding = holding);
     holdings.put(holding.deposit, holding);
     bytesDeposited += bytes * holding.deposit.copies();
@@ -238,6 +300,9 @@ final class Outputs extends StatusBase {
     for (Output output : holding.outputs) {
       output.holding = null;
       if (output.isSpared && isListed(output)) {
+        if (deposit.copies() > 1) {
+          attempts.noteForfeited(output.status.mapId());
+        }
         drop(output.index, output.status);
       } else if (again) {
         enqueue(output);
@@ -251,6 +316,47 @@ final class Outputs extends StatusBase {
     hasChanged = true;
     release.accept(deposit);
     return true;
+  }
+
+  synchronized void noteSound(Deposit deposit, boolean isSound) {
+    Holding holding = holdings.get(deposit);
+    if (holding != null) {
+      holding.isSound = isSound;
+      hasChanged = true;
+    }
+  }
+
+  synchronized void noteUnwanted(Deposit deposit) {
+    Holding holding = holdings.get(deposit);
+    if (holding != null) {
+      holding.isUnwanted = true;
+      hasChanged = true;
+    }
+  }
+
+  /** The unwanted deposits, each with the executors that have its sources. */
+  synchronized Map<Deposit, List<String>> unwanted() {
+    Map<Deposit, List<String>> sources = new HashMap<>();
+    for (Deposit deposit : select(holding -> holding.isUnwanted)) {
+      var outputs = holdings.get(deposit).outputs.stream();
+      sources.put(deposit, outputs.map(Output::executor).distinct().toList());
+    }
+    return sources;
+  }
+
+  /** Releases those of the {@link #unwanted} that are no last copies, nor about to be. */
+  void shed(Map<Deposit, List<String>> unwanted, Predicate<String> isLosingFiles) {
+    unwanted.forEach((each, sources) -> shed(each, sources.stream().noneMatch(isLosingFiles)));
+  }
+
+  private synchronized void shed(Deposit deposit, boolean sourcesStay) {
+    Holding holding = holdings.get(deposit);
+    if (holding != null && holding.state == State.COMPLETE && sourcesStay) {
+      abandon(deposit, true);
+    } else if (holding != null) {
+      holding.isUnwanted = false;
+      hasChanged = true;
+    }
   }
 
   synchronized void noteHolders(Deposit deposit, Set<Integer> hosts) {
@@ -295,10 +401,10 @@ final class Outputs extends StatusBase {
     return holdings.values().stream().filter(test).map(holding -> holding.deposit).toList();
   }
 
-  /** The executors with a listed output that is not kept, or is kept on a doubted host. */
-  synchronized Set<String> executorsNeeded(Predicate<Integer> isDoubted) {
+  /** The executors with a listed output that is not kept, or whose deposit is in doubt. */
+  synchronized Set<String> executorsNeeded() {
     var unsafe = new HashSet<>(backHome());
-    unsafe.addAll(select(holding -> holding.receivers.stream().anyMatch(isDoubted)));
+    unsafe.addAll(select(holding -> !holding.isSound || holding.isUnwanted));
     Set<String> needed = new HashSet<>();
     for (MapStatus status : withMapStatuses(MapStatus[]::clone)) {
       Output output = status == null ? null : byMap.get(status.mapId());

@@ -2,11 +2,15 @@ package tagflow.spark;
 
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.spark.FetchFailed;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
@@ -111,13 +115,37 @@ record Read(
    * @param wholeMaps whether each map has all of its located blocks here. Only then may Spark's
    *     fetcher join them, as it reads from a map's first to its last, and so any that are left out
    */
-  Iterator<InputStream> fetch(List<Block> blocks, boolean wholeMaps) {
+  Iterator<Tuple2<BlockId, InputStream>> fetch(List<Block> blocks, boolean wholeMaps) {
     return fetch(blocks, this::decode, wholeMaps && joinsPartitions());
   }
 
   /** Reads one block by stock shuffle, as it is stored. */
   InputStream fetchStored(Block block) {
-    return fetch(List.of(block), (id, stored) -> stored, false).next();
+    return fetch(List.of(block), (id, stored) -> stored, false).next()._2();
+  }
+
+  /**
+   * Takes a step of stock shuffle. A fetch failure gives its executor to {@code rescue}, and stands
+   * only if that returns null.
+   */
+  <T> T unlessRescued(Supplier<T> step, Function<String, T> rescue) {
+    var earlier = task.fetchFailed();
+    try {
+      return step.get();
+    } catch (Exception e) {
+      if (e instanceof FetchFailedException failure
+          && failure.toTaskFailedReason() instanceof FetchFailed reason
+          && reason.bmAddress() != null) {
+        // Making one marks the task, which would fail at its end.
+        task.setFetchFailed(earlier.isEmpty() ? null : earlier.get());
+        T instead = rescue.apply(reason.bmAddress().executorId());
+        if (instead != null) {
+          return instead;
+        }
+        task.setFetchFailed(failure);
+      }
+      throw e;
+    }
   }
 
   /** Stock shuffle would take from seconds to minutes to say the same. */
@@ -137,10 +165,10 @@ record Read(
   }
 
   @SuppressWarnings("deprecation") // Scala 2.12 has no other converters.
-  private Iterator<InputStream> fetch(
+  private Iterator<Tuple2<BlockId, InputStream>> fetch(
       List<Block> blocks, Function2<BlockId, InputStream, InputStream> wrap, boolean join) {
     if (blocks.isEmpty()) {
-      return List.<InputStream>of().iterator();
+      return Collections.emptyIterator();
     }
     failIfLost(blocks);
     Map<BlockManagerId, List<Tuple3<BlockId, Object, Object>>> grouped = new LinkedHashMap<>();
@@ -177,6 +205,6 @@ record Read(
             metrics,
             join,
             new SystemClock());
-    return JavaConverters.asJavaIterator(fetcher.toCompletionIterator().map(Tuple2::_2));
+    return JavaConverters.asJavaIterator(fetcher.toCompletionIterator());
   }
 }

@@ -3,6 +3,7 @@ package tagflow.spark;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +19,11 @@ import tagflow.spark.Messages.Coflow;
  */
 abstract class SavedFlows implements Flows {
   private static final int SKIP_BYTES_MAX = 32 << 10;
-  private static final long RETRY_INTERVAL_MS = 500;
+
+  /** Makes a read by way of another host's daemon, and gives the body of the answer. */
+  interface Detour {
+    InputStream open(String suffix, Object flows) throws Unserved;
+  }
 
   private record Id(int batch, int index) {
     @Override
@@ -42,7 +47,10 @@ abstract class SavedFlows implements Flows {
 
   private Http.Response response;
 
-  /** Whether more flows follow the current one in {@link #response}. */
+  /** That of {@link #response}, or of a relayed answer. */
+  private InputStream body;
+
+  /** Whether more flows follow the current one in {@link #body}. */
   private boolean framed;
 
   private Id flow;
@@ -80,17 +88,20 @@ abstract class SavedFlows implements Flows {
 
   private void ask() throws IOException {
     if (asked == null) {
-      List<Object> wanted = new ArrayList<>();
-      unstarted.keySet().forEach(id -> wanted.add(Map.of("batch", id.batch, "index", id.index)));
-      var body = Map.of("flows", wanted, "any_order", true, "digests", true, "anywhere", anywhere);
-      asked = daemon.send("POST", coflow, "/read", body, this::stopIfHopeless);
+      asked = daemon.send("POST", coflow, "/read", wanted(), this::stopIfHopeless);
     }
+  }
+
+  private Object wanted() {
+    List<Object> wanted = new ArrayList<>();
+    unstarted.keySet().forEach(id -> wanted.add(Map.of("batch", id.batch, "index", id.index)));
+    return Map.of("flows", wanted, "any_order", true, "digests", true, "anywhere", anywhere);
   }
 
   @Override
   public int next() throws Unserved {
     if (position != length) {
-      throw new Unserved("flow " + flow + " is longer than its index entries say");
+      throw Unserved.damaged("flow " + flow + " is longer than its index entries say");
     }
     idleMs = 0;
     return persist(this::readHeader);
@@ -101,6 +112,11 @@ abstract class SavedFlows implements Flows {
 
   Duration patience() {
     return router.agent.settings().patience();
+  }
+
+  /** Null while this host's daemon is the one to ask. */
+  Detour detour() {
+    return null;
   }
 
   /** Returns only if the call that began then is to be tried again. */
@@ -125,23 +141,26 @@ abstract class SavedFlows implements Flows {
   }
 
   private int readHeader() throws IOException, Unserved {
-    if (response == null) {
+    if (body == null && detour() != null) {
+      body = detour().open("/read", wanted());
+    } else if (body == null) {
       Unserved reason = hopeless();
       if (reason != null) {
         throw reason;
       }
       ask();
       response = daemon.receive(asked, this::stopIfHopeless);
+      body = response.body;
       asked = null;
-      framed = true;
     }
-    var header = new DataInputStream(response.body);
+    framed = true;
+    var header = new DataInputStream(body);
     var id = new Id(header.readInt(), header.readInt());
     long size = header.readLong();
     byte[] identity = new byte[16];
     header.readFully(identity);
     if (size == -1) {
-      throw Daemon.refusal(response.body.readAllBytes());
+      throw Daemon.refusal(body.readAllBytes());
     }
     Integer place = unstarted.remove(id);
     if (place == null) {
@@ -157,7 +176,7 @@ abstract class SavedFlows implements Flows {
   @Override
   public int read(byte[] into, int offset, int count) throws Unserved {
     if (count > length - position) {
-      throw new Unserved("flow " + flow + " is shorter than its index entries say");
+      throw Unserved.damaged("flow " + flow + " is shorter than its index entries say");
     }
     idleMs = 0;
     int read = persist(() -> readBody(into, offset, count));
@@ -165,7 +184,10 @@ abstract class SavedFlows implements Flows {
     if (position == length && (!framed || unstarted.isEmpty())) {
       try (var finished = response) {
         response = null;
-        finished.finish();
+        body = null;
+        if (finished != null) {
+          finished.finish();
+        }
       } catch (IOException e) {
         // Every byte has come; only the connection is lost.
       }
@@ -180,7 +202,7 @@ abstract class SavedFlows implements Flows {
 
   void skip(long count) throws Unserved {
     if (count < 0) {
-      throw new Unserved("the index entries of flow " + flow + " are out of order");
+      throw Unserved.damaged("the index entries of flow " + flow + " are out of order");
     }
     for (long left = count; left > 0; ) {
       left -= read((int) Math.min(left, SKIP_BYTES_MAX)).length;
@@ -188,23 +210,29 @@ abstract class SavedFlows implements Flows {
   }
 
   private int readBody(byte[] into, int offset, int count) throws IOException, Unserved {
-    if (response == null) {
+    if (body == null && detour() != null) {
+      body = detour().open(rest(), null);
+      framed = false;
+    } else if (body == null) {
       Unserved reason = overdue();
       if (reason != null) {
         throw reason;
       }
-      String version = HexFormat.of().formatHex(digest);
-      String rest = "/flows/" + flow + "?offset=" + position + "&digest=" + version;
-      rest += "&anywhere=" + anywhere;
-      var request = daemon.send("GET", coflow, rest, null, this::stopIfHopeless);
+      var request = daemon.send("GET", coflow, rest(), null, this::stopIfHopeless);
       response = daemon.receive(request, this::stopIfHopeless);
+      body = response.body;
       framed = false;
     }
-    int read = response.body.read(into, offset, count);
+    int read = body.read(into, offset, count);
     if (read < 0) {
       throw new EOFException("the daemon's answer was cut short");
     }
     return read;
+  }
+
+  private String rest() {
+    String query = "?offset=" + position + "&digest=" + HexFormat.of().formatHex(digest);
+    return "/flows/" + flow + query + "&anywhere=" + anywhere;
   }
 
   private <T> T persist(Daemon.Attempt<T> attempt) throws Unserved {
@@ -221,11 +249,13 @@ abstract class SavedFlows implements Flows {
     try {
       while (true) {
         try {
-          return daemon.persist(closing);
+          return detour() == null ? daemon.persist(closing) : closing.run();
+        } catch (IOException e) {
+          onUnserved(new Unserved(e.toString()), start);
         } catch (Unserved e) {
           onUnserved(e, start);
-          Daemon.pause(RETRY_INTERVAL_MS);
         }
+        idleMs = 0;
       }
     } finally {
       router.countWait(start);
@@ -235,6 +265,7 @@ abstract class SavedFlows implements Flows {
   /** Gives up its connections. A later call goes on from the same byte. */
   @Override
   public void close() {
+    body = null;
     if (asked != null) {
       asked.close();
       asked = null;

@@ -3,7 +3,6 @@ package tagflow.spark;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
@@ -11,16 +10,11 @@ import org.apache.spark.SparkContext$;
 import org.apache.spark.scheduler.Schedulable;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
-import org.apache.spark.storage.StorageStatus;
 
 /** On the driver: what keeping needs to know from Spark's schedulers, and to tell them. */
-record Scheduler(SparkContext spark, boolean givesBackFiles) {
-  /** Dynamic allocation with no shuffle service gives back an executor's files with it. */
+record Scheduler(SparkContext spark, boolean givesBackFiles, boolean hasService) {
   static Scheduler of(SparkContext spark) {
-    return new Scheduler(
-        spark,
-        spark.conf().getBoolean("spark.dynamicAllocation.enabled", false)
-            && !spark.conf().getBoolean("spark.shuffle.service.enabled", false));
+    return new Scheduler(spark, Setup.givesBackFiles(spark.conf()), Setup.hasService(spark.conf()));
   }
 
   /** The application's name goes last, as it may be cut. */
@@ -93,14 +87,18 @@ record Scheduler(SparkContext spark, boolean givesBackFiles) {
     }
   }
 
-  /** Whether any of them has a block of a cached or locally checkpointed RDD. */
-  boolean caches(Set<String> executors) {
-    for (StorageStatus status : spark.env().blockManager().master().getStorageStatus()) {
-      if (executors.contains(status.blockManagerId().executorId())
-          && status.rddBlocks().nonEmpty()) {
-        return true;
-      }
-    }
-    return false;
+  /** Tasks' IDs rise in the order that they start. */
+  static long nextTask() {
+    var tasks = SparkContext$.MODULE$.getActive().get().taskScheduler();
+    return ((TaskSchedulerImpl) tasks).nextTaskId().get();
+  }
+
+  boolean isBusy(String executor) {
+    return ((TaskSchedulerImpl) spark.taskScheduler()).isExecutorBusy(executor);
+  }
+
+  /** Whether it is too late to count on the executor's files. */
+  boolean isLosingFiles(String executor) {
+    return givesBackFiles && isEnding(executor) || decommissioned().containsKey(executor);
   }
 }

@@ -19,6 +19,7 @@ final class Sentry {
   private static final Duration OVERDUE = Duration.ofMillis(1500);
   private static final Duration TRIAL_INTERVAL = Duration.ofSeconds(5);
   private static final int TRIALS_AT_ONCE = 16;
+  private static final int SPACING_MAX = 12;
 
   private static final class Host {
     Pulse pulse;
@@ -59,8 +60,8 @@ final class Sentry {
   /** A host whose executors have left stays quiet, so its trials grow rarer. */
   synchronized void tryTheQuiet(Predicate<String> isRunning) {
     for (Host host : hosts.values()) {
-      int spacing = isRunning.test(host.pulse.executor()) ? 1 : host.trials * host.trials;
-      Duration interval = TRIAL_INTERVAL.multipliedBy(spacing);
+      int spacing = isRunning.test(host.pulse.executor()) ? 1 : host.trials;
+      Duration interval = TRIAL_INTERVAL.multipliedBy(Math.min(spacing, SPACING_MAX));
       if (!host.isOnTrial
           && Daemon.passed(host.heardAtNanos, OVERDUE)
           && (host.triedAtNanos == null || Daemon.passed(host.triedAtNanos, interval))) {
@@ -78,7 +79,8 @@ final class Sentry {
     try {
       isSilent = daemon.findsSilent(host.pulse.host());
     } catch (Unserved e) {
-      refusal = e.code;
+      // The absence of this host's own daemon says nothing of another.
+      refusal = daemon.probe() == null ? null : e.code;
     }
     synchronized (this) {
       host.isOnTrial = false;
@@ -98,7 +100,7 @@ final class Sentry {
     return hosts.containsKey(host) ? hosts.get(host).pulse : null;
   }
 
-  /** As recent trials have found. An idle application makes none. */
+  /** As recent trials have found. */
   Set<Integer> silent() {
     Duration recent = TRIAL_INTERVAL.multipliedBy(2);
     return select(host -> host.isSilent && !Daemon.passed(host.triedAtNanos, recent));

@@ -13,6 +13,7 @@ import org.apache.spark.SparkConf;
  * @param token empty if the daemon knows the tenant by its user
  * @param mounts directories as this process sees them, and as the daemon does
  * @param lostAfter zero if Spark alone is to decide that a host is lost
+ * @param depositLease longer by default where executors leave on the strength of their deposits
  * @param manifestBytes a coflow with this much JSON in its batches is full
  * @param lastCopyWait how long a read waits for a block that has no other copy
  */
@@ -23,6 +24,7 @@ record Settings(
     Duration patience,
     Duration lostAfter,
     Duration lease,
+    Duration depositLease,
     long manifestBytes,
     Keep keep,
     Duration lastCopyWait) {
@@ -38,9 +40,9 @@ record Settings(
   static final String PRIORITY = "spark.tagflow.priority";
 
   /**
-   * At 8s, a job gets past a lost host in about 11 s, where Spark takes a minute or two, even if
-   * its maps are not kept. It is off because a host that only froze is given up too, and maps that
-   * run again can change a job's rows. Turn it on only where every map's output is deterministic.
+   * At 8s, a job gets past a lost host in about 11 s, where Spark takes a minute or two. It is off
+   * because a host that only froze is given up too, and tasks that run again can fail a job or
+   * change its rows. Turn it on only where every task may run again, and gives the same if it does.
    * See journal/bugs/spark-rows-change-after-host-freezes.md.
    */
   private static final String LOST_AFTER = "spark.tagflow.lostAfter";
@@ -55,6 +57,7 @@ record Settings(
             ? Duration.ZERO
             : duration(conf, LOST_AFTER, "0"),
         duration(conf, "spark.tagflow.lease", "120s"),
+        duration(conf, "spark.tagflow.lease", Setup.givesBackFiles(conf) ? "1h" : "120s"),
         conf.getSizeAsBytes("spark.tagflow.manifestBytes", "32m"),
         keep(conf.get("spark.tagflow.keep", "auto")),
         Duration.ofSeconds(conf.getTimeAsSeconds("spark.network.timeout", "120s")));

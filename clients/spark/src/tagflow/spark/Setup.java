@@ -28,6 +28,15 @@ final class Setup {
     return Arrays.asList(all.strip().split("\\s*,\\s*")).contains(TagflowPlugin.class.getName());
   }
 
+  static boolean hasService(SparkConf conf) {
+    return conf.getBoolean("spark.shuffle.service.enabled", false);
+  }
+
+  /** Dynamic allocation with no shuffle service gives back an executor's files with it. */
+  static boolean givesBackFiles(SparkConf conf) {
+    return conf.getBoolean("spark.dynamicAllocation.enabled", false) && !hasService(conf);
+  }
+
   static void warnUnused(String reason) {
     LoggerFactory.getLogger(Setup.class)
         .warn("Tagflow is not in use, and stock shuffle carries every stage: {}", reason);

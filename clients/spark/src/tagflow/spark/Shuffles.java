@@ -1,5 +1,6 @@
 package tagflow.spark;
 
+import java.io.Serializable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,8 +9,10 @@ import java.util.function.Consumer;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import scala.collection.JavaConverters;
+import tagflow.spark.Messages.Admit;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.ReadLedger;
+import tagflow.spark.Messages.Tallied;
 
 /**
  * On the driver: stands in for the table of shuffles in Spark's tracker, so that the status of each
@@ -73,6 +76,30 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
     }
     var ledger = new Ledger((Integer) shuffle, executors);
     return empty == null ? null : new Outputs(empty, ledger, release);
+  }
+
+  void onTallied(Tallied report) {
+    if (get(report.shuffle()) instanceof Outputs outputs) {
+      outputs.attempts.noteTally(report.map(), report.tally());
+    }
+  }
+
+  /** Spark takes nothing from the tasks of a {@code stage} that is null. */
+  Serializable admit(Admit request, Stage stage) {
+    if (stage == null || !(get(request.shuffle()) instanceof Outputs input)) {
+      return true;
+    }
+    input.attempts.judge();
+    if (stage.output() == null) {
+      return input.readers.admit(request, stage, input.attempts.changedAt());
+    } else if (get(stage.output()) instanceof Outputs output) {
+      output.noteInput(input.attempts);
+    }
+    return true;
+  }
+
+  void forgetEndedReaders() {
+    all().forEach(shuffle -> shuffle.readers.forgetEnded());
   }
 
   Page read(ReadLedger request) {

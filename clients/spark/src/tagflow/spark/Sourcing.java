@@ -61,7 +61,7 @@ final class Sourcing {
 
   /** The partitions to take from a deposit, which may be null. */
   private IntPredicate served(Deposit deposit, List<Block> blocks) {
-    if (deposit != null && whereabouts.isOrphan(deposit)) {
+    if (deposit != null && whereabouts.isOrphan(blocks.get(0))) {
       return partition -> true;
     } else if (deposit == null || host == null || deposit.sender() == host) {
       return partition -> false;

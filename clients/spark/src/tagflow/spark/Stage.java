@@ -1,13 +1,19 @@
 package tagflow.spark;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
+import scala.Option;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.StageAttempt;
 
@@ -37,12 +43,52 @@ final class Stage {
     this.tasks = tasks;
   }
 
-  /** Null if the attempt has ended. */
+  /** Null if the attempt has ended, and so have all its tasks. */
   static Stage find(SparkContext spark, StageAttempt attempt) {
     var scheduler = (TaskSchedulerImpl) spark.taskScheduler();
     var tasks = scheduler.taskSetManagerForAttempt(attempt.stage(), attempt.attempt());
-    Stage stage = tasks.isEmpty() ? null : new Stage(attempt, scheduler, tasks.get());
-    return stage == null || stage.hasEnded() ? null : stage;
+    return tasks.isEmpty() ? null : new Stage(attempt, scheduler, tasks.get());
+  }
+
+  /** The shuffle that it writes, or null for a result stage. */
+  Integer output() {
+    var shuffle = tasks.taskSet().shuffleId();
+    return shuffle.isEmpty() ? null : (Integer) shuffle.get();
+  }
+
+  BitSet partitions() {
+    var partitions = new BitSet();
+    Arrays.stream(tasks.tasks()).forEach(task -> partitions.set(task.partitionId()));
+    return partitions;
+  }
+
+  /** Unlike {@link #runningTasks}, with those whose results the driver is still fetching. */
+  long[] unfinishedTasks() {
+    return select(task -> !task.finished());
+  }
+
+  /** The lowest ID of a task that has succeeded. */
+  long firstResult() {
+    return Arrays.stream(select(TaskInfo::successful)).min().orElse(Long.MAX_VALUE);
+  }
+
+  private long[] select(Predicate<TaskInfo> test) {
+    var ids = LongStream.builder();
+    synchronized (scheduler) {
+      tasks.taskInfos().values().foreach(task -> test.test(task) ? ids.add(task.taskId()) : ids);
+    }
+    return ids.build().toArray();
+  }
+
+  /** Returns whether there are any. Spark runs a killed task again, and counts no failure. */
+  boolean killTasksBefore(long id, String reason) {
+    long[] earlier = Arrays.stream(unfinishedTasks()).filter(task -> task < id).toArray();
+    Arrays.stream(earlier).forEach(task -> scheduler.killTaskAttempt(task, true, reason));
+    return earlier.length > 0;
+  }
+
+  void abort(String reason) {
+    tasks.abort(reason, Option.empty());
   }
 
   /** Fewer than its partitions in a retry, or for an action such as {@code take}. */

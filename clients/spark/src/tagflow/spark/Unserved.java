@@ -13,6 +13,9 @@ final class Unserved extends Exception {
   /** The plugin's own code, for a flow whose files Spark has given up. The coflow goes on. */
   static final String SOURCE_GONE = "gone";
 
+  /** The plugin's own code, for flows that are not what Spark's map statuses describe. */
+  static final String DAMAGED = "damaged";
+
   /** The API's code, or empty if the daemon gave no answer. */
   final String code;
 
@@ -31,6 +34,10 @@ final class Unserved extends Exception {
 
   static Unserved sourceGone() {
     return new Unserved(Read.DROPPED, SOURCE_GONE);
+  }
+
+  static Unserved damaged(String reason) {
+    return new Unserved(reason, DAMAGED);
   }
 
   /** From an error of the API. */

@@ -50,13 +50,18 @@ final class Upkeep {
   void renew(Outputs shuffle) {
     shuffle.unlisted().forEach(deposit -> shuffle.abandon(deposit, false));
     for (Deposit deposit : shuffle.deposits()) {
+      // An answer that never comes must not leave an executor free to go.
+      shuffle.noteSound(deposit, false);
       attend(renewing, shuffle, deposit, () -> renew(shuffle, deposit));
     }
   }
 
   private void renew(Outputs shuffle, Deposit deposit) throws Unserved {
-    if (daemon.call("GET", deposit.coflow(), "", null).path("released").asBoolean()) {
+    JsonNode status = daemon.call("GET", deposit.coflow(), "", null);
+    if (status.path("released").asBoolean()) {
       lose(shuffle, deposit, "it has been released");
+    } else {
+      shuffle.noteSound(deposit, status.path("at_risk").isEmpty());
     }
   }
 
@@ -79,38 +84,26 @@ final class Upkeep {
     attend(moving, shuffle, deposit, reroute);
   }
 
-  /** Gives up an orphan whose holder is gone, unless the daemons say that it had been moved. */
-  void loseWith(Outputs shuffle, Deposit orphan, int host) {
-    String reason = "its sender and host " + host + " are both gone";
-    Chore check =
-        () -> {
-          try {
-            if (findHolders(shuffle, orphan).contains(host)) {
-              lose(shuffle, orphan, reason);
-            }
-          } catch (Unserved e) {
-            // With no quorum, each of the others would take as long to find out.
-            var others = shuffle.orphansOn(host).stream().filter(each -> each.copies() == 1);
-            others.forEach(each -> lose(shuffle, each, reason));
-          }
-        };
-    attend(moving, shuffle, orphan, check);
+  /** The daemons' account of each of a deposit's lots, with its {@code holders}. */
+  List<JsonNode> lots(Deposit deposit) throws Unserved {
+    List<JsonNode> lots = new ArrayList<>();
+    for (JsonNode stock : daemon.call("GET", deposit.coflow(), "/flows", null).path("receivers")) {
+      (stock.has("lots") ? stock.get("lots") : List.of(stock)).forEach(lots::add);
+    }
+    return lots;
   }
 
   /** A holder that is silent or leaving counts only while its lot has no other. */
   private Set<Integer> findHolders(Outputs shuffle, Deposit deposit) throws Unserved {
     Set<Integer> hosts = new HashSet<>();
-    for (JsonNode stock : daemon.call("GET", deposit.coflow(), "/flows", null).path("receivers")) {
-      Iterable<JsonNode> lots = stock.has("lots") ? stock.get("lots") : List.of(stock);
-      for (JsonNode lot : lots) {
-        List<Integer> staying = new ArrayList<>();
-        for (JsonNode holder : lot.path("holders")) {
-          if (!holder.path("state").asText().matches("silent|leaving")) {
-            staying.add(holder.path("host").asInt());
-          }
+    for (JsonNode lot : lots(deposit)) {
+      List<Integer> staying = new ArrayList<>();
+      for (JsonNode holder : lot.path("holders")) {
+        if (!holder.path("state").asText().matches("silent|leaving")) {
+          staying.add(holder.path("host").asInt());
         }
-        hosts.addAll(staying.isEmpty() ? List.of(lot.path("host").asInt()) : staying);
       }
+      hosts.addAll(staying.isEmpty() ? List.of(lot.path("host").asInt()) : staying);
     }
     shuffle.noteHolders(deposit, hosts);
     return hosts;

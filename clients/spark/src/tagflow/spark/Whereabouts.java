@@ -20,7 +20,7 @@ final class Whereabouts {
 
   private final Set<Ledger.Dropped> dropped = ConcurrentHashMap.newKeySet();
   private final Map<Long, Deposit> byMap = new ConcurrentHashMap<>();
-  private final Set<Coflow> orphans = ConcurrentHashMap.newKeySet();
+  private final Set<Ledger.Orphaned> orphans = ConcurrentHashMap.newKeySet();
   private final Set<Coflow> withdrawn = ConcurrentHashMap.newKeySet();
   private volatile boolean isStale = true;
   private long edition;
@@ -63,10 +63,9 @@ final class Whereabouts {
       } else if (entry instanceof Ledger.Kept kept) {
         Arrays.stream(kept.deposit().maps()).forEach(map -> byMap.put(map, kept.deposit()));
       } else if (entry instanceof Ledger.Orphaned orphaned) {
-        orphans.add(orphaned.deposit());
+        orphans.add(orphaned);
       } else if (entry instanceof Ledger.Withdrawn gone) {
         withdrawn.add(gone.deposit());
-        orphans.remove(gone.deposit());
       }
     }
   }
@@ -81,14 +80,16 @@ final class Whereabouts {
     return deposit == null || withdrawn.contains(deposit.coflow()) ? null : deposit;
   }
 
-  boolean isOrphan(Deposit deposit) {
-    return orphans.contains(deposit.coflow());
+  /** Whether the block is kept, and Spark has given up the executor that this read knows it at. */
+  boolean isOrphan(Block block) {
+    Deposit deposit = orphans.isEmpty() ? null : depositOf(block);
+    return deposit != null
+        && orphans.contains(new Ledger.Orphaned(deposit.coflow(), block.address().executorId()));
   }
 
   /** Whether Spark has given up the map's own files. */
   boolean hasLostSource(Block block) {
-    Deposit deposit = orphans.isEmpty() ? null : depositOf(block);
-    return deposit != null && isOrphan(deposit) || isDropped(block);
+    return isOrphan(block) || isDropped(block);
   }
 
   boolean isDropped(Block block) {

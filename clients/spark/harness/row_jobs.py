@@ -1,0 +1,170 @@
+# mypy: disable-error-code="import-not-found"
+"""Jobs that must give each number once, whatever runs again."""
+
+import os
+import random
+import tempfile
+import time
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+from pyspark import BarrierTaskContext, TaskContext
+from pyspark.sql import functions as f
+from pyspark.streaming import StreamingContext
+
+from harness.jobs import Jobs, each_once
+
+WIDTH = 12
+
+
+def wait_at(gate: str, name: object) -> None:
+    Path(gate, f"{name}.waiting").touch()
+    while not Path(gate, "open").exists():
+        time.sleep(0.02)
+
+
+def meeting(executors: int) -> Callable[[Iterable[Any]], list[Any]]:
+    """A task's work, which ends only once so many executors have had such a task."""
+    folder = tempfile.mkdtemp(dir=os.getcwd())
+
+    def meet(items: Iterable[Any]) -> list[Any]:
+        Path(folder, Path.cwd().name).touch()
+        while len(os.listdir(folder)) < executors:
+            time.sleep(0.02)
+        return list(items)
+
+    return meet
+
+
+def salt(numbers: Any, padding: int = 0) -> Any:
+    def deal(number: int) -> tuple[int, tuple[int, bytes]]:
+        return random.SystemRandom().randrange(WIDTH), (number, os.urandom(padding))
+
+    return numbers.map(deal).partitionBy(WIDTH).map(lambda pair: pair[1][0])
+
+
+def by_key(numbers: Any, divisor: int = 1) -> Any:
+    return numbers.keyBy(lambda n: n // divisor).partitionBy(WIDTH).values()
+
+
+class RowJobs(Jobs):
+    _found: list[int]
+
+    def _shuffled(self, kind: str, rows: int, padding: int) -> Any:
+        numbers = self.spark.sparkContext.range(rows, numSlices=WIDTH)
+        # Each attempt of a task reads these in another order.
+        mixed = self.spark.range(0, rows, 1, WIDTH).repartition(WIDTH, "id")
+        now = f.expr("java_method('java.lang.System', 'nanoTime')")
+        mixed = mixed.withColumn("now", now).sortWithinPartitions(f.hash("now"))
+        kinds = {
+            "salted": lambda: salt(numbers, padding),
+            "cached": lambda: salt(numbers).cache(),
+            "keyed": lambda: by_key(
+                numbers.mapPartitions(
+                    lambda some: sorted(some, key=lambda _: os.urandom(4))
+                )
+            ),
+            # The seed gives each partition as many rows as before.
+            "salted_sql": lambda: (
+                mixed.withColumn("salt", f.rand(1))
+                .repartition(WIDTH, "salt")
+                .rdd.keys()
+            ),
+            "keyed_sql": lambda: mixed.repartition(WIDTH, -f.col("id")).rdd.keys(),
+            "in_turn": lambda: (
+                numbers.mapPartitions(
+                    lambda some: enumerate(sorted(some, key=lambda _: os.urandom(4)))
+                )
+                .partitionBy(WIDTH)
+                .values()
+            ),
+        }
+        return kinds[kind]()
+
+    def first_half(
+        self, rows: int, kind: str = "salted", padding: int = 0
+    ) -> list[str]:
+        """Reads half of a shuffle's partitions, as a slow user of `toLocalIterator` does."""
+        self._kept = self._shuffled(kind, rows, padding)
+        self._found = self.spark.sparkContext.runJob(
+            self._kept, list, range(WIDTH // 2)
+        )
+        return []
+
+    def second_half(self, executors: int = 1) -> list[str]:
+        rest = range(WIDTH // 2, WIDTH)
+        found = self.spark.sparkContext.runJob(self._kept, meeting(executors), rest)
+        return each_once(self._found + found)
+
+    def both_halves(self) -> list[str]:
+        return each_once(self._kept.collect())
+
+    def summon(self, executors: int) -> list[str]:
+        tasks = self.spark.sparkContext.range(executors, numSlices=executors)
+        tasks.mapPartitions(meeting(executors)).count()
+        return []
+
+    def salted_at_gate(self, rows: int, gate: str, shuffles_again: bool) -> list[str]:
+        """The later half of the tasks that read the random keys wait for `gate` to open."""
+
+        def hold(index: int, numbers: Iterable[int]) -> Iterable[int]:
+            if index >= WIDTH // 2:
+                wait_at(gate, index)
+            return numbers
+
+        held = self._shuffled("salted", rows, 0).mapPartitionsWithIndex(hold)
+        return each_once((by_key(held) if shuffles_again else held).collect())
+
+    def barrier(self, rows: int, gate: str) -> list[str]:
+        def train(numbers: Iterable[int]) -> list[int]:
+            found, task = list(numbers), BarrierTaskContext.get()
+            wait_at(gate, task.partitionId())
+            task.barrier()
+            return found
+
+        numbers = self.spark.sparkContext.range(rows, numSlices=WIDTH)
+        spread = numbers.keyBy(int).partitionBy(3).values()
+        return each_once(spread.barrier().mapPartitions(train).collect())
+
+    def straggling(self, rows: int, gate: str) -> list[str]:
+        """One reducer of a repartition waits after its first row, with most of its files unopened."""
+
+        def hold(index: int, pairs: Iterator[tuple[int, bytes]]) -> list[int]:
+            first, _ = next(pairs)
+            if index == 0:
+                wait_at(gate, index)
+            return [first, *(number for number, _ in pairs)]
+
+        numbers = self.spark.sparkContext.range(rows, numSlices=8)
+        keyed = numbers.map(lambda n: (n, os.urandom(2000))).partitionBy(16)
+        return each_once(keyed.repartition(4).mapPartitionsWithIndex(hold).collect())
+
+    def write_once(self, path: str) -> list[str]:
+        """A task's first attempt writes to that file."""
+
+        def write(_: int) -> None:
+            if TaskContext.get().attemptNumber() == 0:
+                Path(path).write_text("a report")
+
+        self.spark.sparkContext.range(1, numSlices=1).foreach(write)
+        return []
+
+    def stream(self, port: int) -> list[str]:
+        """Goes on reading numbered lines from a socket, and shuffles each batch."""
+        self._found = []
+        self._kept = StreamingContext(self.spark.sparkContext, 4)
+        lines = self._kept.socketTextStream("127.0.0.1", port)
+        pairs = lines.map(lambda line: (int(line), 1)).reduceByKey(max, 3)
+        pairs.foreachRDD(lambda batch: self._found.extend(batch.keys().collect()))
+        self._kept.start()
+        return []
+
+    def streamed(self) -> list[str]:
+        return list(map(str, set(self._found)))
+
+    def receiver(self) -> list[str]:
+        """The address of the stream's."""
+        return [
+            self._kept._jssc.ssc().progressListener().receiverInfo(0).get().location()
+        ]
