@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A host that was told that it can be removed takes another batch, and the coflow completes without any copy of it.
 
 Promise: copies.md, `drain --move --wait` "returns when the host can be stopped". P2: a coflow is complete only when

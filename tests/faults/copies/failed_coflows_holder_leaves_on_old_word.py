@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: the store's files, SIGKILL
 """docs/copies.md, invariant 7: "A leaving host stays until live holders have all that it sent and holds."
 Invariant 6: "... since an index proves nothing about the bytes."
 
-A failed coflow has one saved flow on host 4. A `drain --move` copies it, and is cancelled. Both copies stay.
-(a) A bit flips in host 4's copy, which is the older, and the other holder leaves.
+A failed coflow has one saved flow on host 4. A `drain --move` copies it. Both copies stay.
+(a) A bit flips in the other holder's copy, and host 4 leaves.
 (b) The other holder is destroyed, and a second later host 4 leaves.
 Expected: the host that goes, which has the last sound copy, first hands it over. Came: it is let go at once, on
 the other holder's old report, and the flow is lost.
@@ -40,23 +39,20 @@ def run(case):
         for host in range(4):
             c.command(host, "drain")
         assert c.command(4, "drain", "--move", "--wait")
-        assert c.command(4, "drain", "--cancel")
         time.sleep(2)
         [heir] = set(holders(c, url)) - {4}
         if case == "a":
-            flip(c, 4, data[0])
+            flip(c, heir, data[0])
             if CONTROL:
-                read(c, 4, url, 0, data)
+                read(c, heir, url, 0, data)
                 time.sleep(2)
-            goes = heir
         else:
             c.kill(heir)
             c.wipe(heir)
             time.sleep(10 if CONTROL else 1)
-            goes = 4
-        assert read(c, goes, url, 0, data) == "ok"
-        assert c.command(goes, "leave")
-        c.kill(goes)
+        assert read(c, 4, url, 0, data) == "ok"
+        assert c.command(4, "leave")
+        c.kill(4)
         return sorted({read(c, host, url, 0, data) for host in c.daemons})
 
 

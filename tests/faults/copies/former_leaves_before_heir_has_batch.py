@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A rerouted receiver may leave with the only copy of a saved batch, if its stand-in has also given up a flow of that batch.
 
 Promise (batches.md, invariant 5): "Only the owner takes back a saved batch. No fault drops one, and a rerouted

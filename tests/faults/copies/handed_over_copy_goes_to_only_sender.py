@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: SIGKILL
 """docs/copies.md: "A coflow's only sender is the last choice for a single copy, which would die there with its sources."
 

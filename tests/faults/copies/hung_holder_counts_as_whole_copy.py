@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: a device that stops answering, SIGKILL
 """docs/guarantees.md: with two copies "any one host or rack may be destroyed after the verdict. The next may go once
 the status has no `at_risk`." docs/copies.md: a holder that has lost a disk is repaired, or shown as `blocked`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A leaver is excused for a copy whose drop the steward is already writing. Both copies then go.
 
 Promise (copies.md, invariant 7): "A leaving host stays until live holders have all that it sent and holds."

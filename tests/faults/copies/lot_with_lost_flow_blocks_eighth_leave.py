@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: the store's files
 """docs/copies.md, of a coflow that "has lost flows for good": "The host may go once another has all the rest."
 

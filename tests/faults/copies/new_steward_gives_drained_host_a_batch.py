@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A drained host takes a batch if the coflow has just got a new steward.
 
 Promise: membership.md says that a drain has the host "refuse new coflows with `draining`, even after a restart".

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: SIGSTOP
 """docs/copies.md, of an undecided coflow whose receiver has left: "Until then the old receiver is not reported
 as trouble, and its reroute gives `conflict`", unless the copy lacks a flow or a stand-in's bytes differ.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A reroute deletes the copy that a receiver handed over, if that lacks one flow.
 
 Promise: api.md, "Saved flows can be read until the release, even those of a failed coflow." lost-hosts.md: the old host

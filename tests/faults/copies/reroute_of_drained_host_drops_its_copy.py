@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/copies.md: `drain --move --wait` "returns when the host can be stopped". An undecided coflow's flows "can be
 read at their new host after the verdict. Until then ... its reroute gives `conflict`", unless the copy lacks a flow
 or a stand-in's bytes differ.

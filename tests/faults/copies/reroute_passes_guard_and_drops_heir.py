@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The guard on a handed-over copy is only in the steward's memory, so a new steward's first reroute deletes that copy.
 
 Promise (copies.md): once a receiver of an undecided coflow has handed its flows over, "its reroute gives `conflict`".

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: the store's files
 """Departures are numbered afresh in each boot, so a holder takes a new one for an old one, and reads nothing back.
 

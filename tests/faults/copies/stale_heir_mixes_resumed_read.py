@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """P1: "A read gives one whole version of the source or an error, never short, empty or mixed data, even if it is
 resumed." docs/api.md: "an `offset` alone ... is refused too if the flow may have had two versions".
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The verdict deletes the last copy of a saved flow, though its new receiver is long dead, if that has also given up a flow of the batch.
 
 Promise (batches.md): "The old receiver keeps its copies until the coflow is complete. While the new one is silent, the

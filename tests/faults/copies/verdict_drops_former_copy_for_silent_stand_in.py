@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: SIGKILL
 """In an ordinary coflow, the verdict deletes a rerouted receiver's copy while its stand-in is known to be silent.
 

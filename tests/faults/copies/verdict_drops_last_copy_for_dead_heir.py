@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: SIGKILL
 """docs/copies.md, invariant 4: "A whole copy goes only once as many others as the coflow wants are whole, answer, and
 say that they have every flow now." Invariant 7: "A leaving host stays until live holders have all that it sent and holds."

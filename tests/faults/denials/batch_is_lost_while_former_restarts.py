@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A saved batch is called `lost`, with `data_lost`, while its former receiver restarts, if the new one has also given up a flow of it.
 
 Promise (batches.md): if the old receiver is silent and "the sources have gone too, reads give `host_lost`, and the

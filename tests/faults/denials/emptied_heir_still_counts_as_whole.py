@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A new receiver's word that it has a saved batch outlives its disk, so the batch is `lost` while the old one has it.
 
 Promise (batches.md): after a reroute, if the old receiver is silent and "the sources have gone too, reads give

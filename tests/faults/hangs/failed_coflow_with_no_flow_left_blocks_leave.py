@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: the store's files
 """docs/copies.md: a host may leave a coflow that "has failed", and one that "has lost flows for good ... once another
 has all the rest".

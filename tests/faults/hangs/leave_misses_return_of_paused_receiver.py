@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A sender's `leave` never ends if its open coflow's receiver was paused when it began.
 
 Promise (copies.md): for an undecided coflow "The host stays until its part is done, and waits up to a quarter of the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/copies.md, on a coflow that has failed: "Its saved flows are copied, and can be read on either host", and
 `drain --move --wait` "returns when the host can be stopped".
 

@@ -185,6 +185,11 @@ impl Plane {
         self.control(now, |control, net| control.handle_disk_fault(net, fault));
     }
 
+    /// No flow counts as lost or absent here while this names a disk that may have it.
+    pub fn consult_on_disks(&mut self, doubts: super::context::disks::DiskDoubts) {
+        self.control.cx.disks.doubts = Some(doubts);
+    }
+
     /// The wall clock's reading, given before each request and timeout.
     pub fn handle_wall_clock(&mut self, now: Nanos, unix_nanos: u64) {
         self.control.at(now).handle_wall_clock(unix_nanos);

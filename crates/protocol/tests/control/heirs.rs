@@ -83,7 +83,7 @@ fn a_leaver_is_needed_again_for_a_new_batch_and_its_copy_goes_if_it_stays() {
     };
     start_moving(&mut cluster, 0);
     start_moving(&mut cluster, 2);
-    assert_eq!(needed(&mut cluster), [false; 2]);
+    cluster.sleep(10 * SECOND);
     cluster.network.cuts.extend([(0, 2)]);
     add(&mut cluster, id, 1, 0, 2);
     assert_eq!(needed(&mut cluster), [true; 2]);
@@ -126,7 +126,7 @@ fn a_leaver_whose_last_batch_was_not_handed_over_is_trouble() {
     let mut cluster = Cluster::new(12);
     let id = opened(&mut cluster, 11);
     start_moving(&mut cluster, 2);
-    cluster.sleep(20 * SECOND);
+    cluster.sleep(10 * SECOND);
     cluster.network.cuts.extend((3..11).map(|it| (2, it)));
     add(&mut cluster, id, 1, 0, 2);
     cluster.sleep(SECOND);

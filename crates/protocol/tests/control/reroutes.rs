@@ -276,6 +276,7 @@ fn a_reroute_is_safe_to_repeat_and_outlives_its_steward_and_every_restart() {
         cluster.ok(5, id, Call::Wait).verdict,
         Some(Verdict::Complete)
     );
+    cluster.sleep(10 * MILLISECOND);
     assert_eq!(
         [3, 4, 6, 7].map(|host| cluster.stored_bytes(host) / FLOW_BYTES),
         [0, 2, 0, 2]
@@ -311,8 +312,8 @@ fn a_reroute_moves_the_batches_before_it_and_no_later_one() {
     cluster.kill(0);
     cluster.ok(5, id, Call::Seal);
     completes(&mut cluster, id);
-    // The former receiver deletes its copies when it hears the verdict.
-    cluster.sleep(MILLISECOND);
+    // The former receiver deletes its copies once the new one has read them back.
+    cluster.sleep(10 * MILLISECOND);
     assert_eq!(
         [3, 6].map(|host| cluster.stored_bytes(host) / FLOW_BYTES),
         [1, 3]

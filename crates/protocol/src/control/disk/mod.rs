@@ -71,7 +71,7 @@ pub enum Key {
     Root,
     /// A numbered page of last records.
     Finals(PageNumber),
-    /// The host has asked for its saved flows to be moved to others.
+    /// The host has asked for its saved flows to be moved to others. It has a time once the host may stop.
     Moving,
     /// The disk is that of a [bare](crate::control::register::Substitute::Bare) substitute.
     Bare,

@@ -202,7 +202,9 @@ impl Keeper {
 
     pub fn set_moving(&mut self, cx: &mut Context, is_moving: bool) {
         (cx.is_moving, self.settings_token) = (is_moving, self.next_token());
-        let value = is_moving.then(|| disk::encode(&()));
+        cx.may_stop &= is_moving;
+        let value =
+            is_moving.then(|| disk::encode_since(&(), cx.may_stop.then(|| cx.running_ms())));
         cx.persist(Key::Moving, value, Some(self.settings_token));
     }
 

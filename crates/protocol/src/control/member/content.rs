@@ -26,6 +26,10 @@ pub struct Content {
     pub reopened: bool,
     /// Whether any receiver may have had a flow in two versions, if the verdict says.
     pub revised: Option<bool>,
+    /// See [`Decision::keeps_formers`].
+    pub keeps_formers: bool,
+    /// It has passed flows on before the verdict, so another host may have a version that it has replaced since.
+    pub has_fed: bool,
     /// Few coflows ever have any.
     pub doubts: Option<Box<Doubts>>,
 }
@@ -83,6 +87,7 @@ impl Content {
     /// Takes what a complete coflow's verdict says of this host's flows.
     pub fn hear(&mut self, decision: &Decision) {
         (self.recorded, self.revised) = (decision.content, decision.revised);
+        self.keeps_formers = decision.keeps_formers == Some(true);
     }
 
     pub fn add(&mut self, flow: FlowId, copy: FlowCopy) {

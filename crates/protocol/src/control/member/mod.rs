@@ -20,6 +20,7 @@ mod boot;
 mod choice;
 mod coflow;
 mod content;
+mod departure;
 mod events;
 mod intake;
 mod lease;
@@ -75,6 +76,8 @@ pub struct Members {
     unclaimed: Unclaimed,
     /// Since when the disk has had less free than is promised.
     short_since: Option<Nanos>,
+    /// A coflow that needed this host when it last looked.
+    needy: Option<Ticket>,
 }
 
 impl Members {
@@ -129,7 +132,7 @@ impl Members {
         self.each(
             cx,
             net,
-            |cx, member| member.needs_host(cx),
+            |cx, member| member.needs_host(cx) || member.holds_flows(),
             Member::report_now,
         );
     }

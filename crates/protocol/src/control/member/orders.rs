@@ -98,10 +98,12 @@ impl Members {
         if brief.role == Some(Role::Relieved) && holds_flows {
             self.leave_for(cx, net, ticket, &moved_away(cx));
         }
+        let repeat = self.check_is_repeat(cx, ticket, (&brief, &share));
         match self.members.get(&ticket) {
             Some(member) if member.tie.leader() > Some(brief.ballot) => {
                 return;
             }
+            _ if let Err(error) = repeat => return refuse(cx, ticket, (&brief, &share), error),
             Some(_) => {}
             None => {
                 let demand = Room::default().with(share.parts.iter(), |_| false);
@@ -113,16 +115,7 @@ impl Members {
                     admit(self, cx)
                 });
                 if let Some(error) = admitted.err().filter(|_| !brief.again) {
-                    let fault = Some(Box::new(error));
-                    let refusal = ToSteward::Report(
-                        ticket,
-                        Report {
-                            routed: shares::routed(&share.parts),
-                            fault,
-                            ..Report::default()
-                        },
-                    );
-                    return cx.tell_steward(brief.ballot.host, brief.id, refusal);
+                    return refuse(cx, ticket, (&brief, &share), error);
                 }
                 self.ask_again(cx, brief.id);
                 let since_ms = cx.start_ageing();
@@ -171,6 +164,19 @@ impl Members {
         self.all.supplies.stop_to(cx, net, ticket);
         member.leave(cx, &mut self.all, net);
     }
+}
+
+fn refuse(cx: &mut Context, ticket: Ticket, (brief, share): (&Brief, &Share), error: Error) {
+    let report = Report {
+        routed: shares::routed(&share.parts).max(brief.fates.as_ref().map_or(0, |it| it.routed)),
+        fault: Some(Box::new(error)),
+        ..Report::default()
+    };
+    cx.tell_steward(
+        brief.ballot.host,
+        brief.id,
+        ToSteward::Report(ticket, report),
+    );
 }
 
 /// For the readers of flows that other hosts have taken over. Their next try is told which.

@@ -24,7 +24,7 @@ pub use self::to_keeper::{Age, Full, Prepare, ToKeeper};
 pub use self::to_member::{Brief, Decision, Order, Role, Share, ToMember};
 pub use self::to_steward::{
     Debt, Departure, DigestStage, Digesting, Excuse, Finding, Promise, Pulse, Report, Shortage,
-    Supply, ToSteward, Wanted,
+    Supply, ToSteward, Upkeep, Wanted,
 };
 use super::chain::{GroupId, Voters};
 use super::packed::Packed;

@@ -72,6 +72,7 @@ impl Record {
             verdict: self.verdict.clone()?,
             content: at.ok().map(|at| self.contents[at].1),
             revised: self.revised.map(|any| any && concerns_host()),
+            keeps_formers: None,
         })
     }
 }

@@ -190,6 +190,9 @@ pub struct Decision {
     /// See [`Record::revised`](crate::control::record::Record::revised).
     #[n(2)]
     pub revised: Option<bool>,
+    /// The flows that reroutes have taken from it stay, until it is told the verdict without this.
+    #[n(3)]
+    pub keeps_formers: Option<bool>,
 }
 
 /// A member's parts of the log's batches before `upto`.

@@ -43,9 +43,10 @@ pub enum ToSteward {
     Report(#[n(0)] Ticket, #[n(1)] Report),
     #[n(5)]
     Fetch(#[n(0)] Ticket, #[n(1)] Wanted),
-    /// Answers the order with this serial.
+    /// Answers the order with this serial. Last come the flows that it has former copies of, unless a disk that
+    /// cannot be read may have more than it lists.
     #[n(6)]
-    Stock(#[n(0)] u32, #[n(1)] Stock),
+    Stock(#[n(0)] u32, #[n(1)] Stock, #[n(2)] Option<Vec<Run>>),
     #[n(7)]
     Sums(#[n(0)] Ticket, #[n(1)] Sums),
     /// Answers the poll with this serial, with those of its senders whose flows are all saved.
@@ -89,7 +90,7 @@ pub struct Excuse {
 pub struct Departure {
     #[n(0)]
     pub sender: HostId,
-    /// How many orders to move that host has had since it started.
+    /// It differs for each order to move, and for each boot.
     #[n(1)]
     pub number: u32,
 }
@@ -304,6 +305,20 @@ pub struct Report {
     /// Where that may be compared with another holder's: what the flows that it can serve sum to, unless it has doubts of any.
     #[n(15)]
     pub held: Option<Box<Digest>>,
+    /// Left out if it has nothing to say, and has not been told to read its flows back.
+    #[n(16)]
+    pub upkeep: Option<Upkeep>,
+}
+
+/// How a holder's disks stand.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Upkeep {
+    /// Some of its flows have yet to be read back.
+    #[n(0)]
+    pub is_reading: bool,
+    /// None of its disks works.
+    #[n(1)]
+    pub is_broken: bool,
 }
 
 /// What shows whether a member is slow. Arrays are for its uplink, then its downlink.

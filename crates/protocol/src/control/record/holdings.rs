@@ -53,7 +53,15 @@ pub struct LotCopy {
     pub is_home: bool,
 }
 
+/// No position in a log is so late.
+const RETIRED: u32 = u32::MAX;
+
 impl LotCopy {
+    /// A retired copy is fed no more and counts for nothing. It keeps what it has until others prove to have that.
+    pub fn is_retired(&self) -> bool {
+        self.moved == RETIRED
+    }
+
     /// A copy that the verdict waits for has the coflow's place in the order. A later one has a newcomer's.
     pub fn new(record: &Record, lot: HostId, host: HostId, epoch: Epoch, wall_ms: u64) -> Self {
         let now = record.verdict.as_ref().map_or(0, |_| wall_ms * 1_000);
@@ -106,25 +114,31 @@ impl Holdings {
         self.copies.insert(self.places_of(copy.lot).end, copy);
     }
 
-    /// Takes a lot from a host, which holds it as a copy or else as its receiver.
-    pub fn take_from(&mut self, lot: HostId, host: HostId) {
-        let mut places = self.places_of(lot);
-        if let Some(at) = places.find(|&at| self.copies[at].host == host) {
-            self.copies.remove(at);
-        } else if let (true, Err(at)) = (host == lot, self.relieved.binary_search(&lot)) {
-            self.relieved.insert(at, lot);
+    fn current_mut(&mut self, lot: HostId) -> impl Iterator<Item = &mut LotCopy> {
+        self.of_mut(lot).iter_mut().filter(|it| !it.is_retired())
+    }
+
+    pub fn retire(&mut self, lot: HostId, host: HostId) {
+        for copy in self.current_mut(lot).filter(|it| it.host == host) {
+            (copy.moved, copy.is_whole) = (RETIRED, false);
+        }
+    }
+
+    pub fn reinstate(&mut self, retired: LotCopy, moved: u32) {
+        for copy in self.copies.iter_mut().filter(|it| **it == retired) {
+            (copy.moved, copy.is_whole) = (moved, true);
         }
     }
 
     pub fn mark_whole(&mut self, lot: HostId, host: HostId) {
-        for copy in self.of_mut(lot) {
+        for copy in self.current_mut(lot) {
             copy.is_whole |= copy.host == host;
         }
     }
 
     /// The host must hold the lot.
     pub fn set_home(&mut self, lot: HostId, host: HostId) {
-        for copy in self.of_mut(lot) {
+        for copy in self.current_mut(lot) {
             copy.is_home = copy.host == host;
         }
     }
@@ -139,7 +153,11 @@ impl Holdings {
     }
 
     pub fn is_held_by(&self, lot: HostId, host: HostId) -> bool {
-        (host == lot && !self.is_relieved(lot)) || self.of(lot).iter().any(|it| it.host == host)
+        (host == lot && !self.is_relieved(lot))
+            || self
+                .of(lot)
+                .iter()
+                .any(|it| it.host == host && !it.is_retired())
     }
 }
 

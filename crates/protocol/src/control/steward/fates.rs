@@ -41,7 +41,6 @@ impl Steward {
             && record.verdict.is_none()
         {
             crew.review_heirs(cx);
-            crew.answer_leaving_formers(cx);
         }
         while (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none())
             && let Some(crew) = &mut self.crew

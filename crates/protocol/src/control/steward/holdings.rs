@@ -11,20 +11,17 @@ use crate::control::shares::routes::undecodable;
 use crate::request::{Code, Error};
 
 impl Record {
-    /// A verdict has just been set. `complete` has counted every second copy of its lots, and a failure promises
-    /// nothing of those. A copy that was handed over has yet to show the verdict's sum.
+    /// A verdict has just been set, which drops no copy. `complete` has counted every second copy of its lots. One
+    /// that was handed over has yet to show the verdict's sum.
     pub(super) fn settle_copies(&mut self) {
         let (is_complete, is_counted) = (self.failure().is_none(), self.wanted_copies() > 1);
-        if let Some(holdings) = &mut self.holdings {
-            holdings.copies.retain_mut(|copy| {
-                if !is_complete {
-                    return !is_counted;
-                }
-                copy.is_whole = is_counted;
-                self.contents
-                    .binary_search_by_key(&copy.lot, |it| it.0)
-                    .is_ok()
-            });
+        for copy in self
+            .holdings
+            .iter_mut()
+            .filter(|_| is_complete)
+            .flat_map(|it| &mut it.copies)
+        {
+            copy.is_whole = is_counted && !copy.is_retired();
         }
     }
 }
@@ -45,7 +42,7 @@ impl Steward {
         if !self.term.value.as_deref().is_some_and(is_current) {
             return;
         }
-        match crew.review_holdings(cx, record) {
+        match crew.review_holdings(cx, &self.term.log, record) {
             Ok(Some(holdings)) => self.write_holdings(holdings),
             Ok(None) => {}
             Err(error) => self.fail(cx, error),

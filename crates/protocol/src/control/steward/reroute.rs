@@ -31,8 +31,10 @@ impl Steward {
         check_none_left(reroute.moves().map(|one| one.to), cx.chain())?;
         for from in reroute.receivers.iter().map(|one| one.from) {
             // A stand-in would need the sources, which may have left too.
-            if !cx.chain().is_member(from)
-                && self.crew.as_ref().is_some_and(|it| it.has_heir(cx, from))
+            if self
+                .crew
+                .as_ref()
+                .is_some_and(|it| it.is_departed(cx, from) && it.has_heir(cx, from))
             {
                 let message = format!(
                     "host {from} has handed its flows over, so reroute them after the verdict"

@@ -161,6 +161,16 @@ impl Batches {
         self.edit(number).fault.get_or_insert(Box::new(cause));
     }
 
+    pub fn fail_moving(&mut self, cause: &Error) {
+        let moving = self
+            .all
+            .iter()
+            .filter(|it| it.1.state == State::Moving && it.1.flows > 0);
+        for number in Vec::from_iter(moving.map(|it| *it.0)) {
+            self.fail(number, cause.clone());
+        }
+    }
+
     /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays
     /// the same one until it is dropped.
     pub fn fail_largest(&mut self, cause: Error) {

@@ -1,7 +1,7 @@
 //! Keeps the saved flows that a reroute has given to another receiver.
 //!
 //! Such a *former copy* may be the flow's last, since its source can be gone. So it waits on the
-//! [shelf](super::shelf) for the verdict. `Complete` shows that its successor is saved, and deletes it.
+//! [shelf](super::shelf) until the coflow is complete, and the steward has had its successor read back.
 //! After a failure it is served like any other saved flow. One of a saved batch is also sent to its new receiver.
 
 use super::{Availability, Member};
@@ -53,7 +53,8 @@ impl Member {
 
     /// Acts on the verdict, if there is one. [`Member::settle`] must follow.
     pub(super) fn settle_former_copies(&mut self, cx: &mut Context, net: &mut Port) {
-        let is_due = self.is_decided() && self.has_given_up_flows();
+        let is_kept = self.is_complete() && self.content.keeps_formers;
+        let is_due = self.is_decided() && self.has_given_up_flows() && !is_kept;
         let Some(doubts) = self.content.doubts.as_mut().filter(|_| is_due) else {
             return;
         };
@@ -81,6 +82,16 @@ impl Member {
             }
         }
         self.rerouted.get_or_insert_default().former_bytes = 0;
+    }
+
+    /// Those that it has former copies of, in order.
+    pub(super) fn former_flows(&self) -> impl Iterator<Item = FlowId> {
+        let shelved = self
+            .content
+            .doubts
+            .iter()
+            .flat_map(|it| it.shelf.keys().copied());
+        shelved.filter(|it| !self.incoming.contains_key(it))
     }
 
     /// Whether it has a former copy of a saved batch that its new receiver still lacks.

@@ -33,7 +33,9 @@ impl Member {
 
     /// A source may be its flow's last copy, until the steward says otherwise.
     pub fn needs_host(&self, cx: &Context) -> bool {
-        let excuse = (self.excuse.as_ref()).filter(|it| it.number == cx.departures);
+        // Only a steward that leads can take an excuse back.
+        let excuse = (self.excuse.as_ref())
+            .filter(|it| it.number == cx.departures && !self.tie.is_seeking());
         let is_handed_over = excuse.is_some_and(|it| Some(it.held) == self.held_sum());
         let is_sender = self.copy_of.is_none() && !self.sources.is_empty();
         let is_busy = self.sources.is_busy();
@@ -41,6 +43,7 @@ impl Member {
             (Outcome::Complete, _) => {
                 (self.holds_flows() && !(is_handed_over && self.lacks_flows()))
                     || is_busy
+                    || self.former_flows().next().is_some()
                     || (is_sender && excuse.is_none())
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
@@ -54,7 +57,7 @@ impl Member {
     /// An operator may have been told that this host can go, and an independent coflow's sources go before its verdict.
     pub(super) fn takes_no_more(&self, cx: &Context) -> bool {
         // Not `needs_host`: an order withdraws the excuse, but cannot withdraw what the operator was told.
-        self.batches.is_some() && cx.is_draining() && !self.has_batches_left()
+        cx.may_stop || (self.batches.is_some() && cx.is_draining() && !self.has_batches_left())
     }
 
     fn has_batches_left(&self) -> bool {
@@ -76,7 +79,10 @@ impl Member {
     /// Any flow that it lacks may be on a disk which this boot has never read.
     pub fn may_have_unreadable_copies(&self) -> bool {
         let is_owing = !self.is_decided() && self.batches.as_ref().is_some_and(|it| it.is_owing());
-        self.lacks_flows() || is_owing || (self.failure().is_some() && self.has_given_up_flows())
+        self.lacks_flows()
+            || is_owing
+            || ((self.failure().is_some() || self.content.keeps_formers)
+                && self.has_given_up_flows())
     }
 
     pub(super) fn reread_all(&mut self, cx: &mut Context, wanted: impl Fn(&FlowCopy) -> bool) {
@@ -189,6 +195,7 @@ impl Member {
             true => Stamp::Proven(digest),
             false => Stamp::First(digest),
         };
+        self.content.has_fed |= !self.is_decided();
         let (key, length) = (self.key_of(flow).with_copy(copy.number), copy.meta.length);
         Availability::Now(key, FlowMeta { length, stamp })
     }

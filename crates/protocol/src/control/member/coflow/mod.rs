@@ -107,6 +107,8 @@ pub struct Member {
     /// What the last report said of `checked`, unless one is owed.
     reported: Option<u32>,
     reported_sum: Option<Digest>,
+    /// Whether the steward takes it to be reading flows back, once that has mattered.
+    told_reading: Option<bool>,
     report_at: Option<Nanos>,
     /// A client wants the next report, so it is worth looking at every flow for a holdup.
     pub polled: bool,
@@ -165,6 +167,7 @@ impl Member {
             upto: 0,
             reported: None,
             reported_sum: None,
+            told_reading: None,
             report_at: None,
             polled: false,
             fetch_at: None,

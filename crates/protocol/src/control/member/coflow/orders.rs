@@ -48,6 +48,7 @@ impl Member {
             Watch::Loose,
         );
         self.excuse = None;
+        self.vouchings.clear();
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
         (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);
         if let Some(key) = self.admission.key().or(brief.key) {
@@ -79,7 +80,16 @@ impl Member {
         self.content.restarted |= restarted;
         self.sources.expect(brief.sums);
         (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
+        let is_closed = undecided
+            && if fresh {
+                cx.may_stop
+            } else {
+                self.takes_no_more(cx)
+            };
         self.take_on(cx, all, net, share, undecided.then_some(again));
+        if let Some(batches) = self.batches.as_mut().filter(|_| is_closed) {
+            batches.fail_moving(&draining(cx));
+        }
         self.sources.expect(Vec::new());
         self.sources.review_debt(brief.is_in_debt && undecided);
         if brief.sealed {
@@ -216,7 +226,10 @@ impl Member {
                 }
                 self.learn(cx, all, net, decision)
             }
-            Order::ReadBack => self.reread_all(cx, |_| true),
+            Order::ReadBack => {
+                self.reread_all(cx, |_| true);
+                (self.told_reading, self.report_at) = (Some(true), Some(cx.now()));
+            }
             Order::TakeStock => self.report_stock(cx),
             Order::Poll(senders) if senders.is_empty() => net.ask(self.ticket, Question::Report),
             Order::Poll(senders) => self.report_deliveries(cx, senders),
@@ -294,6 +307,9 @@ impl Member {
             // What was saved can still be read, but nothing more moves.
             net.close_and_count(self.ticket);
             self.sources.close_all(cx, (net, &mut all.tokens));
+            if self.copy_of.is_some() {
+                self.content.revised = decision.revised;
+            }
         } else {
             self.sources.complete(cx, (net, &mut all.tokens));
             self.content.hear(&decision);

@@ -89,7 +89,9 @@ impl Member {
     ) {
         let held_up = self.withholds_sum();
         self.content.doubts().rereading.remove(&key);
-        if held_up && !self.withholds_sum() && !self.lacks_flows() {
+        let has_ended =
+            self.told_reading == Some(true) && self.content.doubts().rereading.is_empty();
+        if has_ended || (held_up && !self.withholds_sum() && !self.lacks_flows()) {
             self.report_at = Some(cx.now());
         }
         let refusal = self.content.doubts().refusals.remove(&key);

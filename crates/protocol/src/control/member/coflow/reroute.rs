@@ -62,6 +62,10 @@ impl Member {
             || self.sources.has(part)
     }
 
+    pub fn gains_flows(&self, share: &Share) -> bool {
+        (share.parts.iter()).any(|part| part.flows_in() + part.flows_out() > 0 && !self.has(part))
+    }
+
     /// Prepares a running member for a share with new reroutes. Returns why it cannot take them.
     pub(super) fn vet_reroutes(
         &mut self,

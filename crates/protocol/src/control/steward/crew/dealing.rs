@@ -405,7 +405,7 @@ impl Crew {
             label: record.label.clone(),
             lease_ms: record.lease.shortest_ms(),
             kept: confirmed && record.lease.keeps_flows(),
-            decision: record.decision_for(host),
+            decision: member.decision(record),
             again,
             replayed: false,
             sealed: record.sealed,

@@ -1,9 +1,8 @@
 //! Moves an independent coflow's saved batches after a reroute of their receiver.
 //!
 //! Their sources may be gone, so the new receiver, their *heir*, gets them from the former ones, and from the
-//! sources only what none of those has. A former receiver may not leave while an heir lacks one of its batches
-//! or is absent. Nor may the coflow complete, which would delete its copies. An index proves no bytes, so before
-//! either the heirs read those batches back.
+//! sources only what none of those has. The coflow does not complete while an heir lacks one of its batches or
+//! is absent. The former receivers keep their copies until the [gate](super::holders) lets those go.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,13 +10,13 @@ use super::Crew;
 use super::batches::{is_absent, next_look};
 use super::dealing::parts_of;
 use crate::control::context::Context;
-use crate::control::message::{Excuse, Order, Shortage, Supply, ToMember};
+use crate::control::message::{Order, Shortage, Supply, ToMember};
 use crate::control::record::fates::Fates;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::Plans;
 use crate::control::shares::survey::Survey;
 use crate::request::Code;
-use crate::{Digest, FlowId, HostId, Nanos, Run};
+use crate::{FlowId, HostId, Nanos, Run};
 
 /// The hosts between which a batch has moved since it was saved.
 #[derive(Default)]
@@ -69,23 +68,31 @@ impl Succession {
         let parts = parts_of(&mut Survey::new(None, None), (log, plans), batch, |_| true).ok()?;
         let mut succession = Self::default();
         for (host, parts) in parts {
+            let (mut inherited, mut since) = (BTreeSet::new(), 0);
             for part in parts {
                 let Some(change) = part.change.as_ref().filter(|it| it.position > saved_at) else {
                     continue;
                 };
-                if !change.leaving.is_empty() {
-                    succession.formers.push(host);
-                    succession.heirs.remove(&host);
-                } else if !part.receives.is_empty() {
-                    let fresh = Heir {
-                        since: change.position,
-                        has_all: false,
-                        is_absent: false,
-                    };
-                    let known = before.and_then(|it| it.heirs.get(&host));
-                    let heir = known.filter(|it| it.since == fresh.since).unwrap_or(&fresh);
-                    succession.heirs.insert(host, *heir);
+                for index in change.leaving.iter().flat_map(|it| it.0.indexes()) {
+                    inherited.remove(&index);
                 }
+                if !change.leaving.is_empty() && !succession.formers.contains(&host) {
+                    succession.formers.push(host);
+                }
+                if !part.receives.is_empty() {
+                    inherited.extend(part.incoming());
+                    since = change.position;
+                }
+            }
+            if !inherited.is_empty() {
+                let fresh = Heir {
+                    since,
+                    has_all: false,
+                    is_absent: false,
+                };
+                let known = before.and_then(|it| it.heirs.get(&host));
+                let heir = known.filter(|it| it.since == since).unwrap_or(&fresh);
+                succession.heirs.insert(host, *heir);
             }
         }
         (!succession.formers.is_empty()).then_some(succession)
@@ -130,26 +137,15 @@ impl Crew {
         }
     }
 
-    /// Has the heirs of each former receiver that wants to leave read back what they have from it.
-    pub fn answer_leaving_formers(&mut self, cx: &mut Context) {
-        if self.batches.is_none() || !self.has_leaver {
-            return;
-        }
-        for at in 0..self.members.len() {
-            let member = &mut self.members[at];
-            if let Some(number) = member.departure.filter(|_| member.has_former_copies)
-                && member.answered_departure.replace(number) != Some(number)
-            {
-                let (host, held) = (member.host, Digest::default());
-                self.ask_to_read_back(cx, |_, it| it.formers.contains(&host));
-                // It has just been told that it owes those batches again.
-                let excuse = ToMember::Excused(Some(Excuse { number, held }));
-                cx.tell_member(host, self.ticket(), excuse);
-            }
+    /// The host restarted, perhaps with an empty disk.
+    pub(super) fn forget_words_of_heir(&mut self, cx: &mut Context, host: HostId) {
+        for batch in Vec::from_iter(self.batches.iter().flat_map(|it| it.moved.keys().copied())) {
+            self.hear_heir(cx, host, batch, false);
         }
     }
 
-    /// Whether a verdict may delete the former receivers' copies.
+    /// Whether the heirs have read their batches back. A former receiver of the release before this one deletes
+    /// its copies at the verdict.
     pub fn confirm_heirs(&mut self, cx: &mut Context) -> bool {
         let Some(batches) = &mut self.batches else {
             return true;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use super::Clearance;
 use super::receipts::{Speaker, Told};
 use crate::control::context::Context;
-use crate::control::message::{Order, ToMember};
+use crate::control::message::{Decision, Order, ToMember, Upkeep};
 use crate::control::record::{Record, Saved};
 use crate::control::shares::{self, Part};
 use crate::request::Holdup;
@@ -50,14 +51,15 @@ pub(super) struct MemberView {
     pub is_questioned: bool,
     /// It has been told of all the silent receivers that need no offers.
     pub is_spared: bool,
-    /// A reroute has taken flows from it, whose copies it keeps until it hears the verdict.
+    /// A reroute has taken flows from it, whose copies it keeps until the gate lets them go.
     pub has_former_copies: bool,
     /// The verdict waits for a copy of its lot.
     pub owes_copy: bool,
     /// See [`Report::departure`](crate::control::message::Report::departure).
     pub departure: Option<u32>,
-    /// The last one for which the heirs of its saved batches were told to read them back.
-    pub answered_departure: Option<u32>,
+    /// The one under which it has been told that an open independent coflow can do without its former copies.
+    pub excused_departure: Option<u32>,
+    pub upkeep: Option<Upkeep>,
     pub held: Option<Box<Digest>>,
     /// Each batch that it sends in has a fate, so nothing waits for its sources.
     pub is_settled: bool,
@@ -146,8 +148,20 @@ impl MemberView {
         }
     }
 
+    pub(super) fn decision(&self, record: &Record) -> Option<Decision> {
+        Some(Decision {
+            keeps_formers: self.has_former_copies.then_some(true),
+            ..record.decision_for(self.host)?
+        })
+    }
+
+    pub(super) fn drop_former_copies(&mut self, cx: &mut Context, record: &Record, _: Clearance) {
+        self.has_former_copies = false;
+        self.tell_verdict(cx, record);
+    }
+
     pub(super) fn tell_verdict(&mut self, cx: &mut Context, record: &Record) {
-        if let Some(decision) = record.decision_for(self.host) {
+        if let Some(decision) = self.decision(record) {
             self.knows_verdict = true;
             self.order(cx, record.ticket, Order::Decided(decision));
         }

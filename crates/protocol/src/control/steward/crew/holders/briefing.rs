@@ -1,7 +1,8 @@
 //! Tells the holder of each copy its share and the verdict.
 
+use super::lending::part_of;
 use super::plan::{Condition, Holder, Stock};
-use super::{CopyView, Holders, load_of};
+use super::{CopyView, load_of, stake_out};
 use crate::HostId;
 use crate::control::context::Context;
 use crate::control::message::{Brief, Decision, Order, Role, ToMember};
@@ -27,7 +28,12 @@ impl Crew {
             let (view, parts) = (&lot.copies[at], lot.parts.len());
             let (host, ticket, told) =
                 (view.copy.host, view.copy.ticket(record.ticket), view.parts);
-            if self.is_outdated(record, view) {
+            if view.copy.is_retired()
+                && (told == 0 || (!view.knows_verdict && record.failure().is_some()))
+            {
+                self.join_copy(cx, record, name, at);
+                continue;
+            } else if self.is_outdated(record, view) {
                 continue;
             }
             let is_shunned = (self.holders.as_ref()).is_some_and(|it| it.shuns(cx, host));
@@ -62,10 +68,11 @@ impl Crew {
         self.note_debt_of_copy(cx, record, name);
     }
 
-    /// Whether a reroute has changed the lot since the copy was placed.
+    /// Whether the copy is retired, or must be because a reroute has changed its lot.
     pub(super) fn is_outdated(&self, record: &Record, view: &CopyView) -> bool {
         let moved = self.member(view.copy.lot).map(|it| it.moved);
-        record.verdict != Some(Verdict::Complete) && moved != Some(view.copy.moved)
+        view.copy.is_retired()
+            || (record.verdict != Some(Verdict::Complete) && moved != Some(view.copy.moved))
     }
 
     /// A copy ranks as a coflow of its own size, which is as wide as this one until the verdict.
@@ -106,14 +113,16 @@ impl Crew {
 
     fn decision_for(&self, record: &Record, copy: &LotCopy) -> Option<Decision> {
         let decision = record.decision_for(copy.lot)?;
-        match decision.verdict {
+        let serves = match decision.verdict {
             // A member that knows of a failure takes no more flows.
-            Verdict::Failed(_) => copy.is_whole.then_some(decision),
-            Verdict::Complete => Some(Decision {
-                revised: Some(self.holders.as_ref()?.may_have_versions),
-                ..decision
-            }),
-        }
+            Verdict::Failed(_) => copy.is_whole || copy.is_retired(),
+            Verdict::Complete => !copy.is_retired(),
+        };
+        let revised = Some(self.holders.as_ref()?.may_have_versions);
+        serves.then_some(Decision {
+            revised,
+            ..decision
+        })
     }
 
     pub(super) fn brief_of(&mut self, record: &Record, copy: &LotCopy) -> Box<Brief> {
@@ -122,14 +131,16 @@ impl Crew {
             self.decision_for(record, copy),
         );
         let mut brief = self.brief(record, profile, decision, Role::Copy(record.ticket));
-        brief.again = copy.is_whole;
-        if let Holders {
-            read: Some(read),
-            lots,
-            ..
-        } = self.holders_mut()
-        {
-            brief.read = of_flows(&lots[&copy.lot].parts, read);
+        brief.again = copy.is_whole || copy.is_retired();
+        let holders = self.holders_mut();
+        if let (Some(read), lot) = (&holders.read, &holders.lots[&copy.lot]) {
+            brief.read = of_flows(&lot.parts, read);
+            let past = lot
+                .past
+                .iter()
+                .filter(|_| copy.is_retired())
+                .flat_map(|it| it.flows());
+            (brief.read).extend(past.filter_map(|flow| Some((flow, *read.get(&flow)?))));
         }
         brief.serial = self.holders_mut().next_serial();
         brief
@@ -174,12 +185,24 @@ impl Crew {
         };
         let brief = self.brief_of(record, &copy);
         let lot = self.holders_mut().lots.entry(name).or_default();
+        let ever = copy.is_retired().then(|| lot.ever());
         let view = &mut lot.copies[at];
         (view.parts, view.line, view.report, view.fault, view.excuse) = Default::default();
         (view.brief_serial, view.knows_verdict) = (Some(brief.serial), brief.decision.is_some());
+        view.has_refused = false;
         let mut share = view.next_share(&lot.parts);
+        if let Some(ever) = ever {
+            // Nothing says which flows the lot had when it was fed.
+
+            share.parts = ever
+                .chunk_by(|a, b| a.first.batch == b.first.batch)
+                .map(part_of)
+                .collect();
+            stake_out(&mut share.parts, &mut None);
+            view.parts = usize::MAX;
+        }
         // With the true size, a host that has no room refuses before any byte moves.
-        if let Some(mut bytes) = bytes.filter(|_| record.verdict.is_some()) {
+        if let Some(mut bytes) = bytes.filter(|_| record.verdict.is_some() && !copy.is_retired()) {
             for part in &mut share.parts {
                 part.reserve = std::mem::take(&mut bytes);
             }
@@ -203,7 +226,7 @@ impl Crew {
         let (holders, ticket) = (self.holders_mut(), copy.ticket(record.ticket));
         let view = &mut holders.lots.entry(name).or_default().copies[at];
         if !std::mem::replace(&mut view.knows_verdict, true) {
-            view.fault = None;
+            view.fault.take_if(|_| !view.has_refused);
             holders.order(cx, copy.host, ticket, Order::Decided(decision));
         }
         let confirm = Order::Confirm {
@@ -234,7 +257,7 @@ impl Crew {
     ) {
         for (name, at) in self.copies_on(wanted) {
             let view = &self.lot(name).expect("it has a copy").copies[at];
-            if !self.is_outdated(record, view) {
+            if view.copy.is_retired() || !self.is_outdated(record, view) {
                 self.join_copy(cx, record, name, at);
                 self.stir(name);
             }

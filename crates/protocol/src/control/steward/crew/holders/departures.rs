@@ -1,13 +1,15 @@
 //! Tells a host that leaves when the coflow can do without it.
 //!
 //! A source may be its flow's last copy. So a sender is *excused* only while, for each lot that it sent to,
-//! a holder that answers has vouched for its flows since it asked to go. A lot that nobody vouches for is
+//! a holder that answers has read its flows back since it asked to go, and has just said so.
+//! A lot that nobody vouches for is
 //! *exposed*, and gets a new holder as if its own were leaving. Unless the coflow is complete, the host must
 //! also have [handed over](super::handover) what it holds.
 
 use std::collections::BTreeMap;
 
 use super::super::{Crew, MemberView};
+use super::gate::{Cover, Place, Wish, shelf_life};
 use super::plan::{Condition, Holder};
 use crate::control::context::Context;
 use crate::control::message::{Departure, Excuse, ToMember};
@@ -26,6 +28,9 @@ pub struct Leaver {
     pledges: BTreeMap<HostId, Pledge>,
     /// How many of those have no voucher.
     open: usize,
+    /// Every voucher has answered a question from then or later, and how often that has been too long ago.
+    asked_at: Nanos,
+    repeats: u32,
     /// What it was last told, and the serial of the share that it had.
     told: Option<(Option<Excuse>, Option<u32>)>,
 }
@@ -62,11 +67,12 @@ impl Crew {
             None => return,
         };
         for (host, (number, work)) in departures {
+            let stays_until = cx.now() + work.map_or(0, |_| cx.config().host_timeout / 4);
             let pledges = BTreeMap::from_iter(flows.iter_mut().filter_map(|(&lot, senders)| {
                 let pledge = Pledge {
                     flows: Run::cover(senders.remove(&host)?),
                     voucher: None,
-                    ask_at: cx.now(),
+                    ask_at: stays_until,
                 };
                 Some((lot, pledge))
             }));
@@ -74,7 +80,9 @@ impl Crew {
             let leaver = Leaver {
                 number,
                 work,
-                stays_until: cx.now() + work.map_or(0, |_| cx.config().host_timeout / 4),
+                stays_until,
+                asked_at: stays_until,
+                repeats: 0,
                 open: pledges.len(),
                 pledges,
                 told: None,
@@ -86,25 +94,36 @@ impl Crew {
     /// Forgets the word of a lot's holders that are silent or may have restarted, and asks for what is then missing.
     pub(super) fn seek_vouchers(&mut self, cx: &mut Context, record: &Record, name: HostId) {
         let (holders, mut questions) = (self.holders_mut(), Vec::new());
+        let mut is_pledged = false;
         for (&sender, leaver) in &mut holders.leavers {
             let Some(pledge) = leaver.pledges.get_mut(&name) else {
                 continue;
             };
+            is_pledged = true;
             let is_stale = |&mut (host, brief): &mut _| {
                 !(holders.lots[&name].roster).contains(&(host, Some(brief), true))
             };
             if pledge.voucher.take_if(is_stale).is_some() {
                 (leaver.open, pledge.ask_at) = (leaver.open + 1, cx.now());
             }
-            if pledge.voucher.is_none() && pledge.ask_at <= cx.now() {
+            if let Some((host, _)) = pledge.voucher {
+                // Its death must take the leave back at once.
+                cx.probe(host);
+            } else if pledge.ask_at <= cx.now() {
                 pledge.ask_at = cx.now() + cx.link().patience() / 4;
                 let number = leaver.number;
                 questions.push((Departure { sender, number }, pledge.flows.clone()));
             }
         }
+        if is_pledged {
+            holders.look_again(cx, name);
+        }
         for (departure, flows) in questions {
             let holders = self.holders_of(cx, record, name);
-            for (holder, ticket) in holders.into_iter().filter(|it| it.0.answers()) {
+            for (holder, ticket) in holders
+                .into_iter()
+                .filter(|it| it.0.answers() && !it.0.is_broken)
+            {
                 self.confirm_member(cx, record, holder.host);
                 let question = ToMember::Vouch(departure, flows.clone());
                 cx.tell_member(holder.host, ticket, question);
@@ -132,14 +151,15 @@ impl Crew {
 
     /// What a leaver's flows of a lot sum to, if another host has taken them over.
     fn handed_over(
-        &self,
-        cx: &Context,
-        record: &Record,
-        name: HostId,
-        host: HostId,
+        &mut self,
+        cx: &mut Context,
+        (log, record): (&Log, &Record),
+        place: Place,
+        number: u32,
     ) -> Option<Digest> {
-        let holders = self.bare_holders_of(cx, record, name);
-        let leaver = holders.iter().find(|it| it.host == host)?;
+        let holders = self.bare_holders_of(cx, record, place.lot);
+        let leaver = holders.iter().find(|it| it.host == place.host)?;
+        let (flows, held) = leaver.tally?;
         // A complete coflow's copy is served and kept even if it is unfinished.
         let is_complete = record.verdict == Some(Verdict::Complete);
         let counts = |it: &&Holder| {
@@ -149,12 +169,21 @@ impl Crew {
         let heir = holders
             .iter()
             .filter(counts)
-            .find(|it| it.is_level_with(leaver));
-        Some(heir?.tally?.1)
+            .find(|it| it.may_be_level_with(leaver));
+        let cover = match heir {
+            Some(heir) => Cover::Level(heir.host),
+            None if flows == 0 && record.failure().is_some() => Cover::Succeeded,
+            None => return None,
+        };
+        let wish = Wish {
+            departure: Some(number),
+            ..Wish::to_drop(place)
+        };
+        self.clear(cx, (log, record), wish, cover).map(|_| held)
     }
 
     /// Tells each leaver whose standing has changed. A new share makes a member forget its own.
-    pub(super) fn excuse_leavers(&mut self, cx: &mut Context, record: &Record) {
+    pub(super) fn excuse_leavers(&mut self, cx: &mut Context, log: &Log, record: &Record) {
         let mut leavers = std::mem::take(&mut self.holders_mut().leavers);
         for (&host, leaver) in &mut leavers {
             if cx.now() < leaver.stays_until {
@@ -162,8 +191,15 @@ impl Crew {
                 self.holders_mut().review_at.get_or_insert(soon);
                 continue;
             }
+            let (lot, ticket) = (host, record.ticket);
+            let held = self.handed_over(
+                cx,
+                (log, record),
+                Place { lot, host, ticket },
+                leaver.number,
+            );
             let member = self.member(host).expect("a leaver is a member");
-            let held = match self.handed_over(cx, record, host, host) {
+            let held = match held {
                 None if record.hands_over() && member.receives > 0 => None,
                 held => Some(held.unwrap_or_default()),
             };
@@ -171,7 +207,16 @@ impl Crew {
             let (number, held) = (leaver.number, held.filter(|_| leaver.open == 0 && is_heard));
             let excuse = held.map(|held| Excuse { number, held });
             let word = Some((excuse, member.brief_serial));
-            if std::mem::replace(&mut leaver.told, word) != word {
+            let is_old = leaver.asked_at + shelf_life(cx, leaver.repeats) < cx.now();
+            if excuse.is_some() && leaver.told != word && is_old && !leaver.pledges.is_empty() {
+                // Its vouchers have read the flows for this departure, and only say again that they have them.
+                for pledge in leaver.pledges.values_mut() {
+                    (pledge.voucher, pledge.ask_at) = (None, cx.now());
+                }
+                (leaver.open, leaver.asked_at) = (leaver.pledges.len(), cx.now());
+                leaver.repeats += 1;
+                self.holders_mut().stirred.extend(leaver.pledges.keys());
+            } else if std::mem::replace(&mut leaver.told, word) != word {
                 cx.tell_member(host, self.ticket(), ToMember::Excused(excuse));
             }
         }
@@ -179,16 +224,29 @@ impl Crew {
     }
 
     /// The same for the hosts of a lot's copies.
-    pub(super) fn excuse_copies(&mut self, cx: &mut Context, record: &Record, name: HostId) {
+    pub(super) fn excuse_copies(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        record: &Record,
+        name: HostId,
+    ) {
         for at in 0..self
             .lot(name)
             .filter(|_| self.has_leaver)
             .map_or(0, |lot| lot.copies.len())
         {
-            let host = self.holders_mut().lots[&name].copies[at].copy.host;
-            let held = self.handed_over(cx, record, name, host);
+            let view = &self.holders_mut().lots[&name].copies[at];
+            let (lot, host, ticket) = (name, view.copy.host, view.copy.ticket(record.ticket));
+            let number = view
+                .report
+                .as_ref()
+                .and_then(|it| it.departure)
+                .filter(|_| !view.copy.is_retired());
+            let held = number.and_then(|it| {
+                self.handed_over(cx, (log, record), Place { lot, host, ticket }, it)
+            });
             let view = &mut self.holders_mut().lots.entry(name).or_default().copies[at];
-            let number = view.report.as_ref().and_then(|it| it.departure);
             let excuse = number
                 .zip(held)
                 .map(|(number, held)| Excuse { number, held });

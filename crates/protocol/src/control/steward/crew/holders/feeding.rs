@@ -30,7 +30,7 @@ impl Crew {
             return Some((host, member.brief_serial));
         }
         let name = self.holders.as_ref()?.lot_of.get(&ticket.micros)?;
-        let mut views = self.lot(*name)?.copies.iter();
+        let mut views = self.lot(*name)?.current();
         let view =
             views.find(|it| (it.copy.host, it.copy.ticket(self.ticket())) == (host, ticket))?;
         Some((*name, view.brief_serial))
@@ -140,7 +140,7 @@ impl Crew {
                 .then(|| self.donor_of(cx, record, name))
                 .flatten();
             let from = donor.map_or(name, |it| it.host);
-            let mut views = self.lot(name).into_iter().flat_map(|lot| &lot.copies);
+            let mut views = self.lot(name).into_iter().flat_map(|lot| lot.current());
             let view = views.find(|it| it.copy.host == from);
             let ticket = view.map_or(record.ticket, |it| it.copy.ticket(record.ticket));
             if supply.tried.is_empty() {
@@ -157,6 +157,7 @@ impl Crew {
         // A host that leaves has all its lots to send, and their other holders have one each.
         let merit = |(it, _): &(Holder, _)| {
             (
+                it.is_broken,
                 !it.is_whole,
                 // A reader does not wait until its holder is suspect.
                 is_loan && cx.link().is_doubtful(it.host),
@@ -199,14 +200,14 @@ impl Crew {
         let holders = self.holders_of(cx, record, name);
         let entry = |(holder, ticket): &(Holder, Ticket)| {
             let brief = self.holding(holder.host, *ticket).and_then(|it| it.1);
-            (holder.host, brief, holder.answers())
+            (holder.host, brief, holder.answers() && !holder.is_broken)
         };
         let roster = Vec::from_iter(holders.iter().map(entry));
         let lot = self.holders_mut().lots.entry(name).or_default();
         if lot.roster == roster && !has_healed {
             return;
         }
-        (lot.roster, lot.read_back) = (roster, Vec::new());
+        lot.roster = roster;
         for (holder, ticket) in holders {
             let lacks =
                 (holder.stock == Stock::Some && record.failure().is_none()) || !holder.is_whole;

@@ -5,13 +5,14 @@
 //! their tallies are equal. A whole copy is told the verdict, and then serves what it has.
 //!
 //! 1. **No donor deletes anything.** It is only [excused](super::departures), while a whole holder that stays has its tally.
-//! 2. **A whole copy goes only for the receiver's sake:** that stays and has read all its flows back, or a reroute has changed its lot.
+//! 2. **A whole copy is unwanted only for the receiver's sake,** if that stays. It is retired if a reroute changes its lot.
 
 use std::cmp::Reverse;
 
 use super::super::Crew;
+use super::gate::Cover;
 use super::plan::{Condition, Holder};
-use super::review::{MOST_HOLDERS, Outlook, Review};
+use super::review::{Outlook, Review};
 use super::{CopyView, Lot};
 use crate::control::context::Context;
 use crate::control::message::Order;
@@ -32,12 +33,19 @@ impl Holder {
         self.tally.is_some() && self.tally == other.tally
     }
 
+    /// The same, or it has yet to say: it has not answered its share, or is reading as many flows back.
+    pub(super) fn may_be_level_with(&self, other: &Self) -> bool {
+        self.is_level_with(other)
+            || self.saved.is_none()
+            || (self.is_reading && other.tally.is_some() && self.saved == other.saved)
+    }
+
     fn is_covered_by(&self, holders: &[Self]) -> bool {
         let stays = |it: &&Self| it.is_whole && it.condition == Condition::Sound;
         holders
             .iter()
             .filter(stays)
-            .any(|it| it.is_level_with(self))
+            .any(|it| it.may_be_level_with(self))
     }
 }
 
@@ -65,6 +73,10 @@ impl Crew {
         lot.copies.iter().any(has_all)
             && member.seems_finished()
             && !(member.is_questioned && flows.any(|it| self.is_reopened(it)))
+    }
+
+    pub fn is_departed(&self, cx: &Context, host: HostId) -> bool {
+        !cx.chain().is_member(host) || self.member(host).is_some_and(|it| it.departure.is_some())
     }
 
     /// In a failed coflow, a holder that may have more of a lot than this host. One that answers comes first, and then the fullest.
@@ -111,7 +123,9 @@ impl Crew {
     pub(super) fn poll_unfinished_copy(&mut self, cx: &mut Context, record: &Record, name: HostId) {
         let holders = self.holders_mut();
         let mut views = holders.lots.entry(name).or_default().copies.iter_mut();
-        if let Some(view) = views.find(|it| !it.copy.is_whole && it.poll_at <= cx.now()) {
+        if let Some(view) =
+            views.find(|it| !it.copy.is_whole && !it.copy.is_retired() && it.poll_at <= cx.now())
+        {
             view.poll_at = cx.now() + cx.link().patience() / 4;
             let (host, ticket) = (view.copy.host, view.copy.ticket(record.ticket));
             holders.order(cx, host, ticket, Order::Poll(Vec::new()));
@@ -126,40 +140,68 @@ impl Review<'_> {
             crew.bare_holders_of(cx, record, name),
             crew.donor_of(cx, record, name),
         );
-        let (receiver, copies) = holders.split_at(holders.len().saturating_sub(lot.copies.len()));
+        let (receiver, copies) =
+            holders.split_at(holders.len().saturating_sub(lot.current().count()));
         let receiver = receiver
             .first()
             .filter(|it| it.condition == Condition::Sound);
-        let mut is_under_way = false;
-        for (copy, view) in copies.iter().zip(&lot.copies) {
-            let is_level = donor.is_some_and(|it| it.is_level_with(copy));
-            // A donor that is silent may never send the rest.
-            let has_last_bytes =
-                donor.is_none() && holders.iter().all(|it| !it.is_whole || !it.answers());
+        let (has_failed, mut is_under_way) = (record.verdict.is_some(), false);
+
+        let may_be_donor =
+            |it: &Holder| it.is_whole && it.answers() && (it.saved.is_none() || it.is_reading);
+        for (copy, view) in copies.iter().zip(lot.current()) {
             let is_behind = |donor: Holder| copy.tally.map(|it| it.0) < donor.tally.map(|it| it.0);
-            let is_spare = receiver.is_some_and(|it| it.is_read_back);
-            if is_spare || crew.is_outdated(record, view) || copy.condition == Condition::Gone {
-                self.holdings().take_from(name, copy.host);
+            let has_more =
+                |it: &Holder| it.has_all() || (has_failed && it.saved >= copy.saved.max(Some(0)));
+            let is_sound = copy.condition == Condition::Sound;
+            if crew.is_outdated(record, view)
+                || copy.condition == Condition::Gone
+                || !(is_sound || copy.is_whole)
+            {
+                self.holdings().retire(name, copy.host);
+            } else if receiver.is_some_and(has_more) && (copy.is_whole || !has_failed) {
+                self.give_up(view.copy, Cover::Within(name));
             } else if copy.is_whole {
-                self.unread
-                    .extend(receiver.filter(|it| it.has_all()).and(Some(name)));
-            } else if is_level || (has_last_bytes && record.verdict.is_some()) {
+                // Until the verdict it is fed what it lacks.
+                is_under_way |= !has_failed && is_sound && !copy.has_all() && lot.cuts.is_empty();
+            } else if donor.map_or(!has_failed || holders.iter().any(may_be_donor), is_behind) {
+                is_under_way = true;
+            } else if has_failed || donor.is_some_and(|it| it.is_level_with(copy)) {
+                // Whatever a failed coflow's copy has may be all that is left.
                 self.holdings().mark_whole(name, copy.host);
                 is_under_way = true;
-            } else if copy.condition == Condition::Sound && donor.is_some_and(is_behind) {
-                is_under_way = true;
             } else {
-                self.holdings().take_from(name, copy.host);
+                self.holdings().retire(name, copy.host);
             }
         }
-        if donor.is_none() {
-            return Outlook::Safe;
-        } else if !is_under_way && holders.len() < MOST_HOLDERS {
+        for view in lot
+            .copies
+            .iter()
+            .filter(|_| has_failed && lot.past.is_empty())
+        {
+            // A retired copy may have all that is left, and only a whole one can be handed over.
+            let leaves = view
+                .report
+                .as_ref()
+                .is_some_and(|it| it.departure.is_some());
+            if leaves && holders.iter().all(|it| it.host != view.copy.host) {
+                let moved = crew.member(name).map_or(0, |it| it.moved);
+                self.holdings().reinstate(view.copy, moved);
+                break;
+            }
+        }
+        if donor.is_some() && !is_under_way {
             let hosts = Vec::from_iter(holders.iter().map(|it| it.host));
-            if let Some(host) = self.choose(lot, &hosts, &[], false) {
+            let host = self.choose_apart_from_sender(lot, &hosts, &[]);
+            if let Some(host) = host.or_else(|| self.choose(lot, &hosts, &[], false)) {
                 self.place(name, host);
             }
         }
-        Outlook::Unsettled
+        // Nothing tells of a holder that was only paused, when it returns.
+        let is_silent = |it: &Holder| matches!(it.condition, Condition::Silent | Condition::Absent);
+        match donor.is_some() || (!copies.is_empty() && holders.iter().any(is_silent)) {
+            true => Outlook::Unsettled,
+            false => Outlook::Safe,
+        }
     }
 }

@@ -82,6 +82,7 @@ impl Crew {
             let decision = Decision {
                 verdict: Verdict::Complete,
                 content: None,
+                keeps_formers: None,
                 revised: record.revised.map(|_| false),
             };
             let brief = self.brief(record, profile, Some(decision), Role::Loan(record.ticket));
@@ -129,7 +130,7 @@ impl Crew {
 }
 
 /// The runs must be of one batch.
-fn part_of(runs: &[Run]) -> Part {
+pub(super) fn part_of(runs: &[Run]) -> Part {
     let receives = |run: &Run| Receives {
         first: run.first.index,
         stride: run.stride,

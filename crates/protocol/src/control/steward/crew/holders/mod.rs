@@ -1,12 +1,14 @@
 //! A steward's view of the copies of its coflow's lots. See [`crate::control::record::holdings`].
 //!
 //! To its holder, a copy is a coflow with one receiver and this coflow's verdict. A copy is chosen first
-//! and shared afterwards, and so is its dropping. [`review`] decides both, and [`feeding`] finds each
-//! holder the flows that it lacks.
+//! and shared afterwards, and so is its dropping. [`review`] decides both, as far as the [`gate`] allows,
+//! and [`feeding`] finds each holder the flows that it lacks.
 
 mod briefing;
 mod departures;
 mod feeding;
+mod formers;
+mod gate;
 mod handover;
 mod lending;
 mod placement;
@@ -17,8 +19,10 @@ mod standing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::departures::Leaver;
-use self::plan::{Holder, Stock};
+pub use self::gate::{Clearance, List};
+use self::gate::{Gate, Place};
 pub use self::review::too_few_hosts;
+use super::dealing::parts_of;
 use super::{Crew, Phase};
 use crate::control::chain::Epoch;
 use crate::control::context::Context;
@@ -27,10 +31,12 @@ use crate::control::message::{Excuse, Message, Order, Report, Share, ToMember};
 use crate::control::record::holdings::LotCopy;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::{Plans, Routed};
+use crate::control::shares::survey::Survey;
 use crate::control::shares::{Part, Receives, sizes};
+use crate::control::steward::receivers::Receivers;
 use crate::request::{Error, Verdict};
 use crate::transport::{Line, Load, Stake};
-use crate::{Digest, FlowId, HostId, Nanos, Ticket};
+use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
 
 /// Orders to copies are numbered from here, apart from those to the same hosts as members.
 const FIRST_SERIAL: u32 = 1 << 31;
@@ -43,7 +49,8 @@ pub struct Holders {
     /// How much of the log `lots` has, and which write their copies are from.
     surveyed: u32,
     followed: Option<u32>,
-    epoch: Epoch,
+    /// The chain's epoch at the last look, and whether there was a verdict.
+    era: (Epoch, bool),
     /// The last write that changed the holdings. The next review waits until that is chosen.
     written: u32,
     /// The lots whose holders may have changed: since they were last fed, and since their last review.
@@ -63,6 +70,10 @@ pub struct Holders {
     read: Option<BTreeMap<FlowId, Digest>>,
     /// The members that ask to go.
     leavers: BTreeMap<HostId, Leaver>,
+    /// The lots that have a past.
+    formers: BTreeSet<HostId>,
+    receivers: Receivers,
+    gate: Gate,
 }
 
 #[derive(Default)]
@@ -80,15 +91,24 @@ struct Lot {
     setbacks: Option<Setbacks>,
     /// When its receiver last reported.
     heard_at: Nanos,
-    /// The holders of that roster that have been told to read their flows back, each with the serial of that order.
-    read_back: Vec<(HostId, u32)>,
+    /// The flows that reroutes have taken from it.
+    past: Vec<Run>,
 }
 
 impl Lot {
-    fn is_read_back(&self, holder: &Holder, reported_serial: u32) -> bool {
-        let mut told = self.read_back.iter();
-        holder.stock == Stock::Proved
-            && told.any(|it| it.0 == holder.host && it.1 <= reported_serial)
+    /// Its copies, but for the retired ones.
+    fn current(&self) -> impl Iterator<Item = &CopyView> + Clone {
+        self.copies.iter().filter(|it| !it.copy.is_retired())
+    }
+
+    /// Every flow that it has ever had, in order.
+    fn ever(&self) -> Vec<Run> {
+        let runs = self
+            .parts
+            .iter()
+            .flat_map(Part::runs)
+            .chain(self.past.iter().copied());
+        Run::cover(BTreeSet::from_iter(runs.flat_map(Run::flows)))
     }
 }
 
@@ -111,6 +131,8 @@ struct CopyView {
     /// Its last report on that share.
     report: Option<Box<Report>>,
     fault: Option<Box<Error>>,
+    /// Its host has no member for it, and would not make one.
+    has_refused: bool,
     knows_verdict: bool,
     heard_at: Nanos,
     poll_at: Nanos,
@@ -150,7 +172,7 @@ impl Holders {
         if (self.surveyed..len).any(|at| log.get(at).is_reroute()) {
             self.surveyed = 0;
             for (&name, lot) in &mut self.lots {
-                (lot.parts, lot.flows, lot.work) = Default::default();
+                (lot.parts, lot.past, lot.flows, lot.work) = Default::default();
                 self.stirred.insert(name);
             }
         }
@@ -159,6 +181,7 @@ impl Holders {
             let entry = log.get(position);
             self.may_have_versions |= entry.is_reroute() || entry.is_reopenings();
             let batch = (entry.batch_number()).and_then(|it| Routed::of(log, len, &plans, it));
+            self.survey_past(log, &plans, position);
             let mut parts = BTreeMap::<HostId, Part>::new();
             for (first, group) in batch.iter().flat_map(sizes::groups) {
                 let (total, stride) = (sizes::total(group).unwrap_or(0), group.receivers.len());
@@ -186,6 +209,43 @@ impl Holders {
                 self.stirred.insert(name);
             }
         }
+    }
+
+    /// Notes which lots the flows of the batch at this position have been taken from.
+    fn survey_past(&mut self, log: &Log, plans: &Plans, position: u32) -> Option<()> {
+        let entry = log.get(position);
+        let batch = entry.batch_number()?;
+        plans.concerning(batch).next()?;
+        let (survey, added) = (&mut Survey::new(None, None), (position, entry.unpack()?));
+        for (name, parts) in parts_of(survey, (log, plans), added, |_| true).ok()? {
+            for (left, _) in parts
+                .iter()
+                .flat_map(|it| &it.change)
+                .flat_map(|it| &it.leaving)
+            {
+                self.formers.insert(name);
+                self.lots.entry(name).or_default().past.push(Run {
+                    first: FlowId {
+                        batch,
+                        index: left.first,
+                    },
+                    count: left.count,
+                    stride: left.stride,
+                });
+            }
+        }
+        Some(())
+    }
+
+    /// Whether the views are those of the last write to the holdings.
+    fn is_current(&self) -> bool {
+        Some(self.written) <= self.followed
+    }
+
+    /// Has a lot looked at at the next tick.
+    fn look_again(&mut self, cx: &Context, name: HostId) {
+        self.unsettled.insert(name);
+        (self.review_at).get_or_insert(cx.now() + cx.link().patience() / 2);
     }
 
     fn views(&self) -> impl Iterator<Item = &CopyView> {
@@ -261,7 +321,11 @@ impl Crew {
             }
         }
         let has_leaver = self.has_leaver && (is_complete || record.hands_over());
-        if self.holders.is_none() && record.holdings.is_none() && !has_leaver {
+        if self.holders.is_none()
+            && record.holdings.is_none()
+            && !has_leaver
+            && log.reroutes().is_empty()
+        {
             return;
         } else if (record.failure().is_some() || (is_complete && self.batches.is_some()))
             && self.holders_mut().read.is_none()
@@ -276,8 +340,9 @@ impl Crew {
         if holders.review_at.take_if(|at| *at <= cx.now()).is_some() {
             holders.stirred.append(&mut holders.unsettled);
         }
-        // A holder may have left, or be in another rack.
-        if std::mem::replace(&mut holders.epoch, cx.chain().epoch()) != holders.epoch {
+        // A holder may have left, or be in another rack. A verdict changes what each lot needs.
+        let era = (cx.chain().epoch(), record.verdict.is_some());
+        if std::mem::replace(&mut holders.era, era) != era {
             holders.stirred.extend(holders.lots.keys());
         }
         if holders.followed.replace(write) != Some(write) {
@@ -286,13 +351,30 @@ impl Crew {
         if has_leaver {
             self.follow_departures(cx, log, record);
         }
+        self.holders_mut().gate.forget_given_up(cx);
+        self.tend_formers(cx, log, record);
+        let holders = self.holders_mut();
+        (holders.stirred).extend(holders.gate.depending_on(&holders.stirred));
         while let Some(name) = self.holders_mut().stirred.pop_first() {
             self.brief_copies(cx, log, record, name);
             self.seek_vouchers(cx, record, name);
-            self.excuse_copies(cx, record, name);
+            self.excuse_copies(cx, log, record, name);
             self.holders_mut().unreviewed.insert(name);
         }
-        self.excuse_leavers(cx, record);
+        self.excuse_leavers(cx, log, record);
+    }
+
+    fn view_at(&self, place: Place) -> Option<&CopyView> {
+        let mut views = self.lot(place.lot)?.copies.iter();
+        views.find(|it| it.copy.ticket(self.ticket()) == place.ticket)
+    }
+
+    /// The serial of a place's last share, unless its host may have restarted or missed something since.
+    fn brief_at(&self, place: Place) -> Option<u32> {
+        match place.ticket == self.ticket() {
+            true => self.member(place.host)?.brief_serial,
+            false => self.view_at(place)?.brief_serial,
+        }
     }
 
     fn holders_mut(&mut self) -> &mut Holders {
@@ -330,6 +412,10 @@ impl Crew {
             }
             for (at, &copy) in listed.iter().enumerate() {
                 if let Some(view) = lot.copies.get_mut(at) {
+                    if copy.is_retired() && !view.copy.is_retired() {
+                        view.dismiss_helpers(cx, coflow);
+                        dropped.push((name, copy.ticket(coflow)));
+                    }
                     view.copy = copy;
                     continue;
                 }
@@ -343,6 +429,7 @@ impl Crew {
                     line: None,
                     report: None,
                     fault: None,
+                    has_refused: false,
                     knows_verdict: false,
                     heard_at: 0,
                     poll_at: cx.now(),
@@ -387,7 +474,7 @@ impl Crew {
         self.stir(host);
         for (name, at) in self.copies_on(|it| it == host) {
             let view = &mut self.holders_mut().lots.entry(name).or_default().copies[at];
-            (view.brief_serial, view.report) = (None, None);
+            (view.brief_serial, view.report, view.has_refused) = (None, None, false);
             self.stir(name);
         }
     }
@@ -410,13 +497,16 @@ impl Crew {
             return;
         };
         let (name, fault) = (view.copy.lot, report.fault.take());
+        // Only a refusal has had no order.
+        view.has_refused = report.serial == 0 && !view.copy.is_whole;
         if view.brief_serial.is_some_and(|it| report.serial >= it) {
             if Some(report.saved) == flows && report.content.is_some() {
                 view.dismiss_helpers(cx, coflow);
             }
             (view.report, view.heard_at) = (Some(Box::new(report)), cx.now());
         }
-        if let Some(fault) = fault.filter(|_| view.fault.is_none() && !view.copy.is_whole) {
+        let is_fed = !view.copy.is_whole && !view.copy.is_retired();
+        if let Some(fault) = fault.filter(|_| view.fault.is_none() && is_fed) {
             view.fault = Some(fault.clone());
             holders.note_setback(cx, name, from, *fault);
         }

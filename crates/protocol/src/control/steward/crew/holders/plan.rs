@@ -1,15 +1,14 @@
-//! Which of a lot's holders stay, which go, and whether it needs another.
+//! Which of a lot's holders stay, which are unwanted, and whether it needs another.
 //!
-//! 1. **A whole holder goes only once it is replaced.** As many others as the coflow wants must be whole,
-//!    answer, and say that they have every flow now. One of them must just have shown the verdict's sum.
-//! 2. **No last byte goes.** A copy that never became whole is dropped only if it refused its share, or if
-//!    another holder has every flow now.
-//! 3. **A silent home keeps its lot,** since readers expect the flows there if it returns.
-//! 4. **An index proves no bytes.** In 1 and 2, one of those that stay must have got its flows later than the one that
-//!    goes, or have just read them back.
+//! It goes by reports of any age. Only the [gate](super::gate) lets an unwanted holder go.
+//!
+//! 1. **A whole holder is unwanted only once it is replaced.** As many others as the coflow wants must be whole,
+//!    answer, and have every flow.
+//! 2. **A silent home keeps its lot,** since readers expect the flows there if it returns.
 
+use super::gate::{Cover, Place};
 use crate::request::HolderState;
-use crate::{Digest, HostId};
+use crate::{Digest, HostId, Ticket};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Holder {
@@ -18,7 +17,12 @@ pub struct Holder {
     /// See [`LotCopy::is_whole`](crate::control::record::holdings::LotCopy::is_whole).
     pub is_whole: bool,
     pub stock: Stock,
-    pub is_read_back: bool,
+    /// By its last report: how many flows it has, the last order that it had, and whether it is reading flows back.
+    pub saved: Option<u32>,
+    pub heard: u32,
+    pub is_reading: bool,
+    /// None of its disks works.
+    pub is_broken: bool,
     pub condition: Condition,
     /// How many flows it has, and their [sum](crate::control::message::Report::held).
     pub tally: Option<(u32, Digest)>,
@@ -61,6 +65,11 @@ impl Holder {
         }
     }
 
+    pub fn place(&self, lot: HostId, ticket: Ticket) -> Place {
+        let host = self.host;
+        Place { lot, host, ticket }
+    }
+
     pub fn answers(&self) -> bool {
         self.state() != HolderState::Silent
     }
@@ -86,13 +95,11 @@ pub enum Need {
     Holder,
 }
 
-#[derive(Debug, PartialEq, Eq)]
 pub struct Plan {
     /// Those that make up the wanted number, the best first.
     pub kept: Vec<HostId>,
-    pub dropped: Vec<HostId>,
-    /// More would be, once others have read their flows back.
-    pub awaits_reading: bool,
+    /// Each with those that must speak for it.
+    pub unwanted: Vec<(HostId, Cover)>,
     pub need: Need,
 }
 
@@ -122,32 +129,27 @@ pub fn plan(
         false if !are_all_apart => Need::OtherRack,
         _ => Need::Nothing,
     };
-    let is_replaced = kept.len() == wanted
-        && kept.iter().all(|it| it.has_all())
-        && kept.iter().any(|it| it.stock == Stock::Proved);
+    let is_replaced = kept.len() == wanted && kept.iter().all(|it| it.has_all());
     let kept = Vec::from_iter(kept.iter().map(|it| it.host));
-    let may_go = |it: &&Holder| match it.is_whole {
-        _ if kept.contains(&it.host) => false,
-        _ if it.is_home && !it.goes_away() => false,
-        true => is_replaced,
-        false => it.stock == Stock::Nothing || holders.iter().any(Holder::has_all),
-    };
-    let (mut dropped, mut awaits_reading) = (Vec::new(), false);
-    for (at, holder) in holders.iter().enumerate().filter(|it| may_go(&it.1)) {
-        let is_fresh = |(other_at, other): (usize, &Holder)| {
-            let stays = kept.contains(&other.host) || !holder.is_whole;
-            stays && other.has_all() && (other_at > at || other.is_read_back)
-        };
-        let is_empty = holder.stock == Stock::Nothing || holder.condition == Condition::Gone;
-        match is_empty || holders.iter().enumerate().any(is_fresh) {
-            true => dropped.push(holder.host),
-            false => awaits_reading = true,
+    let fullest = holders
+        .iter()
+        .filter(|it| it.has_all())
+        .min_by_key(|it| !kept.contains(&it.host));
+    // One that has left is enough to show that the lot is on the move.
+    let last_gone = holders.iter().rfind(|it| it.condition == Condition::Gone);
+    let cover = |it: &Holder| match it.is_whole {
+        _ if kept.contains(&it.host) || (it.is_home && !it.goes_away()) => None,
+        _ if it.condition == Condition::Gone && it.host != last_gone?.host => {
+            Some(Cover::Succeeded)
         }
-    }
+        true => is_replaced.then(|| Cover::Whole(kept.clone())),
+        false if it.stock == Stock::Nothing => Some(Cover::Succeeded),
+        false => Some(Cover::Within(fullest?.host)),
+    };
+    let unwanted = Vec::from_iter(holders.iter().filter_map(|it| Some((it.host, cover(it)?))));
     Plan {
         kept,
-        dropped,
-        awaits_reading,
+        unwanted,
         need,
     }
 }
@@ -171,16 +173,20 @@ fn no_plan_drops_a_holder_that_is_not_replaced() {
                 is_home: host == home,
                 is_whole: stock != Stock::Nothing && rng.bool(),
                 stock,
-                is_read_back: stock == Stock::Proved && rng.bool(),
+                saved: None,
+                heard: 0,
+                is_reading: false,
+                is_broken: false,
                 condition,
                 tally: None,
             }
         }));
-        let Plan { dropped, .. } = plan(&holders, wanted, rng.bool(), |a, b| a / 2 != b / 2);
-        let (going, staying): (Vec<&Holder>, Vec<_>) =
-            holders.iter().partition(|it| dropped.contains(&it.host));
+        let Plan { unwanted, .. } = plan(&holders, wanted, rng.bool(), |a, b| a / 2 != b / 2);
+        let (going, staying): (Vec<&Holder>, Vec<_>) = holders
+            .iter()
+            .partition(|it| unwanted.iter().any(|gone| gone.0 == it.host));
         let sound = || staying.iter().filter(|it| it.has_all());
-        for holder in going {
+        for holder in going.iter().filter(|it| it.condition != Gone) {
             assert!(holder.stock == Stock::Nothing || sound().count() > 0);
             if holder.is_whole {
                 assert!(sound().filter(|it| it.condition == Sound).count() >= wanted);

@@ -4,13 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::super::Crew;
+use super::gate::{Cover, Place, Wish};
 use super::placement::{Candidates, Racks, Weight, weight};
 use super::plan::{Condition, Holder, Need, Stock, plan};
+use super::standing::answers;
 use super::{Holders, Lot};
 use crate::control::context::Context;
-use crate::control::message::Order;
-use crate::control::record::Record;
+
 use crate::control::record::holdings::{Holdings, LotCopy};
+use crate::control::record::{Log, Record};
 use crate::request::{Code, Error, Verdict};
 use crate::{HostId, Nanos};
 
@@ -18,8 +20,10 @@ use crate::{HostId, Nanos};
 const HASTY_TRIES: u32 = 3;
 /// Before the verdict, so many setbacks fail the coflow, once they have gone on for the host timeout.
 const MOST_TRIES: u32 = 6;
-/// A lot with so many holders gets no more. They are all silent, or have a part of it each.
-pub const MOST_HOLDERS: usize = 8;
+/// A lot with so many copies that answer gets no more. They have a part of it each.
+const MOST_COPIES: usize = 8;
+/// The same with the silent and the retired ones, which its record has to list too.
+const MOST_LISTED: usize = 64;
 
 pub fn too_few_hosts() -> Error {
     Error::new(Code::BadManifest, "two copies need a cluster of two hosts")
@@ -35,8 +39,7 @@ pub struct Review<'a> {
     /// Each is made when it is first needed.
     candidates: Option<Candidates>,
     holdings: Option<Holdings>,
-    /// The lots that have a holder which could go, if the others had read their flows back.
-    pub unread: Vec<HostId>,
+    pub unwanted: Vec<(Place, Cover)>,
 }
 
 /// What a lot waits for, after its review.
@@ -56,10 +59,10 @@ impl Crew {
     pub fn review_holdings(
         &mut self,
         cx: &mut Context,
+        log: &Log,
         record: &Record,
     ) -> Result<Option<Holdings>, Error> {
-        let is_due =
-            |it: &&mut Box<Holders>| Some(it.written) <= it.followed && !it.unreviewed.is_empty();
+        let is_due = |it: &&mut Box<Holders>| it.is_current() && !it.unreviewed.is_empty();
         let Some(holders) = self.holders.as_mut().filter(is_due) else {
             return Ok(None);
         };
@@ -72,7 +75,7 @@ impl Crew {
             racks: Racks::of(cx.chain()),
             candidates: None,
             holdings: None,
-            unread: Vec::new(),
+            unwanted: Vec::new(),
         };
         let lots = &review.holders.lots;
         names.sort_by_key(|name| Reverse(review.weigh(*name, lots[name].work)));
@@ -81,37 +84,31 @@ impl Crew {
             let outlook = match record.verdict {
                 _ if record.hands_over() => review.hand_over(name, &lots[&name]),
                 Some(Verdict::Failed(_)) => Outlook::Safe,
+                None if record.wanted_copies() == 1 => Outlook::Safe,
                 None => review.before_verdict(name, &lots[&name])?,
                 Some(Verdict::Complete) => review.after_verdict(name, &lots[&name]),
             };
             outlooks.push((name, outlook));
+            for view in lots[&name].copies.iter().filter(|it| it.copy.is_retired()) {
+                review.give_up(view.copy, Cover::Succeeded);
+            }
         }
-        let (holdings, unread) = (review.holdings, review.unread);
-        unread
-            .into_iter()
-            .for_each(|name| self.have_read_back(cx, record, name));
+        let (mut holdings, unwanted) = (review.holdings, review.unwanted);
+        for (place, cover) in unwanted {
+            if let Some(clearance) = self.clear(cx, (log, record), Wish::to_drop(place), cover) {
+                let recorded = || record.holdings.as_deref().cloned().unwrap_or_default();
+                (holdings.get_or_insert_with(recorded)).take(record.ticket, &clearance);
+            }
+        }
         let holders = self.holders_mut();
         for (name, outlook) in outlooks {
             if outlook == Outlook::Safe {
                 holders.lots.entry(name).or_default().setbacks = None;
             } else if outlook == Outlook::Unsettled {
-                holders.unsettled.insert(name);
-                (holders.review_at).get_or_insert(cx.now() + cx.link().patience() / 2);
+                holders.look_again(cx, name);
             }
         }
         Ok(holdings)
-    }
-
-    /// Has each holder of all a lot's flows read them, unless it has been told to since the holders last changed.
-    fn have_read_back(&mut self, cx: &mut Context, record: &Record, name: HostId) {
-        for (holder, ticket) in self.holders_of(cx, record, name) {
-            let mut told = self.holders_mut().lots[&name].read_back.iter();
-            if holder.has_all() && !told.any(|it| it.0 == holder.host) {
-                let serial = self.order_holder(cx, holder.host, ticket, Order::ReadBack);
-                let lot = self.holders_mut().lots.entry(name).or_default();
-                lot.read_back.push((holder.host, serial));
-            }
-        }
     }
 
     /// This write changes the holdings.
@@ -130,7 +127,12 @@ impl Review<'_> {
         self.holdings.get_or_insert_with(recorded)
     }
 
-    /// A lot has one copy, in another rack. Nothing has been promised of it, so it is simply replaced.
+    pub fn give_up(&mut self, copy: LotCopy, cover: Cover) {
+        let (lot, host, ticket) = (copy.lot, copy.host, copy.ticket(self.record.ticket));
+        self.unwanted.push((Place { lot, host, ticket }, cover));
+    }
+
+    /// A lot has one copy, in another rack. One that will not do is retired.
     fn before_verdict(&mut self, name: HostId, lot: &Lot) -> Result<Outlook, Error> {
         let (crew, cx) = (self.crew, self.cx);
         if let Some(setbacks) = &lot.setbacks
@@ -140,14 +142,21 @@ impl Review<'_> {
             return Err(setbacks.last.clone());
         }
         let holders = crew.holders_of(cx, self.record, name);
-        if let Some(view) = lot.copies.first() {
+        if let Some(view) = lot.current().next() {
             let has_other_bytes =
                 (crew.member(name).zip(view.report.as_ref())).is_some_and(|(member, report)| {
                     let is_full = report.saved == member.receives && report.content.is_some();
                     is_full && member.has_content() && member.content != report.content
                 });
-            let is_useless =
-                crew.is_outdated(self.record, view) || has_other_bytes || view.fault.is_some();
+            let is_useless = crew.is_outdated(self.record, view)
+                || has_other_bytes
+                || view.fault.is_some()
+                || !self.racks.are_apart(name, view.copy.host)
+                || view
+                    .report
+                    .as_ref()
+                    .and_then(|it| it.upkeep)
+                    .is_some_and(|it| it.is_broken);
             match holders.last().map(|it| it.0.condition) {
                 _ if is_useless => {}
                 Some(Condition::Gone) => {}
@@ -156,14 +165,14 @@ impl Review<'_> {
                 Some(Condition::Sound | Condition::Stuck) => return Ok(Outlook::Busy),
                 Some(Condition::Absent | Condition::Leaving) => {
                     if let Some(host) = self.choose(lot, &[name, view.copy.host], &[name], false) {
-                        self.holdings().take_from(name, view.copy.host);
+                        self.holdings().retire(name, view.copy.host);
                         self.place(name, host);
                     }
                     return Ok(Outlook::Unsettled);
                 }
                 Some(Condition::Silent) | None => return Ok(Outlook::Unsettled),
             }
-            self.holdings().take_from(name, view.copy.host);
+            self.holdings().retire(name, view.copy.host);
         }
         if lot.flows == 0 {
             return Ok(Outlook::Safe);
@@ -181,7 +190,7 @@ impl Review<'_> {
 
     fn after_verdict(&mut self, name: HostId, lot: &Lot) -> Outlook {
         let holders = self.crew.holders_of(self.cx, self.record, name);
-        let mut holders = Vec::from_iter(holders.into_iter().map(|it| it.0));
+        let (mut holders, tickets): (Vec<_>, Vec<_>) = holders.into_iter().unzip();
         if holders.is_empty() {
             return Outlook::Safe;
         } else if self.record.sum_of_lot(name).is_none() {
@@ -199,18 +208,20 @@ impl Review<'_> {
         let plan = plan(&holders, self.record.wanted_copies(), is_exposed, |a, b| {
             self.racks.are_apart(a, b)
         });
-        self.unread.extend(plan.awaits_reading.then_some(name));
-        for &host in &plan.dropped {
-            self.holdings().take_from(name, host);
+        // A receiver that is relieved deletes all that it has, so its former copies must go first.
+        let has_formers = self
+            .crew
+            .member(name)
+            .is_some_and(|it| it.has_former_copies);
+        for (holder, ticket) in holders.iter().zip(tickets) {
+            if let Some((_, cover)) = plan.unwanted.iter().find(|it| it.0 == holder.host)
+                && !(has_formers && ticket == self.record.ticket)
+            {
+                (self.unwanted).push((holder.place(name, ticket), cover.clone()));
+            }
         }
         let hosts = Vec::from_iter(holders.iter().map(|it| it.host));
-        holders.retain(|it| !plan.dropped.contains(&it.host));
-        if !holders.iter().any(|it| it.is_home) {
-            let heir = plan.kept.first().or(holders.first().map(|it| &it.host));
-            self.holdings()
-                .set_home(name, *heir.expect("a lot keeps a holder"));
-        }
-        if plan.need != Need::Nothing && holders.len() < MOST_HOLDERS {
+        if plan.need != Need::Nothing {
             let mut host = (self.choose_apart_from_sender(lot, &hosts, &plan.kept))
                 .or_else(|| self.choose(lot, &hosts, &plan.kept, false));
             if plan.need == Need::Holder {
@@ -243,7 +254,7 @@ impl Review<'_> {
 
     /// A lone copy beside all its sources would die with them. So a coflow's only sender gets it only if
     /// there is no other host, or others have refused it.
-    fn choose_apart_from_sender(
+    pub(super) fn choose_apart_from_sender(
         &mut self,
         lot: &Lot,
         holders: &[HostId],
@@ -267,7 +278,11 @@ impl Review<'_> {
         may_be_silent: bool,
     ) -> Option<HostId> {
         let (cx, link) = (self.cx, self.cx.link());
-        if cx.now() < self.rests_until(lot) {
+        let answering = lot
+            .current()
+            .filter(|it| answers(cx, it.copy.host) && !it.has_refused);
+        let is_full = answering.count() >= MOST_COPIES || lot.copies.len() >= MOST_LISTED;
+        if is_full || cx.now() < self.rests_until(lot) {
             return None;
         }
         let mut candidates = self.candidates.take().unwrap_or_else(|| {

@@ -6,7 +6,7 @@ use super::placement::Racks;
 use super::plan::{Condition, Holder, Stock};
 use crate::control::chain::Epoch;
 use crate::control::context::Context;
-use crate::control::message::Order;
+use crate::control::message::{Order, Upkeep};
 use crate::control::record::Record;
 use crate::control::record::sums::ContentSum;
 use crate::request::{Code, HolderState, Holding, Holdup, Risk, Verdict};
@@ -21,12 +21,15 @@ struct Word {
     held: Option<Digest>,
     holdup: Option<Holdup>,
     is_leaving: bool,
+    serial: u32,
+    upkeep: Option<Upkeep>,
 }
 
 /// What it is judged against.
 struct Yardstick {
     flows: u32,
     sum: Option<Digest>,
+    has_failed: bool,
 }
 
 /// A whole holder is given the time of a restart before its lot is copied again.
@@ -55,9 +58,23 @@ impl Yardstick {
             Some(word) if word.saved != self.flows => Stock::Some,
             Some(Word { content: None, .. }) => Stock::All,
             Some(word) if word.content == self.sum => Stock::Proved,
+            Some(_) if self.sum.is_none() => Stock::All,
             Some(_) => Stock::Some,
         };
         let tally = word.as_ref().and_then(|it| Some((it.saved, it.held?)));
+        let (saved, heard) = (
+            word.as_ref().map(|it| it.saved),
+            word.as_ref().map_or(0, |it| it.serial),
+        );
+        // One that does not say gives no sum meanwhile.
+        let is_reading = word.as_ref().is_some_and(|it| match it.upkeep {
+            Some(upkeep) => upkeep.is_reading,
+            None => it.held.is_none() && (self.has_failed || it.content.is_none()),
+        });
+        let is_broken = word
+            .as_ref()
+            .and_then(|it| it.upkeep)
+            .is_some_and(|it| it.is_broken);
         let condition = match word {
             _ if !chain.is_member(host) => Condition::Gone,
             _ if link.is_suspect(host) && link.silence(host) > grace(cx, is_whole) => {
@@ -65,6 +82,7 @@ impl Yardstick {
             }
             _ if link.is_suspect(host) => Condition::Silent,
             Some(word) if word.is_leaving => Condition::Leaving,
+            _ if is_broken => Condition::Stuck,
             Some(word) if stock == Stock::Some && word.holdup == Some(Holdup::NoRoom) => {
                 Condition::Stuck
             }
@@ -75,7 +93,10 @@ impl Yardstick {
         let mut holder = Holder {
             host,
             is_home: false,
-            is_read_back: false,
+            saved,
+            heard,
+            is_reading,
+            is_broken,
             is_whole,
             stock,
             tally,
@@ -86,7 +107,7 @@ impl Yardstick {
             },
         };
         if !holder.answers() {
-            (holder.stock, holder.tally) = (Stock::Unknown, None);
+            (holder.stock, holder.tally, holder.saved) = (Stock::Unknown, None, None);
         }
         holder
     }
@@ -114,10 +135,11 @@ impl Crew {
         let (Some(member), lot) = (self.member(name), self.lot(name)) else {
             return Vec::new();
         };
-        let copies = lot.map_or(&[][..], |lot| &lot.copies);
+        let copies = lot.into_iter().flat_map(|lot| lot.current());
         let yardstick = Yardstick {
             flows: lot.map_or(member.receives, |lot| lot.flows),
             sum: record.sum_of_lot(name).or(member.content),
+            has_failed: record.failure().is_some(),
         };
         let (mut holders, is_complete) = (Vec::new(), record.verdict == Some(Verdict::Complete));
         if member.receives > 0 {
@@ -128,12 +150,13 @@ impl Crew {
                 held: member.held.as_deref().copied(),
                 holdup: member.holdup,
                 is_leaving: member.departure.is_some(),
+                serial: member.heard_serial,
+                upkeep: member.upkeep,
             });
             let is_whole = is_complete || member.is_saved() || record.hands_over();
             let mut holder = yardstick.judge(cx, (name, record.epoch), is_whole, word);
-            holder.is_read_back =
-                lot.is_some_and(|lot| lot.is_read_back(&holder, member.heard_serial));
-            holder.is_home = copies.iter().all(|it| !it.copy.is_home);
+
+            holder.is_home = copies.clone().all(|it| !it.copy.is_home);
             holders.push((holder, record.ticket));
         }
         for view in copies {
@@ -143,20 +166,15 @@ impl Crew {
                 held: it.held.as_deref().copied(),
                 holdup: it.holdup,
                 is_leaving: it.departure.is_some(),
+                serial: it.serial,
+                upkeep: it.upkeep,
             });
             let copy = view.copy;
             let mut holder = yardstick.judge(cx, (copy.host, copy.epoch), copy.is_whole, word);
-            let serial = view.report.as_ref().map_or(0, |it| it.serial);
-            holder.is_read_back = lot.is_some_and(|lot| lot.is_read_back(&holder, serial));
             holder.is_home = copy.is_home;
             if view.fault.is_some() && holder.answers() {
                 holder.condition = Condition::Stuck;
-                if view
-                    .fault
-                    .as_ref()
-                    .is_some_and(|it| it.host == Some(copy.host))
-                    && view.report.is_none()
-                {
+                if view.has_refused {
                     holder.stock = Stock::Nothing;
                 }
             }
@@ -193,7 +211,7 @@ impl Crew {
         let mut unheard = Vec::new();
         for (&name, lot) in holders.lots.iter().filter(|it| has_all && it.1.flows > 0) {
             unheard.extend((lot.heard_at < since).then_some((name, record.ticket)));
-            let views = lot.copies.iter().filter(|it| it.heard_at < since);
+            let views = lot.current().filter(|it| it.heard_at < since);
             unheard.extend(views.map(|it| (it.copy.host, it.copy.ticket(record.ticket))));
         }
         for &(host, ticket) in unheard.iter().filter(|_| is_first) {
@@ -205,14 +223,26 @@ impl Crew {
     fn has_all_copies(&self, cx: &Context, record: &Record) -> bool {
         let mut receivers = self.members.iter().filter(|it| it.receives > 0);
         // The views must be those of the copies that the verdict's write will list.
-        let is_current = (self.holders.as_ref()).is_some_and(|it| Some(it.written) <= it.followed);
+        let is_current = (self.holders.as_ref()).is_some_and(|it| it.is_current());
         match (&self.holders, record.wanted_copies()) {
             (None, 1) => true,
             (Some(holders), 1) => {
-                is_current && !holders.views().any(|it| self.is_outdated(record, it))
+                is_current
+                    && !holders
+                        .views()
+                        .any(|it| !it.copy.is_retired() && self.is_outdated(record, it))
             }
             _ => {
-                record.flows == 0 || (is_current && receivers.all(|it| self.is_copied(cx, it.host)))
+                let racks = Racks::of(cx.chain());
+                let mut copies = self
+                    .holders
+                    .iter()
+                    .flat_map(|it| it.views())
+                    .map(|it| it.copy);
+                let are_apart =
+                    copies.all(|it| it.is_retired() || racks.are_apart(it.lot, it.host));
+                record.flows == 0
+                    || (is_current && are_apart && receivers.all(|it| self.is_copied(cx, it.host)))
             }
         }
     }
@@ -234,7 +264,7 @@ impl Crew {
     fn awaited_copies(&self) -> impl Iterator<Item = &CopyView> {
         let views = self.holders.iter().flat_map(|it| it.views());
         let is_owed = |name| self.member(name).is_some_and(|it| it.owes_copy);
-        views.filter(move |it| is_owed(it.copy.lot) && !self.is_level(it))
+        views.filter(move |it| is_owed(it.copy.lot) && !it.copy.is_retired() && !self.is_level(it))
     }
 
     /// The hosts of those copies that have been awaited for so long. No other could take their place.
@@ -263,7 +293,7 @@ impl Crew {
         let refusals = lots.filter_map(|lot| {
             lot.setbacks
                 .as_ref()
-                .filter(|it| lot.copies.is_empty() || it.last.code != Code::HostLost)
+                .filter(|it| lot.current().next().is_none() || it.last.code != Code::HostLost)
         });
         holdups.extend(refusals.filter_map(|it| Some((it.last.host?, Holdup::NoRoom))));
         holdups

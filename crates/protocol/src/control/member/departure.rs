@@ -1,0 +1,44 @@
+//! When a host that moves its flows may stop.
+//!
+//! That word binds. The host stores it before an operator can hear it, and takes no new flow until its drain is
+//! cancelled, whichever steward asks.
+
+use super::Members;
+use super::ledger::draining;
+use super::room::Room;
+use crate::Ticket;
+use crate::control::context::Context;
+use crate::control::message::{Brief, Share};
+use crate::request::Error;
+
+impl Members {
+    /// Whether any coflow needs this host. The one that last did is looked at first.
+    pub fn any_needs_host(&mut self, cx: &Context) -> bool {
+        let last = self.needy.and_then(|it| self.members.get(&it));
+        let mut all = last.into_iter().chain(self.members.values().rev());
+        self.needy = all.find(|it| it.needs_host(cx)).map(|it| it.ticket);
+        self.needy.is_some()
+    }
+
+    /// Refuses a share that a steward calls a repeat, if it brings flows that a drained host has never had.
+    pub(super) fn check_is_repeat(
+        &self,
+        cx: &Context,
+        ticket: Ticket,
+        (brief, share): (&Brief, &Share),
+    ) -> Result<(), Error> {
+        if !cx.is_draining() || !brief.again || brief.decision.is_some() || brief.role.is_some() {
+            return Ok(());
+        }
+        let flows = (Room::default().with(share.parts.iter(), |_| false).charge).flows;
+        let is_repeat = match self.members.get(&ticket) {
+            // Its drain was synced after all that it had joined.
+            None => flows == 0 || cx.missing_disk.is_some(),
+            // It fails an independent coflow's new batches one by one.
+            Some(_) if !cx.may_stop || brief.fates.is_some() => true,
+            Some(member) if member.term().is_some() => !member.gains_flows(share),
+            Some(member) => member.room.promise.is_none_or(|it| flows <= it.flows),
+        };
+        is_repeat.then_some(()).ok_or_else(|| draining(cx))
+    }
+}

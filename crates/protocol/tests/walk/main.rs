@@ -1,0 +1,93 @@
+//! Plays every short sequence of an operator's, an owner's and nature's steps on the real control plane, and checks
+//! that no saved flow is deleted or denied.
+//!
+//! `WALK_STEPS=4 cargo test -p tagflow-protocol --test walk -- --nocapture` goes one step further than the default.
+//! `WALK='Open Leave(Receiver) Seal'` plays one walk.
+
+#[allow(dead_code)]
+#[path = "../control/cluster.rs"]
+mod cluster;
+#[allow(dead_code)]
+#[path = "../control/network.rs"]
+mod network;
+mod promises;
+mod stories;
+mod world;
+
+use std::sync::Mutex;
+use std::thread;
+
+use promises::play;
+use world::{STARTS, STEPS, Start, Step};
+
+type Walk = (Start, Vec<Step>);
+
+fn is_within(short: &[Step], long: &[Step]) -> bool {
+    let mut long = long.iter();
+    short.iter().all(|step| long.any(|it| it == step))
+}
+
+/// Each walk that makes sense, with the promise that it breaks.
+fn play_all(walks: Vec<Walk>) -> Vec<(Walk, Result<(), String>)> {
+    let (walks, ends) = (Mutex::new(walks.into_iter()), Mutex::new(Vec::new()));
+    let next = || walks.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            scope.spawn(|| {
+                while let Some(walk) = next() {
+                    let end = std::panic::catch_unwind(|| play(walk.0, &walk.1));
+                    let end = end.unwrap_or(Some(Err("a panic".into())));
+                    ends.lock().unwrap().extend(end.map(|it| (walk, it)));
+                }
+            });
+        }
+    });
+    let mut ends = ends.into_inner().unwrap();
+    ends.sort();
+    ends
+}
+
+#[test]
+fn every_short_walk_keeps_the_promises() {
+    if let Ok(named) = std::env::var("WALK") {
+        let mut names = named.split(' ');
+        let start = names
+            .next()
+            .and_then(|name| STARTS.into_iter().find(|it| format!("{it:?}") == name));
+        let step = |name| {
+            STEPS
+                .into_iter()
+                .find(|it| format!("{it:?}") == name)
+                .unwrap()
+        };
+        return assert_eq!(
+            play(start.unwrap(), &Vec::from_iter(names.map(step))),
+            Some(Ok(()))
+        );
+    }
+    let depth = std::env::var("WALK_STEPS").map_or(3, |it| it.parse().unwrap());
+    let mut walks: Vec<Walk> = STARTS.map(|it| (it, Vec::new())).into();
+    let mut broken: Vec<Walk> = Vec::new();
+    for length in 1..=depth {
+        let longer = walks.drain(..).flat_map(|(start, steps)| {
+            let next = STEPS.into_iter().filter(|it| it.may_follow(start, &steps));
+            Vec::from_iter(next.map(|it| (start, [&steps[..], &[it]].concat())))
+        });
+        let ends = play_all(longer.collect());
+        println!("{} walks of {length} steps", ends.len());
+        for (walk, end) in ends {
+            match end {
+                Ok(()) => walks.push(walk),
+                Err(_)
+                    if broken
+                        .iter()
+                        .any(|it| it.0 == walk.0 && is_within(&it.1, &walk.1)) => {}
+                Err(promise) => {
+                    println!("  {walk:?}: {promise}");
+                    broken.push(walk);
+                }
+            }
+        }
+    }
+    assert_eq!(broken.len(), 0);
+}

@@ -1,0 +1,90 @@
+//! Walks that are longer than the default, or need a step of their own.
+
+use tagflow_protocol::request::{Call, HolderState};
+use tagflow_protocol::*;
+
+use crate::promises::play;
+use crate::world::{Start::*, Step::*, Who::*, *};
+
+fn after(start: Start, steps: &[Step]) -> World {
+    let mut world = World::new(start);
+    steps.iter().for_each(|&step| world.take(step).unwrap());
+    world
+}
+
+#[test]
+fn a_restarted_sender_does_not_leave_on_an_earlier_read_back() {
+    let mut w = after(Complete, &[Drain(Sender), Undrain(Sender), Restart(Sender)]);
+    w.c.sleep(3 * SECOND);
+    w.c.disks.get_mut(&R).unwrap().flows.pop_first();
+    w.take(Leave(Sender)).unwrap();
+    assert_eq!((w.find(Sender), w.check_copies()), (None, Ok(())));
+}
+
+#[test]
+fn an_open_coflows_sender_does_not_leave_on_a_dead_receivers_word() {
+    let mut w = after(Open, &[]);
+    w.set_moving(S, true);
+    w.c.sleep(14_900 * MILLISECOND);
+    w.c.kill(R);
+    assert!(!w.may_stop(S));
+}
+
+#[test]
+fn a_returning_receiver_drops_no_copy_for_a_third_holder_that_is_dead() {
+    let mut w = after(TwoCopies, &[]);
+    let (second, flow) = (w.find(Heir).unwrap(), *w.saved.first().unwrap());
+    w.take(Cut(Receiver)).unwrap();
+    w.c.sleep(20 * SECOND);
+    let third = w
+        .holders_of(flow)
+        .into_iter()
+        .find(|it| ![R, second].contains(it));
+    w.c.kill(third.unwrap());
+    w.heal();
+    for _ in 0..3_000 {
+        w.c.sleep(10 * MILLISECOND);
+        assert!(w.holders_of(flow).len() >= 2);
+    }
+}
+
+#[test]
+fn nobody_leaves_while_the_only_other_copy_cannot_be_read() {
+    for start in [Open, Complete, Failed] {
+        let mut w = after(start, &[]);
+        w.c.reread_time = 600 * SECOND;
+        w.set_moving(R, true);
+        assert!(!w.may_stop(R));
+        assert_eq!(w.c.disks[&R].flows.len(), 2);
+    }
+}
+
+#[test]
+fn a_holder_with_no_working_disk_is_not_whole_and_is_replaced() {
+    for (start, holders) in [(Complete, 1), (TwoCopies, 3)] {
+        let mut w = after(start, &[]);
+        w.c.on(R, |it, now| {
+            it.handle_disk_fault(now, Some("no write has ended".into()))
+        });
+        w.c.sleep(5 * SECOND);
+        assert_eq!(w.holders_of(*w.saved.first().unwrap()).len(), holders);
+        let risks = w.c.ok(0, w.id, Call::Status).risks;
+        let states = Vec::from_iter(risks.iter().map(|it| it.holders[0].state));
+        assert_eq!(
+            states,
+            Vec::from_iter((holders == 1).then_some(HolderState::Blocked))
+        );
+    }
+}
+
+#[test]
+fn a_drained_host_takes_no_batch_after_a_restart_or_from_a_new_steward() {
+    let (drain, restart, stop) = (Drain(Receiver), Restart(Receiver), SwitchOff(Receiver));
+    for steps in [
+        &[drain, NewSteward, Add, stop][..],
+        &[drain, restart, Add, stop],
+        &[drain, NewSteward, restart, Add, stop],
+    ] {
+        assert_eq!(play(Open, steps), Some(Ok(())), "{steps:?}");
+    }
+}
