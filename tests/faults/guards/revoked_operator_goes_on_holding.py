@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/leases.md: no hold "has any effect unless its caller may read the coflow". docs/configuration.md: "A reload
 applies to work in progress". docs/operating.md: "A tenant cannot use another's coflows".
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A kept flow whose fetch takes longer than the host timeout fails its coflow: it "was not saved", though it was.
 
 Promise (batches.md): "Any host can send it. One that does not hold it first fetches it". Only "a flow that is not

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/leases.md: a hold lasts until "your process ends, or sends DELETE". "A lease can run long, but never short."
 
 A client submits with a lease of 2 s, and takes a hold. Its first thread then ends with pthread_exit, as a C or C++ program's may, and another thread works on.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Among over 24 hosts, a hold at a host with no part in the coflow holds nothing, and the lease deletes the flows under it.
 
 Promise (leases.md): "A wait, a read or a hold renews it for as long as it lasts, at any host", and "A lease can run

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A kept flow's lease lapses, and deletes it, while another host is fetching it as a source.
 
 Promise (batches.md): "Any host can send it. One that does not hold it first fetches it", and "The source holds the

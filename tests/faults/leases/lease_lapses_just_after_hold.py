@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A hold on a host that is no sender or receiver does not renew the lease, so the flows are deleted just after it ends.
 
 Promise (leases.md): "A wait, a read or a hold renews it for as long as it lasts, at any host", and "A lease can run

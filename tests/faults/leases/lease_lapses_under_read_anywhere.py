@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read with `anywhere` stops holding the lease while its bytes are still in the client's socket.
 
 Promise (leases.md): "A wait, a read or a hold renews it for as long as it lasts, at any host. A read lasts until the

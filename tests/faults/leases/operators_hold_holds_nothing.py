@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An operator's hold answers `held: true` but holds nothing, unless it is taken on a receiver.
 
 Promise (leases.md): "A wait, a read or a hold renews it for as long as it lasts, at any host", and of holds: "Neither

@@ -20,6 +20,7 @@ use super::process::Process;
 use super::shares::Client;
 use super::threads::{Threads, rationed};
 use crate::Engine;
+use crate::config::{DEFAULT_TENANT, Tenant};
 
 const MOST_FOR_A_TENANT: usize = 4_096;
 /// How often each holder's process is looked for.
@@ -34,6 +35,42 @@ pub struct Holder {
     pub tenant: String,
     pub key: [u8; 16],
     pub operator: bool,
+    /// It is an operator only for as long as its tenant is.
+    #[serde(default)]
+    pub by_tenant: bool,
+}
+
+impl Holder {
+    /// With its present rights. It has none while its tenant is not listed.
+    fn caller(&self, tenants: &[Tenant]) -> Option<Caller> {
+        let listed = tenants.iter().find(|it| it.name == self.tenant);
+        (listed.is_some() || self.tenant == DEFAULT_TENANT).then(|| Caller {
+            tenant: self.tenant.clone(),
+            key: self.key,
+            operator: self.operator && (!self.by_tenant || listed.is_some_and(|it| it.operator)),
+            ..Caller::default()
+        })
+    }
+
+    /// Holds the lease until its process has ended.
+    async fn hold(&self, engine: &Engine) {
+        let present = || self.caller(&engine.config().tenants);
+        while !self.process.has_ended() {
+            let caller = present();
+            let changed = async {
+                while !self.process.has_ended() && present() == caller {
+                    tokio::time::sleep(LOOK).await;
+                }
+            };
+            match &caller {
+                Some(caller) => tokio::select! {
+                    never = hold_for_good(engine, self.coflow, caller) => match never {},
+                    () = changed => {}
+                },
+                None => changed.await,
+            }
+        }
+    }
 }
 
 /// Every call blocks on the file system.
@@ -115,33 +152,13 @@ impl Holders {
         running: &mut HashMap<PathBuf, (String, AbortHandle)>,
         holder: Holder,
     ) {
-        let Holder {
-            coflow,
-            number,
-            process,
-            tenant,
-            key,
-            operator,
-        } = holder;
-        let (this, path) = (self.clone(), self.path_of(process.pid, coflow, number));
-        let caller = Caller {
-            tenant: tenant.clone(),
-            key,
-            operator,
-            ..Caller::default()
-        };
+        let (pid, coflow, number) = (holder.process.pid, holder.coflow, holder.number);
+        let (this, path) = (self.clone(), self.path_of(pid, coflow, number));
+        let tenant = holder.tenant.clone();
         let task = self.runtime.spawn(rationed(async move {
-            let ended = async {
-                while !process.has_ended() {
-                    tokio::time::sleep(LOOK).await;
-                }
-            };
-            tokio::select! {
-                never = hold_for_good(&this.engine, coflow, &caller) => match never {},
-                () = ended => {}
-            }
-            let (threads, group) = (this.threads.clone(), Client::group_of(&caller.tenant));
-            let remove = move || this.remove(process.pid, coflow, number);
+            holder.hold(&this.engine).await;
+            let (threads, group) = (this.threads.clone(), Client::group_of(&holder.tenant));
+            let remove = move || this.remove(pid, coflow, number);
             let _ = threads.pool.run(group, remove).await;
         }));
         running.insert(path, (tenant, task.abort_handle()));

@@ -5,16 +5,18 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tagflow_api::CoflowId;
+use tagflow_protocol::request::{Call, Response};
 use utoipa::{IntoParams, ToSchema};
 
 use super::auth::Known;
 use super::connections::Connection;
 use super::extract::{Path, Query};
 use super::holders::Holder;
-use super::lease::hold_for_good;
+use super::lease::{hold_for_good, request};
 use super::process::Process;
 use super::shares::Client;
 use super::{App, Refusal};
+use crate::config::Tenant;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -26,7 +28,7 @@ pub struct Claim {
 
 #[derive(Serialize, ToSchema)]
 pub struct HoldTaken {
-    /// False if the daemon cannot see that process, or cannot store the hold. Nothing is held then.
+    /// False if the daemon cannot see that process, store the hold, or renew the lease in the caller's name.
     held: bool,
 }
 
@@ -42,7 +44,20 @@ pub async fn hold(
     Query(Claim { pid: own_pid }): Query<Claim>,
 ) -> Result<Json<HoldTaken>, Refusal> {
     let (holders, pid) = (app.holders.clone(), connection.origin().pid());
+    // It covers the time until the stored hold runs.
+    let _meanwhile = app.engine.request(request(coflow, &caller, Call::Hold));
+    match app
+        .engine
+        .request(request(coflow, &caller, Call::Renew))
+        .await
+    {
+        Response::Renewed => {}
+        Response::Status(status) if !status.released => {}
+        _ => return Ok(Json(HoldTaken { held: false })),
+    }
     let group = Client::group_of(&caller.tenant);
+    let makes_operators = |it: &Tenant| it.name == caller.tenant && it.operator;
+    let by_tenant = app.engine.config().tenants.iter().any(makes_operators);
     let add = move || {
         let holder = Holder {
             coflow,
@@ -51,6 +66,7 @@ pub async fn hold(
             tenant: caller.tenant,
             key: caller.key,
             operator: caller.operator,
+            by_tenant,
         };
         let warn = |error| tracing::warn!(%coflow, %error, "cannot store a hold on a lease");
         holders.add(holder).map_err(warn).ok()

@@ -7,7 +7,7 @@ use tagflow_api::CoflowId;
 use tagflow_protocol::request::{Call, Caller, Request, Response};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::App;
 use super::connections::Connection;
@@ -18,10 +18,8 @@ use crate::Engine;
 
 /// Most reads end sooner than this, and cost the engine nothing. It is a fifth of the least lease.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-/// A hold that ends is asked for again.
-const PAUSE: Duration = Duration::from_millis(50);
-/// So is one that lasts, to learn whether the coflow has since completed and needs it no more.
-const REVIEW: Duration = Duration::from_secs(5);
+/// A hold that the engine cannot take is asked for again.
+const PAUSE: Duration = Duration::from_millis(20);
 
 pub fn request(id: CoflowId, caller: &Caller, call: Call) -> Request {
     Request {
@@ -36,14 +34,21 @@ pub fn announce(app: &App, id: CoflowId, caller: &Caller, body: &Upload) -> impl
     (body.may_wait()).then(|| app.engine.request(request(id, caller, Call::Announce)))
 }
 
-/// Holds the lease while this is awaited. On any host it counts as a call in progress, which the
-/// steward asks about before a lapse. On a member it also counts as a reader, which spares that question.
-pub async fn hold_for_good(engine: &Engine, id: CoflowId, caller: &Caller) -> Infallible {
-    let _announced = engine.request(request(id, caller, Call::Announce));
-    loop {
-        engine.request(request(id, caller, Call::Hold)).await;
-        sleep(REVIEW).await;
+/// The same for a read, which counts for an operator too.
+pub fn announce_read(app: &App, id: CoflowId, caller: &Caller, body: &Upload) -> impl Send + use<> {
+    (body.may_wait()).then(|| app.engine.request(request(id, caller, Call::Hold)))
+}
+
+/// Holds the lease while this is awaited. Returns once there is nothing to hold.
+pub async fn hold(engine: &Engine, id: CoflowId, caller: &Caller) {
+    while let Response::Error(_) = engine.request(request(id, caller, Call::Hold)).await {
+        sleep(PAUSE).await;
     }
+}
+
+pub async fn hold_for_good(engine: &Engine, id: CoflowId, caller: &Caller) -> Infallible {
+    hold(engine, id, caller).await;
+    std::future::pending().await
 }
 
 /// The coflow counts as being read until this is dropped, and then until the client has emptied
@@ -62,24 +67,8 @@ pub struct Renewal {
 
 impl Hold {
     pub fn start(app: &App, id: CoflowId, caller: &Caller, connection: &Connection) -> Self {
-        let engine = app.engine.clone();
-        let request = request(id, caller, Call::Hold);
+        let (engine, caller) = (app.engine.clone(), caller.clone());
         let (writing, mut written) = watch::channel(());
-        let is_written = {
-            let written = written.clone();
-            move || written.has_changed().is_err()
-        };
-        let renew = async move {
-            loop {
-                // Until the read has been served, this host may have yet to get its share.
-                let was_written = is_written();
-                match timeout(REVIEW, engine.request(request.clone())).await {
-                    Ok(Response::NothingToHold) if was_written => return,
-                    Ok(_) => sleep(PAUSE).await,
-                    Err(_) => {}
-                }
-            }
-        };
         let (socket, is_tcp) = (connection.socket(), connection.is_tcp());
         let taken = async move {
             let _ = written.changed().await;
@@ -90,7 +79,7 @@ impl Hold {
             tokio::select! {
                 biased;
                 () = taken => {}
-                () = renew => {}
+                () = hold(&engine, id, &caller) => {}
             }
         }));
         connection.keep(Renewal {

@@ -51,8 +51,10 @@ fn start_of(pid: i32) -> std::io::Result<Option<u64>> {
         .unwrap_or_default()
         .split_whitespace();
     let is_zombie = fields.next() == Some("Z");
-    let started = fields.nth(18).and_then(|ticks| ticks.parse().ok());
-    Ok(started.filter(|_| !is_zombie))
+    // The state is only that of the first thread, which may end before the others.
+    let has_other_threads = !matches!(fields.nth(16), Some("0" | "1"));
+    let started = fields.nth(1).and_then(|ticks| ticks.parse().ok());
+    Ok(started.filter(|_| !is_zombie || has_other_threads))
 }
 
 #[cfg(test)]

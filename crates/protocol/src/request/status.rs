@@ -42,6 +42,9 @@ pub struct Status {
     /// Some of a complete coflow's lots that are on fewer hosts or racks than that.
     #[n(13)]
     pub risks: Vec<Risk>,
+    /// The shortest lease that it can have from now on, or 0 for none. A steward says so until the release.
+    #[n(14)]
+    pub lease_ms: Option<u64>,
 }
 
 /// The flows of one receiver, which too few hosts hold.

@@ -6,11 +6,11 @@ use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 use crate::cluster::*;
 use crate::reroutes::cut_off;
 
-const LEASE: Nanos = 8 * SECOND;
+pub const LEASE: Nanos = 8 * SECOND;
 /// When the roll call begins, since the steward adds an eighth.
 const END: Nanos = 9 * SECOND;
 
-fn complete(hosts: HostId, steward: HostId, receivers: &[HostId]) -> (Cluster, CoflowId) {
+pub fn complete(hosts: HostId, steward: HostId, receivers: &[HostId]) -> (Cluster, CoflowId) {
     let mut cluster = Cluster::new(hosts);
     let id = cluster.id();
     let call = Call::Submit {

@@ -177,7 +177,8 @@ fn no_one_else_can_keep_a_lease() {
     cluster.sleep(SECOND);
     cluster.caller.tenant = "other".into();
     assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Forbidden);
-    assert_eq!(cluster.refusal(2, id, Call::Hold).code, Code::NotFound);
+    let hold = cluster.call(2, id, Call::Hold);
+    assert!(matches!(hold, Response::NothingToHold), "{hold:?}");
     cluster.sleep(3 * SECOND / 2);
     assert_eq!(cluster.total(|stats| stats.coflows_joined), 0);
 }

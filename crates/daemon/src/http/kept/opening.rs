@@ -3,7 +3,9 @@
 //! A flow is located as for a reader with the source's rights. So only bytes that could be read are sent,
 //! and those never change: a source needs no guard, and a power cut leaves it as it was.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use tagflow_protocol::request::{Call, Caller, Code, Error, Response};
 use tagflow_protocol::{Digest, FlowId};
 use tagflow_store::crc;
 use tagflow_store::digest::Partial;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::BYTES_PREFIX;
@@ -56,7 +59,9 @@ async fn keep_open(app: App, order: Order) {
         order: &order,
         blobs: FxHashMap::default(),
         loans: Vec::new(),
+        holds: JoinSet::new(),
     };
+    opening.hold_leases();
     let patience = Duration::from_nanos(app.engine.config().control().host_timeout);
     let mut failing_since = None;
     let found = loop {
@@ -72,18 +77,7 @@ async fn keep_open(app: App, order: Order) {
         opening.blobs.clear();
         opening.loans.clear();
     };
-    let mut coflows = Vec::from_iter(
-        opening
-            .blobs
-            .into_keys()
-            .filter_map(|path| Some(flow_named(&path)?.0)),
-    );
-    coflows.sort_unstable();
-    coflows.dedup();
-    let hold = |id, caller| app.engine.request(lease::request(id, caller, Call::Hold));
-    let loans = opening.loans;
-    let here = coflows.into_iter().map(|id| hold(id, &order.caller));
-    let _holds = Vec::from_iter(here.chain(loans.iter().map(|it| hold(it.0, &it.1))));
+    opening.blobs.clear();
     app.engine.fill(order, found);
     std::future::pending().await
 }
@@ -113,10 +107,46 @@ struct Opening<'a> {
     order: &'a Order,
     /// By path.
     blobs: FxHashMap<String, Blob>,
-    loans: Vec<(CoflowId, Caller, Loan)>,
+    loans: Vec<Loan>,
+    /// One for each coflow that the source names, except while it waits for a flow to be saved.
+    holds: JoinSet<()>,
 }
 
 impl Opening<'_> {
+    fn hold_leases(&mut self) {
+        let mut coflows = BTreeSet::new();
+        let mut add = |path: &str| coflows.extend(flow_named(path).map(|it| it.0));
+        match &self.order.source {
+            Source::Extents { extents, .. } => extents.iter().for_each(|it| add(&it.path)),
+            Source::Partitioned { path, index } | Source::Ranges { path, index, .. } => {
+                [path, index].into_iter().for_each(|it| add(it))
+            }
+            Source::Slices { prefix, files, .. } => {
+                let names = files.iter().flat_map(|(data, index)| [data, index]);
+                names.for_each(|name| add(&(prefix.clone() + name)))
+            }
+            Source::AsUser { .. } | Source::AsReader { .. } => {
+                unreachable!("the source is unwrapped")
+            }
+        }
+        for id in coflows {
+            let (engine, caller) = (self.app.engine.clone(), self.order.caller.clone());
+            (self.holds).spawn(async move { lease::hold(&engine, id, &caller).await });
+        }
+    }
+
+    /// A wait that lasts holds no lease, since nobody may be left to end it.
+    async fn idly<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let mut wait = pin!(wait);
+        if let Ok(outcome) = timeout(PAUSE, &mut wait).await {
+            return outcome;
+        }
+        self.holds = JoinSet::new();
+        let outcome = wait.await;
+        self.hold_leases();
+        outcome
+    }
+
     async fn open(&mut self) -> Result<(Pieces, Vec<Digest>), Error> {
         let (mut pieces, mut declared) = (Pieces::default(), None);
         match &self.order.source {
@@ -371,24 +401,24 @@ impl Opening<'_> {
             loan: Some(Loan::next_number()),
             ..self.order.caller.clone()
         };
-        let ask = |caller: &Caller, call| self.app.engine.request(lease::request(id, caller, call));
-        let mut found = timeout(patience, ask(&caller, Call::Locate { flow })).await;
+        let engine = &self.app.engine;
+        let locate =
+            |caller: &Caller| engine.request(lease::request(id, caller, Call::Locate { flow }));
+        let mut found = self.idly(timeout(patience, locate(&caller))).await;
         if matches!(&found, Ok(Response::Error(it)) if it.code == Code::WrongHost) {
-            // A decided coflow has saved all that it will, so the rest is a transfer, which may take long.
-            caller.waits_idly = !matches!(ask(&caller, Call::Status).await, Response::Status(it) if it.verdict.is_some());
-            let patience = if caller.waits_idly {
-                patience
-            } else {
-                Duration::MAX
-            };
             let FlowId { batch, index } = flow;
             let loan = Loan::new(
                 [FlowRange::single(tagflow_api::FlowId { batch, index })].into(),
                 false,
             );
             loan.open(self.app, id, &caller);
-            found = timeout(patience, ask(&caller, Call::Locate { flow })).await;
-            self.loans.push((id, caller, loan));
+            self.loans.push(loan);
+            found = self.idly(timeout(patience, locate(&caller))).await;
+        }
+        if let Ok(Response::Fetching) = found {
+            // The rest is a transfer, which may take long.
+            caller.waits_idly = false;
+            found = Ok(locate(&caller).await);
         }
         let unsaved = |_| {
             fault(

@@ -19,7 +19,7 @@ use crate::http::auth::Known;
 use crate::http::connections::Connection;
 use crate::http::convert::range;
 use crate::http::extract::{Path, require_version_7};
-use crate::http::lease::announce;
+use crate::http::lease::announce_read;
 use crate::http::upload::Upload;
 use crate::http::{App, Refusal};
 
@@ -49,7 +49,7 @@ pub async fn read_partitions(
     body: Upload,
 ) -> Result<Response, Refusal> {
     require_version_7(id)?;
-    let _announced = announce(&app, id, &caller, &body);
+    let _announced = announce_read(&app, id, &caller, &body);
     let (request, _) = app.bodies.json(body, Code::BadRequest, checked).await?;
     let (client, wanted) = (connection.client(), request.first..request.end);
     let named = app

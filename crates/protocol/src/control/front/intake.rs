@@ -47,7 +47,10 @@ impl Control {
                 return self.allow_loan(request, id, caller, flows, in_order);
             }
             Call::Spend(flows) => return self.spend_loan(&caller, flows),
-            Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
+            Call::Hold => return self.start_hold(request, id, caller),
+            Call::Renew if self.members.renew_here(&mut self.cx, &caller, id) => {
+                return self.cx.reply(request, Response::Renewed);
+            }
             Call::Announce => {
                 self.front.announced.insert(request, (id, caller));
                 return self.renew_here_for_announced(id);
@@ -193,6 +196,7 @@ impl Control {
             Call::Follow(following) => Op::Follow(following),
             Call::Partitions(query) => Op::Partitions(query),
             Call::Seal => Op::Seal,
+            Call::Renew => Op::Renew,
             Call::Status => Op::Status,
             Call::Wait => Op::Wait,
             Call::Watch(known) => Op::Watch(known),

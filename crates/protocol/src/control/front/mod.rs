@@ -8,6 +8,7 @@
 
 pub(super) mod borrower;
 pub(super) mod early;
+pub(super) mod holds;
 mod intake;
 pub(super) mod interviews;
 pub(super) mod issuer;
@@ -19,6 +20,7 @@ mod routing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::holds::{HoldId, Holds};
 use super::Control;
 use super::context::{Clients, Context};
 use super::link::Watch;
@@ -42,6 +44,7 @@ enum Origin {
     Reader(RequestId),
     Member(Ticket),
     Lease(Ticket),
+    Hold(HoldId),
     Readings(Ticket),
     Loan(u64),
 }
@@ -103,6 +106,7 @@ pub struct Front {
     parked: BTreeMap<CoflowId, Vec<Reader>>,
     /// Calls that the daemon has yet to hand over.
     pub announced: BTreeMap<RequestId, (CoflowId, Caller)>,
+    holds: Holds,
 }
 
 struct Reader {
@@ -212,9 +216,9 @@ impl Control {
                 (self.members).end_readings(&mut self.cx, net, ticket, response)
             }
             (Origin::Lease(ticket), response) => {
-                let renewed = matches!(response, Response::Status(_));
-                self.members.end_renewal(&mut self.cx, ticket, renewed);
+                self.members.end_renewal(&mut self.cx, ticket, &response)
             }
+            (Origin::Hold(hold), response) => self.on_hold_renewed(hold, response),
         }
     }
 

@@ -166,7 +166,8 @@ impl Control {
         let readers = readers.map(|it| (&it.caller, Op::Renew));
         let announced = self.front.announced.values().filter(|it| it.0 == id);
         let announced = announced.map(|it| (&it.1, Op::Status));
-        let mut asks = Vec::from_iter(calls.chain(readers).chain(announced));
+        let holds = self.front.holds.callers(id).map(|it| (it, Op::Renew));
+        let mut asks = Vec::from_iter(calls.chain(readers).chain(holds).chain(announced));
         asks.dedup_by_key(|(caller, op)| (*caller, std::mem::discriminant(op)));
         for (caller, op) in asks {
             let ask = Ask {
@@ -184,7 +185,10 @@ impl Control {
 
     /// A steward's own host answers no roll call, and all its other calls reach the steward at once.
     pub(in crate::control) fn renew_here_for_announced(&mut self, id: CoflowId) {
-        if self.stewards.contains_key(&id) && self.front.announced.values().any(|it| it.0 == id) {
+        if self.stewards.contains_key(&id)
+            && (self.front.announced.values().any(|it| it.0 == id)
+                || self.front.holds.callers(id).next().is_some())
+        {
             self.renew_for_calls(id, self.cx.host());
         }
     }

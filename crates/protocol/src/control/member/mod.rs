@@ -301,6 +301,9 @@ impl Members {
             if let Err(error) = record::permit_owner(caller, &member.tenant, &owner_key) {
                 return cx.reply(request, Response::Error(error));
             }
+            if caller.waits_idly && member.loan.is_some() {
+                return cx.reply(request, Response::Fetching);
+            }
             member.locate(cx, all, net, request, flow);
             if caller.waits_idly {
                 all.readers.make_idle(request);

@@ -269,6 +269,7 @@ impl Record {
             troubles: Vec::new(),
             copies: self.wanted_copies() as u8,
             risks: Vec::new(),
+            lease_ms: None,
         }
     }
 }

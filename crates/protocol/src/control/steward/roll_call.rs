@@ -20,8 +20,14 @@ pub const ANSWER_PAUSE: Nanos = 50 * MILLISECOND;
 /// In a cluster of up to so many hosts, all are asked.
 const MOST_ASKED: usize = 24;
 
+/// Those at which the owner may call. An evicted host may have been silent for only seconds.
+fn peers(cx: &Context) -> impl Iterator<Item = HostId> {
+    let hosts = cx.chain().seats().map(|(host, _)| host);
+    hosts.filter(|&host| cx.chain().is_peer(host))
+}
+
 fn asks_all(cx: &Context) -> bool {
-    cx.chain().active().len() <= MOST_ASKED
+    cx.chain().active().len() <= MOST_ASKED && peers(cx).nth(MOST_ASKED).is_none()
 }
 
 /// How long a lease runs on for the sake of the hosts that are not asked.
@@ -70,7 +76,7 @@ impl RollCall {
             excused: None,
         };
         let hosts = match asks_all(cx) {
-            true => cx.chain().active().to_vec(),
+            true => peers(cx).collect(),
             false => crew.hosts_to_ask(),
         };
         (roll_call.begin_round(cx, term, crew, &hosts)).then(|| Box::new(roll_call))

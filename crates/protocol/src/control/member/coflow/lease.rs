@@ -13,6 +13,8 @@ pub struct Lease {
     due: Option<Nanos>,
     /// There has been a reader since the last renewal started.
     pub owed: bool,
+    /// The last renewal did not succeed.
+    has_failed: bool,
     /// The steward has said that it deletes no flow.
     pub keeps_flows: bool,
     /// It has run out, and the steward may let it lapse without asking again.
@@ -28,6 +30,7 @@ impl Lease {
             period,
             due,
             owed: false,
+            has_failed: false,
             keeps_flows: false,
             is_closing: false,
         }
@@ -38,6 +41,13 @@ impl Lease {
         self.is_closing && !self.keeps_flows
     }
 
+    /// Until when the last renewal covers a read.
+    pub fn covered_until(&self, now: Nanos) -> Nanos {
+        self.due
+            .filter(|_| !self.has_failed)
+            .map_or(now, |due| due.max(now))
+    }
+
     /// Returns false if a renewal is under way already.
     pub fn start_renewal(&mut self) -> bool {
         let starts = self.due.take().is_some();
@@ -46,6 +56,7 @@ impl Lease {
     }
 
     pub fn end_renewal(&mut self, cx: &Context, renewed: bool) {
+        self.has_failed = !renewed;
         let retry = self.period.min(cx.link().patience());
         self.due = Some(cx.now() + if renewed { self.period } else { retry });
     }
