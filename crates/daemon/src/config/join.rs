@@ -59,6 +59,9 @@ impl Join {
         let read = self.rack_file.as_deref().map(read_text).transpose()?;
         let name = read.or_else(|| self.rack.clone()).unwrap_or_default();
         let name = name.trim().to_lowercase();
+        if let Some(path) = self.rack_file.as_ref().filter(|_| name.is_empty()) {
+            bail!("join.rack_file names no rack: {} is empty", path.display());
+        }
         ensure!(
             is_plain_rack_name(&name),
             "the rack's name {name:?} must be letters and digits, with only - _ . : or / between them"

@@ -207,7 +207,7 @@ impl Attached {
     fn open(&self, name: &str, access: Access) -> io::Result<RealFile> {
         let direct = self.direct && access != Access::ReadCached;
         let mut flags = match access {
-            Access::Read | Access::ReadCached => OFlags::RDONLY,
+            Access::Read | Access::ReadCached | Access::ReadDevice => OFlags::RDONLY,
             Access::Write => OFlags::RDWR,
             Access::Create => OFlags::RDWR | OFlags::CREATE,
         };
@@ -217,6 +217,8 @@ impl Attached {
         if access == Access::ReadCached {
             // The reader chooses what to prefetch. The kernel would guess at megabytes.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        } else if access == Access::ReadDevice && !direct {
+            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
         }
         let directory = self.address.clone();
         Ok(RealFile {

@@ -299,7 +299,7 @@ impl Disk for Watched<dyn Disk> {
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
         let kind = match access {
-            Access::Read | Access::ReadCached => Kind::Open,
+            Access::Read | Access::ReadCached | Access::ReadDevice => Kind::Open,
             Access::Write | Access::Create => Kind::Other,
         };
         let name = name.to_owned();

@@ -56,6 +56,14 @@ pub enum ReadError {
     Busy(io::Error),
 }
 
+/// Where a read may find its bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Medium {
+    Any,
+    /// A sound copy in memory says nothing of what a restart would find.
+    Device,
+}
+
 /// An extent that must be read and checked whole, for the part of it that is wanted.
 #[derive(Clone)]
 pub struct Need {
@@ -128,6 +136,7 @@ pub fn read_sound(
         storage,
         errands,
         &extents.iter().map(need).collect::<Vec<_>>(),
+        Medium::Any,
     ) {
         Ok(chunks) => {
             let mut all = Bytes::from(chunks.concat());
@@ -145,14 +154,21 @@ pub fn read_sound(
 }
 
 /// From the frames that are still in memory, and the rest from the disk.
-pub fn fetch(storage: &Arc<Storage>, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
-    let kept = find_kept(storage, needs);
+pub fn fetch(
+    storage: &Arc<Storage>,
+    needs: &[Need],
+    medium: Medium,
+) -> Result<Vec<Bytes>, ReadError> {
+    let kept = match medium {
+        Medium::Any => find_kept(storage, needs),
+        Medium::Device => Vec::new(),
+    };
     if kept.iter().all(Option::is_none) {
-        return load(storage, &storage.readers, needs);
+        return load(storage, &storage.readers, needs, medium);
     }
     let missed = needs.iter().zip(&kept).filter(|(_, kept)| kept.is_none());
     let missed: Vec<Need> = missed.map(|(need, _)| need.clone()).collect();
-    let mut loaded = load(storage, &storage.readers, &missed)?.into_iter();
+    let mut loaded = load(storage, &storage.readers, &missed, medium)?.into_iter();
     let (mut chunks, mut rest) = (Vec::new(), Bytes::new());
     for (need, kept) in needs.iter().zip(kept) {
         chunks.push(kept.unwrap_or_else(|| {
@@ -172,7 +188,9 @@ pub fn fetch_promptly(storage: &Storage, needs: &[Need]) -> Option<Vec<Bytes>> {
     drop(recent);
     match are_kept {
         true => find_kept(storage, needs).into_iter().collect(),
-        false if is_memory(storage) => load_here(storage, needs, &Progress::default()).ok(),
+        false if is_memory(storage) => {
+            load_here(storage, needs, Medium::Any, &Progress::default()).ok()
+        }
         false => None,
     }
 }
@@ -197,15 +215,10 @@ fn find_kept(storage: &Storage, needs: &[Need]) -> Vec<Option<Bytes>> {
 fn open(
     storage: &Storage,
     need: &Need,
-    cached: bool,
+    access: Access,
     at: &Progress,
 ) -> Result<Box<dyn File>, ReadError> {
     let segment = need.extent.segment;
-    let access = if cached {
-        Access::ReadCached
-    } else {
-        Access::Read
-    };
     let name = segment::name(segment);
     let open_on = |volume: VolumeId| {
         let spot = Spot {
@@ -275,13 +288,14 @@ fn load(
     storage: &Arc<Storage>,
     errands: &Errands,
     needs: &[Need],
+    medium: Medium,
 ) -> Result<Vec<Bytes>, ReadError> {
     let at = Progress::default();
     if needs.is_empty() || is_memory(storage) {
-        return load_or_inspect(storage, needs, &at);
+        return load_or_inspect(storage, needs, medium, &at);
     }
     let own = (storage.clone(), needs.to_vec(), at.clone());
-    let result = errands.run(move || load_or_inspect(&own.0, &own.1, &own.2));
+    let result = errands.run(move || load_or_inspect(&own.0, &own.1, medium, &own.2));
     let (mut last, mut looks) = (Spot::default(), 0);
     loop {
         match result.recv_timeout(LOOK_PERIOD) {
@@ -312,20 +326,31 @@ fn load(
 fn load_or_inspect(
     storage: &Arc<Storage>,
     needs: &[Need],
+    medium: Medium,
     at: &Progress,
 ) -> Result<Vec<Bytes>, ReadError> {
-    load_here(storage, needs, at).inspect_err(|_| {
+    load_here(storage, needs, medium, at).inspect_err(|_| {
         let volume = at.lock().volume;
         replace::inspect(storage, volume);
     })
 }
 
 /// No need is split between two chunks.
-fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Bytes>, ReadError> {
+fn load_here(
+    storage: &Storage,
+    needs: &[Need],
+    medium: Medium,
+    at: &Progress,
+) -> Result<Vec<Bytes>, ReadError> {
     let mut order: Vec<usize> = (0..needs.len()).collect();
     order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
     let mut runs = join_neighbours(needs, &order, Need::blocks, MOST_GAP);
-    let scattered = are_scattered(needs, &runs);
+    let access = match medium {
+        Medium::Device => Access::ReadDevice,
+        Medium::Any if are_scattered(needs, &runs) => Access::ReadCached,
+        Medium::Any => Access::Read,
+    };
+    let scattered = access == Access::ReadCached;
     if scattered {
         runs = join_neighbours(needs, &order, Need::place, MOST_CACHED_GAP);
     }
@@ -333,7 +358,7 @@ fn load_here(storage: &Storage, needs: &[Need], at: &Progress) -> Result<Vec<Byt
     let mut answer = Answer::new(&storage.pool, needs, &runs, scattered);
     let mut ahead = ReadAhead::default();
     for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
-        let file = open(storage, &needs[runs[0].needs[0]], scattered, at)?;
+        let file = open(storage, &needs[runs[0].needs[0]], access, at)?;
         let volume = &storage.volumes[at.lock().volume];
         let places = runs
             .iter()

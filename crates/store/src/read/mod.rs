@@ -13,7 +13,7 @@ use bytes::Bytes;
 use either::Either;
 use tagflow_protocol::{Digest, FlowKey, Ticket};
 
-use self::fetch::{Need, ReadError, fetch, fetch_promptly};
+use self::fetch::{Medium, Need, ReadError, fetch, fetch_promptly};
 use crate::buffer::{Buffer, LEAST_STREAMING_BYTES};
 use crate::catalog::Change;
 use crate::digest::Partial;
@@ -69,6 +69,7 @@ impl AsMut<[u8]> for Room {
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) storage: Arc<Storage>,
+    medium: Medium,
 }
 
 impl Reader {
@@ -76,7 +77,16 @@ impl Reader {
     pub const BATCH_BYTES: u64 = 2 << 20;
 
     pub(crate) fn new(storage: Arc<Storage>) -> Self {
-        Self { storage }
+        let medium = Medium::Any;
+        Self { storage, medium }
+    }
+
+    /// A reader that takes nothing from memory or the page cache, and so proves what it reads.
+    pub fn of_device(&self) -> Self {
+        Self {
+            medium: Medium::Device,
+            ..self.clone()
+        }
     }
 
     /// Returns exactly the bytes of `spans`, checked and in order, cut into chunks at arbitrary
@@ -85,7 +95,7 @@ impl Reader {
     pub fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
         self.settled(|| {
             let needs = plan(&self.storage.ledger.lock().catalog.index, spans);
-            fetch(&self.storage, &needs?)
+            fetch(&self.storage, &needs?, self.medium)
         })
     }
 
@@ -95,7 +105,9 @@ impl Reader {
         self.settled(|| {
             loop {
                 match self.plan_whole(spans) {
-                    Ok((needs, contents)) => return Ok((fetch(&self.storage, &needs?)?, contents)),
+                    Ok((needs, contents)) => {
+                        return Ok((fetch(&self.storage, &needs?, self.medium)?, contents));
+                    }
                     Err(unsummed) => drop(self.reread(unsummed)?),
                 }
             }
@@ -141,7 +153,7 @@ impl Reader {
                     crc32c = crc::join(crc32c, checksum, length);
                     continue;
                 }
-                for chunk in fetch(&self.storage, &[need])? {
+                for chunk in fetch(&self.storage, &[need], self.medium)? {
                     crc32c = crc::join(crc32c, frame::checksum(&chunk), chunk.len() as u32);
                 }
             }
@@ -149,9 +161,9 @@ impl Reader {
         })
     }
 
-    /// Reads all of a flow, which shows that it can be read, and gives its digest to one that has none.
+    /// Reads all of a flow from its device, and gives its digest to one that has none.
     pub fn reread(&self, key: FlowKey) -> Result<Content, ReadError> {
-        let (began, outcome) = (Instant::now(), self.read_through(key));
+        let (began, outcome) = (Instant::now(), self.of_device().read_through(key));
         if !matches!(outcome, Err(ReadError::Busy(_))) {
             self.storage.forget_doubts(Target::Flow(key), began);
         }

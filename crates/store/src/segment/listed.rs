@@ -43,7 +43,9 @@ impl Listed {
         let frames = all.frames.iter().chain(all.moved.iter().map(|it| &it.1));
         let entries = frames.flat_map(|frame| &frame.entries);
         let sound_bytes = entries.map(|entry| u64::from(entry.length)).sum();
-        Ok((all.end_mark.unwrap_or(all.end).into(), sound_bytes))
+        // The journal leads past a damaged header.
+        let end_mark = all.end_mark.max(self.tail.end_mark);
+        Ok((end_mark.unwrap_or(all.end).into(), sound_bytes))
     }
 
     /// For the log.

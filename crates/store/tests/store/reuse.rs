@@ -269,6 +269,21 @@ fn a_copy_that_overtook_the_writer_does_not_hide_its_original() {
 }
 
 #[test]
+fn an_earlier_copy_does_not_hide_an_original_with_a_damaged_header() {
+    let ((disk, mut host), name) = (with_blank(), "segment-00000001");
+    let flows = [0, 1].map(|index| Flow::new(1, index, 20_000));
+    host.save(flows[0]);
+    let mut backup = disk.state().image();
+    backup.retain(|it, _| it == name);
+    host.save(flows[1]);
+    host.store.close();
+    disk.edit(name, |file| file[BLOCK] ^= 1);
+    let both = [backup, disk.state().image()].map(disk_with);
+    let host = Host::on_all(&both, options()).unwrap();
+    assert!(flows.iter().all(|&flow| host.serves(flow)));
+}
+
+#[test]
 fn a_copied_directory_resumes_no_flow_from_a_reused_segment() {
     let (disk, mut host) = with_blank();
     let (whole, unfinished) = (Flow::new(1, 0, 100), Flow::new(1, 1, 30_000));
