@@ -1,11 +1,11 @@
-# An error of the Python client had the token in it
+# The Python client put a token in its traceback
 
-**Found by** the tester of the guards.
+**Found by** the tester of tokens.
 
-**How it showed.** A token or key that ended in a line break gave `Invalid header value`, with the value.
+**How it showed.** A token or key that ended in a newline came out in a `ValueError`.
 
 **Cause.** The HTTP library quotes a header that it refuses.
 
-**Fix.** The client checks both when it is made, and names only which is wrong.
+**Fix.** The client refuses a line break first, and names only the setting.
 
-**Test.** `guards/python_error_prints_the_token.py`.
+**Tests.** `python_error_prints_the_token.py`.

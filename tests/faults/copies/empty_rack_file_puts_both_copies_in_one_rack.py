@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/copies.md: with two copies a flow "outlives any one host or rack, and the sources may go at the verdict". docs/configuration.md: `rack_file` is "a file that has" the rack's name.
 
 Six stable hosts are in three racks. A machine in rack r0 joins with a `rack_file`, and is listed there. It restarts while that file is empty, as it is when the command

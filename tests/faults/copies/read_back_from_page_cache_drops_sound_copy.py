@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/batches.md: "Before the old one leaves, and before the verdict, the new one reads those batches back from its disk." "No fault drops" a saved batch.
 
 A saved batch of twenty flows of 2 MB is rerouted from host 3 to host 4, where a client reads it. Its sources are gone. Some blocks then rot on host 4's device, and the coflow is sealed. The read-back must

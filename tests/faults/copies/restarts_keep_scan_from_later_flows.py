@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/copies.md: damage is found "by a background scan at `storage.scan_bytes_per_s`".
 
 A host's pass takes 2 s of rest and about 5 s of reading, and its daemon restarts every 4 s. By default that is like a terabyte on a host that restarts daily. Its newest flow is damaged,

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """docs/copies.md: "The scan reads the device, never a cache".
 
-A host without direct I/O has served a flow, so its pages are cached. A bit of it then rots on the device. The scan must mend it from its source.
+A host without direct I/O has served a flow, so its pages are cached. A bit of it then rots on the device. The scan must mend it from its second copy.
 It needs root and a loop device.
 """
 
 import mmap
+import os
 
 from device import Image
 from pool import until
@@ -23,7 +24,10 @@ with Cluster(2) as c:
         return plain(text).replace("[storage]\n", fast)
 
     c.boot(edit)
-    url, data = c.save(0, 1, 1_000_000)
+    data = os.urandom(1_000_000)
+    flow = {"from": 0, "to": 1, "path": c.file("a", data)}
+    url = c.submit(0, {"flows": [flow], "copies": 2})[0]
+    assert c.outcome(0, url, 30) == "complete"
     c.stop(1), c.start(1)
     assert c.check(1, url, data) == "ok"
     with open(disk.path, "r+b") as file, mmap.mmap(file.fileno(), 0) as image:

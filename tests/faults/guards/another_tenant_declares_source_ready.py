@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/api.md: with `Tagflow-Key`, "only calls with the same tenant and key may use" a coflow. docs/operating.md:
 "A tenant cannot use another's coflows".
 

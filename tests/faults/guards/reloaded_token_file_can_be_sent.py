@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/security.md: "The daemon's key, token file and configuration are refused under any name".
 docs/configuration.md: a reload applies `[join]`.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/security.md: a client cannot read "the daemon's key, configuration or store".
 
 Steps: one of `storage.dir` is a link to a directory on a scratch disk, which lies under a token's root. The operator

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/security.md: a client cannot "read outside the roots, or the daemon's key, configuration or store".
 
 Steps: the store's directory lies under a root, and the daemon reaches it through a bind mount. The Helm chart does that

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/security.md: "A tenant that the sending host does not list" may send "Nothing", and "A reload that takes ...
 a tenant from a host also applies to sources that are being sent or awaited".
 

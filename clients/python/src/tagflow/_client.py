@@ -91,6 +91,10 @@ class Client:
             headers["Tagflow-Key"] = _secret("key", key)
         if token := token or os.environ.get("TAGFLOW_TOKEN"):
             headers["Authorization"] = b"Bearer " + _secret("token", token)
+        for name, secret in ("key", key), ("token", token):
+            # The HTTP library's own error would quote it.
+            if secret and ("\n" in secret or "\r" in secret):
+                raise ValueError(f"the {name} has a line break")
         self._daemon = _http.Daemon(place, headers, patience, always_check)
 
     @property

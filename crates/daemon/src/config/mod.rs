@@ -151,6 +151,9 @@ pub struct Api {
     pub socket: PathBuf,
     /// A TCP listener, whose callers need a tenant's token.
     pub listen: Option<SocketAddr>,
+    /// Whether callers from outside the daemon's PID namespace need a token, whatever their user.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub contained: bool,
 }
 
 impl Default for Api {
@@ -158,6 +161,7 @@ impl Default for Api {
         Self {
             socket: "api.sock".into(),
             listen: None,
+            contained: false,
         }
     }
 }

@@ -1,16 +1,16 @@
 //! Hands the opening of a source that names no file to the API's side, which locates flows as a reader does.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use tagflow_protocol::Digest;
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::{Caller, Error};
+use tagflow_protocol::request::{Caller, Code, Error};
 use tagflow_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Engine;
 use super::mail::Mail;
-use crate::source::{Opened, Pieces};
+use crate::source::{Opened, Pieces, Roots};
 
 /// See [`Output::OpenSource`](tagflow_protocol::io::Output::OpenSource).
 pub struct Order {
@@ -59,9 +59,33 @@ impl Engine {
         self.environment.fileless.receiver.lock().unwrap().take()
     }
 
+    /// What the order's tenant may send now.
+    pub(crate) fn permit(&self, order: &Order) -> Result<Arc<Roots>, Error> {
+        let roots = self
+            .environment
+            .confined
+            .read()
+            .unwrap()
+            .get(&order.caller.tenant, None);
+        let name = order.source.name();
+        let refusal = || {
+            let message = format!("source {name:?} is for a tenant that its host does not list");
+            Error::new(Code::SourceForbidden, message)
+        };
+        roots.is_listed().then_some(roots).ok_or_else(refusal)
+    }
+
     pub(crate) fn fill(&self, order: Order, found: Result<(Pieces, Vec<Digest>), Error>) {
-        let opened = found
-            .map(|(pieces, digests)| Opened::of_pieces(order.reader, pieces, order.parts, digests));
+        let opened = self.permit(&order).and_then(|roots| {
+            let (pieces, digests) = found?;
+            Ok(Opened::of_pieces(
+                order.reader,
+                roots,
+                pieces,
+                order.parts,
+                digests,
+            ))
+        });
         self.environment
             .mailer
             .send(Mail::Sources(vec![(order.token, opened)]));

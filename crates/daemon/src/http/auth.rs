@@ -152,7 +152,7 @@ fn identify_by(
         }
         (None, Origin::Socket { uid: None, .. }) => {
             return Err(stranger(
-                "the daemon's user namespace shows this user as it shows every outsider, so the call needs a tenant's bearer token".into(),
+                "the daemon's user namespace, or api.contained, makes this user an outsider, so the call needs a tenant's bearer token".into(),
             ));
         }
         (

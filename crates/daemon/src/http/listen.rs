@@ -134,7 +134,10 @@ fn listen(
     Accepting(app.threads.prompt(serving))
 }
 
-async fn accept(listener: &AsyncFd<Arc<OwnedFd>>) -> io::Result<(OwnedFd, Origin)> {
+async fn accept(
+    listener: &AsyncFd<Arc<OwnedFd>>,
+    contained: bool,
+) -> io::Result<(OwnedFd, Origin)> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let accept = |listener: &Arc<OwnedFd>| Ok(acceptfrom_with(listener, flags)?);
     let (socket, from) = listener.async_io(Interest::READABLE, accept).await?;
@@ -151,10 +154,12 @@ async fn accept(listener: &AsyncFd<Arc<OwnedFd>>) -> io::Result<(OwnedFd, Origin
         None => {
             // A peer in another PID namespace has process 0, which rustix's call cannot return.
             let peer = getsockopt(&socket, PeerCredentials)?;
+            // A container chooses its own user.
+            let is_outsider = contained && peer.pid() == 0;
             Origin::Socket {
-                uid: user_ids::identified(peer.uid()),
+                uid: user_ids::identified(peer.uid()).filter(|_| !is_outsider),
                 pid: Some(peer.pid()),
-                owner: user_ids::is_operator(peer.uid()),
+                owner: !is_outsider && user_ids::is_operator(peer.uid()),
             }
         }
     };
@@ -181,7 +186,7 @@ async fn serve(
         if accepted.is_multiple_of(ACCEPTS_AT_ONCE) {
             tokio::task::yield_now().await;
         }
-        let (socket, origin) = match accept(&listener).await {
+        let (socket, origin) = match accept(&listener, app.engine.config().api.contained).await {
             Ok(new) => new,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");

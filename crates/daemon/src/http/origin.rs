@@ -5,7 +5,7 @@ use std::net::IpAddr;
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
     Socket {
-        /// `None` for a user that the daemon's user namespace cannot tell from others.
+        /// `None` for a user that the daemon's user namespace cannot tell from others, or one outside its container.
         uid: Option<u32>,
         pid: Option<i32>,
         /// The user is root or the daemon's own.

@@ -3,6 +3,7 @@
 use std::io::IoSliceMut;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tagflow_protocol::Digest;
@@ -11,20 +12,20 @@ use tagflow_store::{ReadError, Reader, Span, Whole};
 
 use super::ahead::Ahead;
 use super::saved::Saved;
-use super::{Opened, Stretch, Wait};
+use super::{Opened, Roots, Stretch, Wait};
 
 pub(super) enum Fileless {
     /// Saved flows, for their other holders.
     Supply(Saved),
     /// A manifest's source.
-    Named(Reader, Arc<Pieces>, Ahead),
+    Named(Reader, Arc<Pieces>, Ahead, Arc<Roots>),
 }
 
 impl std::fmt::Debug for Fileless {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             Self::Supply(saved) => saved.fmt(out),
-            Self::Named(_, pieces, _) => pieces.bounds.fmt(out),
+            Self::Named(_, pieces, ..) => pieces.bounds.fmt(out),
         }
     }
 }
@@ -117,7 +118,13 @@ impl Pieces {
 
 impl Opened {
     /// `digests` are as [`Opened::digests`].
-    pub fn of_pieces(reader: Reader, pieces: Pieces, parts: u32, digests: Vec<Digest>) -> Self {
+    pub fn of_pieces(
+        reader: Reader,
+        roots: Arc<Roots>,
+        pieces: Pieces,
+        parts: u32,
+        digests: Vec<Digest>,
+    ) -> Self {
         let pieces = Arc::new(pieces);
         let (store, own) = (reader.clone(), pieces.clone());
         let ahead = Ahead::with(pieces.length(), move |bytes| {
@@ -126,7 +133,7 @@ impl Opened {
         });
         Self {
             bounds: pieces.bounds.clone(),
-            saved: Some(Box::new(Fileless::Named(reader, pieces, ahead))),
+            saved: Some(Box::new(Fileless::Named(reader, pieces, ahead, roots))),
             number: crate::random::random() >> 32,
             parts,
             digests,
@@ -145,7 +152,11 @@ impl Fileless {
     ) -> Result<bool, Error> {
         let (reader, pieces, ahead) = match self {
             Self::Supply(saved) => return saved.read(stretches, buffers, wait),
-            Self::Named(reader, pieces, ahead) => (reader, pieces, ahead),
+            Self::Named(.., roots) if roots.revoked.load(Relaxed) => {
+                let message = "a source was opened before its tenant's rights changed";
+                return Err(Error::new(Code::SourceChanged, message));
+            }
+            Self::Named(reader, pieces, ahead, _) => (reader, pieces, ahead),
         };
         let from_disk = |spans: &[Span]| match reader.read_whole(spans) {
             Ok(whole) => Ok(Some(whole)),

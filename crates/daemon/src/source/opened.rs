@@ -95,7 +95,7 @@ impl Opened {
 
     pub(super) fn length(&self) -> u64 {
         match self.saved.as_deref() {
-            Some(Fileless::Named(_, pieces, _)) => pieces.length(),
+            Some(Fileless::Named(_, pieces, ..)) => pieces.length(),
             _ => self.runs.last().map_or(0, |run| run.end),
         }
     }

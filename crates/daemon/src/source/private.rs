@@ -6,6 +6,8 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
+
 use super::links::{Resolved, resolve, resolve_all};
 use super::rights::proc_path;
 use crate::config::files::staged_name;
@@ -38,6 +40,12 @@ impl Private {
         }
     }
 
+    pub(super) fn add(&mut self, more: &Self) {
+        self.files.extend_from_slice(&more.files);
+        self.places.extend_from_slice(&more.places);
+        self.versions.extend_from_slice(&more.versions);
+    }
+
     /// Forgets the places that no root leads to.
     pub(super) fn keep_near(&mut self, is_near: impl Fn(&Path) -> bool) {
         self.places
@@ -47,26 +55,55 @@ impl Private {
 
     /// `meta` is the file's.
     pub(super) fn has(&self, file: &File, meta: &Metadata) -> io::Result<bool> {
-        let is_it = |own: Metadata| (own.dev(), own.ino()) == (meta.dev(), meta.ino());
-        if (self.files.iter()).any(|path| path.metadata().is_ok_and(is_it)) {
+        let is_at = |path: &PathBuf| path.metadata().is_ok_and(|it| is_same(&it, meta));
+        if self.files.iter().any(is_at) {
             return Ok(true);
-        } else if self.places.is_empty() && self.versions.is_empty() {
-            return Ok(false);
         }
         let real = proc_path(file.as_fd()).read_link()?;
         let is_version = |(directory, name): &(_, PathBuf)| {
             real.starts_with(directory)
                 && (real.ends_with(name) || real.ends_with(staged_name(name)))
         };
-        let is_former = |place: &Path| {
-            let former = place.with_file_name(BOTH_KEYS_FILE);
-            real == former || real == staged_name(&former)
-        };
         // A new key lies beside the old one until its rename, or for good after a crash.
-        let is_at = |place: &Path| {
-            real.starts_with(place) || real == staged_name(place) || is_former(place)
+        let is_beside = |own: &PathBuf| {
+            let own = resolve(own, |_, _| true);
+            let former = own.with_file_name(BOTH_KEYS_FILE);
+            [staged_name(&own), staged_name(&former), former, own]
+                .iter()
+                .any(is_at)
         };
-        Ok(self.places.iter().any(|place| is_at(place.path()))
-            || self.versions.iter().any(is_version))
+        let may_be_beside = real == staged_name(&real) || real.ends_with(BOTH_KEYS_FILE);
+        Ok(self
+            .places
+            .iter()
+            .any(|place| real.starts_with(place.path()))
+            || self.versions.iter().any(is_version)
+            || (may_be_beside && self.files.iter().any(is_beside))
+            || is_of_a_store(&real, meta)?)
     }
+}
+
+fn is_same(one: &Metadata, other: &Metadata) -> bool {
+    (one.dev(), one.ino()) == (other.dev(), other.ino())
+}
+
+/// A store's files are known by their names and by the marker beside them. That holds under any mount,
+/// on a new disk and in a backup, and asks nothing of a disk that may hang.
+fn is_of_a_store(real: &Path, meta: &Metadata) -> io::Result<bool> {
+    let (Some(directory), Some(name)) = (real.parent(), real.file_name()) else {
+        return Ok(false);
+    };
+    if !tagflow_store::may_hold_data(name) {
+        return Ok(false);
+    }
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let directory = rustix::fs::open(directory, flags, Mode::empty())?;
+    let pinned = proc_path(directory.as_fd());
+    for marker in tagflow_store::markers() {
+        if pinned.join(marker).try_exists()? {
+            return Ok(true);
+        }
+    }
+    // If it has moved meanwhile, that was another directory.
+    Ok(!is_same(&pinned.join(name).symlink_metadata()?, meta))
 }

@@ -114,6 +114,18 @@ impl Roots {
         })
     }
 
+    /// The same, without these files either.
+    pub fn without(&self, more: &Private) -> Self {
+        let mut roots = self.clone();
+        Arc::make_mut(&mut roots.private).add(more);
+        roots
+    }
+
+    /// Whether its host knows the tenant. No kind of source is sent for any other.
+    pub fn is_listed(&self) -> bool {
+        self.is_listed
+    }
+
     /// Only `directories`. A tenant may be able to replace its own, so no link to one is followed.
     pub fn narrowed(&self, directories: &[PathBuf]) -> Result<Self> {
         let narrow = |written: &PathBuf| {

@@ -37,6 +37,11 @@ const TMPFS: u32 = 0x0102_1994;
 /// A command of `fcntl(2)`, which the `libc` crate lacks.
 const F_SETSIG: libc::c_int = 10;
 
+/// Every directory of a store has a file with one of these names.
+pub fn markers() -> impl Iterator<Item = String> {
+    (1..=FORMAT_VERSION).map(|version| format!("{FORMAT_PREFIX}{version}"))
+}
+
 pub(crate) struct Directory {
     path: PathBuf,
     host: HostId,

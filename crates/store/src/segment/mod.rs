@@ -35,6 +35,12 @@ pub fn is_segment(file: &OsStr) -> bool {
     file.to_str().and_then(parse_name).is_some()
 }
 
+/// Whether a store could have flows' bytes or records in a file of this name.
+pub fn may_hold_data(file: &OsStr) -> bool {
+    let has = |prefix: &str| file.as_encoded_bytes().starts_with(prefix.as_bytes());
+    has(PREFIX) || has(blank::PREFIX) || has("journal")
+}
+
 pub fn parse_name(text: &str) -> Option<SegmentId> {
     text.strip_prefix(PREFIX)?
         .parse()

@@ -54,6 +54,9 @@ pub fn serve(app: &App) {
 
 /// It holds the leases of the source's flows until it is dropped.
 async fn keep_open(app: App, order: Order) {
+    if let Err(refusal) = app.engine.permit(&order) {
+        return app.engine.fill(order, Err(refusal));
+    }
     let mut opening = Opening {
         app: &app,
         order: &order,

@@ -8,9 +8,9 @@ use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Leases};
 use crate::control::shares::packed_call::{Cut, PackedCall, Purpose};
 use crate::control::shares::{self, routes};
-use crate::request::{Call, Code, Error, Estimate, Request, RequestId, Response};
+use crate::request::{Call, Caller, Code, Error, Estimate, Request, RequestId, Response};
 use crate::transport::Port;
-use crate::{CoflowId, MILLISECOND};
+use crate::{CoflowId, FlowId, MILLISECOND};
 
 const MIN_LEASE_MS: u64 = 100;
 
@@ -87,6 +87,8 @@ impl Control {
         });
         if let Ok(Call::Issue) = checked {
             return self.issue(request, id);
+        } else if let Ok(Call::Permit) = checked {
+            return self.permit(request, id, caller);
         }
         let op = checked.and_then(|call| {
             let (op, cut) = self.op_for(call)?;
@@ -99,6 +101,17 @@ impl Control {
             Ok((Op::Locate(flow, ..), _)) => self.read(net, request, id, caller, flow),
             Ok((op, cut)) => self.start_step(id, caller, (op, cut), origin, watch),
             Err(error) => self.cx.reply(request, Response::Error(error)),
+        }
+    }
+
+    /// A sender may not know the owner's key. It then asks as a receiver does, and is told.
+    fn permit(&mut self, request: RequestId, id: CoflowId, caller: Caller) {
+        match self.members.permit(&caller, id) {
+            Some(response) => self.cx.reply(request, response),
+            None => {
+                let op = Op::Locate(FlowId { batch: 0, index: 0 }, Standing::Receives, None);
+                self.start_call(id, caller, op, Origin::Client(request))
+            }
         }
     }
 
@@ -210,6 +223,7 @@ impl Control {
             | Call::Announce
             | Call::Look(_)
             | Call::Issue
+            | Call::Permit
             | Call::List(_)
             | Call::Accounts
             | Call::Interview(_)
