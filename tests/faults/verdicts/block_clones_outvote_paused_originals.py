@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Clones from block snapshots outvote their paused originals.
 
 Promise: P2, one verdict. membership.md: machines at new addresses "do not count at all if they began with empty or copied

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Hosts that are restored from block snapshots deny complete coflows.
 
 Promise: P2 and P5. guarantees.md lets three keepers of six "lose synced state at once". storage.md asks for

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Under the Helm chart, a first pod that loses its volume founds a separate cluster if the tokens' secret is gone.
 
 Promise: P2, and membership.md: "An empty disk alone never founds a cluster." kubernetes.md admits it: "Keep that secret."

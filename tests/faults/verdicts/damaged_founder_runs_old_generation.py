@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One flipped bit in the journal of one host of six makes it a cluster of its own, which gives a second verdict.
 
 Promise: P5, "A host that returns with an old, empty or damaged disk catches up before it serves a reader or votes",

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A true `tagflow hosts destroyed`, run where the error asks for it, makes a second cluster and a second verdict.
 
 Promise: P2 and P5. failures.md: "A host that is declared destroyed counts as having lost its state until its groups

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A machine that was declared destroyed runs on, and a coflow has two verdicts.
 
 Promise: P2, "Every host gives the same verdict". membership.md warns: "If one does run again, a verdict can be lost."

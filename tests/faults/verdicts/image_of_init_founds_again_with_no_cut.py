@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A block image that was taken after `init --in-place` founds the cluster again, beside the running one.
 
 Promise: P2 and P5. guarantees.md lets three keepers of six "lose synced state at once".

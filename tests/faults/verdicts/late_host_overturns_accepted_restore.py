@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """P5: "Killing, pausing, cutting off or restarting a host may cost time, never a right answer." P2: "Every host gives the
 same verdict." `tagflow restore accept`: "what only other directories hold is given up".
 

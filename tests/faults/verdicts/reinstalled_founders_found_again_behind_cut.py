@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Founders that are reinstalled with their `founder` files, within an hour of `init`, found the cluster again.
 
 Promise: P2 and P5. guarantees.md lets three keepers of six "lose synced state at once".

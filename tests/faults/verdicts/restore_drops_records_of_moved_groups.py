@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/failures.md: if every keeper is restored, "the coflow goes back to" the time of the backups. P2: "Every host gives
 the same verdict until the record expires."
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """On a file system with no times of creation, a host that is restored from files denies a complete coflow.
 
 Promise: P2 and P5. guarantees.md lets three keepers of six "lose synced state at once". storage.md asks for

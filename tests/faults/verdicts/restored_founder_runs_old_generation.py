@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A founder that is restored from files of before the growth completes coflows that its cluster denies.
 
 Promise: P5, "A host that returns with an old ... disk catches up before it serves a reader or votes", and P2.

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::HostId;
 
 use super::read_text;
@@ -29,9 +30,9 @@ pub struct Grant {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The very file that `init` wrote, or a block image of it. No program can give a copy its time of change.
+    /// The very file that `init` wrote since the machine booted. No program can give a copy its time of change.
     Original,
-    /// A copy, or a file that was written by hand.
+    /// A copy, an image, or a file that was written by hand.
     Recent,
     Expired,
 }
@@ -65,9 +66,12 @@ pub fn read(key_file: &Path) -> Result<Option<Grant>> {
             path.display()
         )
     };
-    parse(&text, changed_s, now_s())
-        .with_context(malformed)
-        .map(Some)
+    let mut grant = parse(&text, changed_s, now_s()).with_context(malformed)?;
+    let uptime_s = clock_gettime(ClockId::Boottime).tv_sec as f64;
+    if grant.kind == Kind::Original && changed_s + uptime_s < now_s() - 1.0 {
+        grant.kind = Kind::Recent;
+    }
+    Ok(Some(grant))
 }
 
 fn parse(text: &str, changed_s: f64, now_s: f64) -> Option<Grant> {

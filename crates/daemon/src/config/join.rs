@@ -69,23 +69,6 @@ impl Join {
         Ok((!name.is_empty()).then_some(name))
     }
 
-    /// Looks the seeds up, which may block. It fails only if none is found.
-    pub fn resolve_seeds(&self) -> Result<Vec<SocketAddr>> {
-        let (mut all, mut failure) = (Vec::new(), None);
-        for seed in &self.seeds {
-            let bare = seed.trim_matches(['[', ']']);
-            let found = seed.to_socket_addrs();
-            match found.or_else(|_| (bare, DEFAULT_PORT).to_socket_addrs()) {
-                Ok(found) => all.extend(found),
-                Err(error) => failure = Some(format!("cannot find the seed {seed:?}: {error}")),
-            }
-        }
-        match failure {
-            Some(failure) if all.is_empty() => bail!(failure),
-            _ => Ok(all),
-        }
-    }
-
     /// A host that knows a `peer` needs no name server to start.
     pub fn own_address(
         &self,
@@ -97,21 +80,40 @@ impl Join {
         }
         let seed = match peer {
             Some(peer) => peer,
-            None => *self
-                .resolve_seeds()?
+            None => *resolve_seeds(&self.seeds)?
                 .first()
                 .context("no seed has an address")?,
         };
-        let any = if seed.is_ipv4() {
-            "0.0.0.0:0"
-        } else {
-            "[::]:0"
-        };
-        let socket = UdpSocket::bind(any)?;
-        let route = socket.connect(seed).and_then(|()| socket.local_addr());
-        let route = route.with_context(|| format!("there is no route to {seed}"))?;
+        let route = socket_towards(seed)?.local_addr()?;
         Ok((route.ip(), bind.map_or(DEFAULT_PORT, |it| it.port())).into())
     }
+}
+
+/// Looks the seeds up, which may block. It fails only if none is found.
+pub fn resolve_seeds(seeds: &[String]) -> Result<Vec<SocketAddr>> {
+    let (mut all, mut failure) = (Vec::new(), None);
+    for seed in seeds {
+        let bare = seed.trim_matches(['[', ']']);
+        let found = seed.to_socket_addrs();
+        match found.or_else(|_| (bare, DEFAULT_PORT).to_socket_addrs()) {
+            Ok(found) => all.extend(found),
+            Err(error) => failure = Some(format!("cannot find the seed {seed:?}: {error}")),
+        }
+    }
+    match failure {
+        Some(failure) if all.is_empty() => bail!(failure),
+        _ => Ok(all),
+    }
+}
+
+pub fn socket_towards(address: SocketAddr) -> Result<UdpSocket> {
+    let socket = UdpSocket::bind(if address.is_ipv4() {
+        "0.0.0.0:0"
+    } else {
+        "[::]:0"
+    })?;
+    (socket.connect(address)).with_context(|| format!("there is no route to {address}"))?;
+    Ok(socket)
 }
 
 /// Written as `tagflow-ID-SECRET`. The ID follows from the secret, and so shows a slip in either.

@@ -24,7 +24,7 @@ pub use directories::{Directories, state_directories};
 pub use files::copy_acl;
 pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList, Racks, is_plain_rack_name};
-pub use join::{DEFAULT_PORT, Join, JoinToken};
+pub use join::{DEFAULT_PORT, Join, JoinToken, resolve_seeds, socket_towards};
 pub(crate) use keys::key_pair;
 pub use keys::{PrivateKey, PrivateKeys, PublicKey};
 pub(crate) use provision::write_host_list;

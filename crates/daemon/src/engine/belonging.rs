@@ -14,7 +14,8 @@ use super::Mail;
 use super::calling::Calling;
 use super::identity::Identity;
 use super::node::Node;
-use crate::config::{HostEntry, HostList, JoinToken, founder};
+use super::witness::Witness;
+use crate::config::{HostEntry, HostList, JoinToken, founder, resolve_seeds};
 use crate::seal::gate::{self, Answer, Knock, Purpose, Visit};
 use crate::seal::{Event, call};
 
@@ -24,9 +25,9 @@ const LONGEST_PAUSE: Nanos = 30 * SECOND;
 /// One search knocks at no more seeds than this.
 const SEEDS_AT_ONCE: usize = 16;
 
-pub const AS_COPY: &str = "this host runs on copies of its directories, so it votes on no older coflow \
-    and no change of the hosts. Start a host that is not a copy. If there is none, and no later state is to \
-    be expected, run `tagflow restore accept` here";
+pub const AS_COPY: &str = "this host runs on copies of its directories or a damaged journal, so it does not \
+    vote. Start a host whose disks are sound. If there is none, and no later state is to be expected, run \
+    `tagflow restore accept` here";
 
 /// What the host's other threads know of its cluster.
 #[derive(Clone, Default)]
@@ -38,10 +39,13 @@ pub struct View {
     pub has_left: bool,
     /// Why its founder's file could not be emptied.
     pub may_found_again: Option<String>,
+    /// An operator has accepted this host's state, and the root has yet to record that.
+    pub is_accepting: bool,
 }
 
 pub struct Belonging {
     grant: Option<founder::Grant>,
+    pub witness: Witness,
     calling: Calling,
     /// The address in the last call that this host has had.
     caller: Option<SocketAddr>,
@@ -52,9 +56,10 @@ pub struct Belonging {
 }
 
 impl Belonging {
-    pub fn new(now: Nanos, grant: Option<founder::Grant>) -> Self {
+    pub fn new(now: Nanos, grant: Option<founder::Grant>, witness: Witness) -> Self {
         Self {
             grant,
+            witness,
             calling: Calling::new(now),
             caller: None,
             visits: Vec::new(),
@@ -65,7 +70,11 @@ impl Belonging {
     }
 
     pub fn deadline(&self) -> Nanos {
-        (self.calling.deadline()).map_or(self.search_at, |at| at.min(self.search_at))
+        let others = [self.calling.deadline(), self.witness.deadline()];
+        others
+            .into_iter()
+            .flatten()
+            .fold(self.search_at, Nanos::min)
     }
 }
 
@@ -83,11 +92,19 @@ impl Node {
             self.peers.edit(|it| it.follow(chain.clone(), cluster));
             self.environment.view.write().unwrap().chain = chain.clone();
             self.belonging.calling.review();
+            self.belonging.witness.on_epoch();
             if chain.seat(host).is_some_and(Seat::has_left) {
                 let last_search = self.belonging.search_at - self.belonging.pause;
                 (self.belonging.search_at, self.belonging.pause) =
                     (last_search + FIRST_PAUSE, FIRST_PAUSE);
             }
+        }
+        for (host, machine) in self.plane.take_leads() {
+            self.peers
+                .edit(|it| it.take_in(&[HostEntry::of(host, &machine)], true));
+        }
+        if self.environment.view.read().unwrap().is_accepting != self.plane.is_accepting() {
+            self.environment.view.write().unwrap().is_accepting = self.plane.is_accepting();
         }
         if chain.epoch() > 1 && self.belonging.grant.take().is_some() {
             self.stop_founding();
@@ -176,7 +193,12 @@ impl Node {
                 )),
                 Event::Call(datagram) => {
                     let key = self.environment.identity.read().unwrap().machine.key;
-                    self.belonging.caller = call::read(&datagram, key).or(self.belonging.caller);
+                    if let Some(call) = call::read(&datagram, key) {
+                        self.belonging.caller = Some(call.address);
+                        if let Some(voter) = call.unknown_voter(self.plane.chain()) {
+                            self.plane.handle_call(now, voter);
+                        }
+                    }
                 }
                 Event::Knock(datagram) => self.answer_knock(now, &datagram),
                 Event::Answer(datagram) => self.take_answer(now, &datagram),
@@ -196,8 +218,7 @@ impl Node {
         }
         let evict_after = self.environment.config().limits.evict_after_ms * MILLISECOND;
         for host in self.belonging.calling.round(now, chain, own, evict_after) {
-            if let Some((from, to)) = chain.seat(own).zip(chain.seat(host)) {
-                let call = call::write((own, from.machine.address), (host, to.machine.key));
+            if let Some((to, call)) = chain.seat(host).zip(call::write(chain, own, host)) {
                 self.peers.send_raw(to.machine.address, call);
             }
         }
@@ -250,12 +271,15 @@ impl Node {
             return self.try_host_list(now);
         };
         let mailer = self.environment.mailer.clone();
-        spawn(
-            move || match join.token().and_then(|it| Ok((it, join.resolve_seeds()?))) {
+        spawn(move || {
+            match join
+                .token()
+                .and_then(|it| Ok((it, resolve_seeds(&join.seeds)?)))
+            {
                 Ok((token, seeds)) => mailer.send(Mail::Seeds(token, seeds)),
                 Err(error) => tracing::warn!("{error:#}"),
-            },
-        );
+            }
+        });
     }
 
     /// Every host that this one knows may have left. A caller is believed if it has a token that
@@ -339,6 +363,11 @@ impl Node {
         }
     }
 
+    /// Why the host does not vote on the state that it has.
+    pub fn wait_for_peers(&self) -> Option<&'static str> {
+        (self.plane.while_behind()).or(self.plane.is_copy().then_some(AS_COPY))
+    }
+
     /// What an operator should know of the host's place in its cluster.
     pub fn belonging_warnings(&self) -> impl Iterator<Item = String> {
         let view = self.environment.view.read().unwrap().clone();
@@ -367,14 +396,14 @@ impl Node {
             view.dismissal.or(called).or(waiting),
             view.may_found_again,
             self.plane.while_bare().map(String::from),
-            self.plane.is_copy().then(|| AS_COPY.into()),
+            self.wait_for_peers().map(String::from),
             (identity.check_keys(&view.chain).err()).map(|error| error.to_string()),
         ];
         all.into_iter().flatten()
     }
 }
 
-fn spawn(work: impl FnOnce() + Send + 'static) {
+pub fn spawn(work: impl FnOnce() + Send + 'static) {
     let work = || {
         crate::tuning::be_prompt(false);
         work();

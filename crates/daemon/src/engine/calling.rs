@@ -1,6 +1,5 @@
-//! Who sends [calls](crate::seal::call), and how a founder with an empty disk listens for them.
+//! Who sends [calls](crate::seal::call), and how a host that starts listens for them.
 
-use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
@@ -9,9 +8,11 @@ use tagflow_protocol::control::membership::{Chain, PublicKey, Standing};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 
 use crate::config::founder::LIFE_OF_COPY;
+use crate::seal::call::{self, Call};
 
 /// So many hosts call, so that two may be down.
 const CALLERS: usize = 3;
+const OLDEST_CALLED: usize = 3;
 const INTERVAL: Nanos = 500 * MILLISECOND;
 /// It spans two calls of each.
 const LISTENING: Duration = Duration::from_nanos(INTERVAL * 12 / 5);
@@ -43,7 +44,8 @@ impl Calling {
     }
 
     /// The hosts to call at the deadline: the root's first voters, without a quorum of which no cluster is
-    /// founded again, and now and then the evicted stable hosts, which may have no seeds.
+    /// founded again, the oldest hosts, whose backups may be of a cluster of just those, and now and then the
+    /// evicted stable hosts, which may have no seeds. The newest hosts call, since no old chain has them.
     pub fn round(
         &mut self,
         now: Nanos,
@@ -52,15 +54,24 @@ impl Calling {
         evict_after: Nanos,
     ) -> Vec<HostId> {
         self.next_at = None;
+        let mut callers = chain.active().to_vec();
+        callers.sort_by_cached_key(|&host| (chain.votes_of(host) > 0, chain.joined(host), host));
         let founders = chain.first_root_voters();
-        let is_transient = |host: &&HostId| chain.stable().binary_search(host).is_err();
-        let hosts = (chain.stable().iter()).chain(chain.active().iter().filter(is_transient));
-        let mut callers = hosts.filter(|host| !founders.contains(host)).take(CALLERS);
-        if chain.epoch() < 2 || !callers.any(|&host| host == own) {
+        callers.retain(|host| !founders.contains(host));
+        if chain.epoch() < 2 || !callers.iter().rev().take(CALLERS).any(|&host| host == own) {
             return Vec::new();
         }
+        let mut called = chain.stable().to_vec();
+        called.retain(|&host| chain.joined(host) < chain.joined(own));
+        called.sort_by_cached_key(|&host| (chain.joined(host), host));
+        called.truncate(OLDEST_CALLED);
+        called.retain(|host| !founders.contains(host));
         let is_early = now <= self.until;
-        let mut called = if is_early { founders } else { Vec::new() };
+        called.extend(
+            founders
+                .into_iter()
+                .filter(|&it| is_early || chain.is_member(it)),
+        );
         if now >= self.evicted_at {
             self.evicted_at = now + (evict_after / 10).max(INTERVAL);
             let evicted = chain
@@ -68,24 +79,24 @@ impl Calling {
                 .filter(|(_, it)| it.stable && it.standing == Standing::Evicted);
             called.extend(evicted.map(|(host, _)| host));
         }
-        self.next_at = Some(if is_early {
-            now + INTERVAL
-        } else {
-            self.evicted_at
-        });
+        self.next_at = Some(now + INTERVAL);
         called
     }
 }
 
-/// Returns the address of a host that calls the one with this key. Other datagrams are lost meanwhile.
-pub fn listen(socket: BorrowedFd, key: PublicKey) -> Option<SocketAddr> {
+/// Waits a moment for a call to the host with this key that it has to `heed`. Other datagrams are lost meanwhile.
+pub fn listen<T>(
+    socket: BorrowedFd,
+    key: PublicKey,
+    heed: impl Fn(Call) -> Option<T>,
+) -> Option<T> {
     let (began, mut buffer) = (Instant::now(), [0; 256]);
     while began.elapsed() < LISTENING {
         let Ok((length, _)) = recv(socket, &mut buffer, RecvFlags::DONTWAIT) else {
             std::thread::sleep(Duration::from_millis(10));
             continue;
         };
-        if let Some(caller) = crate::seal::call::read(&buffer[..length], key) {
+        if let Some(caller) = call::read(&buffer[..length], key).and_then(&heed) {
             return Some(caller);
         }
     }

@@ -13,7 +13,9 @@ use tagflow_protocol::control::Past;
 use tagflow_protocol::control::membership::{Chain, Machine, Seat, lacks_hosts};
 
 use super::calling;
-use crate::config::{Config, HostEntry, HostList, Join, PrivateKey, PrivateKeys, files, founder};
+use crate::config::{
+    Config, HostEntry, HostList, Join, PrivateKey, PrivateKeys, files, founder, resolve_seeds,
+};
 use crate::ops::host_ranges;
 use crate::ops::rekey::BOTH_KEYS_FILE;
 use crate::random::random;
@@ -153,7 +155,7 @@ impl Identity {
         match grant.kind {
             _ if self.host > grant.last => false,
             founder::Kind::Original => true,
-            founder::Kind::Recent => calling::listen(socket, self.machine.key)
+            founder::Kind::Recent => calling::listen(socket, self.machine.key, |call| Some(call.address))
                 .inspect(|caller| tracing::warn!(%caller, "this host's cluster runs already, so its `founder` file is ignored"))
                 .is_none(),
             founder::Kind::Expired => false,
@@ -232,7 +234,7 @@ fn describe(
 
 /// Knocks at one seed after another, and stays with one that answers. Returns its host list.
 fn ask_for_number(config: &Config, join: &Join, machine: &Machine) -> Result<String> {
-    let (token, seeds) = (join.token()?, join.resolve_seeds()?);
+    let (token, seeds) = (join.token()?, resolve_seeds(&join.seeds)?);
     let address = config.link.bind.unwrap_or(machine.address);
     let socket = UdpSocket::bind(address);
     let socket = socket.with_context(|| format!("cannot listen for UDP at {address}"))?;

@@ -154,7 +154,7 @@ impl Node {
             downlink: downlink.into_iter().map(entry).collect(),
             disk_bound,
             disk_fault: self.disk.fault().cloned(),
-            as_copy: self.plane.is_copy().then_some(super::belonging::AS_COPY),
+            as_copy: self.wait_for_peers(),
             stalls,
             sent,
             received,

@@ -303,7 +303,7 @@ pub async fn health(State(app): State<App>) -> Result<String, Refusal> {
     }
     let snapshot = app.engine.snapshot(0).await?;
     match snapshot.disk_fault {
-        // A copy takes calls and new coflows, and a restart would not help it.
+        // A copy takes calls, and a restart would not help it.
         None => Ok((snapshot.as_copy).map_or("ok\n".into(), |wait| format!("ok, but {wait}\n"))),
         Some(cause) => {
             let message = format!("the disk cannot be written: {cause}");

@@ -107,6 +107,9 @@ pub async fn remove(
         let all = all.map_err(|_| Refusal::new(Code::BadRequest, "`with` takes host numbers"))?;
         let chain = app.engine.chain();
         chain.check_destroyed(&all, chain.epoch())?;
+        if !app.engine.is_accepting() && !chain.is_destroyed(host) {
+            chain.check_sides(&all)?;
+        }
     }
     // Its peers stop answering a host as soon as it has left.
     let dismissed = async {
@@ -210,7 +213,9 @@ pub async fn make_transient(
 #[utoipa::path(get, path = "/v1/tokens",
     responses((status = 200, description = "Oldest first", body = Vec<TokenInfo>)))]
 pub async fn tokens(State(app): State<App>, _: Operator) -> Json<Vec<TokenInfo>> {
-    Json(app.engine.chain().tokens().iter().map(describe).collect())
+    let chain = app.engine.chain();
+    let for_joining = chain.tokens().iter().filter(|it| !it.records_restore());
+    Json(for_joining.map(describe).collect())
 }
 
 #[derive(Deserialize, IntoParams)]

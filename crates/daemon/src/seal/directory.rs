@@ -102,7 +102,7 @@ impl Directory {
         }
     }
 
-    fn take_in(&mut self, named: &[HostEntry], takes_keys: bool) {
+    pub fn take_in(&mut self, named: &[HostEntry], takes_keys: bool) {
         for &entry in named {
             let is_out = (self.chain.seat(entry.host))
                 .is_some_and(|it| it.has_left() || it.has_replaced(entry.key.into()));

@@ -101,7 +101,8 @@ pub struct Reception {
 
 /// `own` is this host where it now is, which the chain may not have yet.
 pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> Option<Reception> {
-    let token = chain.token(Header::decode(datagram).ok()?.session)?;
+    let token = chain.token(Header::decode(datagram).ok()?.session);
+    let token = token.filter(|it| !it.records_restore())?;
     let builder = begin(&token.secret, &datagram[..HEADER_BYTES])?;
     let mut state = builder.build_responder().ok()?;
     let knock: Knock = serde_json::from_slice(&read_message(&mut state, datagram)?).ok()?;

@@ -3,9 +3,11 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
+use tagflow_protocol::control::membership::{Branch, Chain, Restore};
 use tagflow_protocol::{HostId, Nanos};
 
 use super::curve::Resolver;
@@ -16,7 +18,7 @@ const PATTERN: &str = "Noise_KK_25519_AESGCM_SHA256";
 pub const MAX_MESSAGE_BYTES: usize = 1_200;
 
 /// Either message: the header, an ephemeral key, and sealed, the sender's number for the session,
-/// its [`Versions`], its cluster, its [run](super::runs) and its address. A later version may add to those.
+/// its [`Versions`], its cluster, its [run](super::runs), its address and its [`Branch`]. A later version may add to those.
 pub type Message = Vec<u8>;
 
 /// The wire versions that a host speaks.
@@ -62,6 +64,7 @@ pub struct Agreed {
     pub run: u32,
     /// Where the peer listens, by its own word.
     pub address: SocketAddr,
+    pub branch: Branch,
     pub sealing: [u8; 32],
     pub opening: [u8; 32],
 }
@@ -75,6 +78,8 @@ pub enum Refusal {
     Versions(Versions),
     /// It is, and the two hosts began from different host lists.
     Cluster,
+    /// It is, and only one of the two has followed a restore. That is the peer if this is true.
+    Branch(bool),
     /// It is from a second machine with the peer's key, at this address.
     Twin(SocketAddr),
     /// The peer says that of this machine.
@@ -100,6 +105,7 @@ pub struct Identity {
     pub address: SocketAddr,
     /// 0 if it is not known.
     pub cluster: u64,
+    pub chain: Arc<Chain>,
     pub run: u32,
 }
 
@@ -110,6 +116,7 @@ struct Payload {
     cluster: u64,
     run: u32,
     address: SocketAddr,
+    branch: Branch,
 }
 
 /// A handshake that this host has begun, once under each key that it has tried.
@@ -192,6 +199,9 @@ impl Identity {
     fn conclude(&self, state: &mut HandshakeState, said: Payload) -> Result<Agreed, Refusal> {
         if ![0, self.cluster].contains(&said.cluster) && self.cluster != 0 {
             return Err(Refusal::Cluster);
+        } else if self.chain.has_parted_from(said.branch) {
+            let own = self.chain.branch().last_restore;
+            return Err(Refusal::Branch(own.at_ms < said.branch.last_restore.at_ms));
         }
         let (mut sealing, mut opening) = state.dangerously_get_raw_split();
         if !state.is_initiator() {
@@ -201,6 +211,7 @@ impl Identity {
             peer_id: said.id,
             run: said.run,
             address: said.address,
+            branch: said.branch,
             version: self.versions.agree(said.versions)?,
             sealing,
             opening,
@@ -234,6 +245,11 @@ impl Identity {
         };
         let (address, cluster) = (self.address.to_string(), self.cluster.to_le_bytes());
         let (start, length) = (id.to_le_bytes(), [address.len() as u8]);
+        let Branch {
+            epoch,
+            last_restore,
+        } = self.chain.branch();
+        let branch = [epoch, last_restore.at_ms, last_restore.epoch].map(u64::to_le_bytes);
         let payload = [
             &start[..],
             &[oldest, newest],
@@ -241,6 +257,7 @@ impl Identity {
             &self.run.to_le_bytes(),
             &length,
             address.as_bytes(),
+            branch.as_flattened(),
             added,
         ]
         .concat();
@@ -292,7 +309,22 @@ fn parse(payload: &[u8]) -> Option<Payload> {
     let (&cluster, rest) = rest.split_first_chunk()?;
     let (&run, rest) = rest.split_first_chunk()?;
     let (&length, rest) = rest.split_first()?;
+    let branch = match rest.get(length.into()..)?.as_chunks().0.first_chunk() {
+        Some(words) => {
+            let [epoch, at_ms, restored_in] = words.map(u64::from_le_bytes);
+            let last_restore = Restore {
+                at_ms,
+                epoch: restored_in,
+            };
+            Branch {
+                epoch,
+                last_restore,
+            }
+        }
+        None => Branch::default(),
+    };
     Some(Payload {
+        branch,
         id: u32::from_le_bytes(id),
         versions: Versions { oldest, newest },
         cluster: u64::from_le_bytes(cluster),

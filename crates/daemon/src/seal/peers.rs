@@ -157,13 +157,24 @@ impl Peers {
     }
 
     /// Changes what is known of the hosts. One that is out, or has a new key, loses its sessions. So
-    /// does one that has a new address, unless its sessions are already there.
+    /// does one that has a new address, unless its sessions are already there, and one that is or may be on
+    /// another branch of the chain.
     pub fn edit(&mut self, edit: impl FnOnce(&mut Directory)) {
         let known = |directory: &Directory, host| (host, directory.get(host));
         let before = FxHashMap::from_iter(self.peers.keys().map(|&it| known(&self.directory, it)));
         let own = known(&self.directory, self.settings.host);
         edit(&mut self.directory);
+        let chain = self.directory.chain.clone();
+        let earlier = std::mem::replace(&mut self.identity.chain, chain.clone());
+        let is_restored =
+            earlier.epoch() > 0 && earlier.branch().last_restore != chain.branch().last_restore;
+        let has_parted = |peer: &Peer| {
+            let offered = peer.offers.iter().map(|offer| &offer.session);
+            (peer.sessions.last().into_iter().chain(offered))
+                .any(|it| chain.has_parted_from(it.branch))
+        };
         let is_stale = |host: HostId, peer: &Peer| match (before[&host], self.directory.get(host)) {
+            _ if is_restored || has_parted(peer) => true,
             (Some(old), Some(new)) if old.key == new.key => {
                 let is_there = |session: &Arc<Session>| session.address == new.address;
                 old.address != new.address && !peer.sessions.last().is_some_and(is_there)

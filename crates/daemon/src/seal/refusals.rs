@@ -75,6 +75,11 @@ pub fn describe(peer: HostId, cause: Refusal, own: Versions) -> String {
             "handshakes with host {peer} fail: it and this host began from different host lists, and \
              so are of two clusters. Start one of them with the other's list and an empty disk"
         ),
+        Refusal::Branch(is_peers) => format!(
+            "handshakes with host {peer} fail: {} has a membership that `tagflow restore accept` has given \
+             up. Stop it, delete its `segment-journal-*` files, and start it. It keeps its flows",
+            if is_peers { "this host" } else { "that host" }
+        ),
         Refusal::Twin(address) => format!(
             "a second machine, at {address}, has started with host {peer}'s key, and is refused while \
              host {peer} answers. Stop one of the two"

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use tagflow_protocol::control::membership::Branch;
 use tagflow_protocol::transport::DataHeader;
 use tagflow_protocol::{HostId, Nanos, SECOND};
 
@@ -35,6 +36,8 @@ pub struct Session {
     pub(super) version: u8,
     /// The peer's [run](super::runs).
     pub(super) run: u32,
+    /// Where its chain ended at the handshake.
+    pub(super) branch: Branch,
     sealing: Cipher,
     opening: Cipher,
     /// Datagrams sealed so far, and the most that the key may seal.
@@ -67,6 +70,7 @@ impl Session {
             peer_id: agreed.peer_id,
             version: agreed.version,
             run: agreed.run,
+            branch: agreed.branch,
             sealing: key(agreed.sealing),
             opening: key(agreed.opening),
             sealed: AtomicU64::new(0),

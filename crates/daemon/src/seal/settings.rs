@@ -53,6 +53,7 @@ impl Settings {
             run,
             address: self.address,
             cluster: directory.cluster,
+            chain: directory.chain.clone(),
             versions: self.versions,
         }
     }

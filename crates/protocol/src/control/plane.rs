@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::Control;
-use super::chain::{Chain, Machine, Proposal};
+use super::chain::{Chain, Machine, Progress, Proposal};
 use super::context::Pump;
+use super::context::lag::WHILE_BEHIND;
+use super::keeper::Keeper;
 use crate::io::{Boot, Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
@@ -65,7 +67,7 @@ impl Plane {
 
     /// Whether it hears from its cluster. If not, its chain may have old addresses.
     pub fn is_in_touch(&self) -> bool {
-        self.control.membership.is_in_touch()
+        self.control.membership.is_in_touch(&self.control.cx)
     }
 
     pub fn hears_no_neighbour(&self) -> bool {
@@ -149,9 +151,56 @@ impl Plane {
 
     /// An operator has said that no later state of this host's disks is to be expected.
     pub fn handle_restore_accepted(&mut self, now: Nanos) {
-        self.control(now, |control, _| {
-            control.keeper.accept_restore(&mut control.cx)
+        self.control(now, |control, net| {
+            Keeper::accept_restore(&mut control.cx);
+            control.on_epoch(net, None);
         });
+    }
+
+    /// Whether an operator has said so, and the root has yet to record that.
+    pub fn is_accepting(&self) -> bool {
+        self.control.cx.acceptance().is_some()
+    }
+
+    /// Gives it, before any other event, the last [`Self::progress`] that the machine remembers apart from the
+    /// host's disks. With none, they may be clones of a machine that is only paused.
+    pub fn handle_witness(&mut self, witnessed: Option<Progress>) {
+        let cx = &mut self.control.cx;
+        if witnessed.is_none_or(|it| it.cluster != cx.chain().cluster()) && cx.is_away_from_seat() {
+            cx.set_bare(true);
+        }
+        witnessed.into_iter().for_each(|it| cx.note_witness(it));
+    }
+
+    /// How far the groups have moved, unless the chain is in doubt.
+    pub fn progress(&self) -> Option<Progress> {
+        let cx = &self.control.cx;
+        (cx.is_confirmed() && !cx.heeds_only_voters()).then(|| cx.chain().progress())
+    }
+
+    /// A voter of this branch of the cluster has called, with no session.
+    pub fn handle_call(&mut self, now: Nanos, voter: HostId) {
+        self.control(now, |it, _| {
+            it.cx.note_caller(voter);
+            if it.cx.is_behind() {
+                it.membership.on_stranger(&mut it.cx);
+            }
+        });
+    }
+
+    /// Whether such a call could be the only sign that this host is behind.
+    pub fn heeds_calls(&self) -> bool {
+        self.control.cx.heeds_calls()
+    }
+
+    /// What to tell an operator while the host knows that its chain is an old one.
+    pub fn while_behind(&self) -> Option<&'static str> {
+        self.control.cx.is_behind().then_some(WHILE_BEHIND)
+    }
+
+    /// The voters of a later chain that the host has yet to take. It needs sessions with them.
+    pub fn take_leads(&mut self) -> Vec<(HostId, Machine)> {
+        std::mem::take(&mut self.control.membership.leads)
     }
 
     /// What to tell an operator while this machine stands in for one that had another disk.

@@ -101,7 +101,15 @@ pub fn plan<'a>(
             let is_latest = |tip: &Tip| it.state.covers(tip.state.version);
             tips.iter().any(is_latest) && !is_copy(&surveys[it.at], it.found, it.state)
         };
-        header.is_copy = !all.is_empty() && !all.iter().any(is_original);
+        // Damage takes a journal back as a restore does, unless another directory has what it has lost.
+        let is_covered = |mark: &Mark| tips.iter().any(|tip| tip.state.covers(mark.version()));
+        let has_sound_tip = all.iter().any(|it| is_original(it) && !it.found.is_corrupt);
+        let has_gone_back = |survey: &Survey| {
+            self::damage(survey).is_some()
+                && !(has_sound_tip && survey.marks.iter().all(is_covered))
+        };
+        header.is_copy =
+            !all.is_empty() && (!all.iter().any(is_original) || surveys.iter().any(has_gone_back));
         match surveys.iter().filter_map(|survey| survey.restore).max() {
             Some(Restore::Marked) => header.is_copy = true,
             Some(Restore::Accepted) => header.accept(),

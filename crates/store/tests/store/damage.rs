@@ -102,7 +102,7 @@ fn a_corrupt_journal_gives_an_earlier_state_and_says_so() {
     disk.edit(&disk.journals()[0], |bytes| bytes[6 * BLOCK + 50] ^= 1);
     let mut host = Host::on(&disk, Options::default());
     assert_eq!(host.found.records, [(b"count".to_vec(), vec![4])]);
-    assert!(host.found.damage[0].contains("journal"));
+    assert!(host.found.damage[0].contains("journal") && host.found.is_copy);
 
     // The frames beyond the damage must stay lost.
     host.set("count", Some(&[99]));

@@ -86,6 +86,14 @@ pub struct Voters {
 }
 
 impl Voters {
+    /// Whether these voters may declare all the others destroyed. Of two halves only the one with the lowest
+    /// number may, so that two sides of a cut never both do.
+    pub(in crate::control) fn could_go_on_alone(&self, is_among: impl Fn(HostId) -> bool) -> bool {
+        let count = self.hosts.iter().filter(|&&host| is_among(host)).count();
+        let leads = self.hosts.iter().min().is_some_and(|&host| is_among(host));
+        2 * count + usize::from(leads) > self.hosts.len()
+    }
+
     pub(in crate::control) fn keepers(&self) -> Keepers {
         Keepers {
             hosts: self.hosts.clone(),

@@ -8,6 +8,7 @@
 //!
 //! It sends and stores nothing. Keepers and movers read it, and `membership` agrees on it and spreads it.
 
+mod branch;
 mod entry;
 mod group;
 mod list;
@@ -17,6 +18,7 @@ mod shared;
 mod state;
 mod wanted;
 
+pub use self::branch::{Branch, Progress, Restore};
 pub use self::entry::{
     Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId,
 };

@@ -75,6 +75,16 @@ impl Chain {
     ) -> Result<Option<Change>, Error> {
         let change = match proposal.clone() {
             Proposal::Confirm => return Ok(None),
+            Proposal::Change(Change::AddToken(token)) if token.records_restore() => {
+                // Every host that was restored asks for it.
+                let is_new =
+                    self.branch().last_restore.epoch <= seen && self.token(token.id).is_none();
+                let expires_ms = Some(self.epoch());
+                return Ok(is_new.then_some(Change::AddToken(Token {
+                    expires_ms,
+                    ..token
+                })));
+            }
             Proposal::Change(change) => change,
             Proposal::Unlist(host) => {
                 return Err(conflict(format!(
@@ -215,6 +225,19 @@ impl Chain {
         }
     }
 
+    /// Refuses to declare the half of the root destroyed that could say the same of the other half.
+    pub fn check_sides(&self, hosts: &[HostId]) -> Result<(), Error> {
+        let is_lost = |host| self.is_destroyed(host) || hosts.contains(&host);
+        match self.voters(GroupId::ROOT) {
+            Some(voters) if voters.could_go_on_alone(is_lost) => Err(conflict(format!(
+                "hosts {hosts:?} are the leading half of those that keep the membership, and could go on by \
+                 themselves if they are only cut off. Make sure that they never run again. Then run \
+                 `tagflow restore accept` and `tagflow reload` on one of the other half, and repeat this there"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     fn check_quorum_left(
         &self,
         group: GroupId,
@@ -228,7 +251,7 @@ impl Chain {
         }
         Err(conflict(format!(
             "hosts {lost:?} are a quorum of {group}, and may hold its only copies of a verdict. \
-             Start one of them again, if need be with an empty disk"
+             Start one of them again, if need be with an empty disk and `tagflow restore accept`"
         )))
     }
 
@@ -258,7 +281,7 @@ impl Chain {
 
     fn known_token(&self, id: TokenId) -> Result<&Token, Error> {
         let unknown = || Error::new(Code::NotFound, format!("the cluster has no token {id:08x}"));
-        self.token(id).ok_or_else(unknown)
+        (self.token(id).filter(|it| !it.records_restore())).ok_or_else(unknown)
     }
 
     /// The seat of the host that had this number at epoch `seen`.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::Keeper;
+use super::returned::lacks_witness;
 use crate::control::chain::{GroupId, Voters};
 use crate::control::context::Context;
 use crate::control::message::groups::ToVoter;
@@ -65,7 +66,7 @@ impl Keeper {
             }
             Some(known) if known.generation == generation => {
                 // An empty disk may have learned that generation from a stale host, long after its end.
-                match group == GroupId::ROOT || cx.is_confirmed() {
+                match (group == GroupId::ROOT || cx.is_confirmed()) && !cx.is_behind() {
                     true => Fence::Open,
                     false => Fence::NotYet,
                 }
@@ -113,8 +114,8 @@ impl Keeper {
         group: GroupId,
         generation: u32,
     ) -> bool {
-        // Copies could be a quorum of the root from before it moved.
-        self.fence(cx, from, group, generation) == Fence::Open && !cx.is_copy
+        // It could otherwise choose an epoch a second time.
+        self.fence(cx, from, group, generation) == Fence::Open && !lacks_witness(cx, group)
     }
 
     /// Whether a live mate has yet to help stock this disk. A promise made meanwhile could be counted

@@ -105,6 +105,23 @@ impl Keeper {
         self.retry_all_postponed(cx);
     }
 
+    /// Takes a peer's word that a generation was chosen, if it [may](Context::heeds_only_voters).
+    pub fn on_word_of_move(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        group: GroupId,
+        successor: Successor,
+    ) {
+        let has_sender = |voters: &Voters| voters.hosts.contains(&from);
+        if !cx.heeds_only_voters()
+            || has_sender(&successor.voters)
+            || cx.generation(group).is_some_and(has_sender)
+        {
+            self.on_generation(cx, group, successor);
+        }
+    }
+
     /// Takes word that a generation was chosen.
     pub fn on_generation(&mut self, cx: &mut Context, group: GroupId, successor: Successor) {
         let generation = successor.voters.generation;

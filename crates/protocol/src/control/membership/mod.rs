@@ -4,7 +4,8 @@
 //! Invariants:
 //!
 //! 1. **One chain.** An entry is adopted only once the root has chosen it, so any two hosts' chains
-//!    are the same up to the lesser epoch.
+//!    are the same up to the lesser epoch. Only an accepted restore makes a second branch, and no host
+//!    passes from one to the other.
 //! 2. **Nothing but a change waits for the root.** A host acts on the chain that it has, and takes
 //!    later epochs from any peer. Only an empty disk must first be *confirmed* by the root, since it
 //!    cannot tell how old a peer's chain is. In a [new cluster](founding) a quorum's word does that.

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::{Chain, Entry, Epoch, GroupId, SharedChains, Snapshot, Tip};
+use super::{Chain, Entry, Epoch, SharedChains, Snapshot, Tip};
 use crate::codec;
 use crate::control::context::{Context, Epochs, Records};
 use crate::control::disk::{self, Found, Key};
@@ -94,14 +94,13 @@ impl Replica {
     }
 }
 
-/// The chain of a disk that has been away, if that has seen the root move and ours has not. Without it the
+/// The chain of a disk that has been away, if that has seen a group move and ours has not. Without it the
 /// host might know none of its groups' new voters, and so hear from none.
 pub fn later_chain(ours: &Found, theirs: &Found) -> Option<Packed> {
     let chains = SharedChains::default();
     let [ours, theirs] = [ours, theirs].map(|it| Replica::load(it, chains.clone()).1);
-    let generation = |chain: &Chain| chain.voters(GroupId::ROOT).map(|it| it.generation);
-    let is_later = theirs.epoch() > ours.epoch() && generation(&theirs) > generation(&ours);
-    (is_later && theirs.cluster() == ours.cluster()).then(|| chains.pack(&theirs))
+    let is_later = theirs.epoch() > ours.epoch() && ours.progress().is_behind(theirs.progress());
+    is_later.then(|| chains.pack(&theirs))
 }
 
 /// The value of [`Key::Chain`].

@@ -40,8 +40,8 @@ pub struct Membership {
     /// What the driver says of this machine, and whether the latest epoch has been seen to say the same.
     machine: Option<Machine>,
     is_seated: bool,
-    /// The root has answered in this boot.
-    has_heard_root: bool,
+    /// See [`Self::may_take`].
+    pub leads: Vec<(HostId, Machine)>,
     /// Stewards whose shares came before there was a chain to show whom they were meant for.
     put_off: BTreeSet<HostId>,
     rack_mates: Vec<HostId>,
@@ -74,7 +74,7 @@ impl Membership {
             early_write: None,
             machine: None,
             is_seated: false,
-            has_heard_root: false,
+            leads: Vec::new(),
             put_off: BTreeSet::new(),
             rack_mates: Vec::new(),
             beat_at: cx.now(),
@@ -181,8 +181,11 @@ impl Membership {
     }
 
     /// Whether the root has answered in this boot, and still seems to, and some neighbour does.
-    pub fn is_in_touch(&self) -> bool {
-        self.has_heard_root && !self.proposals.is_overdue() && !self.hears_no_neighbour()
+    pub fn is_in_touch(&self, cx: &Context) -> bool {
+        cx.lag.has_heard_root
+            && !cx.is_behind()
+            && !self.proposals.is_overdue()
+            && !self.hears_no_neighbour()
     }
 
     pub fn hears_no_neighbour(&self) -> bool {
@@ -201,6 +204,39 @@ impl Membership {
         }
     }
 
+    /// Whether it [may](Context::heeds_only_voters) take this peer's later chain. If not, it asks the voters
+    /// that this names.
+    fn may_take(&mut self, cx: &mut Context, from: HostId, later: &Chain) -> bool {
+        let is_voter = from == cx.host() || later.votes_of(from) > 0;
+        if !cx.heeds_only_voters()
+            || is_voter
+            || later.progress().moves == cx.chain().progress().moves
+        {
+            return true;
+        }
+        let mut voters = later
+            .voters(GroupId::ROOT)
+            .map_or(Vec::new(), |it| it.hosts.clone());
+        voters.retain(|&host| host != cx.host() && !cx.link().is_suspect(host));
+        let lead = |&host: &HostId| Some((host, later.seat(host)?.machine.clone()));
+        self.leads = voters.iter().filter_map(lead).collect();
+        self.add_contacts(cx, &voters);
+        false
+    }
+
+    fn on_entries(&mut self, cx: &mut Context, from: HostId, entries: Vec<Entry>) -> Option<News> {
+        if cx.heeds_only_voters() {
+            let mut later = Chain::clone(cx.chain());
+            for entry in &entries {
+                if entry.parent == later.tip() {
+                    later.apply(entry);
+                }
+            }
+            self.may_take(cx, from, &later).then_some(())?;
+        }
+        self.append(cx, entries)
+    }
+
     fn append(&mut self, cx: &mut Context, entries: Vec<Entry>) -> Option<News> {
         let mut changes = Vec::new();
         for entry in entries {
@@ -214,14 +250,16 @@ impl Membership {
 
     /// A first epoch that the root has yet to confirm may have other addresses than its peers' copies, or
     /// be of a cluster that was never founded.
-    fn replace(&mut self, cx: &mut Context, snapshot: Snapshot) -> Option<News> {
+    fn replace(&mut self, cx: &mut Context, from: HostId, snapshot: Snapshot) -> Option<News> {
         let (chain, own) = (Chain::from(snapshot), cx.chain());
         let is_bound = cx.is_confirmed() || own.epoch() > 1;
         let fits = match is_bound {
+            true if cx.is_confirmed() => chain.epoch() > own.epoch() && chain.extends(own),
             true => chain.epoch() > own.epoch() && chain.cluster() == own.cluster(),
             false => chain.epoch() > own.epoch() || chain.tip() == own.tip() && chain != **own,
         };
-        (fits && chain.groups() == cx.groups() && chain.check().is_ok()).then(|| {
+        let is_sound = fits && chain.groups() == cx.groups() && chain.check().is_ok();
+        (is_sound && self.may_take(cx, from, &chain)).then(|| {
             self.replica.replace(cx, Arc::new(chain));
             News::Anything
         })
@@ -249,10 +287,12 @@ impl Membership {
         let machine = claim.unwrap_or(&seat.machine);
         let is_stale = !seat.has_left() && *machine != seat.machine;
         // Until the root has answered, the seat may be of an old epoch.
-        let is_unchecked = claim.is_some() && !self.has_heard_root;
+        let is_unchecked = claim.is_some() && !cx.lag.has_heard_root;
         self.is_seated |= claim == Some(&seat.machine) && !is_unchecked;
         let is_voter = (cx.generation(GroupId::ROOT)).is_some_and(|it| it.hosts.contains(&host));
-        let proposal = if is_stale || seat.standing == Standing::Evicted {
+        let proposal = if let Some(record) = cx.acceptance() {
+            Proposal::Change(Change::AddToken(record.clone()))
+        } else if is_stale || seat.standing == Standing::Evicted {
             let machine = machine.clone();
             Proposal::Change(Change::Update { host, machine })
         } else if is_unchecked || !cx.is_confirmed() || is_voter && !cx.is_sure_of_root() {
@@ -312,11 +352,11 @@ impl Membership {
                 cx.send(from, answer.into());
             }
             Message::Entries(entries) => {
-                news = self.append(cx, entries);
+                news = self.on_entries(cx, from, entries);
                 self.pull.on_answer(from, news.is_some());
             }
             Message::Snapshot(packed) => {
-                news = replica::expand(&packed).and_then(|it| self.replace(cx, it));
+                news = replica::expand(&packed).and_then(|it| self.replace(cx, from, it));
                 self.pull.on_answer(from, news.is_some());
             }
             Message::Propose(proposals) => self.steward.take(cx, from, proposals),
@@ -373,7 +413,9 @@ impl Membership {
     pub fn is_meeting(&self, cx: &Context, keeper: &Keeper) -> bool {
         let is_unsure = || {
             let is_voter = keeper.office(GroupId::ROOT).is_some();
-            !self.has_heard_root || is_voter && !cx.is_sure_of_root() || keeper.recalls_left(cx) > 0
+            !cx.lag.has_heard_root
+                || is_voter && !cx.is_sure_of_root()
+                || keeper.recalls_left(cx) > 0
         };
         (self.founding.as_ref()).is_some_and(|it| it.was_empty && is_unsure() && !it.misses_one(cx))
     }
@@ -430,9 +472,10 @@ impl Membership {
 
     /// Returns whether this boot has just been confirmed, if only provisionally.
     pub fn confirm_if_due(&mut self, cx: &mut Context, keeper: &mut Keeper) -> bool {
-        self.has_heard_root |= self.proposals.settle(cx);
+        let is_answered = self.proposals.settle(cx);
+        cx.lag.has_heard_root |= is_answered;
         let is_seconded = (self.seconders.as_ref()).is_some_and(|it| it.are_enough(cx));
-        let has_heard_root = self.has_heard_root;
+        let has_heard_root = cx.lag.has_heard_root;
         let is_young =
             |it: &Founding| it.shows_youth(cx) || has_heard_root && cx.chain().epoch() == 1;
         if !cx.is_young() && self.founding.as_ref().is_some_and(is_young) {

@@ -187,6 +187,9 @@ pub enum ToMover {
     Ready {
         #[n(0)]
         is_sure: bool,
+        /// Its disk was empty, and neither the root nor an operator has vouched for it since.
+        #[n(1)]
+        was_empty: Option<bool>,
     },
     #[n(1)]
     Sealed(#[n(0)] Box<Sealed>),

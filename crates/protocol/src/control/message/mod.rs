@@ -119,7 +119,12 @@ pub enum Message {
     #[n(37)]
     IsOriginal,
     #[n(38)]
-    Original(#[n(0)] super::chain::Tip),
+    Original(
+        #[n(0)] super::chain::Tip,
+        /// An operator has accepted that chain, and the root has yet to record so.
+        #[n(1)]
+        Option<bool>,
+    ),
 }
 
 impl Message {

@@ -34,7 +34,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// `None` unless this host votes in the group, and fewer than a quorum of it are destroyed.
+    /// `None` unless this host votes in the group, fewer than a quorum of it are destroyed, and those
+    /// could not be going on by themselves.
     pub fn of(
         cx: &Context,
         keeper: &Keeper,
@@ -53,6 +54,13 @@ impl Plan {
             .hosts
             .retain(|host| !is_declared(host) && !chain.is_destroyed(*host));
         if old.hosts.len() - counted.hosts.len() >= quorum || !counted.hosts.contains(&cx.host()) {
+            return None;
+        }
+        let is_unrecorded = |host: &HostId| is_declared(host) && !chain.is_destroyed(*host);
+        if old.hosts.iter().any(is_unrecorded)
+            && old.could_go_on_alone(|host| !counted.hosts.contains(&host))
+            && cx.acceptance().is_none()
+        {
             return None;
         }
         let mut wanted = chain.wanted(group);

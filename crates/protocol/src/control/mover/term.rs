@@ -55,6 +55,8 @@ pub struct Move {
     /// The voters that it is installing the copy on.
     target: Vec<HostId>,
     step: Step,
+    /// The ready hosts whose disks were empty, and that the root has not confirmed since.
+    emptied: BTreeSet<HostId>,
     /// Some answer or copy may lack registers from before the upgrade.
     is_partial: bool,
     /// When the step began or last made progress, and when its requests were last sent.
@@ -79,6 +81,7 @@ impl Move {
             step: Step::Look(BTreeMap::new()),
             since: cx.now(),
             repeated_at: cx.now(),
+            emptied: BTreeSet::new(),
             is_partial: false,
             end: None,
         };
@@ -207,7 +210,11 @@ impl Move {
     pub fn handle(&mut self, cx: &mut Context, from: HostId, message: ToMover) {
         match (message, &mut self.step) {
             (ToMover::Refused(by), _) => self.end = Some(End::Deposed(by)),
-            (ToMover::Ready { is_sure }, Step::Look(ready)) => _ = ready.insert(from, is_sure),
+            (ToMover::Ready { is_sure, was_empty }, Step::Look(ready)) => {
+                ready.insert(from, is_sure);
+                self.emptied
+                    .extend((was_empty == Some(true)).then_some(from));
+            }
             (ToMover::Sealed(sealed), Step::Seal(_)) => self.on_sealed(cx, from, *sealed),
             (ToMover::Installed { boot, is_partial }, Step::Install(holders)) => {
                 holders.insert(from, boot);
@@ -288,7 +295,12 @@ impl Move {
         if self.hosts().iter().any(is_awaited) && !self.has_waited(cx, LOOK_PATIENCES) {
             return;
         }
-        if !(self.plan.is_sealed || (can_count && can_install)) {
+        // The destroyed and the emptied may together have chosen a successor, of which the others know nothing.
+        let remembers = |host: &&HostId| is_ready(host) && !self.emptied.contains(host);
+        let all = self.plan.old.keepers();
+        let lost = all.hosts.len() - old.hosts.iter().filter(remembers).count();
+        let may_have_ended = *old != all && lost >= all.quorum() && cx.acceptance().is_none();
+        if may_have_ended || !(self.plan.is_sealed || (can_count && can_install)) {
             return self.end = Some(End::Resigned);
         }
         if !can_install {

@@ -166,6 +166,7 @@ fn whatever_is_proposed_and_however_late_every_epoch_is_sound() {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut chain = with_token(&[rng.u32(1..4), rng.u32(1..4), 1]);
         let (mut made, mut gone) = (Vec::<(Proposal, Epoch)>::new(), BTreeMap::new());
+        let mut earlier = Vec::new();
         for _ in 0..150 {
             let (host, machine) = (rng.u32(..16), Machine::imagined(rng.u32(..24), None));
             let (stable, group) = (rng.bool(), GroupId(rng.u16(..3)));
@@ -198,7 +199,24 @@ fn whatever_is_proposed_and_however_late_every_epoch_is_sound() {
             made.push((rng.choice(proposals).unwrap(), chain.epoch()));
             let (proposal, seen) = made[made.len().saturating_sub(rng.usize(1..4))].clone();
             let before = chain.voters(group).unwrap().generation;
+            earlier.push(chain.clone());
             let _ = decide_as_of(&mut chain, &proposal, seen);
+            for then in [
+                &earlier[0],
+                &earlier[earlier.len() / 2],
+                &earlier[earlier.len() - 1],
+            ] {
+                assert!(chain.extends(then), "seed {seed}: {proposal:?}");
+            }
+            // A longer branch that lacks the change.
+            let mut other = earlier[earlier.len() - 1].clone();
+            let has_changed = other.epoch() < chain.epoch();
+            (0..2).for_each(|id| other.begin(id));
+            assert_eq!(
+                other.extends(&chain),
+                !has_changed,
+                "seed {seed}: {proposal:?}"
+            );
             assert_eq!(chain.check(), Ok(()), "seed {seed}: {proposal:?}");
             assert!(chain.voters(group).unwrap().generation >= before);
             let left = chain.seats().filter(|(_, seat)| seat.has_left());

@@ -1,0 +1,98 @@
+//! What shows that this host's chain is an old one, and how an operator overrules that.
+//!
+//! Voters that have all gone back to an earlier state have just the disks that a power cut leaves, and would
+//! run a generation that has long ended. So **a host that has any sign of a later move neither votes nor
+//! helps another to catch up,** until its chain has that move, or a later restore.
+
+use super::{Context, Timer};
+use crate::HostId;
+use crate::control::chain::{GroupId, Progress, Restore, Token};
+
+pub const WHILE_BEHIND: &str = "this host's disk is from before its cluster's votes last moved, so it votes on \
+    nothing until it has heard from the present voters. Start them. If it knows none, give it a `[join]` section \
+    with their addresses, and restart it. Only if all later state is lost for good, run `tagflow restore accept` here";
+
+/// No more voters than this may all lose their state at once.
+const FEW_VOTERS: usize = 4;
+
+#[derive(Default)]
+pub struct Lag {
+    /// What this machine remembers apart from the host's disks.
+    witnessed: Option<Progress>,
+    /// A voter that has called and that the chain lacks, and the last restore that both knew of.
+    caller: Option<(HostId, Restore)>,
+    is_behind: bool,
+    acceptance: Option<Acceptance>,
+    /// The root has answered in this boot.
+    pub has_heard_root: bool,
+}
+
+/// An operator's word that the chain is to go on from here, until the root has recorded that.
+struct Acceptance {
+    record: Token,
+    /// The chain's last restore before it.
+    follows_ms: u64,
+}
+
+impl Context {
+    pub fn is_behind(&self) -> bool {
+        self.lag.is_behind
+    }
+
+    /// The record that the chain has yet to get of an accepted restore.
+    pub fn acceptance(&self) -> Option<&Token> {
+        self.lag.acceptance.as_ref().map(|it| &it.record)
+    }
+
+    /// Whether its registers may be the last that are left, although their groups have moved. It then takes
+    /// word of a move only from a voter, since one with no vote may have outlasted all that had the copy.
+    pub fn heeds_only_voters(&self) -> bool {
+        self.chain.epoch() > 0 && (self.is_copy || self.is_behind() || self.acceptance().is_some())
+    }
+
+    /// Whether all of the root's voters may be as far behind as this host.
+    pub fn heeds_calls(&self) -> bool {
+        let root = self.generation(GroupId::ROOT);
+        root.is_some_and(|it| it.hosts.len() <= FEW_VOTERS && it.hosts.contains(&self.host))
+    }
+
+    pub fn note_witness(&mut self, witnessed: Progress) {
+        self.lag.witnessed = Some(witnessed);
+        self.review_lag();
+    }
+
+    pub fn note_caller(&mut self, voter: HostId) {
+        if self.heeds_calls() && self.acceptance().is_none() && !self.chain.has_used(voter) {
+            self.lag.caller = Some((voter, self.chain.branch().last_restore));
+            self.review_lag();
+        }
+    }
+
+    pub fn accept_chain(&mut self) {
+        if self.lag.acceptance.is_some() || self.chain.epoch() == 0 {
+            return;
+        }
+        let follows_ms = self.chain.progress().restored_ms;
+        let witnessed_ms = self.lag.witnessed.take().map_or(0, |it| it.restored_ms);
+        let at_ms = self.wall_ms().max(follows_ms.max(witnessed_ms) + 1);
+        let record = Token::for_restore(self.rng.u32(..), at_ms, self.rng.u128(..));
+        self.lag.acceptance = Some(Acceptance { record, follows_ms });
+        (self.lag.caller, self.lag.is_behind) = (None, false);
+    }
+
+    /// Call it when the chain has changed. Returns whether the host has just ceased to be behind.
+    pub fn review_lag(&mut self) -> bool {
+        let (lag, chain) = (&mut self.lag, &self.chain);
+        (lag.acceptance).take_if(|it| it.follows_ms != chain.progress().restored_ms);
+        (lag.caller).take_if(|(voter, branch)| {
+            chain.has_used(*voter) || *branch != chain.branch().last_restore
+        });
+        let lacks_move = (lag.witnessed).is_some_and(|it| chain.progress().is_behind(it));
+        let is_behind = lacks_move || lag.caller.is_some();
+        let was_behind = std::mem::replace(&mut lag.is_behind, is_behind);
+        if is_behind && !was_behind {
+            self.hasten_timer(Timer::Restored, self.now);
+        }
+        was_behind && !is_behind
+    }
+}

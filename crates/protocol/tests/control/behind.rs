@@ -1,0 +1,125 @@
+//! Hosts that have gone back to before a move, and the root's voters that are declared destroyed.
+
+use tagflow_protocol::control::membership::{Change, Proposal};
+use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
+
+use crate::cluster::*;
+use crate::membership::{await_handovers, change_list};
+use crate::moves::{admit, ask, isolate};
+use crate::restored::issue;
+
+fn declare(cluster: &mut Cluster, at: HostId, hosts: &[HostId]) -> bool {
+    let call = |host| Call::Propose(Proposal::Change(Change::Destroyed(host)));
+    let calls = Vec::from_iter(
+        hosts
+            .iter()
+            .map(|&it| cluster.start(at, CoflowId([0; 16]), call(it))),
+    );
+    (calls.into_iter()).all(|it| matches!(cluster.finish(it), Response::Chain(_)))
+}
+
+#[test]
+fn one_sign_at_one_voter_keeps_an_old_generation_from_running() {
+    for (founders, by_call) in (1..=4).flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::new(founders);
+        let mut ids = admit(&mut cluster, 0);
+        let snapshots = cluster.disks.clone();
+        change_list(&mut cluster, 0..8);
+        await_handovers(&mut cluster);
+        ids.extend(admit(&mut cluster, 7));
+        let cancelled = ask(&mut cluster, 7, &ids, Call::Cancel);
+        let progress = cluster.hosts[&0].progress();
+        isolate(&mut cluster, &Vec::from_iter(0..founders));
+        cluster.disks.extend(snapshots);
+        (0..founders).for_each(|host| cluster.boot(host));
+        cluster.on(0, |host, now| match by_call {
+            true => host.handle_call(now, 7),
+            false => host.handle_witness(progress),
+        });
+        cluster.sleep(5 * SECOND);
+        let last = founders - 1;
+        let answers = ask(&mut cluster, last, &ids, Call::Seal);
+        assert_eq!(answers, vec![Err(Code::Unavailable); 16]);
+        let new = issue(&mut cluster, last);
+        assert_eq!(cluster.refusal(last, new, open()).code, Code::Unavailable);
+        cluster.network.cuts.clear();
+        cluster.on(0, |host, now| host.add_contacts(now, &[7]));
+        cluster.sleep(100 * SECOND);
+        assert_eq!(ask(&mut cluster, last, &ids, Call::Status), cancelled);
+        await_handovers(&mut cluster);
+    }
+}
+
+#[test]
+fn a_copy_admits_no_issued_id() {
+    let mut cluster = Cluster::new(1);
+    cluster.copies.push(0);
+    cluster.boot(0);
+    let id = issue(&mut cluster, 0);
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
+    cluster.on(0, |host, now| host.handle_restore_accepted(now));
+    cluster.ok(0, id, open());
+}
+
+#[test]
+fn a_copy_finds_the_new_voters_through_a_host_with_no_vote() {
+    let mut cluster = Cluster::new(1);
+    cluster.join(1, false);
+    cluster.boot(1);
+    let ids = admit(&mut cluster, 0);
+    let backup = cluster.disks[&0].clone();
+    change_list(&mut cluster, 0..4);
+    await_handovers(&mut cluster);
+    let cancelled = ask(&mut cluster, 3, &ids, Call::Cancel);
+    cluster.disks.insert(0, backup);
+    cluster.copies.push(0);
+    cluster.boot(0);
+    cluster.sleep(3 * SECOND);
+    assert!(!cluster.hosts[&0].is_copy());
+    assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), cancelled);
+}
+
+#[test]
+fn exactly_one_side_of_any_cut_can_declare_the_other_destroyed() {
+    for size in [2, 3, 4, 6] {
+        for sides in 1..1 << (size - 1) {
+            let (near, far): (Vec<_>, Vec<_>) = (0..size).partition(|it| sides >> it & 1 == 1);
+            let mut cluster = Cluster::new(size);
+            isolate(&mut cluster, &near);
+            let granted = [(&near, &far), (&far, &near)].map(|(own, others)| {
+                let chain = cluster.hosts[&own[0]].chain();
+                chain.check_destroyed(others, 1).is_ok() && declare(&mut cluster, own[0], others)
+            });
+            assert!(
+                granted[0] != granted[1],
+                "{near:?} and {far:?}: {granted:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_other_half_goes_on_once_an_operator_accepts_that() {
+    let mut cluster = Cluster::new(6);
+    let ids = admit(&mut cluster, 5);
+    let cancelled = ask(&mut cluster, 5, &ids, Call::Cancel);
+    (0..3).for_each(|host| cluster.kill(host));
+    assert!(!declare(&mut cluster, 5, &[0, 1, 2]));
+    cluster.on(5, |host, now| host.handle_restore_accepted(now));
+    assert!(declare(&mut cluster, 5, &[0, 1, 2]));
+    cluster.sleep(10 * SECOND);
+    assert_eq!(ask(&mut cluster, 3, &ids, Call::Status), cancelled);
+}
+
+#[test]
+fn an_empty_disk_and_a_destroyed_host_count_together_as_a_lost_quorum() {
+    let mut cluster = Cluster::new(3);
+    cluster.kill(2);
+    cluster.replace(1);
+    cluster.sleep(5 * SECOND);
+    assert!(!declare(&mut cluster, 0, &[2]) && !declare(&mut cluster, 1, &[2]));
+    cluster.on(1, |host, now| host.handle_restore_accepted(now));
+    cluster.sleep(60 * SECOND);
+    assert!(declare(&mut cluster, 1, &[2]));
+}
