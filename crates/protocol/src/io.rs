@@ -127,6 +127,8 @@ pub struct History {
     pub footing: Option<Footing>,
     /// It was first opened long after its call began, so no digest excuses a sign of a failed writeback.
     pub was_unwatched: bool,
+    /// An earlier opening has seen a writer come.
+    pub was_disturbed: bool,
 }
 
 /// What the bytes of a source without digests rest on. It is stored, so no release may change its hashes.
@@ -149,6 +151,8 @@ pub struct SourceInfo {
     pub opening: u64,
     /// One for each receiver. With none, the driver vouches for each read that it lets through.
     pub digests: Vec<Digest>,
+    /// It has none yet. The driver takes them while the flows are sent, and then reports the source again.
+    pub digests_follow: bool,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
     /// The local disk that has all its bytes, if they are in few places. Its flows may then share reads

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """P1: a read gives "one whole version of the source or an error, never short, empty or mixed data". docs/sources.md: a sender that opens a source after
 its call needs proof that it was synced, or that its file system has stayed mounted.
 

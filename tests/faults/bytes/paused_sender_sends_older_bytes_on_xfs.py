@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """On XFS, a writeback fails after the call while the sender is paused or down. The coflow completes with older bytes.
 
 Promise: P1, and P5: "Killing, pausing, cutting off or restarting a host may cost time, never a right answer."

@@ -17,7 +17,8 @@ const KEPT: usize = 64;
 pub struct Sources {
     opener: Opener,
     syncer: Syncer,
-    opening: FxHashMap<u64, Ticket>,
+    /// Those that the opener has, and whether each is open already, and only awaits its digests.
+    opening: FxHashMap<u64, (Ticket, bool)>,
     /// How many of each coflow's sources the opener has.
     awaited: FxHashMap<Ticket, usize>,
     /// Those that name no file, until they are closed.
@@ -36,7 +37,7 @@ impl Sources {
     }
 
     pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
-        self.opening.insert(wanted.token, ticket);
+        self.opening.insert(wanted.token, (ticket, false));
         *self.awaited.entry(ticket).or_default() += 1;
         self.opener.open(ticket, wanted);
     }
@@ -48,7 +49,7 @@ impl Sources {
     pub fn close(&mut self, hub: &Hub, token: u64) {
         self.fileless.remove(&token);
         if let Some(ticket) = self.end_opening(token) {
-            return self.opener.forget(ticket, token);
+            self.opener.forget(ticket, token);
         }
         let mut open = hub.sources.lock();
         let _closed = open.remove(&token);
@@ -59,7 +60,7 @@ impl Sources {
     }
 
     fn end_opening(&mut self, token: u64) -> Option<Ticket> {
-        let ticket = self.opening.remove(&token)?;
+        let (ticket, _) = self.opening.remove(&token)?;
         if let Some(count) = self.awaited.get_mut(&ticket) {
             *count -= 1;
             if *count == 0 {
@@ -76,7 +77,14 @@ impl Sources {
     pub fn settle(&mut self, hub: &Hub, reports: Reports) -> Vec<(u64, Result<SourceInfo, Error>)> {
         let (mut results, mut open) = (Vec::with_capacity(reports.len()), Vec::new());
         for (token, result) in reports {
-            if self.end_opening(token).is_some() || self.fileless.contains_key(&token) {
+            let was_open =
+                (self.opening.get_mut(&token)).map(|it| std::mem::replace(&mut it.1, true));
+            if !result.as_ref().is_ok_and(|it| it.digests_follow) {
+                self.end_opening(token);
+            }
+            if was_open == Some(true) {
+                results.push((token, result.map(|summed| summed.info())));
+            } else if was_open.is_some() || self.fileless.contains_key(&token) {
                 let publish = |mut opened: Opened| {
                     let files = std::mem::take(&mut opened.files);
                     let info = SourceInfo {

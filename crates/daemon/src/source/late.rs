@@ -82,6 +82,8 @@ pub(super) struct Late {
     looks: u64,
     newest: Nanos,
     last_round: Nanos,
+    /// The start of the round before, which found none of those that still wait.
+    pub absent_at: Nanos,
 }
 
 impl Late {
@@ -123,7 +125,7 @@ impl Late {
         let looks = |dir: &Directory| dir.tokens.len().min(FEW) as u64;
         self.set_looks(self.directories.values().map(looks).sum());
         self.round = self.directories.keys().cloned().collect();
-        self.last_round = now;
+        self.absent_at = std::mem::replace(&mut self.last_round, now);
     }
 
     pub fn is_in_round(&self) -> bool {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -19,6 +20,9 @@ use super::mounts::{self, Mount};
 use super::writeback::has_unwritten;
 
 const EXT4_COUNTERS: [&str; 2] = ["warning_count", "errors_count"];
+const FS_IOC_FSGETXATTR: libc::Ioctl = 0x801c_581f_u32 as _;
+/// `FS_XFLAG_REALTIME`, `FS_XFLAG_PREALLOC` and `FS_XFLAG_EXTSIZE`.
+const ALLOCATES_AHEAD: u32 = 0x1 | 0x2 | 0x800;
 
 /// By device. The kernel fails their reads once the mount has ended.
 static KEPT: Mutex<BTreeMap<u64, Arc<Counters>>> = Mutex::new(BTreeMap::new());
@@ -35,11 +39,14 @@ pub(super) enum Sign {
 }
 
 impl Sign {
-    /// For a file on ext4 or Btrfs.
-    pub fn counted(file: &File, device: u64, born: Option<SystemTime>) -> Option<Self> {
-        let (mount, count) = Counters::read_for(file, device)?;
-        let since = (count > 0).then(|| mounts::first_sight(mount, count))?;
-        (born.is_none_or(|born| born <= since)).then_some(Self::Counted)
+    /// For a file on ext4 or Btrfs. Also says whether both of the counts of ext4 could be read.
+    pub fn counted(file: &File, device: u64, born: Option<SystemTime>) -> (Option<Self>, bool) {
+        let Some((mount, count, is_whole)) = Counters::read_for(file, device) else {
+            return (None, false);
+        };
+        let since = (count > 0).then(|| mounts::first_sight(mount, count));
+        let is_older = since.is_some_and(|since| born.is_none_or(|born| born <= since));
+        (is_older.then_some(Self::Counted), is_whole)
     }
 
     /// For a file on XFS.
@@ -75,13 +82,13 @@ struct Counters {
 }
 
 impl Counters {
-    /// The mount that has this file, and its count as of now.
-    fn read_for(file: &File, device: u64) -> Option<(Mount, u64)> {
+    /// The mount that has this file, its count as of now, and whether that is all that ext4 counts.
+    fn read_for(file: &File, device: u64) -> Option<(Mount, u64, bool)> {
         let kept = KEPT.lock().unwrap().get(&device).cloned();
         if let Some(kept) = kept
             && let Some(count) = kept.counts().sum()
         {
-            return Some((kept.mount, count));
+            return Some((kept.mount, count, true));
         }
         let (mount, directory) = mounts::directory_of(file)?;
         let files = counters(&directory)
@@ -94,13 +101,14 @@ impl Counters {
             true => KEPT.lock().unwrap().insert(device, found.clone()),
             false => KEPT.lock().unwrap().remove(&device),
         };
-        Some((mount, found.counts().flatten().sum()))
+        let is_whole = is_fixed && found.counts().all(|it| it.is_some());
+        Some((mount, found.counts().flatten().sum(), is_whole))
     }
 
     fn counts(&self) -> impl Iterator<Item = Option<u64>> {
         self.files.iter().map(|file| {
             let mut text = [0; 256];
-            let length = file.read_at(&mut text, 0).ok()?;
+            let length = file.read_at(&mut text, 0).ok().filter(|&it| it > 0)?;
             Some(failures(str::from_utf8(&text[..length]).ok()?))
         })
     }
@@ -109,6 +117,26 @@ impl Counters {
 /// Closes the counters, so that an idle host keeps none.
 pub(super) fn sweep() {
     KEPT.lock().unwrap().clear();
+}
+
+/// For a file on XFS. Unless it was asked to, that allocates spare blocks only after bytes that were written.
+/// So a first block that stays unwritten has lost its bytes. It may write the file out.
+pub(super) fn check_first_block(file: &File) -> io::Result<()> {
+    let mut attributes = [0u32; 7];
+    // SAFETY: the descriptor is open, and the buffer has the size that the request names.
+    if unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FSGETXATTR, attributes.as_mut_ptr()) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let is_unwritten = || has_unwritten(file, 0..1);
+    if attributes[0] & ALLOCATES_AHEAD == 0
+        && is_unwritten()
+        && file.sync_data().map(|()| is_unwritten())?
+    {
+        return Err(io::Error::other(
+            "its first block was never written; write it again",
+        ));
+    }
+    Ok(())
 }
 
 fn has_hole(file: &File, bytes: Range<u64>) -> bool {

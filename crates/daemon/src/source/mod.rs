@@ -13,6 +13,7 @@ mod late;
 mod links;
 mod lost_writes;
 mod measure;
+mod missed;
 mod mounts;
 mod opened;
 mod opener;

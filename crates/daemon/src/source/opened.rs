@@ -52,6 +52,8 @@ pub struct Opened {
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
+    /// For [`SourceInfo::digests_follow`].
+    pub digests_follow: bool,
     /// Its files that a power cut could change, empty ones too, unless it has digests.
     pub(super) at_risk: Vec<Arc<Pinned>>,
     /// For [`SourceInfo::suspect_since`].
@@ -63,7 +65,7 @@ pub struct Opened {
 }
 
 /// A range of one file, which is not empty.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Run {
     pub file: Arc<Pinned>,
     pub range: Range<u64>,
@@ -80,6 +82,17 @@ impl Run {
 }
 
 impl Opened {
+    /// Only where its bytes are.
+    pub(super) fn layout(&self) -> Self {
+        Self {
+            runs: self.runs.clone(),
+            bounds: self.bounds.clone(),
+            parts: self.parts,
+            roots: self.roots.clone(),
+            ..Self::default()
+        }
+    }
+
     /// What it takes to read a part, counted until that is more than one prompt burst may take.
     pub(super) fn work(&self) -> usize {
         let most = if self.is_sheaf { 1 } else { PROMPT_WORK + 1 };
@@ -185,6 +198,7 @@ impl Opened {
             lengths: parts.map(|range| range.end - range.start).collect(),
             opening: self.number,
             digests: digests.copied().collect(),
+            digests_follow: self.digests_follow,
             files: Vec::new(),
             disk: self.only_disk().filter(|_| self.saved.is_none()),
             suspect_since: self.suspect_since,

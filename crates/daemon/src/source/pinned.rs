@@ -17,12 +17,12 @@ use tagflow_protocol::io::{Assurance, FileState};
 use tagflow_protocol::request::{Code, Error};
 use tagflow_protocol::{Nanos, SECOND};
 
-use super::lost_writes::{Sign, check_before_start};
+use super::lost_writes::{Sign, check_before_start, check_first_block};
 use super::mounts::Mount;
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
-use super::writeback::{Writeback, take_error};
+use super::writeback::{Writeback, is_all_delayed, take_error};
 use super::{Fault, Wait, error, unusable};
 use crate::clock;
 
@@ -60,15 +60,15 @@ pub(super) struct Pinned {
     pub length: u64,
     identity: Identity,
     modified_ns: u64,
-    changed_ns: u64,
+    pub changed_ns: u64,
     /// Its next change would move that time.
     was_old: bool,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
     is_on_local_disk: bool,
-    /// Its file system does not count every failed writeback.
-    may_lack_sign: bool,
+    /// Its file system does not count every failed writeback, or the count cannot be read.
+    pub may_lack_sign: bool,
     /// That a writeback failed before it was opened.
     sign: Option<Sign>,
     /// Kept for such a file, if there was room. Without, it has no guard.
@@ -118,11 +118,14 @@ impl Pinned {
             false => guard,
         };
         let counted = || Sign::counted(&file, meta.dev(), meta.created().ok());
-        let sign = match kind {
+        let (sign, is_counted) = match kind {
             EXT4 => counted(),
-            XFS => Sign::unwritten(&file, meta.len()),
-            BTRFS => counted().or_else(|| Sign::holes(&file, meta.len())),
-            _ => None,
+            XFS => (Sign::unwritten(&file, meta.len()), false),
+            BTRFS => (
+                counted().0.or_else(|| Sign::holes(&file, meta.len())),
+                false,
+            ),
+            _ => (None, false),
         };
         let pinned = Self {
             path: path.into(),
@@ -137,7 +140,7 @@ impl Pinned {
             hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
             guard,
             is_on_local_disk: disk,
-            may_lack_sign: disk && kind != EXT4,
+            may_lack_sign: disk && !is_counted,
             sign,
             writeback,
             shows_writers,
@@ -258,6 +261,23 @@ impl Pinned {
         }
         let checked = check_before_start(&self.reopen(roots, Wait::AsNeeded)?);
         checked.map_err(|cause| self.unwritten(cause))
+    }
+
+    /// Looks for a sign that no sound file shows.
+    pub fn check_first_block(&self, roots: &Roots) -> Result<(), Fault> {
+        let Some(Sign::Unwritten) = self.sign else {
+            return Ok(());
+        };
+        let checked = check_first_block(&self.reopen(roots, Wait::AsNeeded)?);
+        checked.map_err(|cause| self.unwritten(cause))
+    }
+
+    /// Succeeds if the kernel has yet to try to write any of it out. `file` is a new opening of it.
+    pub fn check_in_memory(&self, file: &File) -> Result<(), Fault> {
+        let cause = "its sender missed its call, and its file system shows no count of failed \
+                     writes; submit it with `await_senders`, or declare its `crc32c`";
+        (is_all_delayed(file, self.length).then_some(()))
+            .ok_or_else(|| self.unwritten(io::Error::other(cause)))
     }
 
     fn unwritten(&self, cause: io::Error) -> Fault {

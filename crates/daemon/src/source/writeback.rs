@@ -157,6 +157,13 @@ pub(super) fn has_unwritten(file: &File, bytes: Range<u64>) -> bool {
     any_extent(file, bytes, |flags, _| flags & UNWRITTEN != 0)
 }
 
+/// Whether a file has no block yet, and awaits one for its last byte.
+pub(super) fn is_all_delayed(file: &File, length: u64) -> bool {
+    let last = length.saturating_sub(1)..length;
+    any_extent(file, last, |flags, _| flags & DELAYED != 0)
+        && !any_extent(file, 0..length, |flags, _| flags & DELAYED == 0)
+}
+
 /// Asks `test` about the flags of each extent, and its part of these bytes. Some file systems show none.
 fn any_extent(file: &File, mut bytes: Range<u64>, test: impl Fn(u32, Range<u64>) -> bool) -> bool {
     while !bytes.is_empty() {

@@ -654,6 +654,7 @@ impl Cluster {
                     SourceInfo {
                         disk: Some(0),
                         suspect_since: None,
+                        digests_follow: false,
                         lengths,
                         opening: self.now,
                         files: vec![tagflow_protocol::io::FileState {

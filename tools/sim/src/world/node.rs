@@ -609,6 +609,7 @@ impl Process {
                 SourceInfo {
                     disk: Some(0),
                     suspect_since: None,
+                    digests_follow: false,
                     digests: digests
                         .map(|&length| digest_of(length, Some(version)))
                         .collect(),

@@ -59,8 +59,10 @@ impl Holder {
 impl Call {
     fn waits(&mut self, cx: &mut Context, has_checked: impl Fn(HostId) -> bool) -> bool {
         let now = cx.now();
+        let is_overdue = now >= self.began + cx.config().host_timeout;
         self.holders.retain(|&host, it| {
-            !has_checked(host) && (now < it.until() || (it.is_expected && !cx.is_lost(host)))
+            let is_awaited = it.is_expected && !(is_overdue && cx.is_lost(host));
+            !has_checked(host) && (now < it.until() || is_awaited)
         });
         if self.probe_at <= now {
             self.probe_at = now + cx.link().patience() / 2;

@@ -41,8 +41,8 @@ impl Tokens {
     }
 }
 
-/// What a source was when it was last opened before the verdict. It is stored once all its flows
-/// are delivered, and at once by the first opening that has digests.
+/// What a source was when it was last opened before the verdict. It is stored once it has
+/// its sum, or all its flows are delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Fingerprint {
     /// Its sum, if the driver or all the receivers have said.
@@ -125,6 +125,8 @@ pub struct Source {
     writers: Writers,
     /// The call that named it, while a digest may yet be taken before the answer.
     pub call: Option<u32>,
+    /// It is on offer, and its call waits for the digests that follow.
+    pub holds_call: bool,
     /// When this host heard of it.
     pub named_at: Nanos,
     pub history: History,
@@ -162,6 +164,7 @@ impl Source {
             checked: false,
             writers: Writers::Await,
             call: None,
+            holds_call: false,
             named_at: 0,
             history: History::default(),
             ends: Box::default(),
@@ -374,9 +377,9 @@ impl Source {
             }
         }
         let ended = self.left == 0 && opening.precedes_verdict() && self.sheaf.is_none();
-        if let Some(fingerprint) = self.fingerprint.as_mut().filter(|_| ended) {
-            let heard = (!opening.heard.contains(&false)).then_some(opening.heard_sum);
-            fingerprint.content = fingerprint.content.or(heard);
+        let unsummed = self.fingerprint.as_mut().filter(|it| it.content.is_none());
+        if let Some(fingerprint) = unsummed.filter(|_| ended) {
+            fingerprint.content = (!opening.heard.contains(&false)).then_some(opening.heard_sum);
             self.is_unstored = true;
         }
     }
@@ -449,6 +452,7 @@ impl Source {
 
     /// Takes its flows off offer, and gives it back to the driver. They are still wanted.
     pub fn withdraw(&mut self, cx: &mut Context, tokens: &mut Tokens, transport: &mut Port) {
+        self.holds_call = false;
         if self.opening.take().is_some_and(|it| !it.awaits_note) {
             self.wanted_parts()
                 .for_each(|part| transport.cancel(self.key(part)));

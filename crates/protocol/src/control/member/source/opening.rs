@@ -131,10 +131,34 @@ impl Source {
 
     /// What the digests of an opening sum to, if it has any.
     pub fn sum_of(&self, info: &SourceInfo) -> Option<Digest> {
+        self.terms_of(info).reduce(Digest::plus)
+    }
+
+    fn terms_of(&self, info: &SourceInfo) -> impl Iterator<Item = Digest> {
         let parts = info.lengths.iter().zip(&info.digests).enumerate();
-        let terms = parts
-            .map(|(part, (&length, &digest))| content_term(self.key(part).flow, length, digest));
-        terms.reduce(Digest::plus)
+        parts.map(|(part, (&length, &digest))| content_term(self.key(part).flow, length, digest))
+    }
+
+    /// Takes the digests that have followed its opening. Returns what is to be stored of a sheaf's flows.
+    pub fn take_digests(&mut self, info: &SourceInfo) -> Vec<(FlowId, Fingerprint)> {
+        self.holds_call = false;
+        let mut stamps = Vec::new();
+        if self.is_sheaf() {
+            for (part, term) in Vec::from_iter(self.terms_of(info).enumerate()) {
+                if (self.sheaf.as_mut()).is_some_and(|it| it.terms[part].replace(term).is_none()) {
+                    stamps.push((
+                        self.key(part).flow,
+                        Fingerprint {
+                            content: Some(term),
+                        },
+                    ));
+                }
+            }
+        } else if self.content().is_none() {
+            let content = self.sum_of(info);
+            (self.fingerprint, self.is_unstored) = (Some(Fingerprint { content }), true);
+        }
+        stamps
     }
 
     /// Takes what the driver found, unless that is known to be wrong.

@@ -19,7 +19,7 @@ const MOST_FLOWS: usize = 512;
 pub struct Sheaf {
     /// The flows' indexes, in rising order.
     pub(super) indexes: Vec<u32>,
-    /// Of the flows whose digests have come with their acknowledgements.
+    /// Of the flows whose digests the driver or their receivers have given.
     pub(super) terms: Vec<Option<Digest>>,
 }
 
@@ -85,7 +85,7 @@ impl Source {
         self.sheaf.is_some()
     }
 
-    /// What is to be stored of a sheaf's flow once it is delivered.
+    /// What is to be stored of a sheaf's flow.
     pub fn fingerprint_of(&self, part: usize) -> Option<Fingerprint> {
         let content = self.sheaf.as_ref()?.terms[part];
         self.fingerprint.and(Some(Fingerprint { content }))
@@ -98,6 +98,15 @@ impl Source {
         };
         let parts =
             (0..self.parts()).filter(|&part| self.wanted[part] || sheaf.terms[part].is_none());
+        parts.map(|part| self.key(part).flow).collect()
+    }
+
+    /// Those of them that have no sum.
+    pub fn unsummed(&self) -> Vec<FlowId> {
+        let Some(sheaf) = &self.sheaf else {
+            return Vec::from_iter(self.content().is_none().then_some(self.first.flow));
+        };
+        let parts = (0..self.parts()).filter(|&part| sheaf.terms[part].is_none());
         parts.map(|part| self.key(part).flow).collect()
     }
 
@@ -132,7 +141,7 @@ impl Source {
                 fingerprint: self.fingerprint_of(part),
                 before: self.before,
                 is_first: self.is_first,
-                call: self.call,
+                call: self.call.filter(|_| is_wanted),
                 named_at: self.named_at,
                 history: self.history,
                 looked_at: self.looked_at,

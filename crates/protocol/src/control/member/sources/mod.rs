@@ -6,6 +6,7 @@ mod fates;
 mod offers;
 mod opening;
 mod sheaves;
+mod summing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -49,6 +50,8 @@ struct Own {
     expected: Sparse<BTreeMap<FlowId, Digest>>,
     /// Sources being checked, each after the length of log that came before it.
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
+    /// Likewise those that hold their calls for their digests, and until when.
+    summing: Sparse<BTreeMap<(u32, FlowId), Nanos>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
     absent: Sparse<BTreeSet<FlowId>>,
     witness: Option<Box<Witness>>,
@@ -98,11 +101,11 @@ impl Sources {
     }
 
     pub fn on_footing(&mut self, first: FlowId, footing: Footing) {
-        let unfinished = self.with(first, |source| {
+        let unsummed = self.with(first, |source| {
             source.history.footing = Some(footing);
-            source.unfinished()
+            source.unsummed()
         });
-        for first in unfinished.unwrap_or_default() {
+        for first in unsummed.unwrap_or_default() {
             self.own.notes.add(first, Note::Footing(footing));
         }
     }
@@ -167,9 +170,18 @@ impl Sources {
 
     /// Runs an event on one source, and keeps the totals.
     fn with<T>(&mut self, first: FlowId, event: impl FnOnce(&mut Source) -> T) -> Option<T> {
-        let source = self.own.made()?.sources.get_mut(&first)?;
-        let (before, old_sum) = (shares(source), source.wide_sum());
+        let own = self.own.made()?;
+        let source = own.sources.get_mut(&first)?;
+        let (before, old_sum, held_call) = (shares(source), source.wide_sum(), source.holds_call);
         let result = event(source);
+        if held_call && !source.holds_call {
+            own.summing.edit(|all| all.remove(&(source.before, first)));
+            // One that is to be opened again can still be read during its call.
+            match source.is_wanted() && (source.is_opening() || !source.is_open()) {
+                true => _ = own.checking.edit(|all| all.insert((source.before, first))),
+                false => source.call = None,
+            }
+        }
         let (after, new_sum) = (shares(source), source.wide_sum());
         if std::mem::take(&mut source.is_unstored)
             && let Some(fingerprint) = source.fingerprint
@@ -262,7 +274,8 @@ impl Sources {
 
     /// How much of a log of length `upto` has had its sources checked.
     pub fn checked(&self, upto: u32) -> u32 {
-        self.own.checking.first().map_or(upto, |first| first.0)
+        let firsts = [self.own.checking.first(), self.own.summing.keys().next()];
+        firsts.into_iter().flatten().min().map_or(upto, |it| it.0)
     }
 
     pub fn awaited(&self) -> BTreeSet<HostId> {
@@ -284,6 +297,7 @@ impl Sources {
             let times = (cx.now(), cx.link().patience());
             witness.review_queued(&tokens.turnover, times, has_unseen);
         }
+        self.end_overdue_holds(cx);
         self.offer_opened(cx, net);
         self.check_shared_if_due(cx, (net, tokens));
         let (shaken, phase) = (self.own.shaken.take_if(|it| it.1 <= cx.now()), self.phase);
@@ -298,6 +312,7 @@ impl Sources {
             (self.own.intake.deadline()).filter(|_| !self.own.shared.bars_offers()),
             self.own.shaken.as_ref().map(|shaken| shaken.1),
             self.own.shared.deadline(),
+            self.own.summing.values().next().copied(),
             self.own.witness.as_ref().and_then(|it| it.deadline()),
         ];
         times.into_iter().flatten().min()
@@ -330,6 +345,7 @@ impl Sources {
         }
         (own.witness, own.shared) = (None, SharedFiles::default());
         own.checking.clear();
+        own.summing.clear();
         own.absent.clear();
         (own.busy, own.reopening, own.shaken) = (0, 0, None);
     }

@@ -129,8 +129,11 @@ impl Sources {
     ) {
         if let Some((first, part)) = self.find(flow) {
             let own_stamp = self.with(first, |source| {
+                let is_stored = source
+                    .fingerprint_of(part)
+                    .is_some_and(|it| it.content.is_some());
                 source.on_delivered(part, digest);
-                source.fingerprint_of(part)
+                source.fingerprint_of(part).filter(|_| !is_stored)
             });
             if let Some(fingerprint) = own_stamp.flatten() {
                 self.own.notes.add(flow, Note::Stamp(fingerprint));

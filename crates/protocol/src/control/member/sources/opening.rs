@@ -117,6 +117,10 @@ impl Sources {
         let (phase, Some(source)) = (self.phase, self.own.sources.get(&first)) else {
             return Ok(());
         };
+        if let Some(info) = result.as_ref().ok().filter(|_| !source.is_opening()) {
+            self.on_digests(first, info);
+            return Ok(());
+        }
         let (before, parts) = (source.before, source.parts());
         let (call, named_at) = (source.call, source.named_at);
         if self.own.checking.contains(&(before, first)) {
@@ -125,8 +129,11 @@ impl Sources {
         if let Some((call, witness)) = call.zip(self.own.witness.as_mut()) {
             witness.note_turn(call, cx.now());
         }
-        let source = &self.own.sources[&first];
         let doubt = |error: &Error| error.code == Code::SourceChanged;
+        self.with(first, |source| {
+            source.history.was_disturbed |= !source.is_opening()
+        });
+        let source = &self.own.sources[&first];
         if source.is_sheaf() && result.as_ref().is_err_and(doubt) {
             self.break_up(cx, (net, tokens), first);
             return Ok(());
@@ -159,6 +166,7 @@ impl Sources {
             }
             self.with(first, |source| source.call = None);
         }
+        let digests_follow = result.as_ref().is_ok_and(|info| info.digests_follow);
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
         let accept = |source: &mut Source| {
@@ -188,6 +196,9 @@ impl Sources {
         self.own.checking.edit(|all| all.remove(&(before, first)));
         self.own.absent.edit(|all| all.remove(&first));
         accepted?;
+        if let Some(call) = call.filter(|_| digests_follow) {
+            self.hold_call(cx, first, call);
+        }
         if let Some(files) = files {
             self.note_files(cx, tokens, first, files, is_free);
         }

@@ -31,7 +31,7 @@ impl Sources {
         let flows = Vec::from_iter(singles.iter().map(|it| (it.first_flow(), it.is_wanted())));
         for single in singles {
             let flow = single.first_flow();
-            if is_checking {
+            if is_checking || (single.call.is_some() && phase == Phase::Undecided) {
                 own.checking.edit(|all| all.insert((single.before, flow)));
             }
             if single.looked_at.is_some() && flow != first {

@@ -1,0 +1,70 @@
+//! What a sender must show of a source that has no sum, unless it opens that during its call.
+//! `journal/bytes-of-the-call.md` has the reasons.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use tagflow_protocol::io::History;
+use tagflow_protocol::request::Code;
+use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
+
+use super::pinned::Pinned;
+use super::{Fault, unusable};
+use crate::clock;
+
+/// How far two hosts' logical clocks may be apart. The steward answers no call so soon without its sender.
+const DATE_SLACK: Nanos = 25 * MILLISECOND;
+/// A writeback that fails within this time of a call is like one that fails before it.
+const MOST_UNWATCHED: Nanos = SECOND;
+/// The same between two looks for a late source.
+const MOST_UNSOUGHT: Nanos = 3 * SECOND;
+/// The kernel writes a file out after half a minute, so by this age that has succeeded or failed.
+const WRITTEN_OUT: Nanos = 600 * SECOND;
+
+pub(super) struct Call {
+    /// On the clock that dates files. Without a date from the steward, it is the start of its coflow.
+    at: Nanos,
+    /// Its files had to be finished by then.
+    binds: bool,
+    was_disturbed: bool,
+    /// A failed writeback may have gone unheard since.
+    is_unwatched: bool,
+}
+
+impl Call {
+    /// A late source was last known to be missing at `absent_at`.
+    pub fn new((history, ticket): (History, Ticket), absent_at: Option<Nanos>) -> Self {
+        let now = clock::now();
+        let wall = Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default();
+        let age = history.called_at.map(|at| (now as i64 - at).max(0) as u64);
+        let is_overdue = match absent_at {
+            Some(at) => now - at > MOST_UNSOUGHT,
+            None => age > Some(MOST_UNWATCHED),
+        };
+        Self {
+            at: age.map_or(ticket.micros.saturating_mul(MICROSECOND), |age| {
+                (wall.as_nanos() as u64).saturating_sub(age)
+            }),
+            binds: age.is_some() && !history.is_late,
+            was_disturbed: history.was_disturbed,
+            is_unwatched: history.heard_at.is_none() || is_overdue,
+        }
+    }
+
+    /// Succeeds unless the source has been written, replaced or touched since. `newest` is the file that changed last.
+    pub fn check_unchanged(&self, newest: &Pinned) -> Result<(), Fault> {
+        let cause = "has changed since its call, and its sender had yet to read it; submit it with \
+                     `await_senders`, or declare its `crc32c`";
+        match self.was_disturbed || (self.binds && newest.changed_ns > self.at + DATE_SLACK) {
+            true => Err(unusable(Code::SourceChanged, &newest.path, cause)),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether a writeback of this file may have failed since, and left no sign.
+    pub fn may_hide_loss(&self, file: &Pinned) -> bool {
+        self.is_unwatched
+            && file.may_lack_sign
+            && file.changed_ns.saturating_add(WRITTEN_OUT) > self.at
+    }
+}

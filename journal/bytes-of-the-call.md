@@ -1,0 +1,51 @@
+# Completing only with the bytes of the call
+
+**Kept: every source gets a sum while its call waits. A source with no sum is sent only on proof that it is unchanged, and evidence that cannot be read is none.**
+
+## The problem
+
+0.5.0 read a quiet source once, and so knew nothing of bytes that it had yet to send. A sender that had missed its call knew nothing at all. Either took whatever it next found:
+
+- [a file that was rewritten before it was sent](bugs/unsent-source-completes-with-later-bytes.md);
+- [one that was rewritten, or left half-written, after a missed call](bugs/missed-call-sends-later-bytes.md);
+- [older bytes after a failed writeback on XFS](bugs/paused-sender-sends-older-bytes-on-xfs.md), and [the same or zeros where `/sys` says nothing](bugs/masked-sysfs-completes-with-zeros.md).
+
+## A sum for every source
+
+| Option | Why not, or why |
+|---|---|
+| Fail any source that is written to | Fails a task that is run again with the same output, and a spill file that is opened for each append |
+| Digest first, then offer | Puts the whole read into each stage's time: about half as much again, in [content.md](content.md) |
+| Keep the read lease, and digest when a writer breaks it | Costs nothing as a rule, but a paused daemon would block the producer's `open` for 45 s. Not built |
+| Digest in the background, after the answer | A write straight after the answer wins the race, and that is the usual one |
+| **Offer at once, digest meanwhile, and hold the answer** | Chosen. Hashing is faster than sending, so the verdict does not wait for it |
+
+The hold ends after 0.5 s, since a source can be terabytes on a cold disk. Its digests then follow, and a write before they do fails it.
+The sum stays on the sender, in the note that used to be stored once the flows were delivered. So no message or write was added, and a source with a sum needs no note of its mounts.
+
+**Cost.** Every source is read a second time, and hashed. One that does not fit the page cache is read twice from its disk. A call takes as long as its senders need for that, up to 0.5 s more than before.
+
+## A missed call
+
+The sure way is for every call to wait for its senders. But then no caller could hear of a dead host and reroute it, so that stays the option `await_senders`. By default the sender must show that the file is unchanged.
+
+The steward dates each call in the log, so the date outlasts it. The share has the call's age, and the logical time at which it was sent, because a share can lie in a paused sender's socket.
+A delay of over twice the host timeout is taken for a wild clock, and ignored. Dates [were tried before](bugs/restarted-sender-sends-half-written-source.md), to excuse a file that had a writer, and were no proof of that. Here they only refuse.
+
+A sender allows 25 ms for clocks, and the steward answers no call in under 60 ms without its senders' word. So a write after the answer always shows.
+A doubt during the call costs only a digest, since the steward then says whether the call still waits.
+
+XFS and Btrfs keep no record of a failed overwrite, once another program has taken the error. A descriptor that stayed open on each file system would hear of it, but would stop anyone from unmounting that, and dies with the daemon.
+Pages that are still cached prove nothing, since any reader brings the wrong ones back. So such a file is sent only if no writeback of it can have happened since the call: none has begun, or all ended long before.
+
+**Cost.** On XFS and Btrfs, a sender that misses a call fails a sound file that is under 10 minutes old and has been written out, as by a sync. On any file system it fails one that was appended to or touched after the call.
+
+## What no reader can tell
+
+**A writeback that fails before the call.** In `bytes/writeback_fails_before_call_sends_zeros.py`, XFS fails to find blocks for a file of 1 MiB, and drops its pages. That leaves a file of that length with no extent, no flag and no pending error.
+`truncate -s 1M` leaves the same, and is a sound sparse file. A failed overwrite likewise leaves what `touch` makes of the older file. The manifests are the same too, so whatever refuses one refuses the other, and neither waiting nor syncing changes what is there.
+Only the writer's descriptor is told, so our Python client syncs its files before it names them. The command writes no source.
+
+We first guessed that this script left unwritten blocks, as a full thin volume does. That case can be told from a sound file, and [now is](bugs/unwritten-first-block-sends-zeros.md).
+
+**A store through a map, after a missed call.** If its page was dirty already, or is on tmpfs, it may move no time. Once the writer has gone, the file is the one that the same store before the call would have left. Only a call that waits rules it out.
