@@ -6,7 +6,7 @@
 
 **Cause.** Spark takes such a map to be deterministic, and keeps the tasks that read its old output.
 
-**Fix.** Each map sends the driver a `Tally` of its rows, and each executor asks before a stage first reads a shuffle. If rows have moved, maps that read the old output are dropped and run again, and a job that has results from it fails (`Attempts`, `Readers`).
+**Fix.** Each map sends the driver a `Tally` of its rows, and each executor asks before a stage first reads a shuffle. If rows have moved, maps that read the old output are dropped and run again, and a job that has results from it fails (`Attempts`, `Readers`). So does one that finds rows of it in a cache, which is dropped (`Caches`). A first version waited for that, and hung: the task that asks has locked the block that it is to fill.
 
 Simpler evidence would fail jobs whose rows are right:
 
@@ -16,8 +16,8 @@ Simpler evidence would fail jobs whose rows are right:
 
 Counts alone miss SQL's `rand()` over a shuffled input, since its seed gives each partition as many rows as before. So each column has a sum too.
 
-Not fixed: a move that leaves every count as it was and shows in no column, a user's own partitioner, and a cache that has rows of the old output.
+Not fixed: a move that leaves every count as it was and shows in no column, and a user's own partitioner, which cannot safely be asked twice.
 
 **Cost.** A hash for each field of each row that is shuffled, a message and about 400 bytes of the driver's memory for each map, and a question from each executor for each stage and shuffle. A job that used to end with wrong rows now fails.
 
-**Tests.** `clients/spark/ordeals moved_rows_fail_the_job harmless_reruns_pass frozen_host_is_given_up`. `unseen_moves` is expected to fail.
+**Tests.** `clients/spark/ordeals moved_rows_fail_the_job moved_rows_were_cached harmless_reruns_pass frozen_host_is_given_up`. `unseen_moves` is expected to fail.

@@ -2,10 +2,14 @@
 """Builds or fetches what a run needs, under target/."""
 
 import argparse
+import fcntl
 import json
 import os
+import shutil
 import subprocess
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from importlib import resources
 from pathlib import Path
@@ -25,15 +29,27 @@ class Spark:
     job_classes: Path
 
 
+@contextmanager
+def alone() -> Iterator[None]:
+    """Another run may be starting too."""
+    with (TARGET / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+@alone()
 def spark(version: str) -> Spark:
     subprocess.run([HOME / "build", version], check=True, stdout=subprocess.DEVNULL)
     home = TARGET / f"pyspark-{version}" / "pyspark"
     classes = TARGET / f"job-classes-{version}"
-    sources = (HOME / "harness").glob("*.java")
-    subprocess.run(
-        ["javac", "-proc:none", "-cp", f"{home}/jars/*", "-d", classes, *sources],
-        check=True,
-    )
+    sources = list((HOME / "harness").glob("*.java"))
+    built = min((each.stat().st_mtime for each in classes.glob("*.class")), default=0)
+    if any(each.stat().st_mtime > built for each in sources):
+        shutil.rmtree(classes, ignore_errors=True)
+        subprocess.run(
+            ["javac", "-proc:none", "-cp", f"{home}/jars/*", "-d", classes, *sources],
+            check=True,
+        )
     return Spark(version, home, TARGET / f"tagflow-spark-{version}.jar", classes)
 
 
@@ -56,6 +72,7 @@ def tagflow(given: Path | None) -> Path:
     )
 
 
+@alone()
 def tpch(scale: float) -> Path:
     """A directory with a folder of Parquet files for each table, and queries.json."""
     folder = TARGET / f"tpch-{scale:g}"

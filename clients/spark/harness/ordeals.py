@@ -598,6 +598,8 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     upkeep.service_outlives_executor: 4,
     upkeep.holder_is_overloaded: 4,
     upkeep.drivers_daemon_is_away: 4,
+    upkeep.file_is_missing_for_a_while: 4,
+    reruns.moved_rows_were_cached: 4,
     reruns.unseen_moves: 4,
     unchecked_files_are_synced: 2,
 }

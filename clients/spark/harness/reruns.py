@@ -41,7 +41,7 @@ def moved_rows_fail_the_job(ordeal: Ordeal) -> None:
     """Stock shuffle would lose some rows, and give others twice."""
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
     halves.stopped_for_its_rows(in_mid_stage(bed, app, False))
-    for kind in "salted", "salted_sql":
+    for kind in "salted", "salted_sql", "in_turn":
         halves.stopped_for_its_rows(between_halves(bed, app, kind))
         counted(app.run(("both_halves",)), ROWS)
 
@@ -60,11 +60,21 @@ def harmless_reruns_pass(ordeal: Ordeal) -> None:
         )
 
 
-def unseen_moves(ordeal: Ordeal) -> None:
-    """A cache has rows of the old maps. Then each partition gets as many rows as before."""
+def moved_rows_were_cached(ordeal: Ordeal) -> None:
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
     halves.first_half(app, "cached")
+    counted(app.run(("second_half", 3)), ROWS)
     lose_executors(bed, app, bed.busiest_worker())
-    outcomes = [app.run(("both_halves",)), between_halves(bed, app, "in_turn")]
-    if wrong := [each.first for each in outcomes if "twice" in each.first]:
-        raise ExpectedFailure(f"the jobs gave {wrong}")
+    halves.stopped_for_its_rows(app.run(("both_halves",)))
+    app.run(("summon", 3))
+    counted(app.run(("both_halves",)), ROWS)
+
+
+def unseen_moves(ordeal: Ordeal) -> None:
+    """Each partition gets as many rows as before, and a time of day hides where their values went."""
+    outcome = between_halves(
+        ordeal.bed, halves.application(ordeal, SETTINGS), "timed_in_turn"
+    )
+    if "twice" in outcome.first:
+        raise ExpectedFailure(f"the job gave {outcome.first}")
+    halves.stopped_for_its_rows(outcome)

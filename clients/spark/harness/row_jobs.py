@@ -6,10 +6,12 @@ import random
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
+from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
 from pyspark import BarrierTaskContext, TaskContext
+from pyspark.sql import Row
 from pyspark.sql import functions as f
 from pyspark.streaming import StreamingContext
 
@@ -44,8 +46,40 @@ def salt(numbers: Any, padding: int = 0) -> Any:
     return numbers.map(deal).partitionBy(WIDTH).map(lambda pair: pair[1][0])
 
 
-def by_key(numbers: Any, divisor: int = 1) -> Any:
-    return numbers.keyBy(lambda n: n // divisor).partitionBy(WIDTH).values()
+def jumbled(items: Iterable[Any]) -> list[Any]:
+    return sorted(items, key=lambda _: os.urandom(4))
+
+
+def motley(n: int) -> object:
+    """Values that are pickled in many ways."""
+    plain = [
+        n / 3,
+        -(n**9),
+        str(n) * (n % 99),
+        bytes(n % 300),
+        bytearray(3),
+        None,
+        True,
+    ]
+    nested = [
+        {n: [n]},
+        {1: 2, 3: ()},
+        {n},
+        frozenset([n]),
+        (1, 2, 3, 4),
+        Row(a=n),
+        Path("a"),
+    ]
+    return [*plain, *nested, plain, Fraction(n, 7)][n // WIDTH % 16]
+
+
+def in_turn(items: Any) -> Any:
+    numbered = items.mapPartitions(lambda some: enumerate(jumbled(some)))
+    return numbered.partitionBy(WIDTH).values()
+
+
+def by_key(numbers: Any) -> Any:
+    return numbers.keyBy(int).partitionBy(WIDTH).values()
 
 
 class RowJobs(Jobs):
@@ -60,10 +94,11 @@ class RowJobs(Jobs):
         kinds = {
             "salted": lambda: salt(numbers, padding),
             "cached": lambda: salt(numbers).cache(),
-            "keyed": lambda: by_key(
-                numbers.mapPartitions(
-                    lambda some: sorted(some, key=lambda _: os.urandom(4))
-                )
+            "keyed": lambda: (
+                numbers.mapPartitions(jumbled)
+                .map(lambda n: (n, motley(n)))
+                .partitionBy(WIDTH)
+                .keys()
             ),
             # The seed gives each partition as many rows as before.
             "salted_sql": lambda: (
@@ -72,13 +107,10 @@ class RowJobs(Jobs):
                 .rdd.keys()
             ),
             "keyed_sql": lambda: mixed.repartition(WIDTH, -f.col("id")).rdd.keys(),
-            "in_turn": lambda: (
-                numbers.mapPartitions(
-                    lambda some: enumerate(sorted(some, key=lambda _: os.urandom(4)))
-                )
-                .partitionBy(WIDTH)
-                .values()
-            ),
+            "in_turn": lambda: in_turn(numbers),
+            "timed_in_turn": lambda: in_turn(
+                numbers.map(lambda n: (n, time.time()))
+            ).keys(),
         }
         return kinds[kind]()
 

@@ -122,3 +122,15 @@ def drivers_daemon_is_away(ordeal: Ordeal) -> None:
         time.sleep(20)
         bed.daemon("restart", 0)
     no_map_ran_again(app.finish())
+
+
+def file_is_missing_for_a_while(ordeal: Ordeal) -> None:
+    bed, app = ordeal.bed, halves.application(ordeal, ALWAYS)
+    bed.command(1, "drain")
+    halves.first_half(app)
+    file = next(bed.scratch(1).glob("*/*/*/*/shuffle_*.data"))
+    hidden = file.rename(file.with_name("hidden"))
+    bed.command(1, "drain", "--cancel")
+    app.await_log("source_missing")
+    hidden.rename(file)
+    await_true("every map to be kept", lambda: app.maps_kept() >= MAPS)

@@ -43,12 +43,16 @@ final class Attempts {
       if (forfeited.contains(rerun.before)
           ? !areKnown || !before.showsSameRows(after)
           : areKnown && before.showsMovedRows(after)) {
-        changedAt = Math.max(changedAt, rerun.nextTask);
+        noteChange(rerun.nextTask);
       }
       if (before == null || after != null) {
         each.remove();
       }
     }
+  }
+
+  synchronized void noteChange(long nextTask) {
+    changedAt = Math.max(changedAt, nextTask);
   }
 
   /** A task with a lower ID may have read other rows than it would now. Zero if none may. */

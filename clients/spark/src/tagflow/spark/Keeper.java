@@ -139,9 +139,11 @@ final class Keeper {
       return;
     }
     boolean isOfFiles = failure.code().startsWith("source_");
-    // The driver's user may not be the one that owns the files.
-    boolean mayPass = !isOfFiles || failure.code().equals("source_forbidden");
-    if (!order.shuffle.abandon(deposit, mayPass)) {
+    // The driver's user may not be the one that owns the files, and an executor may come yet.
+    if (isOfFiles && !failure.code().equals("source_forbidden")) {
+      order.shuffle.noteRefused(deposit);
+    }
+    if (!order.shuffle.abandon(deposit)) {
       return;
     }
     // Spark deletes a shuffle's files before it forgets the shuffle.
@@ -151,12 +153,10 @@ final class Keeper {
       LOG.warn("Could not keep {}: {}", what, failure.reason());
       hasWarned = true;
     }
-    if (mayPass) {
-      long seconds = Math.min(++sender.failures, AVOIDANCE.toSeconds());
-      sender.pausedUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
-      if (failure.host() != null && !isOfFiles) {
-        avoidedSinceNanos.put(failure.host(), System.nanoTime());
-      }
+    long seconds = Math.min(++sender.failures, AVOIDANCE.toSeconds());
+    sender.pausedUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+    if (failure.host() != null && !isOfFiles) {
+      avoidedSinceNanos.put(failure.host(), System.nanoTime());
     }
   }
 
@@ -189,7 +189,7 @@ final class Keeper {
     for (Order order : orders.values().stream().filter(test).toList()) {
       orders.remove(order.deposit.coflow());
       senders.get(order.executor).underWay--;
-      order.shuffle.abandon(order.deposit, true);
+      order.shuffle.abandon(order.deposit);
     }
   }
 

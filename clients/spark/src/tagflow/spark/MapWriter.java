@@ -73,11 +73,9 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
     if (value instanceof UnsafeRow row) {
       tally.add(partition, row);
     } else if (value instanceof byte[] batch && partitioner instanceof PythonPartitioner) {
-      int rows = Pickles.length(batch);
-      tally.add(partition, batch, rows);
-      tally = rows == Pickles.UNKNOWN ? null : tally;
+      tally = tally.addPickled(partition, batch) ? tally : null;
     } else {
-      tally.add(partition);
+      tally.addObject(partition, value);
     }
   }
 

@@ -26,6 +26,9 @@ import org.apache.spark.storage.BlockManagerId;
  * changed or put back, and a rollback still drops them all.
  */
 final class Outputs extends StatusBase {
+  /** How often a daemon may fail to send an output's files. The last time, it goes alone. */
+  private static final int REFUSALS_MAX = 4;
+
   /** One attempt of a map, which Spark lists or has listed. */
   private static final class Output {
     final int index;
@@ -37,6 +40,7 @@ final class Outputs extends StatusBase {
 
     Holding holding;
     boolean isSpared;
+    int refusals;
 
     Output(int index, MapStatus status, int partitions) {
       this.index = index;
@@ -94,6 +98,7 @@ final class Outputs extends StatusBase {
   final Ledger ledger;
   final Attempts attempts = new Attempts();
   final Readers readers = new Readers();
+  final Caches caches = new Caches();
 
   /** Those of the shuffles that its maps read. */
   private final Set<Attempts> inputs = new HashSet<>();
@@ -159,7 +164,8 @@ final class Outputs extends StatusBase {
   }
 
   private void enqueue(Output output) {
-    if (output.bytes > 0 && output.holding == null && isListed(output)) {
+    boolean isWanted = output.bytes > 0 && output.refusals < REFUSALS_MAX;
+    if (isWanted && output.holding == null && isListed(output)) {
       backlogs.computeIfAbsent(output.executor(), e -> new ArrayDeque<>()).add(output);
       backlogBytes.merge(output.executor(), output.bytes, Long::sum);
     }
@@ -257,6 +263,12 @@ final class Outputs extends StatusBase {
     Set<Output> taken = new LinkedHashSet<>();
     long bytes = 0;
     while (!backlog.isEmpty() && taken.size() < mapsMax && bytes < bytesWanted) {
+      if (backlog.element().refusals == REFUSALS_MAX - 1) {
+        if (!taken.isEmpty()) {
+          break;
+        }
+        mapsMax = 1;
+      }
       Output output = backlog.remove();
       backlogBytes.merge(executor, -output.bytes, Long::sum);
       // One that has migrated is in more than one backlog.
@@ -287,12 +299,11 @@ final class Outputs extends StatusBase {
   }
 
   /**
-   * Releases a deposit, and drops the outputs that it had spared.
+   * Releases a deposit, and drops the outputs that it had spared. The others wait for another.
    *
-   * @param again whether the others are to wait for another deposit
    * @return false if it had gone already
    */
-  synchronized boolean abandon(Deposit deposit, boolean again) {
+  synchronized boolean abandon(Deposit deposit) {
     Holding holding = holdings.remove(deposit);
     if (holding == null) {
       return false;
@@ -304,7 +315,7 @@ final class Outputs extends StatusBase {
           attempts.noteForfeited(output.status.mapId());
         }
         drop(output.index, output.status);
-      } else if (again) {
+      } else {
         enqueue(output);
       }
     }
@@ -316,6 +327,13 @@ final class Outputs extends StatusBase {
     hasChanged = true;
     release.accept(deposit);
     return true;
+  }
+
+  synchronized void noteRefused(Deposit deposit) {
+    Holding holding = holdings.get(deposit);
+    if (holding != null) {
+      holding.outputs.forEach(output -> output.refusals++);
+    }
   }
 
   synchronized void noteSound(Deposit deposit, boolean isSound) {
@@ -352,7 +370,7 @@ final class Outputs extends StatusBase {
   private synchronized void shed(Deposit deposit, boolean sourcesStay) {
     Holding holding = holdings.get(deposit);
     if (holding != null && holding.state == State.COMPLETE && sourcesStay) {
-      abandon(deposit, true);
+      abandon(deposit);
     } else if (holding != null) {
       holding.isUnwanted = false;
       hasChanged = true;

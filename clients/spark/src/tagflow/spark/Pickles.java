@@ -11,27 +11,36 @@ import java.util.NoSuchElementException;
 final class Pickles {
   static final int UNKNOWN = -1;
 
+  /** Takes each number's bytes. Strings would not do: a batch may spell a repeated one just once. */
+  interface Numbers {
+    void take(int offset, int length);
+  }
+
   private Pickles() {}
 
   /**
    * The length of a list that was pickled with protocol 4 or 5. It follows only the depth of the
    * stack, at whose bottom the list lies. Python's {@code pickletools} describes the opcodes.
    */
-  static int length(byte[] pickle) {
+  static int length(byte[] pickle, Numbers numbers) {
     try {
-      return length(ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN));
+      return length(ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN), numbers);
     } catch (BufferUnderflowException | IllegalArgumentException | NoSuchElementException e) {
       return UNKNOWN;
     }
   }
 
-  private static int length(ByteBuffer in) {
+  private static int length(ByteBuffer in, Numbers numbers) {
     Deque<Integer> marks = new ArrayDeque<>();
     for (int depth = 0, length = 0; ; ) {
       int code = in.get() & 0xff;
-      int argument = argumentBytes(code, in);
-      in.position(in.position() + Math.max(0, argument));
+      int argument = Math.max(0, argumentBytes(code, in));
+      in.position(in.position() + argument);
       switch (code) {
+        case 'K', 'M', 'J', 'G', 0x8a, 0x8b -> {
+          numbers.take(in.position() - argument, argument);
+          depth++;
+        }
         case '.' -> {
           return depth == 1 ? length : UNKNOWN;
         }
@@ -66,8 +75,8 @@ final class Pickles {
 
   private static int pushes(int code) {
     return switch (code) {
-      // Numbers, strings and bytes.
-      case 'K', 'M', 'J', 'G', 'C', 'B', 'X', 0x8a, 0x8b, 0x8c, 0x8d, 0x8e, 0x96 -> 1;
+      // Strings and bytes.
+      case 'C', 'B', 'X', 0x8c, 0x8d, 0x8e, 0x96 -> 1;
       // Constants, empty containers, and references.
       case 'N', 0x88, 0x89, ']', ')', '}', 0x8f, 'h', 'j', 0x82, 0x83, 0x84 -> 1;
       // PROTO, FRAME, MEMOIZE and TUPLE1.

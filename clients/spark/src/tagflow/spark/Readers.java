@@ -47,19 +47,25 @@ final class Readers {
     if (changedAt == 0) {
       return true;
     }
-    String cause = "a map of shuffle " + request.shuffle() + " ran again, and its rows changed";
     boolean isClear = true;
     for (Stage each : pass.running.values()) {
-      isClear &= !each.killTasksBefore(changedAt, cause);
+      isClear &= !each.killTasksBefore(changedAt, cause(request));
       pass.firstResult = Math.min(pass.firstResult, each.firstResult());
     }
     if (pass.firstResult >= changedAt) {
       return isClear ? true : null;
     }
+    return stop(request, stage, "some results were taken");
+  }
+
+  private static String cause(Admit request) {
+    return "a map of shuffle " + request.shuffle() + " ran again, and its rows changed";
+  }
+
+  static Declined stop(Admit request, Stage stage, String after) {
     String reason =
         "Tagflow stopped this job, which could have lost some rows and doubled others: "
-            + cause
-            + " after some results were taken. Run it again from its start.";
+            + "%s after %s. Run it again from its start.".formatted(cause(request), after);
     stage.abort(reason);
     return new Declined(reason);
   }

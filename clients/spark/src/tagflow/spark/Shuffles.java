@@ -8,8 +8,10 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.rdd.RDD;
 import scala.collection.JavaConverters;
 import tagflow.spark.Messages.Admit;
+import tagflow.spark.Messages.Declined;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Tallied;
@@ -90,8 +92,20 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
       return true;
     }
     input.attempts.judge();
+    long changedAt = input.attempts.changedAt();
+    if (changedAt > 0) {
+      RDD<?> rdd = stage.rdd();
+      if (rdd == null) {
+        return stage.hasEnded() ? new Declined(Messages.ENDED) : null;
+      } else if (input.caches.clear(rdd, request.shuffle(), changedAt)) {
+        // Other tasks have gone on reading the old rows from there.
+        Declined refusal = Readers.stop(request, stage, "some were cached");
+        input.attempts.noteChange(Scheduler.nextTask());
+        return refusal;
+      }
+    }
     if (stage.output() == null) {
-      return input.readers.admit(request, stage, input.attempts.changedAt());
+      return input.readers.admit(request, stage, changedAt);
     } else if (get(stage.output()) instanceof Outputs output) {
       output.noteInput(input.attempts);
     }

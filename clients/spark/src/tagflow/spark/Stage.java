@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
@@ -54,6 +55,12 @@ final class Stage {
   Integer output() {
     var shuffle = tasks.taskSet().shuffleId();
     return shuffle.isEmpty() ? null : (Integer) shuffle.get();
+  }
+
+  /** Null if its job has ended, and at times otherwise, since this reads another thread's table. */
+  RDD<?> rdd() {
+    var stage = scheduler.dagScheduler().stageIdToStage().get(attempt.stage());
+    return stage.isEmpty() ? null : stage.get().rdd();
   }
 
   BitSet partitions() {

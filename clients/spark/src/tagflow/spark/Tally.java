@@ -26,7 +26,7 @@ final class Tally implements Serializable {
 
   private boolean hasEveryByte = true;
 
-  /** For rows of Spark SQL: of each column's values, and of those with their partitions. */
+  /** Of each column's values, and of those with their partitions. */
   private final long[] values = new long[COLUMNS];
 
   private final long[] placed = new long[COLUMNS];
@@ -50,13 +50,11 @@ final class Tally implements Serializable {
     long whole = hash(row, 0, nulls);
     for (int field = 0; field < fields; field++) {
       long value = mix(row.getLong(field) + field);
-      values[field % (COLUMNS - 1)] += value;
-      placed[field % (COLUMNS - 1)] += value * weight;
+      place(field % (COLUMNS - 1), value, weight);
       whole = whole * 31 + value;
     }
     long rest = hash(row, nulls + fields * Long.BYTES, row.getSizeInBytes());
-    values[COLUMNS - 1] += rest;
-    placed[COLUMNS - 1] += rest * weight;
+    place(COLUMNS - 1, rest, weight);
     rows += mix(whole + rest) * weight;
     counts += weight;
   }
@@ -65,17 +63,31 @@ final class Tally implements Serializable {
     return XXH64.hashUnsafeBytes(row.getBaseObject(), row.getBaseOffset() + first, end - first, 0);
   }
 
-  /** So many rows that Python has pickled together. */
-  void add(int partition, byte[] batch, int count) {
+  /** Rows that Python has pickled together. Returns false if they cannot be counted. */
+  boolean addPickled(int partition, byte[] batch) {
     long weight = weight(partition);
-    rows += XXH64.hashUnsafeBytes(batch, Platform.BYTE_ARRAY_OFFSET, batch.length, 0) * weight;
+    int count = Pickles.length(batch, (at, size) -> place(0, hash(batch, at, size), weight));
+    rows += hash(batch, 0, batch.length) * weight;
     counts += count * weight;
+    return count != Pickles.UNKNOWN;
   }
 
-  /** An object, whose hash may differ from one JVM to the next. */
-  void add(int partition) {
+  private static long hash(byte[] bytes, int offset, int length) {
+    return XXH64.hashUnsafeBytes(bytes, Platform.BYTE_ARRAY_OFFSET + (long) offset, length, 0);
+  }
+
+  /** Most objects' hashes may differ from one JVM to the next. */
+  void addObject(int partition, Object value) {
     hasEveryByte = false;
     counts += weight(partition);
+    if (value instanceof String || value instanceof Long || value instanceof Integer) {
+      place(0, mix(value.hashCode()), weight(partition));
+    }
+  }
+
+  private void place(int column, long value, long weight) {
+    values[column] += value;
+    placed[column] += value * weight;
   }
 
   /** Whether a partition has another number of rows, or a column's values are dealt another way. */

@@ -48,7 +48,7 @@ final class Upkeep {
   }
 
   void renew(Outputs shuffle) {
-    shuffle.unlisted().forEach(deposit -> shuffle.abandon(deposit, false));
+    shuffle.unlisted().forEach(shuffle::abandon);
     for (Deposit deposit : shuffle.deposits()) {
       // An answer that never comes must not leave an executor free to go.
       shuffle.noteSound(deposit, false);
@@ -131,7 +131,7 @@ final class Upkeep {
 
   void lose(Outputs shuffle, Deposit deposit, String reason) {
     String line = "Kept maps of shuffle " + deposit.shuffle() + " have lost their copy: " + reason;
-    if (shuffle.abandon(deposit, true) && !line.equals(lastWarning)) {
+    if (shuffle.abandon(deposit) && !line.equals(lastWarning)) {
       lastWarning = line;
       LOG.warn(line);
     }
