@@ -12,4 +12,4 @@
 
 **Cost.** Each moved or rerouted lot is read once more, at its new host. A dead holder stays listed as `silent` until it returns or is removed. A witness can still die just after it has answered.
 
-**Tests.** `tests/walk` in the protocol crate. In `tests/faults/copies`: `verdict_drops_last_copy_for_dead_heir`, `verdict_drops_former_copy_for_silent_stand_in`, `failed_coflows_holder_leaves_on_old_word`, `leaver_is_excused_by_copy_being_dropped` and `restarted_sender_leaves_on_old_read_back`.
+**Tests.** `tests/walk` in the protocol crate. In `tests/faults/copies`: `verdict_drops_last_copy_for_dead_heir`, `verdict_drops_former_copy_for_silent_stand_in`, `failed_coflows_holder_leaves_on_old_word`, `old_read_back_drops_failed_coflows_copy`, `leaver_is_excused_by_copy_being_dropped` and `restarted_sender_leaves_on_old_read_back`.

@@ -69,9 +69,7 @@ pub async fn host(
         draining: snapshot.control.draining,
         disk_bound: snapshot.disk_bound,
         live_coflows: snapshot.control.coflows_joined,
-        unmoved_coflows: snapshot.control.coflows_unmoved.map(|unmoved| {
-            unmoved + snapshot.control.coflows_unreadable * u64::from(app.engine.doubts_a_disk())
-        }),
+        unmoved_coflows: snapshot.control.coflows_unmoved,
         kept_coflows: snapshot.control.coflows_kept,
         handovers_left: snapshot.control.handovers_left,
         calls_in_progress: snapshot.control.calls_in_progress,

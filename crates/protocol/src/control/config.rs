@@ -116,8 +116,6 @@ pub struct Stats {
     pub coflows_joined: u64,
     /// While the host moves its flows to others, those of them that still need it.
     pub coflows_unmoved: Option<u64>,
-    /// And those that would, if their unreadable flows here could be read again.
-    pub coflows_unreadable: u64,
     /// Registers that this host keeps, released ones included.
     pub coflows_kept: u64,
     /// Unreleased coflows that this host is steward of.

@@ -1,6 +1,6 @@
 //! Walks that are longer than the default, or need a step of their own.
 
-use tagflow_protocol::request::{Call, HolderState};
+use tagflow_protocol::request::{Call, HolderState, Verdict};
 use tagflow_protocol::*;
 
 use crate::promises::play;
@@ -74,6 +74,19 @@ fn a_holder_with_no_working_disk_is_not_whole_and_is_replaced() {
             states,
             Vec::from_iter((holders == 1).then_some(HolderState::Blocked))
         );
+    }
+}
+
+#[test]
+fn a_host_that_is_emptied_and_drained_at_once_still_takes_its_old_share() {
+    for start in [Open, Independent] {
+        let mut w = after(start, &[]);
+        w.c.files.clear();
+        w.c.replace(R);
+        w.c.on(R, |it, _| it.set_draining(true));
+        w.c.sleep(10 * SECOND);
+        w.take(Seal).unwrap();
+        assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
     }
 }
 

@@ -182,9 +182,7 @@ impl World {
     }
 
     pub fn unmoved(&self, host: HostId) -> Option<u64> {
-        let stats = self.c.hosts[&host].stats();
-        let unreadable = stats.coflows_unreadable * u64::from(self.unmounted.contains_key(&host));
-        Some(stats.coflows_unmoved? + unreadable)
+        self.c.hosts[&host].stats().coflows_unmoved
     }
 
     pub fn set_moving(&mut self, host: HostId, is_moving: bool) {

@@ -162,7 +162,8 @@ impl Front {
 
 impl Control {
     pub(super) fn rejoin(&mut self, id: CoflowId, ticket: Ticket) {
-        self.start_call(id, own_caller(), Op::Rejoin(ticket), Origin::Member(ticket));
+        let op = Op::Rejoin(ticket, self.members.sample(ticket));
+        self.start_call(id, own_caller(), op, Origin::Member(ticket));
     }
 
     pub(super) fn renew(&mut self, id: CoflowId, ticket: Ticket) {

@@ -156,7 +156,7 @@ impl Control {
         let calls = numbers.map(|it| &self.front.calls[&it.1]);
         let calls = calls.filter(|call| call.target != Some(steward));
         let calls = calls.map(|call| match call.op {
-            Op::Renew | Op::Locate(..) | Op::Borrow(_) | Op::Partitions(_) | Op::Rejoin(_) => {
+            Op::Renew | Op::Locate(..) | Op::Borrow(_) | Op::Partitions(_) | Op::Rejoin(..) => {
                 (&call.caller, Op::Renew)
             }
             _ => (&call.caller, Op::Status),

@@ -10,7 +10,7 @@ use crate::io::StoredFlow;
 impl Members {
     pub fn boot(cx: &mut Context, records: &[(Key, Vec<u8>)], flows: Vec<StoredFlow>) -> Self {
         let mut this = Self::default();
-        this.all.booted_at = cx.now();
+        (this.all.booted_at, this.booted_draining) = (cx.now(), cx.is_draining());
         for (key, bytes) in records {
             if let Key::Member(ticket) | Key::Admitted(ticket) = *key
                 && let Some(id) = disk::decode(bytes)

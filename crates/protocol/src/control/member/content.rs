@@ -69,6 +69,18 @@ pub struct Aside {
     pub next: Option<u8>,
     /// How many other copies could not be read just before its turn.
     pub turn: u8,
+    pub last_read: LastRead,
+}
+
+/// What came of the last try to read a copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LastRead {
+    /// It succeeded, or there has been none.
+    Sound,
+    /// It failed while a disk was away or faulty. That proves nothing, even once the disk is back.
+    Doubted,
+    /// It failed on disks that worked.
+    Damaged,
 }
 
 impl Aside {
@@ -79,6 +91,7 @@ impl Aside {
             superseded: false,
             next,
             turn: 0,
+            last_read: LastRead::Sound,
         }
     }
 }
@@ -148,6 +161,17 @@ impl Doubts {
         let are_judged =
             self.unjudged.is_empty() && self.unproven.is_empty() && self.claims.is_empty();
         !(are_judged && self.shelf.is_empty() && self.rereading.is_empty())
+    }
+
+    /// The copies whose last read has proved nothing.
+    pub fn doubted(&self) -> impl Iterator<Item = (FlowId, FlowCopy)> {
+        let shelved = self
+            .shelf
+            .iter()
+            .flat_map(|(flow, all)| all.iter().map(move |it| (flow, it)));
+        let all = self.aside.iter().chain(shelved);
+        all.filter(|it| it.1.last_read == LastRead::Doubted)
+            .map(|(&flow, it)| (flow, it.copy))
     }
 
     /// Withholds a saved flow until it has been looked at.

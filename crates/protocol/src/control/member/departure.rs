@@ -32,9 +32,18 @@ impl Members {
         }
         let flows = (Room::default().with(share.parts.iter(), |_| false).charge).flows;
         let is_repeat = match self.members.get(&ticket) {
-            // Its drain was synced after all that it had joined.
-            None => flows == 0 || cx.missing_disk.is_some(),
+            // Its drain was synced after all that it had joined, unless that was on another disk.
+            None if cx.missing_disk.is_some()
+                || (!self.booted_draining && cx.link().is_young(cx.now())) =>
+            {
+                true
+            }
             // It fails an independent coflow's new batches one by one.
+            None if brief.fates.is_some() => !share
+                .parts
+                .iter()
+                .any(|it| it.change.is_some() && it.flows_in() > 0),
+            None => flows == 0,
             Some(_) if !cx.may_stop || brief.fates.is_some() => true,
             Some(member) if member.term().is_some() => !member.gains_flows(share),
             Some(member) => member.room.promise.is_none_or(|it| flows <= it.flows),

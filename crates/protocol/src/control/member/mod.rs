@@ -78,6 +78,7 @@ pub struct Members {
     short_since: Option<Nanos>,
     /// A coflow that needed this host when it last looked.
     needy: Option<Ticket>,
+    booted_draining: bool,
 }
 
 impl Members {
@@ -121,11 +122,16 @@ impl Members {
         self.members.values().filter(|it| it.needs_host(cx)).count()
     }
 
-    /// Those that need this host only if a copy which cannot be read now may be later.
-    pub fn unreadable(&self, cx: &Context) -> usize {
-        (self.members.values())
-            .filter(|it| it.may_have_unreadable_copies() && !it.needs_host(cx))
-            .count()
+    /// Some flow that is saved here under this ticket.
+    pub fn sample(&self, ticket: Ticket) -> Option<FlowId> {
+        let stored = self.all.stored.get(&ticket).into_iter().flatten();
+        let mut whole = stored
+            .filter(|it| it.whole().is_some())
+            .map(|it| it.key.with_copy(0).flow);
+        let mut incoming = self.members.get(&ticket)?.incoming.iter();
+        whole
+            .next()
+            .or_else(|| incoming.find_map(|(&flow, copy)| copy.and(Some(flow))))
     }
 
     pub fn report_all(&mut self, cx: &mut Context, net: &mut Port) {

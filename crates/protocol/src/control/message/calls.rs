@@ -84,7 +84,12 @@ pub enum Op {
     ),
     /// Asks for this ticket's share again.
     #[n(8)]
-    Rejoin(#[n(0)] Ticket),
+    Rejoin(
+        #[n(0)] Ticket,
+        /// Some flow that it has saved.
+        #[n(1)]
+        Option<FlowId>,
+    ),
     /// The asking host has a reader.
     #[n(9)]
     Renew,

@@ -9,7 +9,7 @@ use crate::request::{Caller, Code, Error};
 impl Record {
     /// Refuses a call that can never succeed on this coflow.
     pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
-        if matches!(op, Op::Rejoin(ticket) if *ticket != self.ticket && !ticket.derives_from(self.ticket))
+        if matches!(op, Op::Rejoin(ticket, _) if *ticket != self.ticket && !ticket.derives_from(self.ticket))
             && (self.is_void() || !self.released)
         {
             let message = "this ID has been admitted under another ticket, or released";
@@ -49,7 +49,7 @@ impl Record {
             | Op::Follow(_)
             | Op::Reroute(_)
             | Op::Locate(..)
-            | Op::Rejoin(_)
+            | Op::Rejoin(..)
             | Op::Borrow(_)
             | Op::Inventory
             | Op::Partitions(_)

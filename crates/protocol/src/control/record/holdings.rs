@@ -114,6 +114,13 @@ impl Holdings {
         self.copies.insert(self.places_of(copy.lot).end, copy);
     }
 
+    /// Lists a copy under the ticket that it has.
+    pub fn add_retired(&mut self, copy: LotCopy) {
+        self.issued = self.issued.max(copy.micros);
+        let moved = RETIRED;
+        (self.copies).insert(self.places_of(copy.lot).end, LotCopy { moved, ..copy });
+    }
+
     fn current_mut(&mut self, lot: HostId) -> impl Iterator<Item = &mut LotCopy> {
         self.of_mut(lot).iter_mut().filter(|it| !it.is_retired())
     }
@@ -178,8 +185,7 @@ impl Record {
         copies.filter(|it| it.is_whole).map(|it| it.host)
     }
 
-    /// Whether the ticket is that of a copy which the host has no part in. A copy is chosen before any
-    /// member hears of it, so one that is not listed has been dropped.
+    /// Whether the ticket is that of a loan, or of a copy that the host is not listed with.
     pub fn has_dropped(&self, host: HostId, ticket: Ticket) -> bool {
         let mut copies = self.holdings.iter().flat_map(|it| &it.copies);
         ticket.derives_from(self.ticket)

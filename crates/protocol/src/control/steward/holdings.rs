@@ -1,6 +1,7 @@
 //! Writes the changes to who holds the coflow's lots: those that the crew wants, and a client's.
 
 use super::Steward;
+use super::receivers::Receivers;
 use crate::control::config::MAX_REROUTES;
 use crate::control::context::Context;
 use crate::control::record::holdings::{Holdings, LotCopy};
@@ -9,6 +10,7 @@ use crate::control::record::{Entry, Record};
 use crate::control::shares::check_none_left;
 use crate::control::shares::routes::undecodable;
 use crate::request::{Code, Error};
+use crate::{FlowId, HostId, Ticket};
 
 impl Record {
     /// A verdict has just been set, which drops no copy. `complete` has counted every second copy of its lots. One
@@ -37,8 +39,13 @@ impl Steward {
             return;
         };
         crew.direct_holders(cx, &self.term.log, record, self.term.chosen.number);
-        // A verdict changes the holdings too, so a review waits until that is chosen.
-        let is_current = |it: &Record| it.verdict == record.verdict && !it.released;
+        // Verdicts and calls change the holdings too, so a review waits until those are chosen.
+        let is_chosen = self.term.chosen.number == self.term.latest_write();
+        let is_current = |it: &Record| {
+            it.verdict == record.verdict
+                && (is_chosen || it.holdings == record.holdings)
+                && !it.released
+        };
         if !self.term.value.as_deref().is_some_and(is_current) {
             return;
         }
@@ -54,6 +61,33 @@ impl Steward {
         if let Some(crew) = &mut self.crew {
             crew.await_holdings(self.term.latest_write());
         }
+    }
+
+    /// A host has this flow in a copy that the record lacks. Keepers may have been restored from before it was
+    /// placed, so it is listed as retired, and goes through the gate like any other.
+    pub(super) fn list_again(
+        &mut self,
+        cx: &Context,
+        record: &Record,
+        (host, ticket): (HostId, Ticket),
+        flow: FlowId,
+    ) -> Option<()> {
+        (ticket.is_copy_of(record.ticket) && !record.released).then_some(())?;
+        let lot = Receivers::default().find(&self.term.log, record.tip.len, flow)?;
+        let mut holdings = record.holdings.as_deref().cloned().unwrap_or_default();
+        // A sender that feeds a listed copy has its ticket too.
+        holdings
+            .copies
+            .iter()
+            .all(|it| it.micros != ticket.micros)
+            .then_some(())?;
+        let copy = LotCopy::new(record, lot, host, cx.chain().epoch(), 0);
+        holdings.add_retired(LotCopy {
+            micros: ticket.micros,
+            ..copy
+        });
+        self.write_holdings(holdings);
+        Some(())
     }
 
     /// Gives the lots of a complete coflow new homes. The old ones keep them until they are replaced.

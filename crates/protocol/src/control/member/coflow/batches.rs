@@ -16,7 +16,7 @@ use crate::control::shares::{Part, Receives};
 use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::transport::{Offered, Port};
-use crate::{Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
+use crate::{Digest, FlowId, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
 
 #[derive(Default)]
 pub struct Batches {
@@ -29,8 +29,6 @@ pub struct Batches {
     pub has_dropped: bool,
     /// See [`Fates::owed`].
     pub owed: BTreeSet<u32>,
-    /// The former copies that could not be read for their heirs, until those are told.
-    pub unreadable: BTreeSet<FlowKey>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -6,13 +6,13 @@
 
 use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::Aside;
+use crate::control::member::content::{Aside, LastRead};
 use crate::control::member::resources::Resources;
 use crate::control::message::Shortage;
 use crate::control::shares::routes::wrong_host;
 use crate::io::{FlowCopy, Output};
 use crate::transport::Port;
-use crate::{FlowId, FlowKey, FlowMeta, HostId, Stamp};
+use crate::{FlowId, FlowMeta, HostId, Stamp};
 
 impl Member {
     /// The register has chosen another receiver, so nothing here counts any more.
@@ -84,14 +84,24 @@ impl Member {
         self.rerouted.get_or_insert_default().former_bytes = 0;
     }
 
-    /// Those that it has former copies of, in order.
+    /// Those that it has former copies of, in order. One that has proved useless does not count.
     pub(super) fn former_flows(&self) -> impl Iterator<Item = FlowId> {
-        let shelved = self
-            .content
-            .doubts
-            .iter()
-            .flat_map(|it| it.shelf.keys().copied());
-        shelved.filter(|it| !self.incoming.contains_key(it))
+        let shelved = self.content.doubts.iter().flat_map(|it| &it.shelf);
+        let formers = shelved.filter(|it| !self.incoming.contains_key(it.0));
+        formers
+            .filter(|&(&flow, all)| all.iter().any(|it| self.may_serve(flow, it)))
+            .map(|it| *it.0)
+    }
+
+    fn may_serve(
+        &self,
+        flow: FlowId,
+        &Aside {
+            copy, last_read, ..
+        }: &Aside,
+    ) -> bool {
+        let fits = || copy.fits_stamp() && self.fits_reading(flow, copy);
+        last_read != LastRead::Damaged && (copy.digest().is_none() || fits())
     }
 
     /// Whether it has a former copy of a saved batch that its new receiver still lacks.
@@ -106,54 +116,30 @@ impl Member {
         flows.any(|(flow, _)| !self.incoming.contains_key(flow))
     }
 
-    /// The flow's batch is saved, so the log has its term if it has ever had two versions.
+    /// Only a saved batch's copy is proven, since the log has its term if it has ever had two versions.
     pub(super) fn availability_of_former(
         &mut self,
         cx: &mut Context,
         flow: FlowId,
     ) -> Availability {
-        let key = self.key_of(flow);
-        for Aside { copy, .. } in self.shelf_of(flow).to_vec() {
-            let key = key.with_copy(copy.number);
-            match copy.digest() {
-                _ if self
-                    .batches
-                    .as_ref()
-                    .is_some_and(|it| it.unreadable.contains(&key)) => {}
-                Some(_) if !copy.fits_stamp() || !self.fits_reading(flow, copy) => {}
-                Some(digest) if !self.is_being_read(flow, copy) => {
-                    let (length, stamp) = (copy.meta.length, Stamp::Proven(digest));
-                    return Availability::Now(key, FlowMeta { length, stamp });
-                }
-                _ => {
-                    self.reread(cx, flow, copy);
-                    return Availability::Later;
-                }
-            }
-        }
-        // An error may pass, so the next request tries them again.
-        if let Some(batches) = &mut self.batches {
-            batches.unreadable.retain(|it| it.with_copy(0) != key);
-        }
-        Availability::Lacking(
-            self.failure()
-                .cloned()
-                .map_or(Shortage::Passing, Shortage::Lasting),
-        )
-    }
-
-    pub(super) fn on_former_reread(
-        &mut self,
-        all: &mut Resources,
-        key: FlowKey,
-        is_readable: bool,
-    ) {
-        if let Some(batches) = &mut self.batches
-            && !self.incoming.contains_key(&key.with_copy(0).flow)
-        {
-            batches.unreadable.extend((!is_readable).then_some(key));
-            all.supplies.on_settled(key.with_copy(0));
-        }
+        let is_sound = |it: &&Aside| it.last_read == LastRead::Sound && self.may_serve(flow, it);
+        let Some(&Aside { copy, .. }) = self.shelf_of(flow).iter().find(is_sound) else {
+            return Availability::Lacking(
+                self.failure()
+                    .cloned()
+                    .map_or(Shortage::Passing, Shortage::Lasting),
+            );
+        };
+        let Some(digest) = copy.digest().filter(|_| !self.is_being_read(flow, copy)) else {
+            self.reread(cx, flow, copy);
+            return Availability::Later;
+        };
+        let stamp = match self.is_saved_batch(flow.batch) && !self.is_complete() {
+            true => Stamp::Proven(digest),
+            false => Stamp::First(digest),
+        };
+        let (key, length) = (self.key_of(flow).with_copy(copy.number), copy.meta.length);
+        Availability::Now(key, FlowMeta { length, stamp })
     }
 
     /// The bytes of the former copies that the transport still counts as saved.

@@ -33,6 +33,9 @@ impl Member {
 
     /// A source may be its flow's last copy, until the steward says otherwise.
     pub fn needs_host(&self, cx: &Context) -> bool {
+        if self.may_have_unreadable_copies() && self.doubt(cx).is_some() {
+            return true;
+        }
         // Only a steward that leads can take an excuse back.
         let excuse = (self.excuse.as_ref())
             .filter(|it| it.number == cx.departures && !self.tie.is_seeking());
@@ -76,8 +79,24 @@ impl Member {
         }
     }
 
+    /// Why it cannot tell which flows it lacks, if it cannot.
+    pub(super) fn doubt(&self, cx: &Context) -> Option<Error> {
+        cx.disk_in_doubt(self.ticket).or_else(|| {
+            self.content.doubts.as_ref()?.doubted().next()?;
+            let message = format!(
+                "host {} has yet to read a disk that has just returned",
+                cx.host()
+            );
+            Some(
+                Error::new(Code::Unavailable, message)
+                    .at(cx.host())
+                    .retry_after(1_000),
+            )
+        })
+    }
+
     /// Any flow that it lacks may be on a disk which this boot has never read.
-    pub fn may_have_unreadable_copies(&self) -> bool {
+    fn may_have_unreadable_copies(&self) -> bool {
         let is_owing = !self.is_decided() && self.batches.as_ref().is_some_and(|it| it.is_owing());
         self.lacks_flows()
             || is_owing

@@ -82,7 +82,7 @@ impl Member {
         (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
         let is_closed = undecided
             && if fresh {
-                cx.may_stop
+                cx.may_stop || (cx.is_draining() && !restarted)
             } else {
                 self.takes_no_more(cx)
             };

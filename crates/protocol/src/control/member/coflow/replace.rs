@@ -96,8 +96,10 @@ impl Member {
         }
         let refusal = self.content.doubts().refusals.remove(&key);
         let flow = key.with_copy(0).flow;
-        self.note_reading(key, sums);
-        self.on_former_reread(all, key, sums.is_some());
+        self.note_reading(cx, key, sums);
+        if !self.incoming.contains_key(&flow) {
+            all.supplies.on_settled(key.with_copy(0));
+        }
         let (saved, aside) = (self.copy_of(flow), self.content.aside(flow));
         match (saved, aside, sums) {
             (Some(copy), _, Some(_)) if copy.number == key.copy() => {
@@ -109,6 +111,7 @@ impl Member {
             }
             (Some(copy), _, None) if copy.number == key.copy() => {
                 self.set_aside(cx, all, net, flow, false);
+                self.note_reading(cx, key, None);
                 self.try_spares(cx, all, net, flow);
             }
             (None, Some(mut aside), Some(_)) if aside.copy.number == key.copy() => {
@@ -252,19 +255,31 @@ impl Member {
         true
     }
 
-    /// While someone waits for copies that were set aside, tries them again from time to time.
+    /// While someone waits for copies that were set aside, tries them again from time to time. So it does
+    /// with those that a disk has kept from it, once that is back or if the host is to leave.
     pub(super) fn retry_if_due(&mut self, cx: &mut Context, all: &Resources) {
         let awaited = !self.is_decided() || all.readers.any_of(self.ticket);
         let Some(doubts) = &mut self.content.doubts else {
             return;
         };
         let due = doubts.retry.take_if(|retry| retry.0 <= cx.now());
-        if let Some((_, pause)) = due.filter(|_| awaited) {
-            let pause = refetch_interval(cx).min(2 * pause);
-            doubts.retry = Some((cx.now() + pause, pause));
-            for flow in Vec::from_iter(doubts.aside.keys().copied()) {
-                self.retry_aside(cx, flow);
-            }
+        let Some((_, pause)) = due.filter(|_| awaited || doubts.doubted().next().is_some()) else {
+            return;
+        };
+        let pause = refetch_interval(cx).min(2 * pause);
+        doubts.retry = Some((cx.now() + pause, pause));
+        let is_worth_it = cx.is_moving || cx.disk_in_doubt(self.ticket).is_none();
+        // Nothing else reads a former copy.
+        let doubted = Vec::from_iter(
+            doubts
+                .doubted()
+                .filter(|it| is_worth_it || !self.incoming.contains_key(&it.0)),
+        );
+        for flow in Vec::from_iter(doubts.aside.keys().copied().filter(|_| awaited)) {
+            self.retry_aside(cx, flow);
+        }
+        for (flow, copy) in doubted {
+            self.reread(cx, flow, copy);
         }
     }
 

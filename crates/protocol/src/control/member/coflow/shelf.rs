@@ -8,7 +8,7 @@ use std::mem::take;
 
 use super::Member;
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::{Aside, differs};
+use crate::control::member::content::{Aside, LastRead, differs};
 use crate::control::member::resources::Resources;
 use crate::io::{FlowCopy, Output, StoredFlow};
 use crate::request::Error;
@@ -165,12 +165,24 @@ impl Member {
         }
     }
 
-    pub(super) fn note_reading(&mut self, key: FlowKey, sums: Option<Checksums>) {
-        let copies = (self.content.doubts().shelf).get_mut(&key.with_copy(0).flow);
-        for it in copies.into_iter().flatten() {
-            it.copy.sums = sums
-                .filter(|_| it.copy.number == key.copy())
-                .or(it.copy.sums);
+    /// For a copy that does not count.
+    pub(super) fn note_reading(&mut self, cx: &Context, key: FlowKey, sums: Option<Checksums>) {
+        let last_read = match sums {
+            Some(_) => LastRead::Sound,
+            None if cx.disk_in_doubt(self.ticket).is_some() => LastRead::Doubted,
+            None => LastRead::Damaged,
+        };
+        let (doubts, flow) = (self.content.doubts(), key.with_copy(0).flow);
+        let shelved = doubts.shelf.get_mut(&flow).into_iter().flatten();
+        for it in shelved
+            .chain(doubts.aside.get_mut(&flow))
+            .filter(|it| it.copy.number == key.copy())
+        {
+            (it.copy.sums, it.last_read) = (sums.or(it.copy.sums), last_read);
+        }
+        if last_read == LastRead::Doubted {
+            let pause = cx.link().patience();
+            doubts.retry.get_or_insert((cx.now() + pause, pause));
         }
     }
 }

@@ -66,6 +66,8 @@ pub struct Holders {
     orders: u32,
     /// While the verdict waits only for that: since when every holder must have reported.
     heard_since: Option<Nanos>,
+    /// When all were last asked for a status.
+    polled_at: Nanos,
     /// What readers have had of a failed coflow, once a copy has needed that.
     read: Option<BTreeMap<FlowId, Digest>>,
     /// The members that ask to go.
@@ -411,7 +413,14 @@ impl Crew {
                 dropped.push((name, ticket));
             }
             for (at, &copy) in listed.iter().enumerate() {
-                if let Some(view) = lot.copies.get_mut(at) {
+                // One that was listed again has gone to the end.
+                if let Some(from) = lot
+                    .copies
+                    .iter()
+                    .position(|it| it.copy.micros == copy.micros)
+                {
+                    lot.copies.swap(at, from);
+                    let view = &mut lot.copies[at];
                     if copy.is_retired() && !view.copy.is_retired() {
                         view.dismiss_helpers(cx, coflow);
                         dropped.push((name, copy.ticket(coflow)));
@@ -421,21 +430,24 @@ impl Crew {
                 }
                 holders.lot_of.insert(copy.micros, name);
                 cx.rewatch(None, Some(copy.host), Watch::Loose);
-                lot.copies.push(CopyView {
-                    copy,
-                    brief_serial: None,
-                    joined_at: cx.now(),
-                    parts: 0,
-                    line: None,
-                    report: None,
-                    fault: None,
-                    has_refused: false,
-                    knows_verdict: false,
-                    heard_at: 0,
-                    poll_at: cx.now(),
-                    excuse: None,
-                    helpers: BTreeSet::new(),
-                });
+                lot.copies.insert(
+                    at,
+                    CopyView {
+                        copy,
+                        brief_serial: None,
+                        joined_at: cx.now(),
+                        parts: 0,
+                        line: None,
+                        report: None,
+                        fault: None,
+                        has_refused: false,
+                        knows_verdict: false,
+                        heard_at: 0,
+                        poll_at: cx.now(),
+                        excuse: None,
+                        helpers: BTreeSet::new(),
+                    },
+                );
             }
         }
         let still_has = |&host: &HostId| self.member(host).is_some_and(|it| it.receives > 0);

@@ -2,6 +2,7 @@
 
 use super::super::Crew;
 use super::CopyView;
+use super::gate::Place;
 use super::placement::Racks;
 use super::plan::{Condition, Holder, Stock};
 use crate::control::chain::Epoch;
@@ -327,30 +328,58 @@ impl Crew {
         holders.into_iter().map(holding).collect()
     }
 
-    /// The whole holders of a lot that have neither answered their last share, nor proved silent.
+    fn heard_at(&self, place: Place) -> Nanos {
+        let receivers = || self.lot(place.lot).map_or(0, |it| it.heard_at);
+        self.view_at(place).map_or_else(receivers, |it| it.heard_at)
+    }
+
+    /// Asks every holder for a report, unless it owes one already. Returns the time from which reports count.
+    pub fn poll_holders(&mut self, cx: &mut Context, record: &Record) -> Nanos {
+        let last = std::mem::replace(&mut self.holders_mut().polled_at, cx.now());
+        for name in Vec::from_iter(self.lots(record)) {
+            for (holder, ticket) in self.holders_of(cx, record, name) {
+                if self.heard_at(holder.place(name, ticket)) >= last {
+                    self.order_holder(cx, holder.host, ticket, Order::Poll(Vec::new()));
+                }
+            }
+        }
+        cx.now()
+    }
+
+    /// The whole holders of a lot that have neither proved silent, nor spoken since then and since their last share.
     fn unheard_holders(
         &self,
         cx: &Context,
         record: &Record,
         name: HostId,
+        since: Nanos,
     ) -> impl Iterator<Item = HostId> {
-        let holders = self.holders_of(cx, record, name).into_iter().map(|it| it.0);
-        let unheard =
-            holders.filter(|it| it.is_whole && it.stock == Stock::Unknown && it.answers());
-        unheard.map(|it| it.host)
+        let is_unheard = move |(it, ticket): &(Holder, Ticket)| {
+            let is_old =
+                it.stock == Stock::Unknown || self.heard_at(it.place(name, *ticket)) < since;
+            it.is_whole && it.answers() && is_old
+        };
+        self.holders_of(cx, record, name)
+            .into_iter()
+            .filter(is_unheard)
+            .map(|it| it.0.host)
     }
 
-    pub fn has_heard_all_holders(&self, cx: &Context, record: &Record) -> bool {
-        (self.lots(record)).all(|name| self.unheard_holders(cx, record, name).next().is_none())
+    pub fn has_heard_all_holders(&self, cx: &Context, record: &Record, since: Nanos) -> bool {
+        (self.lots(record)).all(|name| {
+            self.unheard_holders(cx, record, name, since)
+                .next()
+                .is_none()
+        })
     }
 
     /// The lots of a complete coflow that are on fewer hosts or racks than it wants. Only a holder that has
-    /// spoken to this term, in its present boot, counts.
-    pub fn risks(&self, cx: &Context, record: &Record) -> Vec<Risk> {
+    /// spoken to this term, in its present boot and `since` then, counts.
+    pub fn risks(&self, cx: &Context, record: &Record, since: Nanos) -> Vec<Risk> {
         let racks = std::cell::LazyCell::new(|| Racks::of(cx.chain()));
         let risk = |name| {
             let mut holders = self.holdings_of(cx, record, name);
-            for host in self.unheard_holders(cx, record, name) {
+            for host in self.unheard_holders(cx, record, name, since) {
                 for holder in holders.iter_mut().filter(|it| it.host == host) {
                     holder.state = HolderState::Silent;
                 }
