@@ -102,3 +102,6 @@ impl Write for Brief {
         write!(self.0, "{start} ... {end}")
     }
 }
+
+/// A random value that all tries of one `POST /v1/tokens` share, so that they make one token.
+pub const REPEAT_HEADER: &str = "idempotency-key";

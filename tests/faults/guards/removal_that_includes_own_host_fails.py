@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/membership.md: `tagflow hosts remove HOST...` "Removes hosts for good, live or dead".
 
 Steps: a pool of four transient hosts is removed with one command, without `--wait`, on one of the four. No fault.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/security.md, "After a break-in": remove the host, delete its line, revoke all join tokens, and give out a
 new one. No step says to wait, or to use `--wait`. A host that has left can then only "learn that it has", and join with
 "any token that it knew and that is still good".

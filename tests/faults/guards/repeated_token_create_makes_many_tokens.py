@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/api.md: "every call is safe to repeat". docs/membership.md: a cluster has "up to 256 unrevoked tokens".
 
 Steps: two of three hosts are paused for a little over `call_timeout_ms`, which is the default. Meanwhile the operator

@@ -31,6 +31,8 @@ pub struct Client {
     endpoint: Endpoint,
     key: Option<String>,
     token: Option<String>,
+    /// For [`crate::REPEAT_HEADER`].
+    call: Option<uuid::Uuid>,
     patience: Duration,
     checksums: bool,
     anywhere: bool,
@@ -55,6 +57,7 @@ impl Client {
             endpoint,
             key: None,
             token: None,
+            call: None,
             patience: Duration::ZERO,
             checksums: true,
             anywhere: false,
@@ -311,6 +314,9 @@ impl Client {
         }
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);
+        }
+        if let Some(call) = self.call {
+            request = request.header(crate::REPEAT_HEADER, call.to_string());
         }
         if let Some(body) = body {
             request = request

@@ -104,7 +104,12 @@ impl Client {
     ) -> Result<NewToken, Error> {
         let ttl_ms = ttl.map_or(0, |ttl| ttl.as_millis().max(1));
         let path = format!("/v1/tokens?stable={stable}&ttl_ms={ttl_ms}");
-        self.call(Method::POST, &path, None).await
+        let call = Some(uuid::Uuid::now_v7());
+        let named = Self {
+            call,
+            ..self.clone()
+        };
+        named.call(Method::POST, &path, None).await
     }
 
     /// For operators.

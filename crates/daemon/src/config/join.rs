@@ -7,15 +7,17 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
-use tagflow_protocol::control::membership::TokenId;
+use tagflow_protocol::control::membership::{Token, TokenId};
 
 use super::{PrivateKey, is_plain_rack_name, read_text};
 
 /// The UDP port of an address that names none.
 pub const DEFAULT_PORT: u16 = 7_400;
 const TOKEN_PREFIX: &str = "tagflow";
+const SIGNING: &[u8] = b"signing";
 
 /// Every machine of a pool can have the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,27 +119,81 @@ pub fn socket_towards(address: SocketAddr) -> Result<UdpSocket> {
 }
 
 /// Written as `tagflow-ID-SECRET`. The ID follows from the secret, and so shows a slip in either.
+///
+/// The secret is a signing key, and hosts store only its public key, so no host's disk admits a machine.
+/// A token that 0.5.0 made is stored whole. The ID tells the two apart, in a way that no host can drop.
 #[derive(Clone)]
 pub struct JoinToken {
-    pub secret: [u8; 32],
+    id: TokenId,
+    /// What the chain has of it, and what the handshake with a seed is keyed by.
+    pub stored: [u8; 32],
+    signing_key: Option<[u8; 32]>,
+}
+
+fn id_of(prefix: &[u8], stored: &[u8; 32]) -> TokenId {
+    let hash = digest(&SHA256, &[prefix, stored].concat());
+    TokenId::from_be_bytes(*hash.as_ref().first_chunk().expect("it is longer"))
+}
+
+fn key_pair(secret: &[u8; 32]) -> Ed25519KeyPair {
+    Ed25519KeyPair::from_seed_unchecked(secret).expect("any 32 bytes are a key")
 }
 
 impl JoinToken {
     pub fn generate() -> Self {
-        let secret = PrivateKey::generate().0;
-        Self { secret }
+        Self::signing(PrivateKey::generate().0)
+    }
+
+    pub fn signing(secret: [u8; 32]) -> Self {
+        let stored = key_pair(&secret)
+            .public_key()
+            .as_ref()
+            .try_into()
+            .expect("32 bytes");
+        Self {
+            id: id_of(SIGNING, &stored),
+            stored,
+            signing_key: Some(secret),
+        }
+    }
+
+    /// As a host knows it. That serves to find the cluster, and not to join it.
+    pub fn of(token: &Token) -> Self {
+        Self {
+            id: token.id,
+            stored: token.secret,
+            signing_key: None,
+        }
+    }
+
+    fn whole(stored: [u8; 32]) -> Self {
+        Self {
+            id: id_of(b"", &stored),
+            stored,
+            signing_key: None,
+        }
     }
 
     pub fn id(&self) -> TokenId {
-        let hash = digest(&SHA256, &self.secret);
-        TokenId::from_be_bytes(*hash.as_ref().first_chunk().expect("it is longer"))
+        self.id
+    }
+
+    pub fn sign(&self, claim: &[u8]) -> Option<String> {
+        Some(hex::encode(key_pair(&self.signing_key?).sign(claim)))
+    }
+
+    pub fn vouches_for(&self, claim: &[u8], signature: Option<&str>) -> bool {
+        let key = UnparsedPublicKey::new(&ED25519, self.stored);
+        let signature = signature.and_then(|it| hex::decode(it).ok());
+        self.id != id_of(SIGNING, &self.stored)
+            || signature.is_some_and(|it| key.verify(claim, &it).is_ok())
     }
 }
 
 impl fmt::Display for JoinToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let secret = hex::encode(self.secret);
-        write!(f, "{TOKEN_PREFIX}-{:08x}-{secret}", self.id())
+        let secret = hex::encode(self.signing_key.unwrap_or(self.stored));
+        write!(f, "{TOKEN_PREFIX}-{:08x}-{secret}", self.id)
     }
 }
 
@@ -146,22 +202,28 @@ impl FromStr for JoinToken {
 
     fn from_str(text: &str) -> Result<Self> {
         let secret = text.trim().rsplit('-').next().map(<[u8; 32]>::from_hex);
-        let token = secret.and_then(Result::ok).map(|secret| Self { secret });
-        let token = token.filter(|token| token.to_string() == text.trim());
+        let secret = secret.and_then(Result::ok).into_iter();
+        let mut kinds = secret.flat_map(|it| [Self::signing(it), Self::whole(it)]);
+        let token = kinds.find(|token| token.to_string() == text.trim());
         token.context("this is not a whole token as `tagflow token create` prints it")
     }
 }
 
 #[test]
 fn a_token_with_any_slip_is_refused() {
-    let text = JoinToken { secret: [7; 32] }.to_string();
-    assert_eq!(
-        format!(" {text}\n").parse::<JoinToken>().unwrap().secret,
-        [7; 32]
-    );
-    for at in 0..text.len() {
-        let mut slipped = text.clone();
-        slipped.replace_range(at..=at, if &text[at..=at] == "1" { "2" } else { "1" });
-        assert!(slipped.parse::<JoinToken>().is_err() && text[..at].parse::<JoinToken>().is_err());
+    for token in [JoinToken::signing([7; 32]), JoinToken::whole([7; 32])] {
+        let text = token.to_string();
+        let read = format!(" {text}\n").parse::<JoinToken>().unwrap();
+        assert_eq!(
+            (read.stored, read.signing_key),
+            (token.stored, token.signing_key)
+        );
+        for at in 0..text.len() {
+            let mut slipped = text.clone();
+            slipped.replace_range(at..=at, if &text[at..=at] == "1" { "2" } else { "1" });
+            assert!(
+                slipped.parse::<JoinToken>().is_err() && text[..at].parse::<JoinToken>().is_err()
+            );
+        }
     }
 }

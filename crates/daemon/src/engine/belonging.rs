@@ -288,8 +288,8 @@ impl Node {
         let wall_ms = self.wall.unix_nanos(now) / MILLISECOND;
         let mut tokens = self.plane.chain().tokens().iter();
         let token = tokens.rfind(|token| token.check(false, wall_ms).is_ok());
-        if let Some((secret, caller)) = token.map(|it| it.secret).zip(self.unknown_caller()) {
-            self.knock_at(&JoinToken { secret }, vec![caller]);
+        if let Some((token, caller)) = token.map(JoinToken::of).zip(self.unknown_caller()) {
+            self.knock_at(&token, vec![caller]);
         }
     }
 

@@ -119,14 +119,15 @@ impl Holders {
         let path = self.path_of(holder.process.pid, holder.coflow, holder.number);
         let mut running = self.running.lock().unwrap();
         let alike = running.values().filter(|it| it.0 == holder.tenant);
-        if running.contains_key(&path) {
+        let (text, is_known) = (serde_json::to_vec(&holder)?, running.contains_key(&path));
+        if is_known && fs::read(&path).is_ok_and(|it| it == text) {
             return Ok(());
-        } else if alike.count() >= MOST_FOR_A_TENANT {
+        } else if !is_known && alike.count() >= MOST_FOR_A_TENANT {
             return Err(io::Error::other("its tenant has too many"));
         }
         (DirBuilder::new().recursive(true).mode(0o700)).create(&self.directory)?;
         check_own(&self.directory)?;
-        fs::write(path, serde_json::to_vec(&holder)?)?;
+        fs::write(path, text)?;
         self.run(&mut running, holder);
         Ok(())
     }
@@ -161,7 +162,9 @@ impl Holders {
             let remove = move || this.remove(pid, coflow, number);
             let _ = threads.pool.run(group, remove).await;
         }));
-        running.insert(path, (tenant, task.abort_handle()));
+        if let Some((_, replaced)) = running.insert(path, (tenant, task.abort_handle())) {
+            replaced.abort();
+        }
     }
 }
 

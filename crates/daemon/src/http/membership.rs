@@ -1,12 +1,15 @@
 //! The operator's calls about the cluster's hosts and tokens.
 
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use aws_lc_rs::hmac;
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::Response;
 use serde::Deserialize;
+use tagflow_api::REPEAT_HEADER;
 use tagflow_api::{Code, HostId, Member, Membership, NewToken, Standing, TokenInfo};
 use tagflow_protocol::CoflowId;
 use tagflow_protocol::control::membership::{self, Change, GroupId, Proposal, Seat, Token};
@@ -18,7 +21,7 @@ use super::connections::Connection;
 use super::extract::{Path, Query};
 use super::host::long_answer;
 use super::{App, Refusal, fleet};
-use crate::config::JoinToken;
+use crate::config::{JoinToken, PrivateKey};
 use crate::engine::{DroppedLines, Reload};
 
 /// A change that another has overtaken is made again, so many times at most.
@@ -236,22 +239,33 @@ pub struct Terms {
 pub async fn create_token(
     State(app): State<App>,
     _: Operator,
+    headers: HeaderMap,
     Query(Terms { stable, ttl_ms }): Query<Terms>,
 ) -> Result<Json<NewToken>, Refusal> {
     let now = SystemTime::now().duration_since(UNIX_EPOCH);
     let now_ms = now.unwrap_or_default().as_millis() as u64;
-    let (secret, ttl_ms) = (JoinToken::generate(), ttl_ms.unwrap_or(DEFAULT_TOKEN_MS));
+    let secret = headers
+        .get(REPEAT_HEADER)
+        .map_or_else(JoinToken::generate, token_of_call);
+    let ttl_ms = ttl_ms.unwrap_or(DEFAULT_TOKEN_MS);
     let token = Token {
         id: secret.id(),
-        secret: secret.secret,
+        secret: secret.stored,
         expires_ms: (ttl_ms > 0).then(|| now_ms.saturating_add(ttl_ms)),
         admits_voters: stable,
         revoked: false,
     };
-    let info = describe(&token);
-    change(&app, Change::AddToken(token)).await?;
+    change(&app, Change::AddToken(token.clone())).await?;
+    let info = describe(app.engine.chain().token(token.id).unwrap_or(&token));
     let token = secret.to_string();
     Ok(Json(NewToken { token, info }))
+}
+
+/// Each repeat of a call gets the same, since one that timed out may yet take effect.
+fn token_of_call(name: &HeaderValue) -> JoinToken {
+    static KEY: LazyLock<PrivateKey> = LazyLock::new(PrivateKey::generate);
+    let secret = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &KEY.0), name.as_bytes());
+    JoinToken::signing(secret.as_ref().try_into().expect("32 bytes"))
 }
 
 /// Have a token admit no more machines (operators only)
@@ -284,6 +298,9 @@ async fn change(app: &App, change: Change) -> Result<(), Error> {
 async fn propose(app: &App, proposal: Proposal) -> Result<(), Error> {
     let mut tries = 1..TRIES;
     loop {
+        if let Some(why) = app.engine.dismissal() {
+            return Err(Error::new(request::Code::Conflict, why));
+        }
         let request = Request {
             coflow: CoflowId([0; 16]),
             caller: Caller::default(),

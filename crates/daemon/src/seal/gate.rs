@@ -26,6 +26,9 @@ pub struct Knock {
     pub address: SocketAddr,
     pub rack: Option<String>,
     pub purpose: Purpose,
+    /// Of its [claim](Self::claim), by the token.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signature: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,7 +61,16 @@ impl Knock {
             address: machine.address,
             rack: machine.rack.clone(),
             purpose,
+            signature: None,
         }
+    }
+
+    /// If it asks to join. So a seed can use the signature for no other machine, and for no vote.
+    fn claim(&self) -> Option<Vec<u8>> {
+        let Purpose::Join { stable } = self.purpose else {
+            return None;
+        };
+        Some([&self.key[..], &[stable.into()]].concat())
     }
 
     fn machine(&self) -> Machine {
@@ -80,7 +92,12 @@ impl Visit {
     /// Fails if the knock does not fit a datagram.
     pub fn new(token: &JoinToken, knock: &Knock) -> Option<Self> {
         let header = header(Kind::Knock, token.id());
-        let mut state = begin(&token.secret, &header)?.build_initiator().ok()?;
+        let signature = knock.claim().and_then(|claim| token.sign(&claim));
+        let knock = &Knock {
+            signature,
+            ..knock.clone()
+        };
+        let mut state = begin(&token.stored, &header)?.build_initiator().ok()?;
         let datagram = write_message(&mut state, &header, &serde_json::to_vec(knock).ok()?)?;
         Some(Self { state, datagram })
     }
@@ -107,6 +124,9 @@ pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> 
     let mut state = builder.build_responder().ok()?;
     let knock: Knock = serde_json::from_slice(&read_message(&mut state, datagram)?).ok()?;
     let (machine, mut proposal) = (knock.machine(), None);
+    let is_vouched =
+        |claim: Vec<u8>| JoinToken::of(token).vouches_for(&claim, knock.signature.as_deref());
+    knock.claim().is_none_or(is_vouched).then_some(())?;
     let answer = match (chain.holder_of(machine.key), knock.purpose) {
         (Some((host, _)), _) if !chain.is_peer(host) => Answer::Refused(has_left(host).message),
         (Some((host, seat)), _) => {

@@ -251,10 +251,10 @@ fn hosts_of_two_clusters_say_so_unless_one_is_unsure_of_its_own() {
 
 #[test]
 fn the_gate_answers_only_a_token_of_the_chain_and_only_its_holder_can_read_that() {
-    let token = JoinToken { secret: [1; 32] };
+    let token = JoinToken::signing([1; 32]);
     let terms = Token {
         id: token.id(),
-        secret: token.secret,
+        secret: token.stored,
         expires_ms: Some(100),
         admits_voters: false,
         revoked: false,
@@ -273,7 +273,8 @@ fn the_gate_answers_only_a_token_of_the_chain_and_only_its_holder_can_read_that(
         assert!(reception.to == machine.address && other.take(&reception.datagram).is_none());
         Some((visit.take(&reception.datagram).unwrap(), reception.proposal))
     };
-    assert_eq!(ask(&chain, &JoinToken { secret: [2; 32] }, 0), None);
+    assert_eq!(ask(&chain, &JoinToken::signing([2; 32]), 0), None);
+    assert_eq!(ask(&chain, &JoinToken::of(&chain.tokens()[0]), 0), None);
     assert!(matches!(
         ask(&chain, &token, 100),
         Some((gate::Answer::Refused(_), None))

@@ -65,11 +65,15 @@ pub fn run(
         | Command::Stable(chosen)
         | Command::Transient(chosen)) = command;
         // Changes that are made together share an epoch, and the root may need several declarations.
-        let changes = chosen
-            .hosts
-            .iter()
-            .map(|&host| change(client, command, host));
-        let outcomes = futures_util::future::join_all(changes).await;
+        // But a host that has left hears no more answers, so it goes last.
+        let own = client.host().await?.host;
+        let is_last = |host: &HostId| *host == own && matches!(command, Command::Remove(_));
+        let (last, first): (Vec<_>, Vec<_>) = chosen.hosts.iter().copied().partition(is_last);
+        let mut outcomes = Vec::new();
+        for hosts in [first, last] {
+            let changes = hosts.into_iter().map(|host| change(client, command, host));
+            outcomes.extend(futures_util::future::join_all(changes).await);
+        }
         for outcome in outcomes.iter().flatten() {
             println!("{outcome}");
         }

@@ -321,6 +321,13 @@ fn draft(
             }
             _ => next.judge(&numbered.proposal, numbered.seen, cx.wall_ms()),
         };
+        let outcome = match outcome {
+            Ok(Some(change)) if !may_propose(cx.chain(), name.0, &change) => {
+                let message = format!("host {} has left: repeat this on a host that stays", name.0);
+                Err(Error::new(Code::Conflict, message))
+            }
+            outcome => outcome,
+        };
         if let Ok(Some(change)) = &outcome {
             next.change(change);
             changes.push(change.clone());
@@ -340,6 +347,13 @@ fn draft(
             (Head::Next(entry), answers)
         }
     }
+}
+
+/// A host that has left keeps its sessions only to hand over its votes. The root checks an eviction itself.
+fn may_propose(chain: &Chain, host: HostId, change: &Change) -> bool {
+    chain.seat(host).is_none_or(|seat| !seat.has_left())
+        || matches!(change, Change::Moved { .. } | Change::Evict(_))
+        || change.host() == Some(host)
 }
 
 fn other_voters(cx: &Context) -> Vec<HostId> {

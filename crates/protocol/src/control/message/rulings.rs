@@ -32,6 +32,10 @@ impl Record {
                 let message = "this ID is in use with another number of copies";
                 Err(Error::new(Code::Conflict, message))
             }
+            Op::Submit { lease, .. } if self.lease.falls_short_of(*lease) => Err(Error::new(
+                Code::Conflict,
+                "this ID is in use with a shorter lease",
+            )),
             Op::Submit { .. } if caller.is_independent != self.independent.is_some() => {
                 let message = "this ID is in use with another choice of `independent`";
                 Err(Error::new(Code::Conflict, message))

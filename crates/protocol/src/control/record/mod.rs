@@ -197,6 +197,14 @@ impl Leases {
         self.complete_ms.is_none()
     }
 
+    /// Whether it ends sooner than a repeat asks, by the owner's choice. Hosts may differ in their defaults.
+    pub fn falls_short_of(self, asked: Self) -> bool {
+        let is_chosen = |it: Self| it.complete_ms == Some(it.ms);
+        let kept_ms = |it: Self| it.complete_ms.unwrap_or(u64::MAX);
+        (is_chosen(self) || is_chosen(asked))
+            && (self.ms < asked.ms || kept_ms(self) < kept_ms(asked))
+    }
+
     pub fn shortest_ms(self) -> u64 {
         self.ms.min(self.complete_ms.unwrap_or(u64::MAX))
     }
