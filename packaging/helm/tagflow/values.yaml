@@ -11,8 +11,10 @@ link:
   # Gives the pods CAP_SYS_NICE.
   realtime: true
 
-# More tables for every host's configuration, such as [limits] or [tenants.NAME].
+# More tables for every host's configuration, which are [limits] and [[tenants]].
 config: ""
+# How long a pod that stops for good may take to move its flows.
+leaveSeconds: 3600
 
 resources:
   requests:
@@ -31,5 +33,9 @@ stable:
 transient:
   # A directory of each node, for its key and its flows.
   dir: /var/lib/tagflow
+  # The share of its file system to leave free. A kubelet evicts pods below 10 or 15%.
+  keepFreePercent: 20
+  # A pod leaves the cluster when it stops on a node that is being deleted, or has one of these taints.
+  leaveTaints: [ToBeDeletedByClusterAutoscaler, karpenter.sh/disrupted, tagflow-retired]
   nodeSelector: {}
   tolerations: []

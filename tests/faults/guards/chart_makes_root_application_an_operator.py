@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/operating.md: "A tenant cannot use another's coflows". docs/security.md: "Never run applications as the
 daemon's user". docs/kubernetes.md: applications mount /run/tagflow; "Give each a tenant with a token". It does not
 say that the chart's daemon is root, which is also a container's default user.
@@ -28,8 +27,8 @@ with Chart(config) as c:
     source = write(ROOT + "/pay/salaries", data, 0o600)
     os.chown(source, 1002, 1002)
     os.mkdir(ROOT + "/etl")
-    c.install()
-    node = c.start("transient-0")
+    c.install("transient-0")
+    node = c.info("transient-0")["host"]
     manifest = {
         "flows": [{"from": node, "to": node, "path": source, "bytes": len(data)}]
     }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/membership.md: only a token made with `--stable` "also admits stable hosts". The chart mounts that token only in
 stable pods. docs/kubernetes.md: "To retire a node, run `tagflow leave`"; "a host that has left never returns".
 (docs/security.md admits that every host has all tokens on its disk, under "After a break-in".)
@@ -18,13 +17,12 @@ from rig import finish
 from rigs.chart import CONTROL, Chart, write
 
 with Chart() as c:
-    c.install()
+    c.install("transient-0")
     _, number, secret = open("/run/stable/token").read().strip().split("-")
-    c.start("transient-0")
-    c.exec("transient-0", "leave")
+    assert c.command("transient-0", "leave")
     c.stop("transient-0")
     if CONTROL:
-        c.exec("stable-0", "token", "revoke", number)
+        assert c.command("stable-0", "token", "revoke", number)
     found = None
     for folder, _, names in os.walk(c.state("transient-0")):
         for path in (f"{folder}/{name}" for name in names):
@@ -41,14 +39,14 @@ with Chart() as c:
         f"tagflow-{hashlib.sha256(found).hexdigest()[:8]}-{found.hex()}",
         0o400,
     )
-    host = c.start("stable-9", secret="/run/taken")
-    if host is None:
+    if not c.schedule("stable-9", secret="/run/taken"):
         finish(
             True,
-            f"the token in {place} is refused: {c.log('stable-9').strip().splitlines()[-1]}",
+            f"the token in {place} is refused: {c.last_words('stable-9')}",
         )
+    host = c.info("stable-9")["host"]
     seat = lambda: next(
-        it for it in c.get("stable-0", "/v1/membership")["hosts"] if it["host"] == host
+        it for it in c.membership("stable-0")["hosts"] if it["host"] == host
     )
     until(lambda: seat()["groups"], 15)
     finish(

@@ -1,22 +1,32 @@
-"""The chart's pods as packaging/helm/check runs them, from `helm template`. It needs root, $HELM (or helm), and
-tests/faults/isolate, since it mounts over /run and /etc/hosts."""
+"""The chart's pods with no kubelet. Each runs what `helm template` gives, with its own mounts and process IDs.
+
+Pods are known as `stable-0`, `transient-a` and so on. It needs root, $HELM or helm, and tests/faults/isolate.
+"""
 
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import textwrap
+from pathlib import Path
 
-from pool import Pool, until
 from rig import BINARY
+from rigs.field import Field, own_mounts, run
 
 CONTROL = "--control" in sys.argv
 ROOT = "/run/sources"
-
-
-def run(*words):
-    return subprocess.run(words, check=True, capture_output=True, text=True).stdout
+FIRST = "stable-0"
+# The script calls from outside the pods, as this operator.
+TOKEN = "the-token-of-the-rig"
+OPERATOR = f'\n[[tenants]]\nname = "rig"\ntoken = "{TOKEN}"\noperator = true\nroots = ["{ROOT}"]\n'
+ENTER = """
+mount --bind "$0" /run/tagflow
+mount --bind "$0/lib" /var/lib
+mount --bind "$1" /run/tagflow-token
+exec setpriv --bounding-set -all,+dac_read_search,+lease sh /run/tagflow-config/start
+"""
 
 
 def write(path, text, mode=0o644):
@@ -27,110 +37,148 @@ def write(path, text, mode=0o644):
     return path
 
 
-class Chart(Pool):
-    def __init__(self, config=""):
+class Chart(Field):
+    def __init__(self, config="", **values):
         super().__init__(0)
+        own_mounts()
         run("mount", "-t", "tmpfs", "chart", "/run")
         for name in "sources", "tagflow", "tagflow-token", "stable", "transient", "bin":
             os.mkdir("/run/" + name)
         os.symlink(BINARY, "/run/bin/tagflow")
-        page = run(
+        self.root, self.nodes, self.settings = ROOT, {}, {}
+        values |= {"image": "tagflow", "roots": [ROOT], "config": config + OPERATOR}
+        values["link"] = {"gbps": 1, "realtime": False}
+        line = [
             os.environ.get("HELM", "helm"),
             "template",
             "t",
             "packaging/helm/tagflow",
+        ]
+        line += [
             "--namespace",
             "default",
-            "--set",
-            "image=tagflow,roots={%s},link.realtime=false,link.gbps=1" % ROOT,
-            "--set-file",
-            "config=" + write("/run/more.toml", config),
-        )
+            "-f",
+            write("/run/values", json.dumps(values)),
+        ]
+        pages = subprocess.check_output(line, text=True).split("\n---")
         self.kinds = {
-            re.search(r"(?m)^kind: (.*)", it)[1]: it
-            for it in page.split("\n---")
-            if "kind:" in it
+            it[1]: it.string
+            for page in pages
+            if (it := re.search(r"(?m)^kind: (.*)", page))
         }
-        for name, text in re.findall(
+        files = re.findall(
             r"(?m)^  (\S+): \|\n((?:    .*\n|\s*\n)*)", self.kinds["Secret"] + "\n"
-        ):
-            write("/run/tagflow-config/" + name, textwrap.dedent(text))
-        run(
-            "mount",
-            "--bind",
-            write("/run/etc-hosts", "127.0.1.0 t-seeds.default.svc\n"),
-            "/etc/hosts",
         )
-        self.addresses = {}
+        for name, text in files:
+            write("/run/tagflow-config/" + name, textwrap.dedent(text))
 
     def home(self, pod):
-        return f"{self.dir}/{pod}/run"
+        return f"{self.dir}/{pod}"
 
     def state(self, pod):
-        return f"{self.dir}/{pod}/lib/tagflow"
+        return self.home(pod) + "/lib/tagflow"
 
-    def log(self, pod):
-        return open(f"{self.dir}/{pod}/log").read()
+    def request(self, *args, token=TOKEN, **options):
+        return super().request(*args, token=token, **options)
 
-    def start(self, pod, secret=None):
-        """Starts `stable-N` or `transient-N`. Gives its host's number, or None if it exits."""
+    def schedule(self, pod, node=None, secret=None, seconds=30):
+        """Starts a pod, and has the seeds' service name it. Returns whether it serves."""
         pool = pod.split("-")[0]
+        if node is not None or pod not in self.nodes:
+            self.nodes[pod] = f"127.0.1.{len(self.nodes) if node is None else node}"
+        self.names(
+            f"{at} t-seeds.default.svc"
+            for it, at in self.nodes.items()
+            if "stable" in it
+        )
         spec = self.kinds["StatefulSet" if pool == "stable" else "DaemonSet"]
-        settings = dict(re.findall(r'\{name: ([A-Z_]+), value: "?(.*?)"?\}', spec))
-        address = self.addresses.setdefault(pod, "127.0.1.%d" % len(self.addresses))
-        settings.update(
-            NODE_IP=address, POD_NAME="t-" + pod, PATH="/run/bin:" + os.environ["PATH"]
-        )
-        for path in self.home(pod), self.state(pod):
+        found = re.findall(r"\{name: ([A-Z_]+), value: (.*)\}", spec)
+        self.settings[pod] = {
+            **{name: json.loads(it) if it[0] == '"' else it for name, it in found},
+            "NODE_IP": self.nodes[pod],
+            "NODE_NAME": "node-of-" + pod,
+            "POD_NAME": "t-" + pod,
+            "KUBERNETES_SERVICE_HOST": "127.0.0.1",
+            "KUBERNETES_SERVICE_PORT": "6443",
+            "PATH": "/run/bin:" + os.environ["PATH"],
+            "TAGFLOW_LOG": "warn",
+            "RESOLV_MULTI": "on",
+        }
+        self.secret = secret or "/run/" + pool
+        return self.serves(pod, seconds)
+
+    def spawn(self, pod):
+        for path in self.state(pod), self.state(pod) + "-node":
             os.makedirs(path, exist_ok=True)
-        secret, user = secret or "/run/" + pool, ""
-        if found := re.search(r"runAsUser: ([1-9]\d*)", spec):
-            run("chown", "-R", found[1], f"{self.dir}/{pod}", secret)
-            kept = "+dac_read_search,+lease"
-            user = f"--reuid {found[1]} --regid {found[1]} --clear-groups --inh-caps {kept} --ambient-caps {kept}"
-        script = f"""mount -B $0/run /run/tagflow; mount -B $1 /run/tagflow-token; mount -B $0/lib /var/lib
-            exec setpriv {user} --bounding-set -all,+dac_read_search,+lease sh /run/tagflow-config/start"""
-        log = open(f"{self.dir}/{pod}/log", "a")
-        line = ["unshare", "--mount", "sh", "-ec", script, f"{self.dir}/{pod}", secret]
-        daemon = self.daemons[pod] = subprocess.Popen(
-            line, env=settings, stdout=log, stderr=log
-        )
-        assert until(
-            lambda: (
-                daemon.poll() is not None or self.call(pod, "GET", "/healthz")[0] == 200
-            ),
-            40,
-        ), self.log(pod)
-        if daemon.poll() is None:
-            return self.get(pod, "/v1/host")["host"]
-
-    def get(self, pod, path):
-        url = "http://localhost" + path
-        return json.loads(
-            self.exec(
-                pod,
-                "-sS",
-                "--unix-socket",
-                "/run/tagflow/api.sock",
-                url,
-                program="curl",
+        line = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec", ENTER]
+        with open(self.home(pod) + "/log", "a") as log:
+            self.daemons[pod] = subprocess.Popen(
+                [*line, self.home(pod), self.secret],
+                env=self.settings[pod],
+                stdout=log,
+                stderr=log,
             )
-        )
 
-    def exec(self, pod, *words, program=BINARY):
-        """As `kubectl exec POD -- tagflow ...`."""
-        pid = self.daemons[pod].pid
-        user = str(os.stat(f"/proc/{pid}").st_uid)
-        return run(
-            "nsenter", "-t", str(pid), "-m", "-S", user, program, *map(str, words)
-        )
+    def pids(self, pod):
+        """Of its first process, if that runs."""
 
-    def install(self):
-        """The steps of docs/kubernetes.md."""
-        assert self.start("stable-0") == 0, self.log("stable-0")
+        def is_child(status):
+            try:
+                return f"PPid:\t{self.daemons[pod].pid}\n" in status.read_text()
+            except OSError:
+                return False
+
+        return [
+            int(it.parent.name)
+            for it in Path("/proc").glob("[0-9]*/status")
+            if is_child(it)
+        ]
+
+    def end(self, pod, number):
+        for pid in self.pids(pod):
+            os.kill(pid, number)
+        return self.daemons.pop(pod).wait(60)
+
+    def kill(self, pod):
+        self.end(pod, signal.SIGKILL)
+
+    def stop(self, pod):
+        assert self.end(pod, signal.SIGTERM) == 0
+
+    def exec(self, pod, *words):
+        """As `kubectl exec`. Gives the output, or `None` after a failure."""
+        line = ["nsenter", "-m", "-p", "-t", *self.pids(pod), *words]
+        done = subprocess.run(
+            list(map(str, line)),
+            env=self.settings[pod],
+            stdout=subprocess.PIPE,
+            text=True,
+            timeout=90,
+            check=False,
+        )
+        return None if done.returncode else done.stdout
+
+    def command(self, pod, *words):
+        return self.exec(pod, "tagflow", *words)
+
+    def make_secret(self):
+        """As docs/kubernetes.md says."""
         for pool, more in ("stable", ["--stable"]), ("transient", []):
-            write(
-                f"/run/{pool}/token",
-                self.exec("stable-0", "token", "create", "--no-expiry", *more),
-                0o400,
-            )
+            token = self.command(FIRST, "token", "create", "--no-expiry", *more)
+            write(f"/run/{pool}/token", token, 0o400)
+
+    def install(self, *others):
+        assert self.schedule(FIRST), self.last_words(FIRST)
+        self.make_secret()
+        for pod in others:
+            assert self.schedule(pod), self.last_words(pod)
+        assert self.settled()
+
+    def send(self, sender, receiver):
+        data = os.urandom(50_000)
+        flow = {"from": self.info(sender)["host"], "to": self.info(receiver)["host"]}
+        path = self.file(data[:8].hex(), data)
+        url = self.submit(sender, {"flows": [{**flow, "path": path}]})[0]
+        assert self.outcome(sender, url, 20) == "complete"
+        os.unlink(path)
+        return url, data

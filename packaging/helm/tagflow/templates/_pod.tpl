@@ -15,7 +15,8 @@ metadata:
 spec:
   hostNetwork: true
   dnsPolicy: ClusterFirstWithHostNet
-  automountServiceAccountToken: false
+  serviceAccountName: {{ $name }}
+  terminationGracePeriodSeconds: {{ $values.leaveSeconds }}
   enableServiceLinks: false
   tolerations: {{ toJson (get $values .pool).tolerations }}
   containers:
@@ -24,17 +25,26 @@ spec:
       command: [sh, /run/tagflow-config/start]
       env:
         - {name: NODE_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+        - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
         - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
         - {name: FOUNDER, value: {{ $name }}-stable-0}
         - {name: SEEDS, value: {{ $name }}-seeds.{{ .top.Release.Namespace }}.svc}
         - {name: SECRET, value: {{ $name }}-tokens}
         - {name: TRANSIENT, value: {{ eq .pool "transient" | quote }}}
         - {name: RACK_FILE, value: {{ $values.rackFile | quote }}}
+        {{- if eq .pool "transient" }}
+        - {name: KEEP_FREE_PERCENT, value: {{ quote $values.transient.keepFreePercent }}}
+        - {name: LEAVE_TAINTS, value: {{ toJson $values.transient.leaveTaints | quote }}}
+        {{- end }}
+      lifecycle:
+        preStop:
+          exec:
+            command: [sh, /run/tagflow-config/stop]
       ports:
         - {containerPort: 7400, protocol: UDP}
       readinessProbe:
         exec:
-          command: [curl, -fsS, --unix-socket, /run/tagflow/api.sock, "http://localhost/healthz"]
+          command: [sh, /run/tagflow-config/ready]
         timeoutSeconds: 5
       resources: {{ toJson $values.resources }}
       securityContext:
@@ -45,6 +55,9 @@ spec:
           add: [DAC_READ_SEARCH, LEASE{{ if $values.link.realtime }}, SYS_NICE{{ end }}]
       volumeMounts:
         - {name: state, mountPath: /var/lib/tagflow}
+        {{- if eq .pool "transient" }}
+        - {name: node, mountPath: /var/lib/tagflow-node}
+        {{- end }}
         - {name: socket, mountPath: /run/tagflow}
         - {name: config, mountPath: /run/tagflow-config}
         - {name: token, mountPath: /run/tagflow-token}

@@ -5,8 +5,10 @@ kind: Secret
 metadata:
   name: {{ .Release.Name }}-config
 stringData:
-  start: |
-    {{- .Files.Get "files/start" | nindent 4 }}
+  {{- range list "start" "ready" "stop" }}
+  {{ . }}: |
+    {{- $.Files.Get (print "files/" .) | nindent 4 }}
+  {{- end }}
   common.toml: |
     roots = {{ toJson .Values.roots }}
     [link]
@@ -14,8 +16,7 @@ stringData:
     # That leaves room for the headers of IPv6.
     datagram_bytes = {{ sub .Values.link.mtu 48 }}
     realtime = {{ .Values.link.realtime }}
-    [storage]
-    dir = "/var/lib/tagflow/data"
     [api]
     socket = "/run/tagflow/api.sock"
+    contained = true
     {{- .Values.config | nindent 4 }}

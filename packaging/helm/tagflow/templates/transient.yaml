@@ -9,6 +9,7 @@ spec:
   template:
     {{- include "tagflow.pod" $pool | nindent 4 }}
         - {name: state, hostPath: {path: {{ quote .Values.transient.dir }}, type: DirectoryOrCreate}}
+        - {name: node, hostPath: {path: /var/lib/tagflow-node, type: DirectoryOrCreate}}
       nodeSelector: {{ toJson .Values.transient.nodeSelector }}
       affinity:
         nodeAffinity:
