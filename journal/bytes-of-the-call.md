@@ -32,7 +32,8 @@ The sure way is for every call to wait for its senders. But then no caller could
 The steward dates each call in the log, so the date outlasts it. The share has the call's age, and the logical time at which it was sent, because a share can lie in a paused sender's socket.
 A delay of over twice the host timeout is taken for a wild clock, and ignored. Dates [were tried before](bugs/restarted-sender-sends-half-written-source.md), to excuse a file that had a writer, and were no proof of that. Here they only refuse.
 
-A sender allows 25 ms for clocks, and the steward answers no call in under 60 ms without its senders' word. So a write after the answer always shows.
+A sender allows 25 ms for clocks, and the steward answers no call in under 60 ms without its senders' word. So a write after such an answer shows.
+A call that its sender checks is answered sooner. If that sender then loses its sum, a write within the 25 ms passes. Sums in the register would close that, at the price of a message and an entry for every source.
 A doubt during the call costs only a digest, since the steward then says whether the call still waits.
 
 XFS and Btrfs keep no record of a failed overwrite, once another program has taken the error. A descriptor that stayed open on each file system would hear of it, but would stop anyone from unmounting that, and dies with the daemon.

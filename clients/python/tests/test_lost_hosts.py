@@ -1,7 +1,10 @@
 """A shuffle's ways round a lost host."""
 
+import subprocess
+
 import pytest
-from tagflow import Client, Exchange, MapsLostError
+from conftest import PROGRAM
+from tagflow import Client, DrainingError, Exchange, MapsLostError
 from test_exchange import check, pieces, without
 from test_hold import until
 
@@ -33,3 +36,16 @@ def test_finish_asks_again_for_a_lost_map_that_was_not_written(cluster):
             assert workers[0].write(1, pieces(1, 1)) == (1, 2)
             shuffle.finish(timeout=40)
             check(shuffle, pieces(0), pieces(1, 1))
+
+
+def test_a_map_on_a_draining_host_is_refused_and_fails_nothing(cluster):
+    drain = [PROGRAM, "drain", "--socket", cluster.run("socket", 3)]
+    try:
+        subprocess.run(drain, check=True)
+        with Exchange(1, 4) as shuffle:
+            with pytest.raises(DrainingError):
+                shuffle.via(Client(host=3)).write(0, pieces(0, 1))
+            shuffle.run(pieces)
+            check(shuffle, pieces(0))
+    finally:
+        subprocess.run([*drain, "--cancel"], check=True)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`finish` gives a lost host's partitions to a host with no room, and so fails the shuffle beside empty hosts.
 
 Promise (clients/python/README.md): when a host is lost before the shuffle is finished, "within about 3 s, `run` or

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`tagflow read --partitions` waits four minutes for a dead daemon.
 
 Promise (docs/api.md): "Once a daemon has answered, a command waits up to 60 s for each restart or overload to pass."

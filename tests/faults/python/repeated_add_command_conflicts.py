@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`tagflow add` answers `conflict` to its own repeat, once the saved batch's source has been deleted.
 
 Promise (`tagflow add --help`): "Repeating it with the same flows changes nothing". api.md: "every call is safe to

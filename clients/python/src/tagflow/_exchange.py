@@ -30,11 +30,21 @@ from ._refetch import refetching
 from ._refusals import (
     BadManifestError,
     ConflictError,
+    DrainingError,
     SealedError,
     SourceForbiddenError,
 )
 from ._spool import Spool
-from ._types import Estimate, FlowRange, Path, Receiver, Sender, Shuffle, Status
+from ._types import (
+    Estimate,
+    FlowRange,
+    Path,
+    Problem,
+    Receiver,
+    Sender,
+    Shuffle,
+    Status,
+)
 
 if TYPE_CHECKING:
     from typing import Self
@@ -110,6 +120,8 @@ class Exchange:
             label=label,
             lease_ms=_LEASE_MS,
             priority=priority,
+            # A map is added through its own sender, which may have no other proof of its bytes.
+            await_senders=True,
             copies=copies,
             timeout=deadline.left,
         )
@@ -156,7 +168,7 @@ class Exchange:
                 threads.shutdown(wait=False)
         deadline, look = Deadline(timeout), Deadline(_LOOK_SECONDS)
         due, failures = list(range(self.maps)), Counter[int]()
-        running: dict[concurrent.futures.Future[Written | UnreachableError], int] = {}
+        running: dict[concurrent.futures.Future[Written | TagflowError], int] = {}
         outage: Deadline | None = None
         senders: dict[int, int | None] = {}
         try:
@@ -278,15 +290,22 @@ class Exchange:
     def _send(self, files: MapFiles, deadline: Deadline) -> Written:
         """A call that raises may still take effect, and then the files are needed."""
         spool, sizes = self._find_spool(deadline), files.sizes
+        # A draining host goes on with a coflow that it has, and fails any other that names it.
+        if (
+            spool.host not in self.hosts
+            and self._client.host(timeout=deadline.left)["draining"]
+        ):
+            message = f"host {spool.host} is draining, so write the map on another"
+            raise DrainingError(Problem(DrainingError.code, message, spool.host))
         sender = Sender(spool.host, files.data, index=files.index, bytes=sum(sizes))
         try:
             self._add(files.map, sender, sizes, deadline)
         except (ConflictError, SealedError):
             parked_at = self._parked_at.get(files.map)
-            if not _lost.take_over(
+            host = _lost.take_over(
                 self._client, self.coflow, spool, files, parked_at, deadline
-            ):
-                return Written(files.map, None)
+            )
+            return Written(files.map, host)
         return Written(files.map, spool.host)
 
     def _mend(
@@ -347,7 +366,7 @@ class Exchange:
 
 def _attempt(
     shuffle: Exchange, task: Callable[[int], Pieces], number: int, _nonce: int
-) -> Written | UnreachableError:
+) -> Written | TagflowError:
     """It returns the error that is its host's fault, and raises the task's.
 
     The nonce keeps an executor that remembers results, as Dask's does, from giving an earlier attempt's.
@@ -359,5 +378,7 @@ def _attempt(
         )
     except NoDaemonError:
         raise
-    except UnreachableError as error:
+    except (UnreachableError, DrainingError) as error:
+        # A worker that failed at once would take every map.
+        time.sleep(_LOOK_SECONDS)
         return error

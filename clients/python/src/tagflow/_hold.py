@@ -143,14 +143,21 @@ def drained(pieces: Iterator[Piece], files: ExitStack) -> Iterator[Piece]:
             taken.append((file.write(piece.data), piece.is_last))
     except TagflowError as error:
         failure = error
-    file.seek(0)
+    file.flush()
     return _replayed(file, taken, failure)
 
 
 def _replayed(
     file: IO[bytes], taken: list[tuple[int, bool]], failure: TagflowError | None
 ) -> Generator[Piece, None, None]:
+    offset = 0
     for length, is_last in taken:
-        yield Piece(file.read(length), is_last, "deletes")
+        # A forked child shares the file's own offset, and may move it.
+        data, end = b"", offset + length
+        while offset < end:
+            if not (more := os.pread(file.fileno(), end - offset, offset)):
+                raise EOFError("a temporary file has been cut short")
+            data, offset = data + more, offset + len(more)
+        yield Piece(data, is_last, "deletes")
     if failure:
         raise failure

@@ -111,7 +111,11 @@ def join(pieces: Iterable[bytearray | pa.Buffer]) -> pa.Table:
     """The pieces' rows, in order. With no piece, the table has no columns."""
     tables = [pa.ipc.open_stream(stream).read_all() for stream in _streams(pieces)]
     if any(table.num_columns for table in tables):
-        return pa.concat_tables(tables, promote_options="permissive")
+        # Promotion refuses two columns of one name.
+        are_alike = all(it.schema == tables[0].schema for it in tables)
+        return pa.concat_tables(
+            tables, promote_options="none" if are_alike else "permissive"
+        )
     # That call would drop rows that have no columns.
     batches = [batch for table in tables for batch in table.to_batches()]
     return pa.Table.from_batches(batches, pa.schema([]))

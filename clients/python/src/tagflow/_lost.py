@@ -4,6 +4,8 @@ A lost map is *parked* until it has been written again: it becomes a late source
 So the shuffle no longer needs the lost host, however long the map takes, and whatever that host returns with.
 """
 
+import itertools
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
@@ -11,12 +13,18 @@ from pathlib import Path
 
 from ._client import Client
 from ._deadline import Deadline
+from ._errors import RefusedError
 from ._files import MapFiles
 from ._refusals import ConflictError, DecidedError, SourceForbiddenError
+from ._relay import relayed
 from ._spool import Spool, publish
-from ._types import Move, Source, Status
+from ._types import Flow, Move, Source, Status
 
-_NO_HOST = 2**32 - 1
+_NO_HOST = _NO_BATCH = 2**32 - 1
+# How many hosts are asked to relay one map.
+_MOST_RELAYS = 8
+# For a host to hear of a release, and free what it had reserved.
+_FREEING_SECONDS = 0.1
 
 
 def silent_hosts(status: Status) -> set[int]:
@@ -57,8 +65,13 @@ def mend(
         park(places)
     loads = Counter({stock.host: stock.flows for stock in stocks if stock.answered})
     for stock in lost:
+        share = (
+            (status.bytes or status.bytes_saved) * stock.flows // max(status.flows, 1)
+        )
         for stand_in in _stand_ins(client, loads, deadline):
-            if stand_in == stock.host:
+            if stand_in == stock.host or not _has_room(
+                client, status.id, stand_in, share, deadline
+            ):
                 continue
             # A host cannot take back what has been moved off it.
             with suppress(ConflictError):
@@ -80,6 +93,23 @@ def _stand_ins(
     yield from sorted(
         client.hosts(available=True, timeout=deadline.left).keys() - loads.keys()
     )
+
+
+def _has_room(
+    client: Client, coflow: str, host: int, size: int, deadline: Deadline
+) -> bool:
+    """A refused reroute fails its coflow, so this asks with a submission, whose source never comes."""
+    trial = client.new_id(timeout=deadline.left)
+    flow = Flow(
+        host, host, f"tagflow:flow/{coflow}/{_NO_BATCH}/0", bytes=size, late=True
+    )
+    try:
+        client.submit(trial, [flow], lease_ms=10_000, timeout=deadline.left)
+    except RefusedError:
+        return False
+    client.release(trial, timeout=deadline.left)
+    time.sleep(_FREEING_SECONDS)
+    return True
 
 
 def park(
@@ -113,13 +143,14 @@ def take_over(
     files: MapFiles,
     parked_at: int | None,
     deadline: Deadline,
-) -> bool:
-    """Has a map sent from these files instead, if it is lost. Returns whether it is."""
+) -> int | None:
+    """Has a map sent from these files instead, if it is lost. Returns the host that then sends it."""
     status = client.status(coflow, timeout=deadline.left)
     hosts = silent_hosts(status) | parking_hosts(status)
+    hosts |= set() if parked_at is None else {parked_at}
     # It has completed with the earlier attempt.
     with suppress(DecidedError):
-        for host in hosts if parked_at is None else hosts | {parked_at}:
+        for host in hosts:
             home = spool.rewrites(coflow)
             # A move needs two hosts, and succeeds if it has been made before.
             old = _NO_HOST if host == spool.host else host
@@ -128,8 +159,17 @@ def take_over(
                 links = {"data": files.data, "index": files.index}
                 is_first = publish(home / str(files.map), links)
                 client.ready(coflow, timeout=deadline.left)
-                return is_first
-    return False
+                return spool.host if is_first else None
+        # A map cannot return to a host that has had it, as this one may have.
+        if hosts := hosts - {spool.host}:
+            source = relayed(client, files, deadline)
+            others = client.hosts(available=True, timeout=deadline.left).keys() - hosts
+            relays = sorted(others - {spool.host})[:_MOST_RELAYS]
+            for relay, host in itertools.product(relays, hosts):
+                move = Move(host, relay, flow=0, batch=files.map, source=source)
+                if _reroute(client, coflow, [move], deadline):
+                    return relay
+    return None
 
 
 def _move(map: int, old: int, new: int, home: Path) -> Move:

@@ -218,6 +218,13 @@ impl Client {
             .await
     }
 
+    /// Holds the coflow's lease until it is dropped, or fails.
+    pub async fn hold(&self, id: CoflowId) -> Result<(), Error> {
+        self.send(Method::GET, &format!("/v1/coflows/{id}/hold"), None)
+            .await
+            .map(drop)
+    }
+
     /// Tells this host, a sender, to look for late sources now.
     pub async fn ready(&self, id: CoflowId) -> Result<(), Error> {
         self.send(Method::POST, &format!("/v1/coflows/{id}/ready"), None)

@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use tagflow_api::{Batch, CoflowId, Submission};
 
 use super::connect::Connect;
+use super::describe;
 use super::manifest::ManifestArgs;
-use super::{describe, sizes};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,7 +22,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut manifest = args.manifest.load()?;
+    ensure!(
+        args.manifest.is_given(),
+        "there are no flows: give a manifest, - for standard input, or --flow FROM:TO:PATH"
+    );
+    let manifest = args.manifest.load()?;
     ensure!(
         !manifest.open
             && !manifest.independent
@@ -36,7 +40,6 @@ pub fn run(args: Args) -> Result<()> {
          independent, copies and await_senders belong to `submit`"
     );
     args.connect.run(async |session| {
-        sizes::declare(&session.client, &mut manifest).await?;
         let Submission {
             flows, shuffles, ..
         } = manifest;

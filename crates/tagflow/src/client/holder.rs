@@ -19,14 +19,20 @@ struct Shared {
     /// It must share no connection with another thread's.
     client: Mutex<Client>,
     /// `None` while the command's own read renews the lease.
-    flow: Mutex<Option<FlowId>>,
+    held: Mutex<Option<Held>>,
+}
+
+#[derive(Clone, Copy)]
+enum Held {
+    Coflow,
+    Flow(FlowId),
 }
 
 impl Holder {
     pub fn start(client: Client, id: CoflowId) -> Result<Self> {
         let shared = Arc::new(Shared {
             client: Mutex::new(client),
-            flow: Mutex::default(),
+            held: Mutex::default(),
         });
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -42,23 +48,34 @@ impl Holder {
 
     /// The command has bytes of this flow, and is not waiting for more.
     pub fn hold(&self, flow: FlowId) {
-        *self.0.flow.lock().unwrap() = Some(flow);
+        *self.0.held.lock().unwrap() = Some(Held::Flow(flow));
+    }
+
+    /// The command has read no flow yet. To name one would stop a stand-in from replacing that.
+    pub fn hold_coflow(&self) {
+        *self.0.held.lock().unwrap() = Some(Held::Coflow);
     }
 
     pub fn rest(&self) {
-        *self.0.flow.lock().unwrap() = None;
+        *self.0.held.lock().unwrap() = None;
     }
 }
 
 async fn hold(shared: Weak<Shared>, id: CoflowId) {
     while let Some(shared) = shared.upgrade() {
         sleep(PAUSE).await;
-        let flow = *shared.flow.lock().unwrap();
-        if let Some(flow) = flow {
-            let client = shared.client.lock().unwrap().clone();
+        let (held, client) = (
+            *shared.held.lock().unwrap(),
+            shared.client.lock().unwrap().clone(),
+        );
+        match held {
             // A read past the end is refused once it has found the flow, and so renewed the lease.
             // Unlike a status, it seldom leaves the host, and counts for an operator too.
-            let _ = timeout(LONGEST_READ, client.read_from(id, flow, u64::MAX)).await;
+            Some(Held::Flow(flow)) => {
+                _ = timeout(LONGEST_READ, client.read_from(id, flow, u64::MAX)).await
+            }
+            Some(Held::Coflow) => _ = timeout(LONGEST_READ, client.hold(id)).await,
+            None => {}
         }
     }
 }

@@ -30,7 +30,15 @@ fn flow(text: &str) -> Result<Flow, String> {
     Ok(Flow::file(host(from)?, host(to)?, path))
 }
 
+pub fn is_relative(path: &str) -> bool {
+    !path.starts_with('/') && path != FILLER_PATH && !path.starts_with(FLOW_PREFIX)
+}
+
 impl ManifestArgs {
+    pub fn is_given(&self) -> bool {
+        self.manifest.is_some() || !self.flows.is_empty()
+    }
+
     /// The manifest, with every path made absolute.
     pub fn load(self) -> Result<Submission> {
         let mut base = std::env::current_dir()?;
@@ -50,10 +58,7 @@ impl ManifestArgs {
                 load().with_context(|| path.display().to_string())?
             }
         };
-        let is_relative = |path: &&mut String| {
-            !path.starts_with('/') && *path != FILLER_PATH && !path.starts_with(FLOW_PREFIX)
-        };
-        for path in paths(&mut manifest).filter(is_relative) {
+        for path in paths(&mut manifest).filter(|it| is_relative(it)) {
             let joined = from_base(&base, Path::new(path))
                 .into_os_string()
                 .into_string();

@@ -6,7 +6,8 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tagflow_api::{Client, Code, CoflowId, Error, FlowId, PartitionRequest, Problem};
+use crc_fast::{CrcAlgorithm::Crc32Iscsi, Digest};
+use tagflow_api::{Code, CoflowId, Error, FlowsReader, PartitionRequest, Problem};
 
 use super::connect::Session;
 use super::destination::{Destination, sync_directory};
@@ -23,12 +24,13 @@ pub async fn save(
 ) -> Result<()> {
     let holder = Holder::start(session.twin(&session.client), id)?;
     // A named pipe does not open until its consumer comes.
-    holder.hold(FlowId { batch: 0, index: 0 });
+    holder.hold_coflow();
     let mut copying = Copying {
         id,
         request,
         written: 0,
         crc32c: 0,
+        so_far: Digest::new(Crc32Iscsi),
         holder,
     };
     let Some(path) = path else {
@@ -50,6 +52,8 @@ struct Copying {
     /// How much of the next has been, and the checksum that it came with.
     written: u64,
     crc32c: u32,
+    /// Of those bytes, which may be from several readings.
+    so_far: Digest,
     holder: Holder,
 }
 
@@ -59,7 +63,12 @@ impl Copying {
         let (mut client, mut stalls) = (session.client.clone(), 0);
         loop {
             let before = (self.request.skip, self.written);
-            let Err(error) = self.copy(&client, &mut output).await else {
+            let (has_begun, copied) = match client.read_partitions(self.id, &self.request).await {
+                Ok(reader) => (true, self.copy(reader, &mut output).await),
+                // The client has repeated this for all its patience.
+                Err(error) => (false, Err(error.into())),
+            };
+            let Err(error) = copied else {
                 return output.flush().map_err(crate::output::failed);
             };
             stalls = if (self.request.skip, self.written) == before {
@@ -79,15 +88,14 @@ impl Copying {
                     self.holder.move_to(session.twin(&receiver));
                     client = receiver;
                 }
-                Some(cause) if cause.is_transient() => {}
+                Some(cause) if has_begun && cause.is_transient() => {}
                 _ => return Err(error),
             }
         }
     }
 
-    async fn copy(&mut self, client: &Client, output: &mut impl Write) -> Result<()> {
-        let mut reader = client.read_partitions(self.id, &self.request).await?;
-        while let Some((flow, _)) = reader.next_flow().await? {
+    async fn copy(&mut self, mut reader: FlowsReader, output: &mut impl Write) -> Result<()> {
+        while let Some((flow, length)) = reader.next_flow().await? {
             self.holder.hold(flow);
             let before = std::mem::replace(&mut self.crc32c, reader.position().crc32c);
             ensure!(
@@ -98,11 +106,18 @@ impl Copying {
             );
             while let Some(chunk) = reader.chunk().await? {
                 let fresh = reader.position().offset.saturating_sub(self.written);
-                output
-                    .write_all(&chunk[chunk.len() - fresh as usize..])
-                    .map_err(crate::output::failed)?;
+                let bytes = &chunk[chunk.len() - fresh as usize..];
+                self.so_far.update(bytes);
                 self.written += fresh;
+                ensure!(
+                    self.written < length || self.so_far.finalize() == u64::from(self.crc32c),
+                    "flow {}/{} was damaged on its way from the daemon",
+                    flow.batch,
+                    flow.index
+                );
+                output.write_all(bytes).map_err(crate::output::failed)?;
             }
+            self.so_far.reset();
             (self.request.skip, self.written) = (self.request.skip + 1, 0);
         }
         Ok(())

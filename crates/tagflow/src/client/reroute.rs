@@ -5,6 +5,7 @@ use tagflow_api::{CoflowId, FlowId, Move, Reroute, Source};
 
 use super::connect::Connect;
 use super::describe;
+use super::manifest::is_relative;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,8 +55,8 @@ fn flow(text: &str) -> Result<FlowId, &'static str> {
 }
 
 fn absolute(path: &Option<String>) -> Result<Option<String>> {
-    let Some(path) = path else {
-        return Ok(None);
+    let Some(path) = path.as_ref().filter(|it| is_relative(it)) else {
+        return Ok(path.clone());
     };
     let whole = std::path::absolute(path)?.into_os_string().into_string();
     whole

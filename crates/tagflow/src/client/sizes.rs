@@ -9,18 +9,13 @@ use std::os::unix::fs::FileExt;
 use anyhow::Result;
 use tagflow_api::{Client, Endpoint, Estimate, Extent, HostId, Sender, Shuffle, Submission};
 
-/// A command that is repeated at another host must send the same flows, with the same sizes. So
-/// they are declared only if the whole cluster is on this machine, and else make an estimate.
-pub async fn declare(client: &Client, manifest: &mut Submission) -> Result<()> {
-    if !matches!(client.endpoint(), Endpoint::Unix(_)) {
-        return Ok(());
-    }
-    let (here, hosts) = hosts_here(client).await?;
-    if here.len() == hosts {
-        declare_for(&here, manifest);
-    } else if manifest.estimate.is_none() && !manifest.open {
+/// A command that is repeated, at another host or once its sources have gone, must send the same flows.
+/// So their sizes only make an estimate.
+pub async fn add_estimate(client: &Client, manifest: &mut Submission) -> Result<()> {
+    let is_wanted = manifest.estimate.is_none() && !manifest.open;
+    if is_wanted && matches!(client.endpoint(), Endpoint::Unix(_)) {
         let mut measured = manifest.clone();
-        declare_for(&here, &mut measured);
+        declare_for(&hosts_here(client).await?, &mut measured);
         manifest.estimate = estimate(&measured);
     }
     Ok(())
@@ -55,8 +50,8 @@ fn estimate(manifest: &Submission) -> Option<Estimate> {
     })
 }
 
-/// On any other host, the same path may be another file. Also gives how many there are in all.
-async fn hosts_here(client: &Client) -> Result<(BTreeSet<HostId>, usize)> {
+/// On any other host, the same path may be another file.
+async fn hosts_here(client: &Client) -> Result<BTreeSet<HostId>> {
     let (own, peers) = (client.host().await?.host, client.hosts().await?);
     let ip = |address: &str| {
         address
@@ -71,7 +66,7 @@ async fn hosts_here(client: &Client) -> Result<(BTreeSet<HostId>, usize)> {
     let here = peers
         .iter()
         .filter(|peer| ip(&peer.address).is_some_and(|ip| ip.is_loopback() || Some(ip) == own_ip));
-    Ok((here.map(|peer| peer.host).collect(), peers.len()))
+    Ok(here.map(|peer| peer.host).collect())
 }
 
 fn declare_for(here: &BTreeSet<HostId>, manifest: &mut Submission) {

@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
                 None => Ok(prompt(session.client.new_id()).await?),
             }
         };
-        let (id, ()) = tokio::try_join!(id, sizes::declare(&session.client, &mut manifest))?;
+        let (id, ()) = tokio::try_join!(id, sizes::add_estimate(&session.client, &mut manifest))?;
         // The ID is printed only after this, so it waits no longer than a progress bar would.
         let patience = if args.wait {
             wait::REDRAW

@@ -31,11 +31,7 @@ fn files_come_back_identical_and_every_command_can_be_repeated() {
         let line = format!("submit --id {id} --flow 0:1:in/a --flow 2:1:in/b --wait");
         assert_eq!(site.run(host, &line), Ok(id.clone()));
     }
-    assert_eq!(
-        status(&site, &id)["bytes"],
-        3_000_000,
-        "the sizes were declared"
-    );
+    assert_eq!(status(&site, &id)["bytes_saved"], 3_000_000);
     site.run(1, &format!("read {id} 0-1 --into out")).unwrap();
     assert!(
         fs::read(site.path("out/0-0")).unwrap() == a

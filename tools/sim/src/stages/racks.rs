@@ -239,8 +239,12 @@ fn random_loss_does_not_shut_a_racks_link() {
         ..in_racks()
     };
     let (times, _) = on_five_seeds(&[mesh(0, 8, 0.0, 2_000)], &options);
-    // With no exchange it takes 2.2 s. The median, since one run in five is unlucky in what it loses.
-    assert!(times[0][2] < 3_000.0, "{times:?}");
+    // With no exchange it takes 2.2 s. One run in five is unlucky in what it loses, and takes 3 to 7 s.
+    let [best, _, median, _, worst] = times[0];
+    assert!(
+        best < 2_500.0 && median < 3_000.0 && worst < 7_000.0,
+        "{times:?}"
+    );
 }
 
 /// The median of five seeds, which range from 2.1 to 2.9 s.

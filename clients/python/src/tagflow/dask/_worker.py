@@ -209,6 +209,9 @@ class Run(DataFrameShuffleRun):
     def _read(self, part: int) -> Any:
         if not self._find_writers():
             with self._or_fall_back():
+                # A read would wait for ever for a coflow that was finished in another cluster.
+                if self._open()._unless_failed(Deadline()).state != "complete":
+                    raise ValueError("its daemon is in another cluster than the others")
                 return self._open().read_table(self._place[part])
         writers = self._find_writers()
         maps = defaultdict[str, list[int]](list)

@@ -7,8 +7,8 @@ mod opening;
 use axum::Json;
 use axum::extract::State;
 use tagflow_api::{self as api, Code, CoflowId, FLOW_PREFIX, Files, Kept};
-use tagflow_protocol::FlowId;
-use tagflow_protocol::request::{Call, Caller};
+use tagflow_protocol::request::{Call, Caller, Response};
+use tagflow_protocol::{Digest, FlowId};
 
 pub use self::bodies::{BYTES_PREFIX, Bodies};
 pub use self::opening::serve;
@@ -21,6 +21,7 @@ use super::read::Octets;
 use super::upload::Upload;
 use super::{App, Refusal};
 use crate::engine::Parsed;
+use crate::source::check_kept;
 
 /// Have this host take over files, so that they may be deleted
 #[utoipa::path(put, path = "/v1/coflows/{id}/batches/{number}/files",
@@ -30,6 +31,7 @@ use crate::engine::Parsed;
 pub async fn keep_files(
     State(app): State<App>,
     Author(caller, user): Author,
+    connection: Connection,
     Path((id, number)): Path<(CoflowId, u32)>,
     Query(attempt): Query<Attempt>,
     body: Upload,
@@ -39,20 +41,25 @@ pub async fn keep_files(
         if paths.is_empty() {
             return Err(Refusal::new(Code::BadManifest, "there are no paths"));
         }
-        let flows = Vec::from_iter(
-            paths
-                .into_iter()
-                .map(|path| api::Flow::file(host, host, path)),
-        );
-        let (count, shuffles) = (flows.len(), Vec::new());
+        let flows = Vec::from_iter(paths.iter().map(|path| api::Flow::file(host, host, path)));
+        let shuffles = Vec::new();
         Ok((
             addition(number, attempt, api::Batch { flows, shuffles }, (key, user))?,
-            count,
+            paths,
         ))
     };
     let _announced = announce(&app, id, &caller, &body);
-    let ((call, count), parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
-    save(&app, caller, (id, number, count), (call, parsed)).await
+    let ((call, paths), parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
+    let roots = app.engine.roots_of(&caller.tenant, user);
+    let (kept, saved) = save(&app, caller, (id, number, paths.len()), (call, parsed)).await?;
+    // A repeat is answered from the first call's batch, and its caller is about to delete these files.
+    let compare = move || {
+        let mut files = paths.iter().zip(saved).filter(|it| it.0.starts_with('/'));
+        files.try_for_each(|(path, saved)| check_kept(&roots, path, saved))
+    };
+    let compared = app.threads.pool.run(connection.client().tenant(), compare);
+    compared.await.map_err(|_| Refusal::stopping())??;
+    Ok(kept)
 }
 
 /// Have this host take over bytes that are in no file
@@ -91,27 +98,33 @@ pub async fn keep_bytes(
     };
     let call = addition(number, attempt, batch, (caller.key, user))?;
     let _offer = app.kept_bodies.offer(&caller, path, bytes);
-    save(&app, caller, (id, number, 1), (call, None)).await
+    Ok(save(&app, caller, (id, number, 1), (call, None)).await?.0)
 }
 
+/// Also gives each flow's length and digest.
 async fn save(
     app: &App,
     mut caller: Caller,
     (id, batch, flows): (CoflowId, u32, usize),
     (call, parsed): (Call, Parsed),
-) -> Result<Json<Kept>, Refusal> {
+) -> Result<(Json<Kept>, Vec<(u64, Option<Digest>)>), Refusal> {
     require_version_7(id)?;
     caller.is_independent = true;
     app.call_parsed(id, &caller, call, parsed).await?;
     // An independent batch's flow is located only once the whole batch is saved. By the time of a repeated
     // call, any of them may have been lost, and be on its way again.
+    let mut saved = Vec::with_capacity(flows);
     for index in 0..flows as u32 {
         let flow = FlowId { batch, index };
-        app.call(id, &caller, Call::Locate { flow }).await?;
+        let Response::Located(found) = app.call(id, &caller, Call::Locate { flow }).await? else {
+            return Err(Refusal::stopping());
+        };
+        saved.push((found.length, found.digest));
     }
     let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));
-    Ok(Json(Kept {
+    let kept = Kept {
         host: app.engine.host(),
         paths: paths.collect(),
-    }))
+    };
+    Ok((Json(kept), saved))
 }
