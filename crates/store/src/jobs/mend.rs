@@ -2,7 +2,6 @@
 //! directory may by now be on another disk.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -23,6 +22,7 @@ use crate::recovery::survey::Survey;
 use crate::segment::blank::Allowance;
 use crate::segment::pace::Pace;
 use crate::segment::{self, Writer};
+use crate::storage::removal::Leave;
 use crate::storage::{Storage, snapshot};
 
 /// Not a segment's name, so recovery ignores it.
@@ -34,20 +34,21 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     (writers.iter()).for_each(|writer| ledger.catalog.space.close(writer.id));
     drop((ledger, writers));
 
-    let read = read(storage, volume);
+    let own = &storage.volumes[volume];
+    let salvages = own.leave.lock().as_ref().is_some_and(Leave::gives_up);
+    let read = read(storage, volume, salvages);
     let is_ours = read.as_ref().err().is_none_or(Error::is_fault);
     let answers = !read.as_ref().is_err_and(Error::is_hang);
     let trial = read.is_ok().then(|| try_segment(storage, disk));
     let works = trial.as_ref().is_some_and(Result::is_ok);
-    let own = &storage.volumes[volume];
     own.down.fetch_or(!works, Relaxed);
     if read.is_ok() && own.unread.load(Relaxed) {
         own.doubts.note_return();
     }
-    let mut has_any = survey(storage, volume, is_ours, works);
+    let mut has_any = survey(storage, volume, is_ours, read.is_ok(), works);
     let journal = read.and_then(|(found, files, news)| {
         let home = take_up(storage, volume, (&found, &files, news))?;
-        has_any |= adopt(storage, volume, files, works);
+        has_any |= adopt(storage, volume, files);
         match found.fault {
             Some(fault) => Err(fault),
             None => renew_journal(storage, volume, Journal::open(disk, home)?),
@@ -67,6 +68,9 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     if works {
         own.away.store(false, Relaxed);
         own.doubts.note_mend();
+    }
+    if let Some(leave) = own.leave.lock().as_mut() {
+        leave.is_salvaged |= salvages;
     }
     let (copying, in_memory) = (disk.writes_by_copying(), disk.is_memory());
 
@@ -95,9 +99,14 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
 }
 
 /// Surveys the volume, merges the records of its journals, and reads the segments that have appeared.
-fn read(storage: &Storage, volume: VolumeId) -> Result<(Survey, Files, News), Error> {
+/// One that `salvages` does without the files that cannot be read.
+fn read(
+    storage: &Storage,
+    volume: VolumeId,
+    salvages: bool,
+) -> Result<(Survey, Files, News), Error> {
     let (disk, pool) = (&*storage.volumes[volume].disk, &storage.pool);
-    let surveys = [Survey::take(disk, pool, &storage.options)?];
+    let surveys = [Survey::take(disk, pool, &storage.options, salvages)?];
     if !surveys[0].is_readable {
         let [survey] = surveys;
         return Err(survey.fault.expect("it has a reason"));
@@ -166,13 +175,7 @@ fn take_up(
 
 /// Takes the segments that have appeared into use, and returns whether there were any. One that nothing
 /// points at is removed after the next commit.
-fn adopt(storage: &Storage, volume: VolumeId, mut files: Files, works: bool) -> bool {
-    let disk = &*storage.volumes[volume].disk;
-    files.retain(|&id, file| {
-        let can_read =
-            |at: &Range<u64>| segment::can_read(disk, &storage.pool, id, at.start as u32);
-        works || file.allocated.first().is_none_or(can_read)
-    });
+fn adopt(storage: &Storage, volume: VolumeId, files: Files) -> bool {
     for (&id, file) in &files {
         (storage.ledger.lock().catalog.space).adopt(id, volume, file);
     }
@@ -249,7 +252,7 @@ fn try_segment(storage: &Storage, disk: &dyn Disk) -> Result<(), Error> {
 }
 
 /// Reports the flows whose segments are gone. Returns whether the volume still has any that is in use.
-fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bool {
+fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, was_read: bool, works: bool) -> bool {
     let disk = &*storage.volumes[volume].disk;
     let names = disk.list().ok().filter(|_| is_ours).unwrap_or_default();
     let listed: BTreeSet<_> = names
@@ -257,11 +260,10 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         .filter_map(|n| segment::parse_name(n))
         .collect();
     let in_use = storage.ledger.lock().catalog.space.in_use_on(volume);
-    let can_read = |&(id, at): &(SegmentId, u32)| segment::can_read(disk, &storage.pool, id, at);
-    // A disk that can only be read keeps its flows, and is asked for one block each time.
-    let trusted = works || in_use.last().is_none_or(can_read);
-    let is_lost =
-        |used: &&(SegmentId, u32)| !(listed.contains(&used.0) && (trusted || can_read(used)));
+    let can_read = |id, at| segment::can_read(disk, &storage.pool, id, at);
+    // A block speaks for no other. So a disk that gives any keeps every segment that it lists.
+    let answers = was_read || (in_use.iter()).any(|&(id, at)| can_read(id, at) || can_read(id, 0));
+    let is_lost = |used: &&(SegmentId, u32)| !(answers && listed.contains(&used.0));
     let lost: BTreeSet<_> = in_use.iter().filter(is_lost).map(|(id, _)| *id).collect();
 
     if !lost.is_empty() {

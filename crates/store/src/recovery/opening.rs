@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::buffer::Pool;
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
-use crate::frame::Scanner;
+use crate::frame::{self, Scanner};
 use crate::index::SegmentId;
 use crate::recovery::survey::Survey;
 use crate::segment;
@@ -44,10 +44,15 @@ pub fn list(
         // It will be reported as durable, and a crash or an operator's copy may have left it
         // unsynced. A disk that cannot be written has no more to sync.
         unless_unwritable(survey, file.sync().to("sync", name))?;
-        let layout = Layout::of(Scanner::new(&*file, pool).first_block().to("read", name)?);
+        let size = file.size().to("measure", name)?;
+        let layout = match Scanner::new(&*file, pool).first_block() {
+            // It has nothing that the journal lacks, so it concerns only the readers of its own flows.
+            Err(error) if frame::is_bad_sector(&error) && size <= start.into() => Layout::Fresh,
+            block => Layout::of(block.to("read", name)?),
+        };
         let mut listed = Listed {
             layout,
-            size: file.size().to("measure", name)?,
+            size,
             allocated: file.allocated().to("measure", name)?,
             tail: Tail::default(),
             kept_from: holds.get(&id).copied(),

@@ -6,12 +6,14 @@ use crate::buffer::Pool;
 use crate::catalog::history::State;
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
+use crate::frame::{self, Scanner};
 use crate::journal;
 use crate::journal::format_3;
-use crate::journal::reached::Mark;
+use crate::journal::reached::{self, Mark};
 use crate::journal::replay::{self, Found};
 use crate::journal::restore::Restore;
 use crate::options::Options;
+use crate::segment;
 
 /// A directory that cannot be read has nothing but a fault.
 #[derive(Default)]
@@ -29,8 +31,14 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Fails only if the directory is not this store's to use.
-    pub fn take(disk: &dyn Disk, pool: &Pool, options: &Options) -> Result<Self, Error> {
+    /// Fails only if the directory is not this store's to use. One that `salvages` leaves out the files
+    /// that cannot be read, where another would count the whole disk as missing.
+    pub fn take(
+        disk: &dyn Disk,
+        pool: &Pool,
+        options: &Options,
+        salvages: bool,
+    ) -> Result<Self, Error> {
         let mut survey = Self {
             directory: disk.name(),
             ..Self::default()
@@ -39,9 +47,10 @@ impl Survey {
             Err(error) if !error.is_fault() => return Err(error),
             writable => survey.fault = writable.err(),
         }
-        match survey.read(disk, pool, options) {
+        match survey.read(disk, pool, options, salvages) {
             Err(error) if !error.is_fault() => return Err(error),
             Err(error) => survey.give_up(error),
+            Ok(()) if salvages && survey.has_segment() => survey.is_readable = true,
             // An empty directory that cannot be written may be the mount point of a missing disk.
             Ok(()) if survey.journals.is_empty() && survey.fault.is_some() => survey.forget(),
             Ok(()) => survey.is_readable = true,
@@ -49,8 +58,17 @@ impl Survey {
         Ok(survey)
     }
 
-    fn read(&mut self, disk: &dyn Disk, pool: &Pool, options: &Options) -> Result<(), Error> {
+    fn read(
+        &mut self,
+        disk: &dyn Disk,
+        pool: &Pool,
+        options: &Options,
+        salvages: bool,
+    ) -> Result<(), Error> {
         self.files = disk.list().to("list", &self.directory)?;
+        if salvages {
+            self.leave_out_unreadable(disk, pool);
+        }
         self.format_3 = format_3::Markers::among(&self.files);
         for file in &self.files {
             self.marks.extend(Mark::read(disk, file).to("read", file)?);
@@ -66,6 +84,34 @@ impl Survey {
             self.journals.push(found);
         }
         Ok(())
+    }
+
+    /// The fault that this leaves keeps the directory's journal from being replaced.
+    fn leave_out_unreadable(&mut self, disk: &dyn Disk, pool: &Pool) {
+        let try_file = |name: &str| {
+            let file = disk.open(name, Access::Read)?;
+            Scanner::new(&*file, pool).first_block()?;
+            file.allocated()
+        };
+        let mut lacks_journal = false;
+        self.files.retain(|name| {
+            let is_journal = journal::stem_of(name).is_some();
+            let has_bytes = is_journal || segment::parse_name(name).is_some();
+            match has_bytes.then(|| try_file(name)) {
+                Some(Err(error)) if frame::is_gone(&error) => {
+                    lacks_journal |= is_journal;
+                    self.fault = Err::<(), _>(error).to("read", name).err();
+                    false
+                }
+                _ => true,
+            }
+        });
+        // A mark would have the store await the journal that is being given up.
+        (self.files).retain(|name| !(lacks_journal && name.starts_with(reached::PREFIX)));
+    }
+
+    fn has_segment(&self) -> bool {
+        (self.files.iter()).any(|name| segment::parse_name(name).is_some())
     }
 
     /// The journals that have any sound frame.

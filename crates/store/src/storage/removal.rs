@@ -59,6 +59,8 @@ pub enum Obstacle {
 /// A removal, in the boot that is doing it.
 pub struct Leave {
     gives_up: bool,
+    /// Since it was given up, a mend has taken up all of the disk that can be read.
+    pub is_salvaged: bool,
     stage: Stage,
 }
 
@@ -82,7 +84,15 @@ impl Leave {
             told: 0,
             obstacle: None,
         };
-        Self { gives_up, stage }
+        Self {
+            gives_up,
+            is_salvaged: false,
+            stage,
+        }
+    }
+
+    pub fn gives_up(&self) -> bool {
+        self.gives_up
     }
 
     pub fn progress(&self) -> Removal {
@@ -111,7 +121,14 @@ fn volume_named(storage: &Storage, directory: &Path) -> Result<VolumeId, Obstacl
     (names.position(|name| Path::new(&name) == directory)).ok_or(Obstacle::Unlisted)
 }
 
+/// A path has one record, however it has been spelt.
 fn record(ledger: &mut Ledger, disk: String, departure: Option<Departure>) {
+    let known = ledger.catalog.departures.keys();
+    let aliases = known.filter(|it| **it != disk && Path::new(it) == Path::new(&disk));
+    for disk in Vec::from_iter(aliases.cloned()) {
+        let departure = None;
+        ledger.record(Change::Departure { disk, departure });
+    }
     ledger.record(Change::Departure { disk, departure });
 }
 
@@ -272,6 +289,10 @@ fn empty(
     }
     if !has_heir(storage, queue, number) {
         *obstacle = Some(Obstacle::LastDisk);
+        return false;
+    } else if !is_hung && leave.gives_up && !leave.is_salvaged && volume.is_missing() {
+        let seat = &mut queue.seats[number];
+        (*obstacle, seat.mend_at) = (None, (!seat.mending).then(Instant::now));
         return false;
     } else if !is_hung && (!left.is_subset(tried) || queue.seats[number].writing > 0) {
         let lack = storage.lack_of_room_without(number, 0);

@@ -229,3 +229,111 @@ fn a_read_only_disk_is_emptied() {
     drop(host);
     assert_whole(&open(&disks[1..]), &flows);
 }
+
+/// Each flow has a segment to itself. Also returns the first one's.
+fn fill_apart(disk: &MemoryDisk) -> (Vec<Flow>, &'static str) {
+    let flows = Vec::from_iter((0..4).map(|n| Flow::new(1, n, 100)));
+    let is_segment = |name: &String| name.starts_with("segment-") && !crate::is_journal(name);
+    let mut first = None;
+    for &flow in &flows {
+        let mut host = open(std::slice::from_ref(disk));
+        host.save(flow);
+        host.store.close();
+        first = first.or(disk.files().into_iter().find(is_segment));
+    }
+    (flows, first.unwrap().leak())
+}
+
+#[test]
+fn an_unreadable_segment_that_the_journal_knows_whole_costs_only_its_own_flows() {
+    let [disk] = disks();
+    let (flows, segment) = fill_apart(&disk);
+    disk.state().unreadable = Some(segment);
+    let host = open(std::slice::from_ref(&disk));
+    flows[1..].iter().for_each(|&flow| host.assert_holds(flow));
+    disk.state().unreadable = None;
+    assert_whole(&host, &flows);
+}
+
+#[test]
+fn a_missing_disk_is_read_as_far_as_it_can_be_before_it_is_given_up() {
+    for is_damaged in [false, true] {
+        let disks = disks::<2>();
+        let (flows, segment) = fill_apart(&disks[0]);
+        // As if a crash had left it a frame that the journal lacks.
+        disks[0].edit(segment, |bytes| bytes.extend([1; 4096]));
+        disks[0].state().unreadable = Some(segment);
+        let mut host = open(&disks);
+        assert!(host.found.missing_disk.is_some());
+        assert_eq!(remove(&host, false), Err(Obstacle::Absent));
+        disks[0].state().unreadable = is_damaged.then_some(segment);
+        remove(&host, true).unwrap();
+        await_removal(&mut host);
+        host.store.close();
+        let host = open(&disks[1..]);
+        let found = host.found.flows.iter();
+        let moved = found.filter(|it| host.store.reader().reread(it.key).is_ok());
+        assert_eq!(moved.count(), flows.len() - usize::from(is_damaged));
+        assert!(!is_damaged || disks[0].files().contains(&segment.into()));
+    }
+}
+
+#[test]
+fn a_bad_block_of_a_read_only_disk_hides_no_other_flow_from_a_removal() {
+    for is_first in [true, false] {
+        let disks = disks::<2>();
+        let mut host = open(&disks[..1]);
+        let flows = Vec::from_iter((0..8).map(|n| Flow::new(1, n, 100)));
+        flows.iter().for_each(|&flow| host.save(flow));
+        host.store.close();
+        open(&disks).store.close();
+        disks[0].state().dead = is_first;
+        disks[0].state().read_only = true;
+        let mut host = open(&disks);
+        disks[0].state().bad_sector = Some(if is_first { 0 } else { 7 * 4096 });
+        disks[0].state().dead = false;
+        // The disk is mended again and again, since it cannot be written.
+        let before = disks[0].state().bytes_read;
+        eventually("it is read", || disks[0].state().bytes_read > before);
+        eventually("it is there", || remove(&host, false).is_ok());
+        let stuck = Some(Removal::Waiting(Obstacle::Unreadable(1)));
+        eventually("one flow is left", || removal(&host) == stuck);
+        remove(&host, true).unwrap();
+        await_removal(&mut host);
+        let sound = &flows[usize::from(is_first)..][..7];
+        sound.iter().for_each(|&flow| host.assert_holds(flow));
+    }
+}
+
+#[test]
+fn a_disk_stays_added_however_its_path_was_spelt_at_its_removal() {
+    let disks = disks::<2>();
+    disks[0].state().name = Some("a/");
+    let mut host = open(&disks);
+    remove(&host, false).unwrap();
+    await_removal(&mut host);
+    host.store.close();
+    disks[0].state().name = Some("a");
+    let host = open(&disks);
+    assert!(removal(&host).is_some());
+    host.store.add_disk("a".as_ref()).unwrap();
+    host.store.close();
+    assert_eq!(removal(&open(&disks)), None);
+}
+
+#[test]
+fn a_disk_whose_journal_cannot_be_read_is_emptied_when_it_is_given_up() {
+    let disks = disks::<2>();
+    let (flows, _) = fill_apart(&disks[0]);
+    open(&disks).store.close();
+    let journals = disks[0].journals();
+    disks[0].state().unreadable = Some("journal");
+    let mut host = open(&disks);
+    remove(&host, true).unwrap();
+    await_removal(&mut host);
+    host.store.close();
+    assert_eq!(disks[0].journals(), journals);
+    let host = open(&disks[1..]);
+    assert_eq!(host.found.moved_journal, None);
+    assert_whole(&host, &flows);
+}
