@@ -10,6 +10,8 @@
 
 We first meant to renew at every hold's end too. That would have cost each receiver of a large shuffle a write to the register, for nothing that the added eighth does not give.
 
+Our first version ended a hold when its host's own parts knew of no lease. But a loan of an open coflow counts as decided, so a read with `anywhere` ended a hold beside it, and the default lease failed the coflow (`read_anywhere_ends_hold_on_open_coflow.py`). Only a steward ends a hold now.
+
 **Cost.** A hold, or a read of over 20 ms, at a host without the flows costs one call to the steward, and one more for each eighth of the lease. `PUT .../holds` waits for the first. A status has one more field, the lease. Under a steward of 0.5.0, which does not send it, a hold renews each second.
 
 **Tests.** `control/holds.rs`, and in `tests/faults/leases`: `hold_holds_nothing_among_25_hosts.py`, `lease_lapses_just_after_hold.py`, `operators_hold_holds_nothing.py`, `lease_lapses_under_read_anywhere.py`, `read_anywhere_holds_no_lease_in_socket.py`, `move_ends_slow_reads_hold.py` and `held_is_said_of_nothing.py`.

@@ -47,10 +47,8 @@ impl Holds {
 
 impl Control {
     pub(super) fn start_hold(&mut self, request: RequestId, id: CoflowId, caller: Caller) {
-        if self.members.know_of_no_lease(id) {
-            return self.cx.reply(request, Response::NothingToHold);
-        }
         let covered_until = self.members.note_hold(&mut self.cx, &caller, id);
+        let covered_until = covered_until.filter(|_| !self.members.know_of_no_lease(id));
         let caller = Caller {
             tenant: caller.tenant,
             key: caller.key,
@@ -96,9 +94,7 @@ impl Control {
     }
 
     pub(in crate::control) fn renew_hold(&mut self, key: HoldId) {
-        if self.members.know_of_no_lease(key.0) {
-            self.drop_hold(key);
-        } else if let Some(hold) = self.front.holds.all.get(&key) {
+        if let Some(hold) = self.front.holds.all.get(&key) {
             self.start_call(key.0, hold.caller.clone(), Op::Renew, Origin::Hold(key));
         }
     }
