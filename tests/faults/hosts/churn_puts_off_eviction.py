@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """While transient hosts come and go, a dead stable host is not evicted, so its groups stay a voter short.
 
 Promise (membership.md): a host that "Is silent for `limits.evict_after_ms`: It is evicted: its groups move, and

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/configuration.md: `seeds` are "names or addresses of the cluster's hosts ... A name may stand for many".
 
 The hosts' name has an IPv4 and an IPv6 address, as on any dual-stack network. `tagflow init` is given that name, and chooses IPv4. A machine then has the same

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A keeper that starts with an empty disk stays unsure of thousands of coflows, in an idle cluster.
 
 Promise (failures.md): a keeper that restarts "catches up on each older coflow within 5 s ... It is done when

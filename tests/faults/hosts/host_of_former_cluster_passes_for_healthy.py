@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/kubernetes.md: "A new node joins by itself". docs/membership.md: a daemon that cannot join "exits with the cause", and one that the cluster no longer has "says so, fails `/healthz`".
 
 A cluster is taken down and founded anew, as by `helm uninstall` and `helm install`. A transient machine keeps its directory, as the chart's hostPath does, and gets the new cluster's token. It must join,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One host with a fast clock makes every joining machine wait for ever, and blame hosts that answer.
 
 Promise: membership.md, a joining daemon gets a number or "exits with the cause if its token is revoked, expired or not

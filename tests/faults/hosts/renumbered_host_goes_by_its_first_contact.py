@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/configuration.md: a joining host's default `address` is "the address on the route to the first seed". docs/membership.md: if it starts at another address, "the cluster
 follows ... If its peers have new addresses or keys too, it finds them through its seeds".
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/configuration.md, of `seeds`: "A name may stand for many". docs/membership.md: a joining daemon exits "if no seed answers for `limits.call_timeout_ms`".
 
 With default settings, a name stands for three live hosts, and for 120 machines of a pool that have gone or have yet to join. Six machines start, and all must join. Each tries one address

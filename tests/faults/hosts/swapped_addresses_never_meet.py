@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Two hosts that restart at each other's addresses never find each other, although the seeds name both addresses.
 
 Promise (membership.md): a host that "Starts at another address ...: The cluster follows ... If its peers have new

@@ -71,7 +71,7 @@ impl Join {
         Ok((!name.is_empty()).then_some(name))
     }
 
-    /// A host that knows a `peer` needs no name server to start.
+    /// With a `peer`, only seeds of its kind count, and the host needs no name server to start.
     pub fn own_address(
         &self,
         bind: Option<SocketAddr>,
@@ -80,13 +80,18 @@ impl Join {
         if let Some(address) = self.address.or(bind.filter(|it| !it.ip().is_unspecified())) {
             return Ok(address);
         }
-        let seed = match peer {
-            Some(peer) => peer,
-            None => *resolve_seeds(&self.seeds)?
-                .first()
-                .context("no seed has an address")?,
+        let is_like_peer = |seed: &SocketAddr| {
+            peer.is_none_or(|it| {
+                (it.is_ipv4(), it.ip().is_loopback()) == (seed.is_ipv4(), seed.ip().is_loopback())
+            })
         };
-        let route = socket_towards(seed)?.local_addr()?;
+        let seeds =
+            resolve_seeds(&self.seeds).or_else(|error| peer.map(|_| Vec::new()).ok_or(error))?;
+        let seed = seeds.into_iter().find(is_like_peer).or(peer);
+        let socket = socket_towards(seed.context("no seed has an address")?);
+        let route = socket
+            .or_else(|error| socket_towards(peer.ok_or(error)?))?
+            .local_addr()?;
         Ok((route.ip(), bind.map_or(DEFAULT_PORT, |it| it.port())).into())
     }
 }

@@ -228,7 +228,9 @@ impl Node {
         let Identity { host, machine, .. } = &self.environment.identity.read().unwrap().clone();
         let own = HostEntry::of(*host, machine);
         let wall_ms = self.wall.unix_nanos(now) / MILLISECOND;
-        let Some(reception) = gate::receive(self.plane.chain(), own, wall_ms, datagram) else {
+        let chain = self.plane.chain().clone();
+        let refused = |admit: &Proposal| self.plane.take_refusal(admit);
+        let Some(reception) = gate::receive(&chain, own, wall_ms, datagram, refused) else {
             // The token may be of a later epoch.
             self.peers.count_rejected();
             return self.plane.handle_stranger(now);
@@ -363,6 +365,22 @@ impl Node {
         }
     }
 
+    /// What to say once several searches have found no host of its cluster.
+    fn solitude(&self) -> Option<String> {
+        let has_peers = self
+            .plane
+            .chain()
+            .active()
+            .iter()
+            .any(|&it| it != self.environment.host);
+        let is_alone = !self.plane.is_in_touch() && self.peers.counters().peers == 0;
+        (has_peers && is_alone && self.belonging.pause > LONGEST_PAUSE / 2).then(|| {
+            "no host of this host's cluster answers, and no seed knows it. If the cluster has been founded anew, \
+             delete this host's key and its data, and restart it"
+                .into()
+        })
+    }
+
     /// Why the host does not vote on the state that it has.
     pub fn wait_for_peers(&self) -> Option<&'static str> {
         (self.plane.while_behind()).or(self.plane.is_copy().then_some(AS_COPY))
@@ -393,7 +411,7 @@ impl Node {
         let identity = self.environment.identity.read().unwrap();
         let all = [
             stale.map(|it| founder::advice(&self.environment.config().key_file, it.last)),
-            view.dismissal.or(called).or(waiting),
+            view.dismissal.or(called).or(waiting).or(self.solitude()),
             view.may_found_again,
             self.plane.while_bare().map(String::from),
             self.wait_for_peers().map(String::from),

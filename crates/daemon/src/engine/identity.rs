@@ -23,6 +23,7 @@ use crate::seal::gate::{Answer, Knock, Purpose, Visit};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const MOST_KNOCKS: usize = 128;
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -108,8 +109,20 @@ impl Identity {
             files::create_dir(key_file.parent().unwrap_or(key_file))?;
             PrivateKeys::from(PrivateKey::generate()).replace_file(key_file)?;
         }
-        let machine = describe(config, join, &PrivateKeys::load(key_file)?, None)?;
-        let list = ask_for_number(config, join, &machine)?;
+        let (keys, mut seeds) = (PrivateKeys::load(key_file)?, resolve_seeds(&join.seeds)?);
+        // A name may have addresses of both kinds, and a cluster has those of one.
+        seeds.sort_by_key(SocketAddr::is_ipv6);
+        let mut lists = seeds
+            .chunk_by(|a, b| a.is_ipv6() == b.is_ipv6())
+            .map(|seeds| {
+                let machine = describe(config, join, &keys, Some(seeds[0]))?;
+                ask_for_number(config, join, &machine, seeds)
+            });
+        let first = lists.next().context("no seed has an address")?;
+        let list = first.or_else(|first| match lists.next() {
+            Some(second) => second.with_context(|| format!("over IPv4, {first:#}. Over IPv6")),
+            None => Err(first),
+        })?;
         files::replace(&contacts_file(key_file), &list, |_| files::PRIVATE)?;
         Self::load(config)?.context("the seed's answer lacks this host")
     }
@@ -232,9 +245,14 @@ fn describe(
     })
 }
 
-/// Knocks at one seed after another, and stays with one that answers. Returns its host list.
-fn ask_for_number(config: &Config, join: &Join, machine: &Machine) -> Result<String> {
-    let (token, seeds) = (join.token()?, resolve_seeds(&join.seeds)?);
+/// Knocks at more and more seeds at once, and stays with one that answers. Returns its host list.
+fn ask_for_number(
+    config: &Config,
+    join: &Join,
+    machine: &Machine,
+    seeds: &[SocketAddr],
+) -> Result<String> {
+    let token = join.token()?;
     let address = config.link.bind.unwrap_or(machine.address);
     let socket = UdpSocket::bind(address);
     let socket = socket.with_context(|| format!("cannot listen for UDP at {address}"))?;
@@ -243,15 +261,21 @@ fn ask_for_number(config: &Config, join: &Join, machine: &Machine) -> Result<Str
     let patience = Duration::from_millis(config.limits.call_timeout_ms);
     let (mut heard_at, mut logged_at) = (Instant::now(), Instant::now());
     let (mut turn, mut pause) = (random() as u32 as usize, FIRST_PAUSE);
+    let mut width = 1;
     while heard_at.elapsed() < patience {
-        let seed = seeds[turn % seeds.len()];
-        let mut visit = Visit::new(&token, &knock).context("the rack's name is too long")?;
-        // A seed that cannot be reached is one that does not answer.
-        let _ = socket.send_to(&visit.datagram, seed);
-        match await_answer(&socket, &mut visit, LONGEST_PAUSE)? {
-            Some(Answer::Member(list)) => return Ok(list),
-            Some(Answer::Refused(why)) => bail!("the cluster refuses this machine: {why}"),
-            Some(Answer::Wait) => {
+        let mut visits = Vec::new();
+        for at in turn..turn + width {
+            let visit = Visit::new(&token, &knock).context("the rack's name is too long")?;
+            // A seed that cannot be reached is one that does not answer.
+            let _ = socket.send_to(&visit.datagram, seeds[at % seeds.len()]);
+            visits.push(visit);
+        }
+        match await_answer(&socket, &mut visits, LONGEST_PAUSE)? {
+            Some((_, Answer::Member(list))) => return Ok(list),
+            Some((_, Answer::Refused(why))) => bail!("the cluster refuses this machine: {why}"),
+            Some((at, Answer::Wait)) => {
+                (turn, width) = (turn + at, 1);
+                let seed = seeds[turn % seeds.len()];
                 heard_at = Instant::now();
                 if logged_at.elapsed() > LOG_INTERVAL {
                     (logged_at, turn) = (heard_at, turn + 1);
@@ -260,7 +284,7 @@ fn ask_for_number(config: &Config, join: &Join, machine: &Machine) -> Result<Str
                 std::thread::sleep(pause);
                 pause = (2 * pause).min(LONGEST_PAUSE);
             }
-            None => turn += 1,
+            None => (turn, width) = (turn + width, (2 * width).min(seeds.len()).min(MOST_KNOCKS)),
         }
     }
     bail!(
@@ -272,12 +296,18 @@ fn ask_for_number(config: &Config, join: &Join, machine: &Machine) -> Result<Str
     )
 }
 
-fn await_answer(socket: &UdpSocket, visit: &mut Visit, wait: Duration) -> Result<Option<Answer>> {
+fn await_answer(
+    socket: &UdpSocket,
+    visits: &mut [Visit],
+    wait: Duration,
+) -> Result<Option<(usize, Answer)>> {
     let (began, mut buffer) = (Instant::now(), [0; 2_048]);
     while let Some(left) = wait.checked_sub(began.elapsed()).filter(|it| !it.is_zero()) {
         socket.set_read_timeout(Some(left))?;
         if let Ok(length) = socket.recv(&mut buffer)
-            && let Some(answer) = visit.take(&buffer[..length])
+            && let Some(answer) = (0..)
+                .zip(&mut *visits)
+                .find_map(|(at, visit)| Some((at, visit.take(&buffer[..length])?)))
         {
             return Ok(Some(answer));
         }

@@ -182,6 +182,11 @@ pub async fn hosts(
     let mut seats = Vec::from_iter(active.filter_map(|&host| Some((host, chain.seat(host)?))));
     // A machine may have the address of a dead one that has yet to be evicted.
     seats.sort_by_key(|(_, seat)| (seat.machine.address, Reverse(seat.changed)));
+    let by_address = seats.chunk_by(|a, b| a.1.machine.address == b.1.machine.address);
+    let rivals = by_address.filter(|it| it.len() > 1).flatten();
+    let rivals = Vec::from_iter(rivals.map(|(host, _)| *host));
+    let running = fleet::answering(&app, &rivals).await;
+    seats.sort_by_key(|(host, seat)| (seat.machine.address, !running.contains(host)));
     seats.dedup_by_key(|(_, seat)| seat.machine.address);
     seats.sort_by_key(|(host, _)| *host);
     if listing.available {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 use tagflow_protocol::HostId;
 use tagflow_protocol::control::membership::{Chain, Epoch, Machine, Proposal, has_left};
+use tagflow_protocol::request::Error;
 
 use super::curve::Resolver;
 use super::envelope::{HEADER_BYTES, Header, Kind};
@@ -116,8 +117,15 @@ pub struct Reception {
     pub proposal: Option<Proposal>,
 }
 
-/// `own` is this host where it now is, which the chain may not have yet.
-pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> Option<Reception> {
+/// `own` is this host where it now is, which the chain may not have yet. The root goes by another clock, and
+/// may have `refused` what the seed would grant.
+pub fn receive(
+    chain: &Chain,
+    own: HostEntry,
+    wall_ms: u64,
+    datagram: &[u8],
+    refused: impl FnOnce(&Proposal) -> Option<Error>,
+) -> Option<Reception> {
     let token = chain.token(Header::decode(datagram).ok()?.session);
     let token = token.filter(|it| !it.records_restore())?;
     let builder = begin(&token.secret, &datagram[..HEADER_BYTES])?;
@@ -129,8 +137,8 @@ pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> 
     knock.claim().is_none_or(is_vouched).then_some(())?;
     let answer = match (chain.holder_of(machine.key), knock.purpose) {
         (Some((host, _)), _) if !chain.is_peer(host) => Answer::Refused(has_left(host).message),
-        (Some((host, seat)), _) => {
-            Answer::Member(contacts(chain, [HostEntry::of(host, &seat.machine), own]))
+        (Some((host, _)), _) => {
+            Answer::Member(contacts(chain, [HostEntry::of(host, &machine), own]))
         }
         (None, Purpose::Join { stable }) => {
             let admit = Proposal::Admit {
@@ -138,7 +146,7 @@ pub fn receive(chain: &Chain, own: HostEntry, wall_ms: u64, datagram: &[u8]) -> 
                 stable,
                 token: token.id,
             };
-            match chain.judge(&admit, chain.epoch(), wall_ms) {
+            match refused(&admit).map_or_else(|| chain.judge(&admit, chain.epoch(), wall_ms), Err) {
                 Ok(_) => {
                     proposal = Some(admit);
                     Answer::Wait

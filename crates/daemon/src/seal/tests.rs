@@ -268,7 +268,7 @@ fn the_gate_answers_only_a_token_of_the_chain_and_only_its_holder_can_read_that(
     let ask = |chain: &Chain, token: &JoinToken, wall_ms| {
         let mut visit = gate::Visit::new(token, &knock).unwrap();
         visit.datagram[6..10].copy_from_slice(&chain.tokens()[0].id.to_le_bytes());
-        let reception = gate::receive(chain, own, wall_ms, &visit.datagram)?;
+        let reception = gate::receive(chain, own, wall_ms, &visit.datagram, |_| None)?;
         let mut other = gate::Visit::new(token, &knock).unwrap();
         assert!(reception.to == machine.address && other.take(&reception.datagram).is_none());
         Some((visit.take(&reception.datagram).unwrap(), reception.proposal))
@@ -296,7 +296,7 @@ fn the_gate_answers_only_a_token_of_the_chain_and_only_its_holder_can_read_that(
         let (machine, joined) = (hosts([0, key]).machine(1).unwrap(), chain.joined(2));
         let knock = gate::Knock::new(&machine, gate::Purpose::Find { host, joined });
         let mut visit = gate::Visit::new(&token, &knock).unwrap();
-        visit.take(&gate::receive(&chain, own, 0, &visit.datagram)?.datagram)
+        visit.take(&gate::receive(&chain, own, 0, &visit.datagram, |_| None)?.datagram)
     };
     assert_eq!(found_by(6, 2), Some(gate::Answer::Wait), "a new key");
     assert!(matches!(found_by(6, 3), Some(gate::Answer::Refused(_))));

@@ -56,6 +56,11 @@ impl Plane {
         self.control(now, |it, _| it.membership.propose(&mut it.cx, proposal));
     }
 
+    /// Why the root last refused this admission of a machine.
+    pub fn take_refusal(&mut self, admit: &Proposal) -> Option<Error> {
+        self.control.membership.take_refusal(admit)
+    }
+
     pub fn chain(&self) -> &Arc<Chain> {
         self.control.cx.chain()
     }

@@ -123,3 +123,19 @@ fn an_empty_disk_and_a_destroyed_host_count_together_as_a_lost_quorum() {
     cluster.sleep(60 * SECOND);
     assert!(declare(&mut cluster, 1, &[2]));
 }
+
+#[test]
+fn a_founder_that_died_in_the_first_write_can_be_declared_after_a_power_cut() {
+    for steps in (0..400).step_by(10) {
+        let mut cluster = Cluster::new(0);
+        cluster.found(4);
+        for _ in 0..steps {
+            cluster.step(cluster.now + SECOND);
+        }
+        cluster.kill(3);
+        cluster.sleep(SECOND);
+        (0..3).for_each(|host| cluster.boot(host));
+        cluster.sleep(5 * SECOND);
+        assert!(declare(&mut cluster, 0, &[3]), "{steps}");
+    }
+}

@@ -23,6 +23,8 @@ pub struct Lag {
     caller: Option<(HostId, Restore)>,
     is_behind: bool,
     acceptance: Option<Acceptance>,
+    /// How often it has asked its peers to confirm it.
+    pub rounds_asked: u64,
     /// The root has answered in this boot.
     pub has_heard_root: bool,
 }

@@ -1,7 +1,7 @@
 //! Which requests a keeper may vote on: those of the generation that it votes in, until that is sealed.
 //! One that it may be able to vote on soon is held until then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Keeper;
 use super::returned::lacks_witness;
@@ -12,7 +12,7 @@ use crate::control::message::{Message, ToKeeper};
 use crate::control::register::Ballot;
 use crate::{CoflowId, HostId};
 
-/// Stewards and movers repeat the requests past this many.
+/// Stewards and movers are asked to repeat the requests past this many.
 const MAX_POSTPONED: usize = 4_096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +32,8 @@ pub enum Request {
 pub struct Postponed {
     groups: BTreeMap<GroupId, Vec<(HostId, Request)>>,
     count: usize,
+    /// The hosts of the requests that found no room.
+    dropped: BTreeSet<HostId>,
 }
 
 impl Postponed {
@@ -39,6 +41,8 @@ impl Postponed {
         if self.count < MAX_POSTPONED {
             self.count += 1;
             self.groups.entry(group).or_default().push((from, request));
+        } else {
+            self.dropped.insert(from);
         }
     }
 
@@ -132,6 +136,14 @@ impl Keeper {
             match request {
                 Request::Coflow(id, message) => self.handle(cx, from, id, message),
                 Request::Move(voters, message) => self.on_move(cx, from, group, voters, message),
+            }
+        }
+        // An idle steward does not repeat a write that the others have chosen.
+        if self.postponed.count == 0 {
+            for host in std::mem::take(&mut self.postponed.dropped) {
+                if host != cx.host() {
+                    cx.ask_again(host);
+                }
             }
         }
     }

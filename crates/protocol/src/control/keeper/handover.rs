@@ -51,8 +51,10 @@ impl Keeper {
             ToVoter::Look(_) | ToVoter::Seal { .. } if is_heir => {}
             ToVoter::Look(ballot) => {
                 let is_sure = self.is_sure_of_group(cx, group);
-                let is_vouched_for =
-                    cx.is_confirmed() || cx.is_accepted || self.inheritance.lists.is_some();
+                let is_vouched_for = cx.is_confirmed()
+                    || cx.is_accepted
+                    || self.inheritance.lists.is_some()
+                    || cx.root.slot().accepted.is_some();
                 let was_empty = (!is_vouched_for).then_some(true);
                 // A host whose disk hangs must not pass for ready.
                 self.tell_mover(cx, group, ballot, ToMover::Ready { is_sure, was_empty });

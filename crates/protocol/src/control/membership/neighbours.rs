@@ -50,6 +50,9 @@ impl Neighbours {
                 self.unanswered.insert(host, beats);
             }
         }
+        // Hosts that come and go between the two must not keep a dead one from being counted out.
+        let is_owing = |&(&host, &beats): &(&HostId, &u32)| beats > 0 && chain.is_active(host);
+        self.unanswered.extend(before.iter().filter(is_owing));
         let former = before.into_keys().filter(|&host| chain.is_active(host));
         self.hosts().chain(former).collect()
     }

@@ -1,6 +1,6 @@
 //! This host's proposals, from when they are made until its own chain shows what came of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{Change, Epoch, GroupId, Proposal};
 use crate::control::context::{Clients, Context};
@@ -10,6 +10,9 @@ use crate::{HostId, Nanos, earlier};
 
 /// The wait for an answer doubles at most so often.
 const MOST_DOUBLINGS: u32 = 3;
+
+/// So many refusals of machines wait for their next knocks.
+const MOST_REFUSED: usize = 1_024;
 
 struct Pending {
     numbered: Numbered,
@@ -22,6 +25,7 @@ struct Pending {
 
 pub struct Proposals {
     pending: BTreeMap<u64, Pending>,
+    refused: VecDeque<(Proposal, Error)>,
     last_number: u64,
     /// The voter that was asked last, how many times in a row with no answer, and when to ask again.
     asked: Option<HostId>,
@@ -34,6 +38,7 @@ impl Proposals {
     pub fn new(first: u32) -> Self {
         Self {
             pending: BTreeMap::new(),
+            refused: VecDeque::new(),
             last_number: u64::from(first) << 16,
             asked: None,
             tries: 0,
@@ -60,6 +65,11 @@ impl Proposals {
             answer: None,
         };
         self.pending.insert(number, pending);
+    }
+
+    pub fn take_refusal(&mut self, admit: &Proposal) -> Option<Error> {
+        let at = self.refused.iter().position(|it| it.0 == *admit)?;
+        Some(self.refused.remove(at)?.1)
     }
 
     /// Stops asking for the eviction of a host that has been heard.
@@ -93,8 +103,13 @@ impl Proposals {
                 (true, Some((_, Some(refusal)))) => Response::Error(refusal),
                 _ => Response::Error(root_is_down(cx)),
             };
-            if let Some((request, _)) = pending.call {
-                cx.reply(request, response);
+            match (pending.call, pending.numbered.proposal, response) {
+                (Some((request, _)), _, response) => cx.reply(request, response),
+                (None, admit @ Proposal::Admit { .. }, Response::Error(refusal)) => {
+                    self.refused.push_front((admit, refusal));
+                    self.refused.truncate(MOST_REFUSED);
+                }
+                _ => {}
             }
         }
         is_confirmed

@@ -19,7 +19,7 @@ use crate::control::disk::{Key, StoredLists};
 use crate::control::keeper::Keeper;
 use crate::control::message::membership::{Head, Message, ToVoter};
 use crate::control::mover::Movers;
-use crate::request::{RequestId, Response};
+use crate::request::{Error, RequestId, Response};
 use crate::transport::Port;
 use crate::{HostId, Nanos, earlier};
 
@@ -195,6 +195,10 @@ impl Membership {
     pub fn propose(&mut self, cx: &mut Context, proposal: Proposal) {
         self.proposals.add(cx, proposal, None);
         cx.hasten_timer(Timer::Membership, cx.now());
+    }
+
+    pub fn take_refusal(&mut self, admit: &Proposal) -> Option<Error> {
+        self.proposals.take_refusal(admit)
     }
 
     pub fn add_contacts(&mut self, cx: &mut Context, contacts: &[HostId]) {

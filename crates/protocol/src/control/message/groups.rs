@@ -187,7 +187,7 @@ pub enum ToMover {
     Ready {
         #[n(0)]
         is_sure: bool,
-        /// Its disk was empty, and neither the root nor an operator has vouched for it since.
+        /// Its disk was empty, and has since had no write of the root and no word of an operator.
         #[n(1)]
         was_empty: Option<bool>,
     },

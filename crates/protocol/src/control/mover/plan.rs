@@ -132,8 +132,11 @@ impl Plan {
         let is_awaited = self.has_relocated
             || self.holds_back_nominee
             || self.old.hosts.iter().any(is_departing);
+        let silent = Vec::from_iter(self.wanted.iter().copied().filter(is_silent));
+        let quorum = Keepers::quorum_of(self.wanted.len());
         let mut others = cx.chain().stable().iter().filter(|host| !is_silent(host));
         match is_awaited && others.nth(FEWEST_LEFT - 1).is_some() {
+            true if self.wanted.len() - silent.len() < quorum => silent,
             true => self.newcomers().filter(is_silent).collect(),
             false => Vec::new(),
         }
