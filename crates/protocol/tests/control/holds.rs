@@ -80,3 +80,13 @@ fn a_renewal_succeeds_only_for_a_reader_of_a_coflow_that_is_there() {
         assert!(cluster.ok(host, id, Call::Renew).released);
     }
 }
+
+#[test]
+#[should_panic(expected = "it has lapsed")] // Expected to fail
+fn a_hold_outlasts_a_cut_of_over_a_host_timeout() {
+    let (mut cluster, id) = complete(12, 0, &[2]);
+    cluster.start(5, id, Call::Hold);
+    cut_off(&mut cluster, 5);
+    cluster.sleep(120 * SECOND);
+    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "it has lapsed");
+}
