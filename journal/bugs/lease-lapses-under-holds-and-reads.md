@@ -4,9 +4,11 @@
 
 **How it showed.** With no fault, a coflow was released under a hold that had answered `held: true`: among 25 hosts, for an operator, or just after the hold's end. So it was under a read with `anywhere` whose answer lay in the client's socket, and under a slow read whose flow a drain had moved.
 
-**Cause.** A hold was two mechanisms. On a host with a part in the coflow it was a reader, and renewed. Elsewhere it was only an announced call, which a roll call might find. That misses hosts that are not asked, holds that have just ended, and operators, whose statuses renew nothing. A read had only the first mechanism, which ended with its loan or its copy. And a receiver forgot a read whose renewal had timed out.
+**Cause.** A hold was two mechanisms. On a host with a part in the coflow it was a reader, and renewed. Elsewhere it was only an announced call, which a roll call might find. That misses hosts that are not asked, holds that have just ended, and operators, whose statuses renew nothing. A read had only the first mechanism, which ended with its loan or its copy.
 
 **Fix.** `front/holds.rs` is now the only mechanism, and needs no part in the coflow. A hold renews at the steward in its caller's name, at its start and after each eighth of the lease, which the steward adds to the lease. One that ends while the steward has not heard of it lately stays until it has. `held: true` follows a renewal. A receiver may make that by itself, as it does for a read, so that streams still need no quorum.
+
+A receiver also repeats a renewal that has timed out. That is a precaution: the test of it passes without it.
 
 We first meant to renew at every hold's end too. That would have cost each receiver of a large shuffle a write to the register, for nothing that the added eighth does not give.
 
