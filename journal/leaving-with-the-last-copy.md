@@ -83,4 +83,4 @@ The soak added three faults of the product.
 
 Two failures were the soak's own. It counted a repair's time from the last fault, though a read had only just found the damage. And it allowed no lot to wait for a quota that was still full.
 
-The directed tests for the first two rows pass without their mends, so they guard neither. The first row's seed failed with the mends switched off, and passed with them. The second rests on its trace alone.
+The directed tests for the first two rows pass without their mends, so they guard neither. The first row's seed failed with the mends switched off, and passed with them. The second rested on its trace alone, until its test made the supplier's control plane hear of acknowledgements 20 ms late. It now fails without the mend.

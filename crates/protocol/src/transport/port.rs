@@ -42,6 +42,7 @@ enum Command {
     StrainedTimeout(Nanos),
     Rack(Vec<HostId>),
     TryAgain(HostId),
+    Acquit(HostId),
 }
 
 /// The flows that a small one may share a bundle with, so that it waits for no other disk or server.
@@ -74,7 +75,7 @@ impl Command {
             | Self::Abandon(key)
             | Self::Keep(key, _) => Some(key.ticket),
             Self::SendTogether(ref flows) => Some(flows[0].key.ticket),
-            Self::StrainedTimeout(_) | Self::Rack(_) | Self::TryAgain(_) => None,
+            Self::StrainedTimeout(_) | Self::Rack(_) | Self::TryAgain(_) | Self::Acquit(_) => None,
         }
     }
 
@@ -334,6 +335,11 @@ impl Port {
         self.command(Command::TryAgain(peer));
     }
 
+    /// Says that a burst for the peer could not be read, and never left.
+    pub fn acquit(&mut self, peer: HostId) {
+        self.command(Command::Acquit(peer));
+    }
+
     /// Has a [`Notice::Answer`] follow.
     pub fn ask(&mut self, ticket: Ticket, question: Question) {
         self.questions.push((ticket, question));
@@ -568,6 +574,7 @@ impl Port {
             Command::StrainedTimeout(timeout) => net.set_strained_timeout(timeout),
             Command::Rack(mates) => net.set_rack(mates),
             Command::TryAgain(peer) => net.try_again(now, peer),
+            Command::Acquit(peer) => net.common.paths.acquit(peer),
         }
     }
 

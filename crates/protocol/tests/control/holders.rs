@@ -723,6 +723,8 @@ fn a_copy_gets_a_flow_again_though_its_request_overtakes_its_acknowledgement() {
     for steps in 0..12 {
         let mut cluster = Cluster::new(8);
         (cluster.caller.spare_copies, cluster.reread_time) = (1, 0);
+        // The supplier hears of the acknowledgement late.
+        cluster.on(2, |host, _| host.set_lag(20 * MILLISECOND));
         let (id, batch) = (cluster.id(), shuffle(&[0, 1], &[2]));
         cluster.ok(5, id, open());
         cluster.start(5, id, Call::Add { number: 0, batch });

@@ -124,7 +124,9 @@ fn a_move_ends_whoever_stops_at_any_point() {
         |cluster| cluster.replace(6),
         |cluster| power_cut(cluster, 7),
     ];
-    for (number, delay_ms) in (0..10).map(|n| (n % 5, 4 + 7 * n as u64)) {
+    for (number, delay_ms) in
+        (0..25).map(|n| (n % 5, 4 + 7 * (n as u64 % 10) + 2 * (n as u64 / 10)))
+    {
         let mut cluster = Cluster::new(6);
         let ids = load(&mut cluster);
         change_list(&mut cluster, 0..7);

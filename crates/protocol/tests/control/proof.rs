@@ -112,6 +112,10 @@ fn a_register_that_had_no_quorum_when_it_was_to_move_is_not_lost() {
     name_racks(&mut cluster);
     (2..14).for_each(|host| cluster.kill(host));
     cluster.sleep(150 * SECOND);
+    assert!(
+        cluster.total(|stats| stats.handovers_left) > 0,
+        "every group has moved"
+    );
     for &id in &ids {
         match cluster.call(23, id, Call::Status) {
             Response::Status(status) => assert_eq!(status.verdict, Some(Verdict::Complete)),

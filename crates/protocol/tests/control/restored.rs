@@ -33,7 +33,7 @@ pub fn power_cut(cluster: &mut Cluster, back: HostId) {
     (0..back).for_each(|host| cluster.boot(host));
 }
 
-fn is_prompt(cluster: &mut Cluster, id: CoflowId) -> bool {
+pub fn is_prompt(cluster: &mut Cluster, id: CoflowId) -> bool {
     let start = cluster.now;
     let answer = cluster.call(0, id, open());
     matches!(answer, Response::Status(_)) && cluster.now - start < 10 * MILLISECOND

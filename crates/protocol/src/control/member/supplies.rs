@@ -11,6 +11,7 @@ use super::coflow::Availability;
 use crate::control::context::{Context, Flows, Timer};
 use crate::control::message::{Shortage, Supply, ToSteward};
 use crate::control::record::holdings::cut_off;
+use crate::control::register::Ballot;
 use crate::io::{Output, SourceRef};
 use crate::request::Code;
 use crate::transport::{Outgoing, Port, Question};
@@ -167,7 +168,9 @@ impl Members {
         (steward, from): (HostId, Ticket),
         mut order: Supply,
     ) {
-        let holder = self.members.get(&from).filter(|it| it.term().is_some());
+        // A former steward's order would have the answers sent where nobody waits for them.
+        let is_present = |term: Ballot| term.host == steward;
+        let holder = (self.members.get(&from)).filter(|it| it.term().is_some_and(is_present));
         // Its own loan may have ended, and no member would delete what came.
         let is_unwanted =
             order.to == cx.host() && !self.members.contains_key(&order.profile.ticket);
@@ -300,6 +303,7 @@ impl Members {
                 feeding.unseen.insert(key.flow);
                 // The other holder is not to blame for the data that it did not get.
                 feeding.since = cx.now();
+                net.acquit(feeding.order.to);
             }
             self.with(cx, net, route.1, |member, cx, _, _| {
                 member.on_unreadable_supply(cx, copy)

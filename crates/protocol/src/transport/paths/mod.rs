@@ -232,6 +232,12 @@ impl Paths {
         }
     }
 
+    pub fn acquit(&mut self, peer: HostId) {
+        if let Some(path) = self.table.get_mut(&peer) {
+            path.search.acquit();
+        }
+    }
+
     /// The peers that grant credit and get none of the data in any shape, and for how long.
     pub fn unheard(&self, now: Nanos) -> impl Iterator<Item = (HostId, Nanos)> {
         (self.table.iter()).filter_map(move |(&peer, path)| Some((peer, path.search.unheard(now)?)))

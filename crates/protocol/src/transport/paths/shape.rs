@@ -143,6 +143,11 @@ impl Search {
         (self.strikes > STRIKES && now <= self.struck_at + SPELL).then_some(self.unheard)
     }
 
+    /// Some of the repeats never left, so their silence says nothing of the peer.
+    pub fn acquit(&mut self) {
+        self.unheard = 0;
+    }
+
     /// A burst on this rung has arrived.
     pub fn heard(&mut self, now: Nanos, rung: u8) {
         if rung > self.rung && (self.strikes <= STRIKES || rung > self.lowest) {
