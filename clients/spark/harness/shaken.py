@@ -13,7 +13,7 @@ from harness.kept import ALWAYS
 from harness.ordeal import Ordeal, counted
 from harness.outliving import MAPS, ROWS
 from harness.readers import set_limit
-from harness.testbed import Failure, Testbed, require
+from harness.testbed import Failure, Testbed, await_true, require
 
 
 @contextmanager
@@ -64,11 +64,12 @@ FAULTS: list[Fault] = [
 ]
 
 
-def shake(bed: Testbed, app: Application, fault: Fault, dice: random.Random) -> None:
+def shake(
+    bed: Testbed, app: Application, shuffle: int, fault: Fault, dice: random.Random
+) -> None:
     """The fault comes as executors are given back or read again, and lasts to the job's end."""
-    kept = app.maps_kept()
     halves.first_half(app, padding=dice.choice([0, 100, 1000]))
-    app.await_kept(kept + MAPS)
+    await_true("every map to be kept", lambda: app.maps_kept(shuffle) >= MAPS)
     time.sleep(dice.uniform(0, 4))
     app.start(("second_half", dice.randint(1, len(bed.workers) - 1)))
     time.sleep(dice.choice([0, dice.uniform(0, 3)]))
@@ -86,7 +87,7 @@ def random_faults(ordeal: Ordeal) -> None:
     app = halves.application(ordeal, ALWAYS | ELASTIC | brief)
     for number, fault in enumerate(faults):
         try:
-            shake(ordeal.bed, app, fault, dice)
+            shake(ordeal.bed, app, number, fault, dice)
         except Failure as failure:
             raise Failure(
                 f"seed {seed}, round {number}, {fault.__name__}: {failure}"

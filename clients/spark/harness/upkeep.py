@@ -22,6 +22,8 @@ def idle_executor_is_decommissioned(ordeal: Ordeal) -> None:
     bed.command(1, "drain")
     halves.first_half(app, padding=3000)
     bed.command(1, "drain", "--cancel")
+    # The executor asks its daemon once a second.
+    time.sleep(3)
     os.kill(bed.worker_pids[1], signal.SIGPWR)
     await_true("the executor to exit", lambda: not bed.executors(1))
     halves.second_half(app)

@@ -227,6 +227,11 @@ final class Keeper {
   /** Lets a decommissioned executor exit once its maps are kept, or are getting no nearer to it. */
   private void seeOff(String executor, List<Outputs> all) {
     Sender sender = senders.computeIfAbsent(executor, e -> new Sender());
+    if (sender.busyAtNanos == null) {
+      // A pause for earlier failures could outlast it.
+      sender.failures = 0;
+      sender.pausedUntilNanos = System.nanoTime();
+    }
     if (sender.busyAtNanos == null || scheduler.isBusy(executor)) {
       sender.busyAtNanos = sender.progressAtNanos = System.nanoTime();
     } else if (sender.underWay > 0) {
