@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/guarantees.md: a read gives one whole version of the flow's source, or an error. docs/failures.md: if every keeper
 is restored, "the coflow goes back to that time".
 

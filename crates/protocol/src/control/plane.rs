@@ -158,7 +158,7 @@ impl Plane {
     pub fn handle_restore_accepted(&mut self, now: Nanos) {
         self.control(now, |control, net| {
             Keeper::accept_restore(&mut control.cx);
-            control.on_epoch(net, None);
+            control.on_accepted(net);
         });
     }
 

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::quota::Charge;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key, StoredSlot};
+use crate::control::message::Origin;
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};
 use crate::{CoflowId, Nanos, Ticket};
@@ -42,6 +43,8 @@ pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
     pub past: Past,
+    /// `None` once it has accepted a write, or if nothing suggests that its disk has gone back.
+    pub origin: Option<Origin>,
     /// The ticket that it holds, and the host's running time when it got that.
     pub since: Option<(Ticket, u64)>,
     /// What it is counted as, once it is kept.
@@ -63,6 +66,7 @@ impl RegisterCopy {
             slot,
             log,
             past: Past::Doubtful,
+            origin: None,
             since: None,
             charge: None,
             watched: None,

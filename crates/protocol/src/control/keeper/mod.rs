@@ -148,6 +148,9 @@ impl Keeper {
                 keeper.become_sure(cx, group);
             }
         }
+        if cx.is_copy {
+            keeper.doubt_registers(cx);
+        }
         Self::ask_to_confirm(cx);
         keeper.check_stewards(cx, |_| true);
         keeper

@@ -6,7 +6,7 @@ use super::copy::{LogChange, Past, RegisterCopy};
 use super::fence::{Fence, Request};
 use super::quota::Charge;
 use crate::control::context::Context;
-use crate::control::message::{Message, Prepare, Promise, ToKeeper, ToSteward};
+use crate::control::message::{Message, Origin, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
@@ -170,6 +170,7 @@ impl Keeper {
             full: self.usage.check(cx.config(), payer),
             age: age_of(cx, id),
             marked: self.archive.floor_for(cx, id).is_some(),
+            origin: copy.origin,
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
         ToSteward::Promise(ballot, promise)
@@ -209,7 +210,7 @@ impl Keeper {
         if let Err(promised) = copy.slot.accept(version, value) {
             return ToSteward::Refused { ballot, promised };
         }
-        copy.bidders = None;
+        (copy.bidders, copy.origin) = (None, None);
         if !repeat {
             let keep = base.len;
             let log = newer.then_some(LogChange { keep, entries });
@@ -256,6 +257,9 @@ impl Keeper {
     ) {
         let (before, newer) = (copy.slot.clone(), slot.version() > copy.slot.version());
         copy.slot.merge(slot);
+        if before.accepted.is_none() {
+            copy.origin.get_or_insert(Origin::Passed);
+        }
         copy.slot.blank |= before.blank && stays_blank;
         // Even a bare promise is a trace, as a write that this keeper accepted may be on its way to the peer.
         copy.past = match copy.past {

@@ -256,6 +256,19 @@ pub struct Promise {
     /// It holds no other term's promise or write.
     #[n(8)]
     pub alone: bool,
+    #[n(9)]
+    pub origin: Option<Origin>,
+}
+
+/// Where a keeper has a value from, if not from its own last vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Origin {
+    /// From another keeper.
+    #[n(0)]
+    Passed,
+    #[n(1)]
+    Restored,
 }
 
 /// Where a member stands. Each report replaces the one before.

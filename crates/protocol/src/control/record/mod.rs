@@ -36,7 +36,7 @@ use crate::{HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 29;
+const RECORD_FIELDS: usize = 30;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -163,6 +163,9 @@ pub struct Record {
     /// Set if its batches have [fates](crate::control::record::fates) of their own.
     #[n(28)]
     pub independent: Option<Box<Deductions>>,
+    /// Set if it was undecided in the backups that all of its keepers went back to.
+    #[n(29)]
+    pub is_restored: Option<bool>,
     #[cbor(skip)]
     pub later: LaterFields,
 }

@@ -6,10 +6,10 @@ use super::spared::Spared;
 use crate::control::context::Context;
 use crate::control::keeper;
 use crate::control::link::Watch;
-use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
+use crate::control::message::{Age, Full, Message, Origin, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Log, SharedRecord, Tip, Value};
-use crate::control::register::{Ballot, Proposer, Slot, Version};
+use crate::control::register::{Ballot, Memory, Proposer, Slot, Version};
 use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos, earlier};
 
@@ -77,6 +77,9 @@ pub struct Term {
     marked: bool,
     /// No keeper that has promised knows of another term.
     pub alone: bool,
+    /// Some keeper has its value from a backup, and some from its own last vote.
+    has_restored_value: bool,
+    has_voted_value: bool,
     /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
     pub value: Value,
     pub log: Log,
@@ -125,6 +128,8 @@ impl Term {
             old_votes: 0,
             marked: false,
             alone: true,
+            has_restored_value: false,
+            has_voted_value: false,
             value: None,
             log,
             dirty: false,
@@ -383,6 +388,11 @@ impl Term {
         }
     }
 
+    /// Whether a later value may have been chosen than any keeper has.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.has_restored_value && !self.has_voted_value
+    }
+
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
         if !self.has_keeper(from) {
             return None;
@@ -390,6 +400,12 @@ impl Term {
         self.full = self.full.max(promise.full);
         self.alone &= promise.alone;
         self.marked |= promise.marked;
+        if promise.slot.accepted.is_some() {
+            self.has_restored_value |= promise.origin == Some(Origin::Restored);
+            // A move has made it sure of what others had voted for.
+            let is_heir = (promise.origin, promise.memory) == (Some(Origin::Passed), Memory::Sure);
+            self.has_voted_value |= promise.origin.is_none() || is_heir;
+        }
         self.ahead &= promise.age == Age::Ahead;
         self.old_votes =
             (self.old_votes).saturating_add(if promise.age == Age::Old { 1 } else { -1 });

@@ -73,6 +73,7 @@ pub fn record() -> SharedRecord {
     SharedRecord::from(Record {
         debtors: Vec::new(),
         awaits_senders: false,
+        is_restored: None,
         holdings: None,
         independent: None,
         ticket: TICKET,

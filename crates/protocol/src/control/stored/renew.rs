@@ -184,6 +184,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         sealed: old.sealed,
         debtors: Vec::new(),
         awaits_senders: false,
+        is_restored: None,
         independent: None,
         holdings: None,
         verdict: match old.verdict {

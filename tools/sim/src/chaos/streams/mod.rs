@@ -295,6 +295,8 @@ impl<'a> Chaos<'a> {
         let Some(call) = self.streams.calls.remove(&id) else {
             return;
         };
+        let names = (coflow(call.stream), self.streams.all[call.stream].id);
+        let response = self.cancel_if_restored(world, call.host, names, response);
         let stream = &self.streams.all[call.stream];
         let failure = match &stream.verdict {
             Some(Verdict::Failed(error)) => Some(&**error),
