@@ -31,10 +31,16 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// There is one file beside the socket, and one in each of the service's directories that is no store's.
+    /// There is one file beside the socket, and one in each of the service's directories that is apart from the store's.
     pub fn read(config: &Config) -> Self {
         let mut states = state_directories();
-        states.retain(|state| !config.storage.dir.iter().any(|it| state.starts_with(it)));
+        states.retain(|state| {
+            !config
+                .storage
+                .dir
+                .iter()
+                .any(|it| state.starts_with(it) || it.starts_with(state))
+        });
         let beside_socket = config.api.socket.with_added_extension(NAME);
         let paths = Arc::from_iter(states.iter().map(|it| it.join(NAME)).chain([beside_socket]));
         let read = |path| parse(&std::fs::read_to_string(path).ok()?);

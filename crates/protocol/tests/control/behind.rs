@@ -157,3 +157,60 @@ fn an_open_coflow_takes_no_more_only_if_every_keeper_was_restored() {
         assert_eq!(is_refused, restored == size, "{restored} of {size}");
     }
 }
+
+/// A cluster grows from one host to six. Three then go back to any earlier state or an empty disk, or are
+/// destroyed, and any cut follows. Each side declares whom it cannot reach.
+#[test]
+fn no_mix_of_old_disks_cuts_and_declarations_gives_a_second_verdict() {
+    for seed in 0..30 {
+        let (mut rng, mut cluster) = (fastrand::Rng::with_seed(seed), Cluster::new(1));
+        let (mut ids, mut snapshots) = (Vec::new(), Vec::new());
+        for size in 2..=6 {
+            ids.push(admit(&mut cluster, 0)[seed as usize % 2]);
+            snapshots.push(cluster.disks.clone());
+            change_list(&mut cluster, 0..size);
+            cluster.sleep(rng.u64(..SECOND / 50));
+            snapshots.push(cluster.disks.clone());
+            await_handovers(&mut cluster);
+        }
+        let cancelled = ask(&mut cluster, 5, &ids, Call::Cancel);
+        let witnessed = cluster.hosts[&0].progress();
+        let (mut snapshot, mut destroyed) = (rng.usize(..snapshots.len()), Vec::new());
+        for host in 0..3 {
+            match rng.u32(..6) {
+                0 => destroyed.push(host),
+                1 => _ = cluster.disks.remove(&host),
+                kind => {
+                    snapshot = if kind == 2 {
+                        rng.usize(..snapshots.len())
+                    } else {
+                        snapshot
+                    };
+                    let disk = snapshots[snapshot].get(&host).cloned();
+                    cluster.disks.insert(host, disk.unwrap_or_default());
+                }
+            }
+            cluster.kill(host);
+        }
+        let near = Vec::from_iter(0..rng.u32(1..5));
+        isolate(&mut cluster, &near);
+        for host in (0..3).filter(|it| !destroyed.contains(it)) {
+            cluster.boot(host);
+            cluster.on(host, |it, _| it.handle_witness(witnessed));
+        }
+        for host in Vec::from_iter(cluster.hosts.keys().copied()) {
+            let chain = cluster.hosts[&host].chain().clone();
+            let is_silent =
+                |it: &HostId| destroyed.contains(it) || near.contains(it) != near.contains(&host);
+            let silent = Vec::from_iter(chain.all_voters().filter(is_silent));
+            if chain.check_destroyed(&silent, chain.epoch()).is_ok() {
+                declare(&mut cluster, host, &silent);
+            }
+            let answers = ask(&mut cluster, host, &ids, Call::Seal);
+            for (answer, verdict) in answers.iter().zip(&cancelled) {
+                let is_right = answer == verdict || *answer == Err(Code::Unavailable);
+                assert!(is_right, "seed {seed}: host {host} says {answer:?}");
+            }
+        }
+    }
+}
