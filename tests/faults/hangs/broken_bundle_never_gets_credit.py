@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """Every admitted coflow makes progress within a bounded wait (docs/guarantees.md, P4), also after a pause and a restart.
 
 Host 0 admits many shuffles of small flows with no declared size, from itself to host 2, which is paused for a few seconds. Host 0

@@ -185,6 +185,8 @@ impl Receiver {
         flow.set_bytes_left(common, missing);
         if held {
             common.coflows.all[slot].held.edit(|all| all.push(single));
+            // Its room may have come already, and the bundle be waiting only to be woken.
+            self.unhold(common, slot);
         }
     }
 

@@ -147,3 +147,16 @@ fn a_sender_hears_within_seconds_of_flows_whose_acknowledgements_were_lost() {
     net.run_until(5 * SECOND);
     assert_eq!((net.saved_at.len(), net.hosts[1].sender.len()), (200, 0));
 }
+
+#[test]
+fn a_flow_that_leaves_its_bundle_just_as_that_gets_room_has_room_too() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    let ticket = start(&mut net, &[10, 20, 40], quiet);
+    net.hosts[1].allow(ticket, 0);
+    net.run_until(SECOND);
+    assert!(net.saved_at.is_empty());
+    net.hosts[1].allow(ticket, 70);
+    net.hosts[1].bar(net.now, net.flows[0].key, Some(9));
+    net.run_until(100 * SECOND);
+    net.assert_each_byte_stored_once();
+}
