@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """At ten times the load that a cluster can take, almost no stage ends.
 

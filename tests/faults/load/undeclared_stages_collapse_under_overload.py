@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Tiny stages with no declared size collapse the cluster at three times its peak.
 

@@ -1,6 +1,7 @@
 //! Calls that admit nothing leave nothing behind, so overload ends when its cause does.
 
 use tagflow_protocol::control::Config;
+use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::{CoflowId, HostId, Nanos, SECOND};
 
@@ -227,4 +228,54 @@ fn a_burst_that_is_only_slow_is_all_taken() {
         let answer = cluster.finish(request);
         assert!(matches!(answer, Response::Status(_)), "{answer:?}");
     }
+}
+
+fn undeclared() -> Batch {
+    let mut batch = shuffle(&[1], &[2]);
+    let group = &mut batch.groups[0];
+    (group.senders[0].bytes, group.receivers[0].bytes) = (None, None);
+    batch
+}
+
+/// Submits `count` coflows, one in each `gap`. Returns how many were taken.
+fn taken(cluster: &mut Cluster, batch: &Batch, count: usize, gap: Nanos) -> usize {
+    let is_taken = |_: &usize| {
+        let id = cluster.id();
+        let request = cluster.start(0, id, whole(batch.clone()));
+        let reply = cluster.take_reply(request);
+        cluster.sleep(gap);
+        reply.is_none()
+    };
+    (0..count).filter(is_taken).count()
+}
+
+#[test]
+fn short_coflows_of_undeclared_size_are_limited_too_and_large_ones_are_not() {
+    let mut cluster = Cluster::new(3);
+    cluster.flow_bytes = 10_000;
+    cluster.paces.insert(2, (25 * cluster.flow_bytes, 0));
+    let admitted = taken(&mut cluster, &undeclared(), 1_000, SECOND / 100);
+    assert!((240..400).contains(&admitted), "{admitted}");
+    cluster.sleep(5 * SECOND);
+    cluster.flow_bytes = 100 << 20;
+    assert_eq!(taken(&mut cluster, &undeclared(), 300, SECOND / 100), 300);
+}
+
+#[test]
+fn a_flood_is_limited_though_none_of_it_has_ended() {
+    let mut cluster = Cluster::new(3);
+    cluster.flow_bytes = 10_000;
+    cluster.paces.insert(2, (cluster.flow_bytes / 10, 0));
+    let admitted = taken(&mut cluster, &shuffle(&[1], &[2]), 1_000, SECOND / 200);
+    assert!(admitted < 150, "{admitted}");
+}
+
+#[test]
+fn coflows_that_wait_for_a_silent_host_are_no_flood() {
+    let mut cluster = Cluster::new(6);
+    cluster.hosts.remove(&2);
+    assert_eq!(
+        taken(&mut cluster, &shuffle(&[1], &[2]), 600, SECOND / 200),
+        600
+    );
 }

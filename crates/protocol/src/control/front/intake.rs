@@ -120,8 +120,12 @@ impl Control {
         let is_known = self.stewards.contains_key(&id)
             || self.keeper.promised(id).is_some()
             || self.keeper.is_released(id);
-        let (now, (throttle, pace)) = (self.cx.now(), self.cx.throttle());
-        !is_known && throttle.refuses(now, pace, Payer::of(tenant))
+        let (now, payer) = (self.cx.now(), Payer::of(tenant));
+        let (throttle, pace) = self.cx.throttle();
+        let overdue = (throttle.overdue(now, pace, payer)).and_then(|it| self.stewards.get(&it));
+        let is_flooded = overdue.is_some_and(|it| !it.has_doubtful_member(&self.cx));
+        let (throttle, pace) = self.cx.throttle();
+        !is_known && throttle.refuses(now, pace, payer, is_flooded)
     }
 
     /// A release is what relieves a full host, so it has room of its own.
