@@ -31,6 +31,7 @@ If all of the root's voters go back, the chain gets a second branch, and the lon
 | A new cluster ID, or a new field | 0.5.0 drops the field, and its hosts would be locked out after their upgrade |
 | **The root records the restore as an expired token, and handshakes compare that** | Chosen |
 
+The handshake first grew by 24 bytes, which took the idle traffic to dead hosts over its limit. It is now 4 to 6 without a restore.
 Until that record is chosen, restored hosts take word of a move only from a voter. A transient host may have outlasted every host that had the moved records.
 The cost is that hosts on the old branch do not follow by themselves. To let them would need an epoch that goes back in a running daemon.
 

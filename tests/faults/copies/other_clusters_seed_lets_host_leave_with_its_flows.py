@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/membership.md: `tagflow leave` "drains this host, moves its flows, removes it, and returns when you can stop the daemon".
 
 Two clusters share a network. A machine of the first has the only copy of a flow. It is to go to the second, so it is given that pool's `[join]` section, and restarts while its own

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from b0b15fdf
 """docs/membership.md: "A manifest that names a host which has left is refused, unless it repeats a call that took effect."
 

@@ -11,12 +11,13 @@ With --control the operator runs `tagflow restore mark` on the clones. It needs 
 """
 
 import shutil
+import sys
 from pathlib import Path
 
 from addressed import Site, at
 from device import Image
 from machines import cut
-from pool import limits
+from pool import limits, until
 from rig import finish
 from rigs.mishaps import CONTROL, mount_snapshot, said, snapshot
 
@@ -47,12 +48,17 @@ with Site(3) as c:
     )
     assert c.call(1, "PUT", url + "/batches/0", {"flows": [flow]})[0] == 200
     assert c.check(2, url, b"saved") == "ok"
+    if "--whole" in sys.argv:
+        witnesses = [Path(c.home(it), "api.sock.witness") for it in CLONES]
+        assert until(lambda: all(it.exists() for it in witnesses), 30)
     cut([1, 2], [0, 3, 4])
     for host, clone in CLONES.items():
         c.pause(host)
         snapshot(disks[host], c.home(clone) + "/image")
         disks.append(mount_snapshot(c.home(clone) + "/image", c.home(clone) + "/disk"))
         c.edit(clone, lambda text: text.replace('dir = "data"', 'dir = "disk/d"'))
+        if "--whole" in sys.argv:
+            shutil.copy(c.home(host) + "/api.sock.witness", c.home(clone))
         if CONTROL:
             c.restore("mark", clone)
     for clone in CLONES.values():

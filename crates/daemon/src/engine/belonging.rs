@@ -331,7 +331,8 @@ impl Node {
         // Seeds know a newer key only once the root has recorded it.
         machine.key = seat.map_or(machine.key, |it| it.machine.key);
         let joined = seat.map(|it| it.joined);
-        let knock = Knock::new(&machine, Purpose::Find { host, joined });
+        let mut knock = Knock::new(&machine, Purpose::Find { host, joined });
+        knock.cluster = self.peers.directory().cluster;
         seeds.retain(|&seed| seed != machine.address);
         seeds.sort_by_cached_key(|_| crate::random::random());
         self.belonging.visits.clear();

@@ -27,6 +27,9 @@ pub struct Knock {
     pub address: SocketAddr,
     pub rack: Option<String>,
     pub purpose: Purpose,
+    /// The cluster that it belongs to, or 0 if it does not know.
+    #[serde(default)]
+    pub cluster: u64,
     /// Of its [claim](Self::claim), by the token.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signature: Option<String>,
@@ -62,6 +65,7 @@ impl Knock {
             address: machine.address,
             rack: machine.rack.clone(),
             purpose,
+            cluster: 0,
             signature: None,
         }
     }
@@ -136,6 +140,8 @@ pub fn receive(
         |claim: Vec<u8>| JoinToken::of(token).vouches_for(&claim, knock.signature.as_deref());
     knock.claim().is_none_or(is_vouched).then_some(())?;
     let answer = match (chain.holder_of(machine.key), knock.purpose) {
+        // This cluster can say nothing of what another has forgotten.
+        _ if ![0, chain.cluster()].contains(&knock.cluster) => Answer::Wait,
         (Some((host, _)), _) if !chain.is_peer(host) => Answer::Refused(has_left(host).message),
         (Some((host, _)), _) => {
             Answer::Member(contacts(chain, [HostEntry::of(host, &machine), own]))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
-use tagflow_protocol::control::membership::{Branch, Chain, Restore};
+use tagflow_protocol::control::membership::{Branch, Chain};
 use tagflow_protocol::{HostId, Nanos};
 
 use super::curve::Resolver;
@@ -245,11 +245,6 @@ impl Identity {
         };
         let (address, cluster) = (self.address.to_string(), self.cluster.to_le_bytes());
         let (start, length) = (id.to_le_bytes(), [address.len() as u8]);
-        let Branch {
-            epoch,
-            last_restore,
-        } = self.chain.branch();
-        let branch = [epoch, last_restore.at_ms, last_restore.epoch].map(u64::to_le_bytes);
         let payload = [
             &start[..],
             &[oldest, newest],
@@ -257,7 +252,7 @@ impl Identity {
             &self.run.to_le_bytes(),
             &length,
             address.as_bytes(),
-            branch.as_flattened(),
+            &self.chain.branch().to_bytes(),
             added,
         ]
         .concat();
@@ -309,20 +304,7 @@ fn parse(payload: &[u8]) -> Option<Payload> {
     let (&cluster, rest) = rest.split_first_chunk()?;
     let (&run, rest) = rest.split_first_chunk()?;
     let (&length, rest) = rest.split_first()?;
-    let branch = match rest.get(length.into()..)?.as_chunks().0.first_chunk() {
-        Some(words) => {
-            let [epoch, at_ms, restored_in] = words.map(u64::from_le_bytes);
-            let last_restore = Restore {
-                at_ms,
-                epoch: restored_in,
-            };
-            Branch {
-                epoch,
-                last_restore,
-            }
-        }
-        None => Branch::default(),
-    };
+    let branch = Branch::from_bytes(rest.get(length.into()..)?).unwrap_or_default();
     Some(Payload {
         branch,
         id: u32::from_le_bytes(id),

@@ -28,6 +28,22 @@ pub struct Branch {
     pub last_restore: Restore,
 }
 
+impl Branch {
+    /// It is short, since every repeat of a handshake with a dead host has it.
+    pub fn to_bytes(self) -> Vec<u8> {
+        crate::codec::encode(&(self.epoch, self.last_restore.at_ms, self.last_restore.epoch))
+    }
+
+    /// Ignores the bytes that follow it.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (last, at_ms, epoch) = minicbor::decode(bytes).ok()?;
+        Some(Self {
+            epoch: last,
+            last_restore: Restore { at_ms, epoch },
+        })
+    }
+}
+
 /// How far a cluster's groups have moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Progress {

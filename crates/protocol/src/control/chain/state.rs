@@ -33,6 +33,8 @@ const MAX_ABSENT: usize = 16_384;
 const FIRST_AFTER_UPGRADE: HostId = 1 << 16;
 const DROPPED_AT_ONCE: usize = 1_024;
 pub(super) const MAX_TOKENS: usize = 256;
+/// A token for every hour of seven years.
+const MAX_DROPPED_TOKENS: usize = 65_536;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chain {
@@ -49,9 +51,18 @@ pub struct Chain {
     pub(super) nominees: Arc<BTreeMap<GroupId, Vec<HostId>>>,
     /// Oldest first.
     tokens: Vec<Token>,
+    /// The revoked tokens that have made room for others.
+    dropped_tokens: DroppedTokens,
     /// The last host list of an upgraded cluster, until every group has brought in what was kept under it.
     forebears: Option<Arc<HostList>>,
     index: Index,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct DroppedTokens {
+    ids: Arc<Vec<TokenId>>,
+    /// There were too many, or a host on 0.5.0 has passed the chain on.
+    lacks_some: bool,
 }
 
 /// What follows from the seats and the groups.
@@ -85,6 +96,9 @@ pub struct Snapshot {
     forebears: Option<HostList>,
     #[n(8)]
     nominees: BTreeMap<GroupId, Vec<HostId>>,
+    /// Set once `tokens` is full, if they are all known.
+    #[n(9)]
+    dropped_tokens: Option<Vec<TokenId>>,
 }
 
 impl Chain {
@@ -223,6 +237,12 @@ impl Chain {
         self.used.contains(&host)
     }
 
+    /// The same, with the numbers that a host list before the upgrade may have had.
+    pub fn may_have_used(&self, host: HostId) -> bool {
+        self.has_used(host)
+            || (host < FIRST_AFTER_UPGRADE && self.next_number >= FIRST_AFTER_UPGRADE)
+    }
+
     pub fn highest_number(&self) -> HostId {
         self.seats.last_key_value().map_or(0, |(&host, _)| host)
     }
@@ -270,7 +290,8 @@ impl Chain {
 
     /// Whether a removed host may know this token. A full list may have dropped it once it was revoked.
     pub fn may_have_revoked(&self, id: TokenId) -> bool {
-        (self.token(id)).map_or(self.tokens.len() >= MAX_TOKENS, |token| token.revoked)
+        let DroppedTokens { ids, lacks_some } = &self.dropped_tokens;
+        (self.token(id)).map_or_else(|| *lacks_some || ids.contains(&id), |token| token.revoked)
     }
 
     fn standing(&self, host: HostId) -> Option<Standing> {
@@ -333,7 +354,12 @@ impl Chain {
                 if self.tokens.len() >= MAX_TOKENS
                     && let Some(at) = self.tokens.iter().position(|token| token.revoked)
                 {
-                    self.tokens.remove(at);
+                    let (id, dropped) = (self.tokens.remove(at).id, &mut self.dropped_tokens);
+                    dropped.lacks_some |= dropped.ids.len() == MAX_DROPPED_TOKENS;
+                    match dropped.lacks_some {
+                        true => dropped.ids = Arc::default(),
+                        false => Arc::make_mut(&mut dropped.ids).push(id),
+                    }
                 }
                 self.tokens.push(token);
             }
@@ -417,6 +443,8 @@ impl Chain {
     }
 
     pub fn snapshot(&self) -> Snapshot {
+        let DroppedTokens { ids, lacks_some } = &self.dropped_tokens;
+        let has_dropped = self.tokens.len() >= MAX_TOKENS && !lacks_some;
         Snapshot {
             cluster: self.cluster,
             tip: self.tip,
@@ -426,6 +454,7 @@ impl Chain {
             groups: self.groups.to_vec(),
             nominees: (*self.nominees).clone(),
             tokens: self.tokens.clone(),
+            dropped_tokens: has_dropped.then(|| ids.to_vec()),
             forebears: self.forebears().cloned(),
         }
     }
@@ -483,6 +512,11 @@ impl From<Snapshot> for Chain {
             next_number: snapshot.next_number,
             groups: Arc::new(snapshot.groups),
             nominees: Arc::new(snapshot.nominees),
+            dropped_tokens: DroppedTokens {
+                lacks_some: snapshot.tokens.len() >= MAX_TOKENS
+                    && snapshot.dropped_tokens.is_none(),
+                ids: Arc::new(snapshot.dropped_tokens.unwrap_or_default()),
+            },
             tokens: snapshot.tokens,
             forebears: snapshot.forebears.map(Arc::new),
             index: Index::default(),

@@ -256,10 +256,13 @@ pub fn check_paths<'a>(sources: impl Iterator<Item = &'a Source>) -> Result<(), 
     Ok(())
 }
 
+fn unknown(host: HostId) -> String {
+    format!("host {host} is not in the cluster's host list")
+}
+
 /// The front's check. It passes a host that has left, since the call may repeat one that took effect.
 pub fn check_hosts(mut hosts: impl Iterator<Item = HostId>, chain: &Chain) -> Result<(), Error> {
-    let unknown = |host| format!("host {host} is not in the cluster's host list");
-    let found = hosts.find(|&host| !chain.has_used(host));
+    let found = hosts.find(|&host| !chain.may_have_used(host));
     found.map_or(Ok(()), |host| {
         Err(Error::new(Code::BadManifest, unknown(host)))
     })
@@ -270,8 +273,11 @@ pub fn check_none_left(
     mut hosts: impl Iterator<Item = HostId>,
     chain: &Chain,
 ) -> Result<(), Error> {
-    let left = |host| format!("host {host} has left the cluster");
-    let found = hosts.find(|&host| !chain.is_member(host) && chain.has_used(host));
+    let left = |host| match chain.has_used(host) {
+        true => format!("host {host} has left the cluster"),
+        false => unknown(host),
+    };
+    let found = hosts.find(|&host| !chain.is_member(host) && chain.may_have_used(host));
     found.map_or(Ok(()), |host| {
         Err(Error::new(Code::BadManifest, left(host)))
     })
