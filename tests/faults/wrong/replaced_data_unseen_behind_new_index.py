@@ -34,6 +34,12 @@ def bytes_read():
         return int(counts.readline().split()[1])
 
 
+def bytes_sent():
+    """By anyone, over loopback."""
+    with open("/proc/net/dev") as devices:
+        return next(int(it.split()[1]) for it in devices if it.split()[0] == "lo:")
+
+
 with Cluster(3) as c:
     c.boot()
     time.sleep(1)
@@ -42,7 +48,7 @@ with Cluster(3) as c:
         old, new = commit(attempt, 0), commit(attempt, 1)
         os.rename(new[ORDER[0]], old[ORDER[0]])
         sender = {"host": 0, "path": old["data"], "index": old["index"]}
-        before = bytes_read()
+        read, sent = bytes_read(), bytes_sent()
         url = c.submit(
             0,
             {
@@ -53,7 +59,8 @@ with Cluster(3) as c:
         )[0]
         time.sleep(0.02)
         os.rename(new[ORDER[1]], old[ORDER[1]])
-        left = 4 * UNIT - (bytes_read() - before)
+        # The sender reads the source once for its sum, and once to send it.
+        left = min(8 * UNIT - (bytes_read() - read), 4 * UNIT - (bytes_sent() - sent))
         counted += left > MIB
         end = c.outcome(0, url, 20)
         if end == "complete" and left > MIB:

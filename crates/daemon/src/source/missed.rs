@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::io::History;
 use tagflow_protocol::request::Code;
-use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::pinned::Pinned;
 use super::{Fault, unusable};
@@ -21,8 +21,9 @@ const MOST_UNSOUGHT: Nanos = 3 * SECOND;
 /// The kernel writes a file out after half a minute, so by this age that has succeeded or failed.
 const WRITTEN_OUT: Nanos = 600 * SECOND;
 
+/// One that an earlier release took has no date, and left no sums. It needs neither proof, so that its coflow resumes.
 pub(super) struct Call {
-    /// On the clock that dates files. Without a date from the steward, it is the start of its coflow.
+    /// On the clock that dates files.
     at: Nanos,
     /// Its files had to be finished by then.
     binds: bool,
@@ -33,7 +34,7 @@ pub(super) struct Call {
 
 impl Call {
     /// A late source was last known to be missing at `absent_at`.
-    pub fn new((history, ticket): (History, Ticket), absent_at: Option<Nanos>) -> Self {
+    pub fn new(history: History, absent_at: Option<Nanos>) -> Self {
         let now = clock::now();
         let wall = Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default();
         let age = history.called_at.map(|at| (now as i64 - at).max(0) as u64);
@@ -42,12 +43,10 @@ impl Call {
             None => age > Some(MOST_UNWATCHED),
         };
         Self {
-            at: age.map_or(ticket.micros.saturating_mul(MICROSECOND), |age| {
-                (wall.as_nanos() as u64).saturating_sub(age)
-            }),
+            at: (wall.as_nanos() as u64).saturating_sub(age.unwrap_or(0)),
             binds: age.is_some() && !history.is_late,
             was_disturbed: history.was_disturbed,
-            is_unwatched: history.heard_at.is_none() || is_overdue,
+            is_unwatched: age.is_some() && (history.heard_at.is_none() || is_overdue),
         }
     }
 

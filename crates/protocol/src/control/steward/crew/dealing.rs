@@ -111,7 +111,8 @@ impl Crew {
         let mut crew = Self::new(cx, id, ballot, record, cut.survey);
         crew.unanswered.add(0, cx.now());
         crew.note_sources(0, cut.fans);
-        crew.hand_out(cx, record, (Phase::Draft, None), cut.parts);
+        let date = Some(cx.clock_reading());
+        crew.hand_out(cx, record, (Phase::Draft, date), cut.parts);
         crew
     }
 
