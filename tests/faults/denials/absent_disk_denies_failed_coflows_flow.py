@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A saved flow that may be on an unmounted disk gives `unavailable` (docs/storage.md), also in a failed coflow.
 
 docs/api.md: "Saved flows can be read until the release, even those of a failed coflow." A flow is saved and read, and its coflow is

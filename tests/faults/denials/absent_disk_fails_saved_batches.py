@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A flow that may be on an unmounted disk is not `data_lost` until that disk is given up (docs/storage.md, "Reading").
 
 An independent coflow's batch is saved on host 0, and its source is deleted, as docs/batches.md allows. Host 0 restarts, and that disk is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A flow that may be on an unmounted disk gives `unavailable`, and not `data_lost`, on other hosts too (docs/storage.md, "Reading").
 
 Host 0 holds a complete coflow's flow whose source is gone, and a kept flow. It restarts with their disk unmounted. Its own readers get

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read of many flows with `anywhere` puts one flow's error in the frame of another, which is saved and sound.
 
 Promise (api.md, Reading): in a flow's header, a length of all ones "means that this flow cannot be read, and that a

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A failed independent coflow sends the reader of a saved flow in a circle, between two hosts that do not have it.
 
 Promise (api.md): `wrong_host` means "Read on the host that the error names". batches.md: "A failed coflow's saved

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Two handed-over copies of a failed coflow lack different flows, and one denies those that the other has.
 
 Promise: api.md, "Saved flows can be read until the release, even those of a failed coflow." copies.md: other hosts

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: SIGTERM
 """docs/copies.md: "While a silent holder may have a flow, a read that finds it nowhere else gives
 `host_lost` and not `data_lost`." P5: a restart "may cost time, never a right answer".

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read with `anywhere` gives `data_lost` for a lost batch's flow long after its source is back.
 
 Promise (batches.md), of a `lost` batch: "That flow's reads give the `cause` until its copy or source is back".

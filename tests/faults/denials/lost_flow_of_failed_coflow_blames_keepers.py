@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """In a healthy cluster, the read of a lost flow of a failed independent coflow answers `unavailable` for ever.
 
 Promise (batches.md): a lost flow's "reads give the `cause`". api.md: `unavailable` means "repeat it", and

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """P5: pausing a host "may cost time, never a right answer". docs/batches.md: a rerouted receiver's saved batches
 "are lost after the host timeout" if it stays silent and the sources have gone.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/batches.md: a `saved` batch's "every flow is synced and can be read", and "A failed coflow's saved batches can be
 read until its release, on any host with `anywhere=true`". docs/api.md: a length of all ones "means that this flow
 cannot be read", and `withdrawn` that "the bytes are gone".

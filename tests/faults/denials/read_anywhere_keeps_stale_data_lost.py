@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After a source has been put right, a read with `anywhere` goes on giving `data_lost`.
 
 Promise (sources.md, After the verdict): "a read gives `data_lost` until the source is put right". failures.md: "An

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read gives `data_lost` only "until the source is put right" (docs/sources.md), also with `anywhere=true`.
 
 A receiver loses its disk while the flow's source has other bytes, so a read on another host rightly gives `data_lost`. Then the source is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/api.md: "Saved flows can be read until the release, even those of a failed coflow." P5: "A host that returns with
 an old, empty or damaged disk catches up before it serves a reader."
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A drained and reinstalled receiver fails an open coflow whose flows are all on its heir.
 
 Promise: copies.md says that the drain "returns when the host can be stopped", and that an undecided coflow's flows

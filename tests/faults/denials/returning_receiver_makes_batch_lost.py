@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Shows by chance
 """A rerouted receiver returns with its intact copy, and that makes the batch `lost` and fails the coflow with `data_lost`.
 

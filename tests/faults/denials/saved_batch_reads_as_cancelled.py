@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A saved batch of a failed coflow reads as `cancelled` while its former receiver is away for a moment.
 
 Promise (batches.md): "A failed coflow's saved batches can be read until its release, on any host with

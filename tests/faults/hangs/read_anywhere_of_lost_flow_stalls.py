@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """In a healthy cluster, a read with `anywhere` of a lost flow can wait up to a minute for its error.
 
 Promise (failures.md, Lost flows): if the copy and the source are gone, "a read gives `data_lost`". testing.md: "After

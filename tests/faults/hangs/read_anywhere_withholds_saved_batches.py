@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """With `anywhere`, one unsaved batch withholds all the saved ones of a read, and after a failure denies them.
 
 Promise (api.md): flows come "with `"any_order": true` as they are saved". batches.md: "A failed coflow's saved batches

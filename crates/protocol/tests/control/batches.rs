@@ -264,7 +264,7 @@ fn a_batch_that_is_being_handed_on_follows_a_second_reroute() {
 
 #[test]
 fn a_silent_former_receiver_has_the_host_timeout_to_return() {
-    for (away, outcome) in [(20, Ok(1)), (80, Err(Code::DataLost))] {
+    for (away, outcome) in [(20, Ok(1)), (80, Err(Code::HostLost))] {
         let (mut cluster, id) = saved_only_on_host_6();
         cluster.kill(6);
         cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
@@ -278,7 +278,7 @@ fn a_silent_former_receiver_has_the_host_timeout_to_return() {
 
 #[test]
 fn a_cut_between_a_former_receiver_and_its_heir_has_the_host_timeout_to_heal() {
-    for (cut, outcome) in [(45, Ok(1)), (90, Err(Code::DataLost))] {
+    for (cut, outcome) in [(45, Ok(1)), (90, Err(Code::HostLost))] {
         let (mut cluster, id) = saved_only_on_host_6();
         cluster.network.cuts.extend([(6, 7), (7, 6)]);
         cluster.ok(0, id, reroute(0, &[], &[(6, 7)]));
@@ -297,7 +297,8 @@ fn an_heir_borrows_a_batch_that_the_failure_left_on_its_former_receiver() {
     cluster.ok(0, id, Call::Cancel);
     cluster.sleep(SECOND);
     cluster.network.cuts.clear();
-    assert_eq!(cluster.refusal(7, id, locate(0, 0)).code, Code::Cancelled);
+    let refusal = cluster.refusal(7, id, locate(0, 0));
+    assert_eq!((refusal.code, refusal.host), (Code::WrongHost, Some(6)));
     cluster.caller.loan = Some(1);
     let flows = Run::cover(vec![FlowId { batch: 0, index: 0 }]);
     let in_order = true;

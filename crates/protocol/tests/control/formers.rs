@@ -30,7 +30,12 @@ fn a_former_receiver_serves_its_copies_if_the_coflow_fails() {
         assert_eq!(fails(&mut cluster, id), *code);
         then(&mut cluster);
         assert_eq!(read(&mut cluster, 3, id), Ok(0));
-        assert_eq!(read(&mut cluster, 6, id), Err(*code));
+        // The stand-in has had the flow from the former receiver, or names that.
+        let holder = match cluster.call(6, id, locate(0, 0)) {
+            Response::Error(error) if error.code == Code::WrongHost => error.host.unwrap(),
+            _ => 6,
+        };
+        assert_eq!(read(&mut cluster, holder, id), Ok(0));
         let receivers = inventory(&mut cluster, id).into_iter().map(|it| it.0);
         assert_eq!(Vec::from_iter(receivers), [4, 6]);
         cluster.ok(5, id, Call::Release);

@@ -70,10 +70,10 @@ fn a_read_borrows_only_what_its_host_lacks_and_only_for_itself() {
 }
 
 #[test]
-fn only_the_owner_borrows_and_only_from_a_complete_coflow() {
+fn only_the_owner_borrows_and_only_after_the_verdict() {
     for (last, outcome) in [
         (Call::Seal, Ok(())),
-        (Call::Cancel, Err(Code::Cancelled)),
+        (Call::Cancel, Ok(())),
         (Call::Release, Err(Code::Released)),
     ] {
         let mut cluster = Cluster::new(8);

@@ -58,6 +58,10 @@ fn a_flow_that_was_read_on_a_dead_host_completes_only_with_the_same_bytes() {
             assert_eq!(read(&mut cluster, 6, id), Ok(0));
         } else {
             assert_eq!(fails(&mut cluster, id), Code::SourceChanged);
+            // The dead host has the version that was read, until it is removed.
+            assert_eq!(read(&mut cluster, 6, id), Err(Code::HostLost));
+            cluster.propose(tagflow_protocol::control::membership::Change::Leave(3));
+            cluster.sleep(10 * SECOND);
             assert_eq!(read(&mut cluster, 6, id), Err(Code::SourceChanged));
         }
     }

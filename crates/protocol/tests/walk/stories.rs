@@ -101,3 +101,33 @@ fn a_drained_host_takes_no_batch_after_a_restart_or_from_a_new_steward() {
         assert_eq!(play(Open, steps), Some(Ok(())), "{steps:?}");
     }
 }
+
+fn completes(mut w: World) {
+    w.c.sleep(10 * SECOND);
+    w.heal();
+    w.take(Seal).unwrap();
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+}
+
+#[test]
+fn other_places_stand_in_for_sources_that_have_left() {
+    completes(after(Open, &[Leave(Sender), Reroute]));
+    completes(after(Open, &[Reinstall(Receiver)]));
+    completes(after(Open, &[Leave(Receiver), NewSteward, Reroute]));
+    completes(after(Open, &[Leave(Receiver), Cut(Heir), Reroute]));
+}
+
+#[test]
+fn a_late_disk_fails_no_ordinary_coflow() {
+    let mut w = after(Open, &[]);
+    w.c.files.insert(format!("data-{S}"), None);
+    let found = *w.c.disks[&R].flows.values().next().unwrap();
+    w.take(Unmount(Receiver)).unwrap();
+    w.c.sleep(5 * SECOND);
+    let key = found.key.with_copy(FlowKey::FIRST_SPARE);
+    let found = io::StoredFlow { key, ..found };
+    w.c.disks.get_mut(&R).unwrap().flows.insert(key, found);
+    w.c.on(R, |it, now| it.handle_found(now, found));
+    w.take(Seal).unwrap();
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+}

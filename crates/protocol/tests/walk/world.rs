@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tagflow_protocol::control::membership::{Change, Groups};
 use tagflow_protocol::io::StoredFlow;
-use tagflow_protocol::request::Call;
+use tagflow_protocol::request::{Call, Response};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::*;
 
@@ -103,6 +103,7 @@ pub struct World {
     /// The hosts that have said that they may stop.
     drained: BTreeSet<HostId>,
     last: Option<Step>,
+    has_added: bool,
 }
 
 impl World {
@@ -137,6 +138,7 @@ impl World {
             unmounted: BTreeMap::new(),
             drained: BTreeSet::new(),
             last: None,
+            has_added: false,
         };
         if matches!(start, Independent | TwoCopies) {
             world.lose_source(S);
@@ -161,7 +163,11 @@ impl World {
 
     fn note_saved(&mut self) {
         let flows = Vec::from_iter(self.c.hosts.keys().flat_map(|&it| self.flows_on(it)));
-        self.saved.extend(flows);
+        self.saved.extend(
+            flows
+                .into_iter()
+                .filter(|it| it.batch == 0 || self.has_added),
+        );
     }
 
     pub fn holders_of(&self, flow: FlowId) -> Vec<HostId> {
@@ -210,9 +216,10 @@ impl World {
         self.drained.contains(&host)
     }
 
-    fn call(&mut self, call: Call) {
-        self.c.call(0, self.id, call);
+    fn call(&mut self, call: Call) -> bool {
+        let response = self.c.call(0, self.id, call);
         self.c.sleep(SECOND / 2);
+        !matches!(response, Response::Error(_))
     }
 
     /// `None` if the step makes no sense now.
@@ -243,17 +250,17 @@ impl World {
                 let (number, mut batch) = (1, shuffle(&[self.find(Sender)?], &[R]));
                 batch.groups[0].senders[0].source =
                     shuffle(&[0], &[R]).groups[0].senders[0].source.clone();
-                self.call(Call::Add { number, batch })
+                self.has_added = self.call(Call::Add { number, batch })
             }
-            Seal => self.call(Call::Seal),
-            Cancel => self.call(Call::Cancel),
+            Seal => _ = self.call(Call::Seal),
+            Cancel => _ = self.call(Call::Cancel),
             Step::Reroute => {
                 let (from, to, flow, number) = (R, STAND_IN, None, 0);
                 let reroute = Reroute {
                     receivers: vec![Move { from, to, flow }],
                     ..Reroute::default()
                 };
-                self.call(Call::Reroute { number, reroute })
+                self.call(Call::Reroute { number, reroute });
             }
             NewSteward => self.c.kill(STEWARD),
             SlowReads => self.c.reread_time = 5 * SECOND,
@@ -308,10 +315,6 @@ impl World {
         self.c.kill(host);
         self.drained.remove(&host);
         self.unmounted.remove(&host);
-    }
-
-    pub fn has_faults(&self) -> bool {
-        !self.cut.is_empty() || !self.unmounted.is_empty()
     }
 
     pub fn heal(&mut self) {

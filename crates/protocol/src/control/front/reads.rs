@@ -20,9 +20,12 @@ impl Control {
         let Some(standing) = self.try_read(net, request, id, &caller, flow) else {
             return;
         };
-        if standing != Standing::Receives && self.awaits_loan(&caller) {
-            self.borrow_for(request, &caller, flow);
-        } else if let Some(parked) = self.front.parked.get_mut(&id) {
+        let borrows = standing == Standing::Lacks
+            || (standing != Standing::Receives && self.awaits_loan(&caller));
+        if borrows && self.borrow_for(request, &caller, flow) {
+            return;
+        }
+        if let Some(parked) = self.front.parked.get_mut(&id) {
             if parked.len() == parked.capacity() {
                 // Readers that have gone must not pile up behind a slow call.
                 parked.retain(|reader| self.cx.is_waiting(reader.request));
@@ -55,8 +58,9 @@ impl Control {
         if !self.cx.is_waiting(request) {
             return None;
         }
+        let may_borrow = caller.loan.is_some_and(|it| self.loans.has(it));
         self.members
-            .locate(&mut self.cx, net, (request, caller), id, flow)
+            .locate(&mut self.cx, net, (request, caller), id, flow, may_borrow)
     }
 
     pub(super) fn end_read(
@@ -77,9 +81,8 @@ impl Control {
                 self.cx.reply(request, response.clone());
             }
         } else if let Op::Locate(flow, ..) = call.op
-            && self
-                .try_read(net, request, id, &call.caller, flow)
-                .is_some()
+            && let Some(standing) = self.try_read(net, request, id, &call.caller, flow)
+            && !(standing == Standing::Lacks && self.borrow_for(request, &call.caller, flow))
         {
             // The steward's word did not reach the member, which follows another term.
             (call.op, call.target) = (Op::Locate(flow, Standing::Outside, None), None);

@@ -206,6 +206,7 @@ impl Members {
         let member = self.members.get_mut(&ticket)?;
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
+        member.tend_denials(cx, &mut self.all, net);
         member.sources.store_notes(cx);
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);
@@ -284,20 +285,21 @@ impl Members {
         (request, caller): (RequestId, &Caller),
         id: CoflowId,
         flow: FlowId,
+        may_borrow: bool,
     ) -> Option<Standing> {
-        let receives = |member: &&Member| {
-            let may_borrow = caller.loan.is_some() && member.never_inherited(flow);
-            member.incoming.contains_key(&flow) && member.is_seen_by(caller) && !may_borrow
-        };
+        let receives = |it: &&Member| it.incoming.contains_key(&flow) && it.is_seen_by(caller);
+        let must_borrow = |it: &Member| may_borrow && it.will_never_have(flow);
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())
-            .filter(|member| !member.was_not_handed(flow))
-            .find_map(|m| Some((m.ticket, m.admission.key()?)));
+            .filter(|member| !must_borrow(member) && member.admission.key().is_some())
+            // It may hold the flow's lot and a retired copy, or have borrowed the flow.
+            .min_by_key(|member| (member.incoming.get(&flow) == Some(&None), !member.is_loan()))
+            .and_then(|m| Some((m.ticket, m.admission.key()?)));
         let Some((ticket, owner_key)) = ready else {
             let standing = |member: &Member| match member.tie {
                 Tie::Unbriefed { .. } => Standing::Outside,
-                _ if receives(&member) && member.was_not_handed(flow) => Standing::Lacks,
+                _ if receives(&member) && must_borrow(member) => Standing::Lacks,
                 _ if receives(&member) && !member.lease.bars_reads() => Standing::Receives,
                 _ => Standing::Joined,
             };

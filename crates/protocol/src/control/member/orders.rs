@@ -31,6 +31,11 @@ impl Members {
                     member.vouch(cx, from, departure, flows)
                 });
             }
+            ToMember::Sought(question, found) => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_sought(cx, all, net, question, found)
+                });
+            }
             ToMember::Excused(excuse) => {
                 self.with(cx, net, ticket, |member, _, _, _| {
                     member.on_excused(from, excuse)

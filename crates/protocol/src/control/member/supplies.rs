@@ -65,8 +65,13 @@ impl Feeding {
         rest.flows = Run::cover(flows);
         // The flows are lost only if every holder says so.
         let hope = |shortage: &Shortage| match shortage {
-            Shortage::Lasting(error) => u8::from(error.code != Code::DataLost),
-            Shortage::Passing => 2,
+            Shortage::Lasting(error) => match error.code {
+                Code::WrongHost => 0,
+                Code::DataLost => 1,
+                Code::Unavailable => 3,
+                _ => 2,
+            },
+            Shortage::Passing => 4,
         };
         rest.shortage = rest.shortage.into_iter().chain([shortage]).max_by_key(hope);
         cx.tell_steward(self.steward, id, ToSteward::Lacks(rest.into()));
@@ -252,13 +257,13 @@ impl Members {
         let Some((member, feeding)) = found else {
             return;
         };
-        let mut lacking = Vec::new();
+        let (mut lacking, is_loan) = (Vec::new(), route.0.is_loan_of(member.coflow_ticket()));
         while feeding.offered.len() + MOST_PARTS <= MOST_OFFERED && !feeding.unseen.is_empty() {
             let (token, mut flows) = (FIRST_TOKEN + supplies.issued, Vec::new());
             while flows.len() < MOST_PARTS
                 && let Some(flow) = feeding.unseen.pop_first()
             {
-                match member.availability(cx, flow) {
+                match member.availability_for(cx, flow, is_loan) {
                     Availability::Now(copy, meta) => {
                         let (ticket, part) = (route.0, flows.len() as u32);
                         let outgoing = Outgoing {
@@ -285,6 +290,10 @@ impl Members {
         for alike in lacking.chunk_by(|a, b| a.1 == b.1) {
             let flows = alike.iter().map(|it| it.0).collect();
             feeding.give_back(cx, member.id, flows, alike[0].1.clone());
+        }
+        if !lacking.is_empty() {
+            // It has questions to ask, and timers to set.
+            self.with(cx, net, route.1, |_, _, _, _| ());
         }
     }
 

@@ -149,7 +149,7 @@ pub enum Standing {
     /// It has a share without this flow.
     #[n(1)]
     Joined,
-    /// It has a copy of the flow's lot, in a failed coflow, and that is without the flow.
+    /// It holds the flow's lot, in a failed coflow, and is without the flow.
     #[n(3)]
     Lacks,
     /// It receives the flow, and needs only to hear that the ticket was admitted.

@@ -62,6 +62,9 @@ pub enum ToMember {
     /// The coflow can do without this member, or it no longer can.
     #[n(13)]
     Excused(#[n(0)] Option<Excuse>),
+    /// Answers [`ToSteward::Seek`](super::ToSteward::Seek). The last entry for a flow counts. With none, no other place has it.
+    #[n(20)]
+    Sought(#[n(0)] u64, #[n(1)] Vec<(Vec<Run>, Whereabouts)>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -162,6 +165,9 @@ pub struct Brief {
     /// Set if the coflow is independent. The share then has no part of a dropped batch.
     #[cbor(n(16), decode_with = "codec::strict")]
     pub fates: Option<Box<Fates>>,
+    /// The steward answers [`ToSteward::Seek`](super::ToSteward::Seek).
+    #[n(17)]
+    pub seeks: Option<bool>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.
@@ -177,6 +183,20 @@ pub enum Role {
     /// Its ticket names a loan, from the coflow that has this one.
     #[n(2)]
     Loan(#[n(0)] Ticket),
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum Whereabouts {
+    /// That host has the flows. Unless the coflow has failed, it will send them.
+    #[n(0)]
+    At(#[n(0)] HostId),
+    /// Some place cannot tell, for this reason.
+    #[n(1)]
+    Unknown(#[n(0)] Error),
+    /// The same, and it has been out of reach for the host timeout.
+    #[n(2)]
+    Lost(#[n(0)] Error),
 }
 
 /// The verdict, as one member is told it.

@@ -73,6 +73,9 @@ pub enum ToSteward {
     /// Answers [`ToMember::Vouch`](super::ToMember::Vouch).
     #[n(16)]
     Vouched(#[n(0)] Ticket, #[n(1)] Departure),
+    /// Asks with this number whether any other place has these flows.
+    #[n(20)]
+    Seek(#[n(0)] Ticket, #[n(1)] u64, #[n(2)] Vec<Run>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -318,7 +321,7 @@ pub struct Report {
     /// Where that may be compared with another holder's: what the flows that it can serve sum to, unless it has doubts of any.
     #[n(15)]
     pub held: Option<Box<Digest>>,
-    /// Left out if it has nothing to say, and has not been told to read its flows back.
+    /// It may be left out if it says nothing, until the coflow fails or its flows are to be read back.
     #[n(16)]
     pub upkeep: Option<Upkeep>,
 }
@@ -332,6 +335,9 @@ pub struct Upkeep {
     /// None of its disks works.
     #[n(1)]
     pub is_broken: bool,
+    /// The flows that it lacks may be on a disk that cannot be read now.
+    #[n(2)]
+    pub is_in_doubt: bool,
 }
 
 /// What shows whether a member is slow. Arrays are for its uplink, then its downlink.

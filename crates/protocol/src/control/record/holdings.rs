@@ -178,19 +178,17 @@ impl Record {
         (self.holdings.as_ref()).is_some_and(|it| it.is_relieved(receiver))
     }
 
-    /// The hosts that serve what a failed coflow's receiver has handed over.
-    pub fn heirs_of(&self, lot: HostId) -> impl Iterator<Item = HostId> {
-        let holdings = self.holdings.iter().filter(|_| self.failure().is_some());
-        let copies = holdings.flat_map(move |it| it.of(lot));
-        copies.filter(|it| it.is_whole).map(|it| it.host)
-    }
-
     /// Whether the ticket is that of a loan, or of a copy that the host is not listed with.
     pub fn has_dropped(&self, host: HostId, ticket: Ticket) -> bool {
         let mut copies = self.holdings.iter().flat_map(|it| &it.copies);
         ticket.derives_from(self.ticket)
             && !copies.any(|it| (it.host, it.ticket(self.ticket)) == (host, ticket))
     }
+}
+
+pub fn out_of_reach(holder: HostId) -> Error {
+    let message = format!("host {holder} may have a copy of the flow, and is out of reach");
+    Error::new(Code::HostLost, message).at(holder)
 }
 
 pub fn cut_off(holder: HostId, to: HostId) -> Error {

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use super::Steward;
 use super::crew::Ruling;
-use crate::Run;
+
 use crate::control::context::Context;
 use crate::control::message::Answer;
 use crate::control::record::fates::{superseded, withdrawn};
 use crate::control::record::{Entry, Log, Record};
 use crate::control::shares;
 use crate::control::shares::sizes;
-use crate::request::{BatchNews, Code, Error, Verdict};
+use crate::request::{BatchNews, Code, Error};
 
 /// No limit on manifests counts the drop of a batch that was never added.
 const MAX_DROPPED: u32 = 1_000_000;
@@ -128,23 +128,13 @@ impl Steward {
         Err(cause)
     }
 
-    /// Whether another host may borrow these flows, once that is known. `record` must have been chosen.
-    pub(super) fn may_lend(&self, record: &Record, flows: &[Run]) -> Option<Result<(), Error>> {
+    /// Why a batch's flows will never be served, if the log says. `record` must have been chosen.
+    pub(super) fn bar_to_reading(&self, record: &Record, batch: u32) -> Option<Error> {
         let (log, len) = (&self.term.log, record.tip.len);
-        let batches = || flows.iter().map(|run| run.first.batch);
-        let is_moving = |batch| {
-            log.position_of(batch).is_some_and(|at| at < len)
-                && log.saved_at(batch).is_none_or(|at| at >= len)
-        };
-        if record.verdict == Some(Verdict::Complete) {
-            Some(Ok(()))
-        } else if let Some(cause) = batches().find_map(|batch| log.drop_cause(batch, len)) {
-            Some(Err(cause))
-        } else if record.independent.is_some() && !batches().any(is_moving) {
-            Some(Ok(()))
-        } else {
-            record.failure().cloned().map(Err)
-        }
+        let is_unsaved =
+            record.independent.is_some() && log.saved_at(batch).is_none_or(|at| at >= len);
+        log.drop_cause(batch, len)
+            .or_else(|| record.failure().filter(|_| is_unsaved).cloned())
     }
 
     /// `record` must have been chosen.

@@ -219,16 +219,6 @@ impl Member {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
     }
 
-    /// Whether the coflow has failed before this flow of a saved batch came from its former receiver.
-    pub fn never_inherited(&self, flow: FlowId) -> bool {
-        let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
-        self.failure().is_some()
-            && batch.is_some_and(|it| it.is_heir && it.state == State::Saved)
-            && self.copy_of(flow).is_none()
-            && self.content.aside(flow).is_none()
-            && self.shelf_of(flow).is_empty()
-    }
-
     pub fn is_independent_and_open(&self) -> bool {
         self.batches.is_some() && !self.is_decided()
     }
@@ -457,14 +447,16 @@ impl Member {
             return self.availability_of_former(cx, flow);
         }
         let Some(copy) = self.copy_of(flow) else {
-            self.retry_aside(cx, flow);
+            // Any other answer is found afresh for each borrower.
             let fault = self
                 .batches
                 .as_ref()
                 .and_then(|it| it.all[&flow.batch].fault.as_deref());
             return Availability::Lacking(
                 fault
-                    .or(self.failure())
+                    .filter(|it| {
+                        !matches!(it.code, Code::DataLost | Code::HostLost) && !self.is_decided()
+                    })
                     .cloned()
                     .map_or(Shortage::Passing, Shortage::Lasting),
             );
@@ -517,16 +509,10 @@ impl Member {
     }
 
     /// The sender cannot send a flow of a saved batch again.
-    pub(super) fn on_saved_flow_lost(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        flow: FlowId,
-        cause: &Error,
-    ) {
-        let (Some(None), Some(batches)) = (self.incoming.get(&flow), &mut self.batches) else {
+    pub(super) fn on_saved_flow_lost(&mut self, cx: &mut Context, flow: FlowId, cause: &Error) {
+        if self.incoming.get(&flow) != Some(&None) {
             return;
-        };
+        }
         let (FlowId { batch, index }, host) = (flow, cx.host());
         let message = format!(
             "host {host} lacks flow {index} of batch {batch}, which was saved, and {cause}"
@@ -541,13 +527,9 @@ impl Member {
             host: cause.host,
             ..Error::new(code, message)
         };
-        if self.silent_holder.is_none() {
-            batches.fail(batch, error.clone());
-        }
-        let error = self.unless_held_elsewhere(error);
         match self.content.aside(flow) {
             Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
-            None => all.readers.refuse(cx, self.key_of(flow), &error),
+            None => self.deny(flow, error),
         }
     }
 }

@@ -124,11 +124,7 @@ impl Member {
     ) -> Availability {
         let is_sound = |it: &&Aside| it.last_read == LastRead::Sound && self.may_serve(flow, it);
         let Some(&Aside { copy, .. }) = self.shelf_of(flow).iter().find(is_sound) else {
-            return Availability::Lacking(
-                self.failure()
-                    .cloned()
-                    .map_or(Shortage::Passing, Shortage::Lasting),
-            );
+            return Availability::Lacking(Shortage::Passing);
         };
         let Some(digest) = copy.digest().filter(|_| !self.is_being_read(flow, copy)) else {
             self.reread(cx, flow, copy);

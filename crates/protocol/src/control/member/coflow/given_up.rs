@@ -76,7 +76,9 @@ impl Member {
             Some(Err(_)) => is_given_up,
             None => {
                 let is_needed = all.readers.wait_for(self.key_of(flow))
-                    || (self.needs_own_sum() && all.readers.any_of(self.ticket));
+                    || self.is_borrowed(cx, flow)
+                    || (self.needs_own_sum()
+                        && (all.readers.any_of(self.ticket) || self.has_borrowers()));
                 is_given_up && !is_needed
             }
         }

@@ -168,10 +168,13 @@ impl Member {
         self.vouchings.edit(|all| *all = vouchings);
     }
 
-    /// A failed coflow's copy has only what its donor could read then, so it cannot tell that a flow was never saved.
-    pub fn was_not_handed(&self, flow: FlowId) -> bool {
-        let has_none = || self.copy_of(flow).is_none() && self.other_copies(flow).next().is_none();
-        self.copy_of.is_some() && self.failure().is_some() && !self.is_loan() && has_none()
+    /// Whether the coflow has failed without a flow that some other place may serve.
+    pub fn will_never_have(&self, flow: FlowId) -> bool {
+        let may_be_served = self.batches.is_none() || self.is_saved_batch(flow.batch);
+        self.steward_seeks
+            && self.failure().is_some()
+            && may_be_served
+            && self.copy_of(flow).is_none()
     }
 
     pub fn is_loan(&self) -> bool {
@@ -186,9 +189,43 @@ impl Member {
         self.report_at = Some(cx.now());
     }
 
-    pub fn availability(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
+    /// A loan gets what a reader would.
+    pub fn availability_for(
+        &mut self,
+        cx: &mut Context,
+        flow: FlowId,
+        is_loan: bool,
+    ) -> Availability {
+        match self.availability(cx, flow) {
+            other if !is_loan => other,
+            Availability::Now(
+                key,
+                FlowMeta {
+                    length,
+                    stamp: Stamp::First(digest),
+                },
+            ) if self.failure().is_some() => Availability::Now(
+                key,
+                FlowMeta {
+                    length,
+                    stamp: Stamp::Proven(digest),
+                },
+            ),
+            Availability::Lacking(Shortage::Passing) => {
+                Availability::Lacking(self.tell_borrower(cx, flow))
+            }
+            Availability::Later if self.failure().is_some() && self.copy_of(flow).is_none() => {
+                Availability::Lacking(self.tell_borrower(cx, flow))
+            }
+            other => other,
+        }
+    }
+
+    fn availability(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
         if self.batches.is_some() && !self.is_complete() {
             return self.availability_in_batch(cx, flow);
+        } else if !self.incoming.contains_key(&flow) && !self.shelf_of(flow).is_empty() {
+            return self.availability_of_former(cx, flow);
         }
         let Some(copy) = self.copy_of(flow) else {
             // An error that has passed must not cost another holder the flow.
@@ -197,7 +234,7 @@ impl Member {
                 self.retry_aside(cx, flow);
             }
             return match self.is_complete() {
-                true => Availability::Lacking(self.shortage(cx, flow)),
+                true => Availability::Lacking(self.shortage(cx)),
                 false => Availability::Later,
             };
         };
@@ -208,7 +245,7 @@ impl Member {
         let is_in_review = self.is_being_read(flow, copy) || self.review_deadline().is_some();
         let stamp = match self.is_complete() {
             true if self.content.is_unproven(flow) && !is_in_review => {
-                return Availability::Lacking(self.shortage(cx, flow));
+                return Availability::Lacking(self.shortage(cx));
             }
             _ if self.content.withholds(flow) => return Availability::Later,
             true => Stamp::Proven(digest),
@@ -219,10 +256,7 @@ impl Member {
         Availability::Now(key, FlowMeta { length, stamp })
     }
 
-    fn shortage(&mut self, cx: &Context, flow: FlowId) -> Shortage {
-        if let Some(error) = self.why_hopeless(cx, flow) {
-            return Shortage::Lasting(self.unless_held_elsewhere(error));
-        }
+    fn shortage(&mut self, cx: &Context) -> Shortage {
         // A sender is asked to prove a copy only for the sake of readers.
         self.content.has_readers = true;
         self.fetch_at.get_or_insert(cx.now());
@@ -245,22 +279,8 @@ impl Member {
 
     /// The other holders have changed, so what could not be had before is worth asking for at once.
     pub fn ask_again(&mut self, cx: &Context, silent_holder: Option<HostId>) {
-        if self.is_complete() && self.silent_holder.is_some() && silent_holder.is_none() {
-            self.distrust_answers(cx);
-        }
         (self.silent_holder, self.given_up) = (silent_holder, None);
         self.forget_answers();
         self.fetch_at = Some(cx.now());
-    }
-
-    /// No flow is lost while a holder that does not answer may have it.
-    pub(super) fn unless_held_elsewhere(&self, error: Error) -> Error {
-        match self.silent_holder.filter(|_| error.code == Code::DataLost) {
-            Some(host) => {
-                let message = format!("{error}; host {host} has a copy, and is out of reach");
-                Error::new(Code::HostLost, message).at(host)
-            }
-            None => error,
-        }
     }
 }

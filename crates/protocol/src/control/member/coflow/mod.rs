@@ -2,6 +2,7 @@
 
 mod batches;
 mod borrowed;
+mod denial;
 mod events;
 mod former;
 mod given_up;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 
 use self::batches::Batches;
 pub use self::borrowed::Borrowed;
+use self::denial::Denials;
 use self::given_up::GivenUp;
 pub use self::holding::Availability;
 use self::lease::Lease;
@@ -61,6 +63,9 @@ pub struct Member {
     pub copy_of: Option<Box<Ticket>>,
     /// See [`ToMember::AskAgain`](crate::control::message::ToMember::AskAgain).
     silent_holder: Option<HostId>,
+    /// See [`Brief::seeks`](crate::control::message::Brief::seeks).
+    pub steward_seeks: bool,
+    denials: Option<Box<Denials>>,
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
@@ -139,6 +144,8 @@ impl Member {
             prepared: None,
             vouchings: Sparse::default(),
             silent_holder: None,
+            steward_seeks: false,
+            denials: None,
             since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },
             admission: Admission::Unheard,
@@ -287,6 +294,7 @@ impl Member {
             // The sources that were to be checked have gone to another sender.
             self.report_at = Some(cx.now());
         }
+        self.forget_borrowers(cx);
         self.retry_if_due(cx, all);
         self.repair_batches(cx, all, net);
         if self.review_deadline().is_some_and(|at| at <= cx.now()) {

@@ -49,6 +49,8 @@ impl Member {
         );
         self.excuse = None;
         self.vouchings.clear();
+        self.steward_seeks = brief.seeks == Some(true);
+        self.seek_again();
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
         (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);
         if let Some(key) = self.admission.key().or(brief.key) {
@@ -309,6 +311,9 @@ impl Member {
             self.sources.close_all(cx, (net, &mut all.tokens));
             if self.copy_of.is_some() {
                 self.content.revised = decision.revised;
+            } else if self.content.has_fed || !self.content.first_hand {
+                // Its lot may have copies, which are now compared with it.
+                self.report_at = Some(cx.now());
             }
         } else {
             self.sources.complete(cx, (net, &mut all.tokens));

@@ -74,7 +74,7 @@ impl Member {
             if self.is_loan() {
                 all.readers.refuse(cx, self.key_of(flow), cause);
             } else if self.is_saved_batch(flow.batch) && !self.is_decided() {
-                self.on_saved_flow_lost(cx, all, flow, cause);
+                self.on_saved_flow_lost(cx, flow, cause);
             } else if self.awaits_stand_in(flow) && is_silent {
                 let message = format!(
                     "host {host} serves the flow before the verdict only once its stand-in has confirmed it, and {cause}"
@@ -86,14 +86,14 @@ impl Member {
                 all.readers.refuse(cx, self.key_of(flow), &error);
             } else if self.is_complete() && !self.incoming.contains_key(&flow) {
                 self.sources.decline(cx, (net, &mut all.tokens), flow);
-            } else if self.is_complete() && !self.may_hear_stale_answers(cx) {
+            } else if self.is_complete() {
                 let message = format!("host {host} lost its copy of the flow, and {cause}");
                 let mut error = Error::new(code, message);
                 error.host = cause.host;
-                if self.copy_of(flow).is_none() && !is_silent {
-                    self.give_up_on(cx, net, flow);
-                }
+                self.seek(flow);
                 self.on_answer_for(cx, all, flow, Err(error));
+            } else if !self.is_decided() && self.batches.is_none() {
+                self.seek(flow);
             }
         }
         self.settle(cx, all, net);
@@ -192,7 +192,7 @@ impl Member {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
             self.fetch_missing(cx, all, net);
         }
-        if stalled && self.is_stranded && self.is_complete() {
+        if stalled && self.is_stranded && self.is_decided() {
             self.refuse_lost(cx, all);
         }
         let mut before = self.unanswered.take();
@@ -231,7 +231,7 @@ impl Member {
     }
 
     /// Only a steward passes on a request for flows, or says that their sender is lost.
-    fn refuse_lost(&self, cx: &mut Context, all: &mut Resources) {
+    fn refuse_lost(&mut self, cx: &mut Context, all: &mut Resources) {
         let message = format!(
             "host {} must fetch the flow again, and too few of the coflow's keepers answer it",
             cx.host()
@@ -241,10 +241,10 @@ impl Member {
     }
 
     /// Refuses the readers that wait for a sender. One whose copy is only being read again goes on waiting.
-    pub(super) fn refuse_unheld(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
-        for flow in all.readers.flows(self.ticket) {
+    pub(super) fn refuse_unheld(&mut self, cx: &mut Context, all: &mut Resources, error: &Error) {
+        for flow in self.awaited(cx, all) {
             if self.copy_of(flow).is_none() || self.content.is_unproven(flow) {
-                all.readers.refuse(cx, self.key_of(flow), error);
+                self.refuse(cx, all, flow, error);
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::control::member::content::{Aside, differs};
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::io::{FlowCopy, Output};
-use crate::request::Error;
+use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, MILLISECOND, Nanos, Stamp};
 
@@ -127,7 +127,7 @@ impl Member {
                 if self.try_next(cx, flow, &refusal) {
                     return;
                 } else if let Some(error) = refusal {
-                    all.readers.refuse(cx, self.key_of(flow), &error);
+                    self.deny(flow, error);
                 } else {
                     self.hurry(cx);
                 }
@@ -144,13 +144,25 @@ impl Member {
 
     /// In a failed coflow nothing more arrives, so a flow's readers are refused once no copy of it
     /// counts or is being read.
-    pub(super) fn refuse_if_failed(&self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
+    pub(super) fn refuse_if_failed(&mut self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
         let is_being_read = |aside: Aside| self.is_being_read(flow, aside.copy);
         if let Some(error) = self.failure()
             && self.copy_of(flow).is_none()
             && !self.content.aside(flow).is_some_and(is_being_read)
+            && (all.readers.wait_for(self.key_of(flow)) || self.is_borrowed(cx, flow))
         {
-            all.readers.refuse(cx, self.key_of(flow), error);
+            match &self.batches {
+                Some(batches) if !batches.is_saved(flow.batch) => {
+                    self.refuse(cx, all, flow, &error.clone())
+                }
+                Some(_) => {
+                    let message = format!(
+                        "the flow's batch was saved, its copy is lost, and it is not fetched again since {error}"
+                    );
+                    self.deny(flow, Error::new(Code::DataLost, message).at(cx.host()))
+                }
+                None => self.deny(flow, error.clone()),
+            }
         }
     }
 
@@ -331,6 +343,9 @@ impl Member {
         } else if !self.is_decided() && !self.is_saved_batch(flow.batch) {
             self.blame(flow.batch, source_changed(flow, sender));
         } else {
+            if self.is_complete() {
+                self.denials.get_or_insert_default().spurned.insert(flow);
+            }
             // The sender checks again only if it has had the acknowledgement by then.
             self.fetch_at = Some(cx.now() + FIRST_RETRY);
         }

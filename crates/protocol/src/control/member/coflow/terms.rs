@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::Member;
-use super::repair::refetch_interval;
+
 use crate::control::context::Context;
 use crate::control::member::choice::choice_that_makes;
 use crate::control::member::content::{Aside, term};
@@ -31,8 +31,7 @@ pub struct Terms {
     known: BTreeMap<FlowId, Digest>,
     /// The answer to the last request for each flow, and when it came.
     answers: BTreeMap<FlowId, (Answer, Nanos)>,
-    /// Until then an answer may be to a request that passed over a silent holder, which has since returned.
-    stale_until: Nanos,
+
     /// The copies on the shelf have been read for their digests.
     has_read_shelf: bool,
     /// No review starts before then, and whether one is owed.
@@ -95,7 +94,7 @@ impl Member {
         answer: Answer,
     ) {
         let is_open = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
-        if self.is_complete() && is_open && !self.may_hear_stale_answers(cx) {
+        if self.is_complete() && is_open {
             let terms = self.terms.get_or_insert_default();
             terms.answers.insert(flow, (answer, cx.now()));
             self.refuse_if_hopeless(cx, all, flow, None);
@@ -124,8 +123,7 @@ impl Member {
 
     /// A reader is about to wait for this flow. Sources may have been put right, so their senders are
     /// asked again. Other flows' answers stay while another reader may be counting on them.
-    pub(super) fn renew_answers(&mut self, cx: &mut Context, all: &Resources, flow: FlowId) {
-        let is_first = !all.readers.any_of(self.ticket);
+    pub(super) fn renew_answers(&mut self, cx: &mut Context, flow: FlowId, is_first: bool) {
         let is_old = |(answer, at): &(Answer, Nanos)| {
             answer.is_err() || at + cx.link().patience() / 2 <= cx.now()
         };
@@ -198,7 +196,7 @@ impl Member {
         if answers.any(|(&flow, it)| self.copy_of(flow).is_none() && self.is_right(flow, &it.0)) {
             self.fetch_at = Some(cx.now());
         }
-        for flow in all.readers.flows(self.ticket) {
+        for flow in self.awaited(cx, all) {
             self.refuse_if_hopeless(cx, all, flow, failure.as_ref());
         }
     }
@@ -282,8 +280,14 @@ impl Member {
         flow: FlowId,
         failure: Option<&Error>,
     ) {
+        if self.is_being_denied(flow) {
+            return;
+        }
         let key = self.key_of(flow);
-        let Some(answer) = self.answer(flow).filter(|_| all.readers.wait_for(key)) else {
+        let Some(answer) = self
+            .answer(flow)
+            .filter(|_| all.readers.wait_for(key) || self.is_borrowed(cx, flow))
+        else {
             return;
         };
         let (is_saved, is_known) = (
@@ -299,10 +303,10 @@ impl Member {
             (_, Some(error)) => error.clone(),
             (_, None) => return,
         };
-        let error = self.unless_held_elsewhere(error);
+
         match self.content.aside(flow).filter(|_| !is_saved) {
             Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
-            None => all.readers.refuse(cx, key, &error),
+            None => self.deny(flow, error),
         }
     }
 
@@ -315,16 +319,6 @@ impl Member {
         Error::new(Code::DataLost, message).at(cx.host())
     }
 
-    /// Why a flow that is lost or unproven cannot be had, if its sender has answered.
-    pub(super) fn why_hopeless(&self, cx: &Context, flow: FlowId) -> Option<Error> {
-        match self.answer(flow)? {
-            Err(error) => Some(error.clone()),
-            told if self.is_right(flow, told) => None,
-            _ if self.right_term(flow).is_some() => Some(self.disproved(cx)),
-            _ => self.terms.as_ref()?.failure.clone(),
-        }
-    }
-
     /// Whether the flow's sender has answered that it lacks the verdict's bytes.
     pub(super) fn has_spoilt_source(&self, flow: FlowId) -> bool {
         // A sum that waits for a silent sender may yet prove this source right.
@@ -335,15 +329,6 @@ impl Member {
             Some(&Ok(told)) => (self.right_term(flow)).map_or(has_failed, |right| right != told),
             None => false,
         }
-    }
-
-    /// A source's word shows a flow lost only if the other holders were asked first. So none counts until the request is next repeated.
-    pub(super) fn distrust_answers(&mut self, cx: &Context) {
-        self.terms.get_or_insert_default().stale_until = cx.now() + refetch_interval(cx) * 3 / 4;
-    }
-
-    pub(super) fn may_hear_stale_answers(&self, cx: &Context) -> bool {
-        (self.terms.as_ref()).is_some_and(|it| cx.now() < it.stale_until)
     }
 
     pub(super) fn forget_answers(&mut self) {

@@ -412,6 +412,7 @@ impl Crew {
             sealed: record.sealed,
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
+            seeks: Some(true),
             role: record.is_relieved(host).then_some(Role::Relieved),
             fates: self.batches.is_some().then(|| Box::new(hand.fates)),
             read,

@@ -39,8 +39,7 @@ struct Heir {
 pub struct Reach {
     /// By former receiver and heir, when the one first and last said that it cannot reach the other.
     cuts: BTreeMap<(HostId, HostId), (Nanos, Nanos)>,
-    /// The heirs that knew of a silent former receiver when they last asked for flows.
-    warned: BTreeSet<HostId>,
+
     /// Each heir, with whether it was absent at the last review. `None` once the successions have changed.
     pub(super) reviewed: Option<BTreeMap<HostId, bool>>,
     /// The heirs have been told to read their batches back for the verdict.
@@ -52,6 +51,12 @@ impl Reach {
         let now = cx.now();
         (self.cuts).retain(|_, &mut (_, last)| now < last + cx.config().host_timeout);
         self.cuts.entry(link).or_insert((now, now)).1 = now;
+    }
+
+    /// If a former receiver has lately failed to reach an heir, whether that has lasted for the host timeout.
+    pub(super) fn cut(&self, cx: &Context, link: (HostId, HostId)) -> Option<bool> {
+        let (_, last) = self.cuts.get(&link)?;
+        (cx.now() < last + cx.config().host_timeout / 2).then(|| !self.is_newly_cut(cx, link))
     }
 
     fn is_newly_cut(&self, cx: &Context, link: (HostId, HostId)) -> bool {
@@ -244,6 +249,7 @@ impl Crew {
     }
 
     /// A former receiver that may have flows which this heir lacks, and has been silent or cut off from it for under the host timeout.
+    /// An heir of the release before this one goes by that, and does not search.
     pub fn silent_former(&self, cx: &Context, heir: HostId) -> Option<HostId> {
         let batches = self.batches.as_ref()?;
         let moved = batches.moved.values();
@@ -253,11 +259,6 @@ impl Crew {
             .find(|&host| {
                 cx.link().is_suspect(host) || batches.reach.is_newly_cut(cx, (host, heir))
             })
-    }
-
-    /// A host that had flows of this batch when it was saved, and has been rerouted since.
-    pub fn former_of(&self, batch: u32) -> Option<HostId> {
-        self.succession(batch)?.formers.first().copied()
     }
 
     /// Takes the flows of moved batches out of those that a receiver asks for, and finds them a supplier.
@@ -274,11 +275,6 @@ impl Crew {
         let Some(brief) = self.member(heir).and_then(|it| it.brief_serial) else {
             return;
         };
-        let is_warned = self.silent_former(cx, heir).is_some();
-        if let Some(batches) = &mut self.batches {
-            batches.reach.warned.remove(&heir);
-            batches.reach.warned.extend(is_warned.then_some(heir));
-        }
         moved.sort_unstable();
         moved.dedup();
         for flows in moved.chunk_by(|a, b| a.batch == b.batch) {
@@ -288,18 +284,7 @@ impl Crew {
         }
     }
 
-    /// Whether an order is an heir's, or a loan's after a failure that may have come before the heir had its flows.
-    pub(super) fn is_for_formers(&self, record: &Record, is_loan: bool) -> bool {
-        self.batches.is_some()
-            && if is_loan {
-                record.failure().is_some()
-            } else {
-                record.verdict.is_none()
-            }
-    }
-
     /// Gives each batch of an order to a former receiver that answers and has not had it, or else to the senders.
-    /// A loan goes to the present receiver too, and to no sender.
     pub(super) fn pass_to_former(
         &mut self,
         cx: &mut Context,
@@ -313,13 +298,9 @@ impl Crew {
         if let (Some(Shortage::Lasting(cause)), Some(&former)) =
             (&order.shortage, order.tried.last())
             && cause.code == Code::HostLost
-            && record.verdict.is_none()
         {
             batches.reach.note_cut(cx, (former, order.to));
         }
-        let has_refused = batches.refusal(order.lot).is_some();
-        let is_warned = batches.reach.warned.contains(&order.to);
-        let receiver = Some(order.lot).filter(|_| record.failure().is_some() && !has_refused);
         for runs in all.chunk_by(|a, b| a.first.batch == b.first.batch) {
             let formers = self
                 .succession(runs[0].first.batch)
@@ -329,31 +310,15 @@ impl Crew {
             // number, the last one tried, says where to go on.
             let is_next =
                 |&&host: &&HostId| order.tried.last() < Some(&host) && !cx.link().is_suspect(host);
-            if let Some(&former) = formers.chain(&receiver).filter(is_next).min() {
+            if let Some(&former) = formers.filter(is_next).min() {
                 let supply = Supply {
                     flows: runs.to_vec(),
                     tried: vec![former],
                     // An heir's order comes back with this host's own reason.
-                    shortage: order.shortage.clone().filter(|_| record.verdict.is_some()),
+                    shortage: None,
                     ..order.clone()
                 };
                 cx.tell_member(former, record.ticket, ToMember::Supply(supply.into()));
-            } else if let Some(failure) = record.failure() {
-                let shortage = order
-                    .shortage
-                    .clone()
-                    .or(has_refused.then(|| Shortage::Lasting(failure.clone())));
-                self.refuse_loan(
-                    cx,
-                    record,
-                    Supply {
-                        flows: runs.to_vec(),
-                        shortage,
-                        ..order.clone()
-                    },
-                );
-            } else if !is_warned && let silent @ Some(_) = self.silent_former(cx, order.to) {
-                cx.tell_member(order.to, record.ticket, ToMember::AskAgain(silent));
             } else {
                 let flows = runs.iter().copied().flat_map(Run::flows).collect();
                 let heir = (order.to, (order.to, record.ticket));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Clearance;
 use super::receipts::{Speaker, Told};
+use super::waivers::Waiver;
 use crate::control::context::Context;
 use crate::control::message::{Decision, Order, ToMember, Upkeep};
 use crate::control::record::{Record, Saved};
@@ -69,7 +70,12 @@ pub(super) struct MemberView {
     pub unnoted: Sparse<BTreeSet<FlowId>>,
     /// For a status. Unlike `saved`, it stands until the next report.
     pub progress: Saved,
+    /// It has refused its last share.
+    pub has_refused: bool,
     pub sending: bool,
+    /// All that it sends has been saved at some time.
+    pub has_delivered: bool,
+    pub waiver: Option<Box<Waiver>>,
     pub holdup: Option<Holdup>,
     pub gaits: [Gait; 2],
     /// When its answer to a poll was due, if it has not reported since.
@@ -89,7 +95,7 @@ impl MemberView {
 
     /// Whether a verdict may do without its word on its sources. The log has every version but the first.
     pub(super) fn is_excused(&self, cx: &Context) -> bool {
-        self.unnoted.is_empty() && cx.link().is_suspect(self.host)
+        self.unnoted.is_empty() && (cx.link().is_suspect(self.host) || self.waiver.is_some())
     }
 
     /// Whether reroutes have taken all its flows. It stays in the crew, to hear of that.
@@ -107,7 +113,10 @@ impl MemberView {
     }
 
     pub(super) fn has_sent(&self) -> bool {
-        self.is_settled || (self.has_opened() && !self.sending && !self.owes_check())
+        let is_waived =
+            self.waiver.as_ref().is_some_and(|it| it.is_settled) && self.unnoted.is_empty();
+        self.is_settled
+            || ((is_waived || (self.has_opened() && !self.sending)) && !self.owes_check())
     }
 
     /// Whether the verdict needs nothing more from it. Only then may it be silent for good.
@@ -181,6 +190,9 @@ impl MemberView {
         }
         self.routed = self.routed.max(shares::routed(parts));
         self.sending |= self.sends > 0 && parts.iter().any(|part| !part.sends.is_empty());
+        if parts.iter().any(|part| !part.sends.is_empty()) {
+            (self.has_delivered, self.waiver) = (false, None);
+        }
         self.busy_serial = self.serial + 1;
         self.shared = upto;
     }

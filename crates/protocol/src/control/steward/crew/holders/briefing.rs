@@ -173,6 +173,7 @@ impl Crew {
             sums: Vec::new(),
             role: Some(role),
             fates: None,
+            seeks: Some(true),
         })
     }
 

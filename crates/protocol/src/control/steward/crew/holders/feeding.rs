@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::super::Crew;
+use super::gate::Place;
 use super::load_of;
 use super::plan::{Condition, Holder, Stock};
-use super::standing::answers;
 use crate::control::context::Context;
 use crate::control::message::{Order, Share, Supply, ToMember, Wanted};
 use crate::control::record::holdings::cut_off;
@@ -103,7 +103,8 @@ impl Crew {
         supplier.answers() && !cuts.any(|it| (it.0, it.1) == (supplier.host, to))
     }
 
-    /// Another whole holder of a complete coflow's lot, which cannot feed this one now and may later.
+    /// Another holder of a complete coflow's lot, which cannot feed this one now and may later. A host of the release
+    /// before this one goes by that, and does not [search](super::search).
     fn silent_holder(
         &self,
         cx: &Context,
@@ -112,9 +113,7 @@ impl Crew {
         to: HostId,
     ) -> Option<HostId> {
         let holders = self.holders_of(cx, record, name).into_iter();
-        let mut others = holders
-            .map(|it| it.0)
-            .filter(|it| it.host != to && it.is_whole);
+        let mut others = holders.map(|it| it.0).filter(|it| it.host != to);
         let is_silent =
             |it: &Holder| it.condition != Condition::Gone && !self.can_feed(name, it, to);
         Some(
@@ -127,14 +126,14 @@ impl Crew {
 
     /// Gives an order to the best holder that has not had it, or else to the senders.
     pub fn pass_on(&mut self, cx: &mut Context, log: &Log, record: &Record, mut supply: Supply) {
-        let (name, is_loan) = (supply.lot, supply.profile.ticket.is_loan_of(record.ticket));
-        if !is_loan && self.holding(supply.to, supply.profile.ticket).is_none() {
+        let name = supply.lot;
+        if supply.profile.ticket.is_loan_of(record.ticket) {
+            return self.pass_on_loan(cx, log, record, supply);
+        } else if self.holding(supply.to, supply.profile.ticket).is_none() {
             return;
-        } else if self.is_for_formers(record, is_loan) {
+        } else if self.batches.is_some() && record.verdict.is_none() {
             return self.pass_to_former(cx, (log, record), supply);
-        } else if record.verdict != Some(Verdict::Complete)
-            && (!is_loan || (supply.tried.is_empty() && answers(cx, name)))
-        {
+        } else if record.verdict != Some(Verdict::Complete) {
             let donor = record
                 .hands_over()
                 .then(|| self.donor_of(cx, record, name))
@@ -151,7 +150,7 @@ impl Crew {
         }
         let mut holders = self.holders_of(cx, record, name);
         holders.retain(|(it, _)| {
-            let is_untried = (it.host != supply.to || is_loan) && !supply.tried.contains(&it.host);
+            let is_untried = it.host != supply.to && !supply.tried.contains(&it.host);
             is_untried && it.stock != Stock::Nothing && self.can_feed(name, it, supply.to)
         });
         // A host that leaves has all its lots to send, and their other holders have one each.
@@ -159,16 +158,11 @@ impl Crew {
             (
                 it.is_broken,
                 !it.is_whole,
-                // A reader does not wait until its holder is suspect.
-                is_loan && cx.link().is_doubtful(it.host),
                 it.stock == Stock::Some,
                 it.condition == Condition::Leaving,
             )
         };
         let Some((supplier, ticket)) = holders.into_iter().min_by_key(merit) else {
-            if is_loan {
-                return self.refuse_loan(cx, record, supply);
-            }
             let flows = supply.flows.into_iter().flat_map(Run::flows).collect();
             let to = (supply.to, supply.profile.ticket);
             return self.fetch_from_sources(
@@ -185,6 +179,36 @@ impl Crew {
         supply.tried.push(supplier.host);
         supply.is_complete = record.verdict == Some(Verdict::Complete);
         cx.tell_member(supplier.host, ticket, ToMember::Supply(supply.into()));
+    }
+
+    /// Has a place that a search has found send these flows, unless every request goes there anyway.
+    pub(super) fn supply_from(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        place: Place,
+        (to, ticket): (HostId, Ticket),
+        flows: &[FlowId],
+    ) {
+        let Some(mut supply) = self.supply_to(record, to, ticket) else {
+            return;
+        };
+        let is_holder = self
+            .holding(place.host, place.ticket)
+            .is_some_and(|it| it.0 == supply.lot);
+        let is_wanted = |&flow: &FlowId| match record.verdict {
+            Some(Verdict::Complete) => !is_holder,
+            Some(Verdict::Failed(_)) => false,
+            // Any other place may have an earlier version.
+            None => self.batches.is_none() && (is_holder || !self.is_reopened(flow)),
+        };
+        (supply.flows, supply.tried) = (
+            Run::cover(flows.iter().copied().filter(is_wanted)),
+            vec![place.host],
+        );
+        if !supply.flows.is_empty() {
+            cx.tell_member(place.host, place.ticket, ToMember::Supply(supply.into()));
+        }
     }
 
     /// Has the holders that lack flows ask again, if the others have changed. Those that were just `fed` need not.

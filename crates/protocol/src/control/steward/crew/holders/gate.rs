@@ -185,6 +185,7 @@ impl Crew {
         let Some(holders) = &mut self.holders else {
             return;
         };
+        (holders.searches.values_mut()).for_each(|it| it.hear(from, serial, &list));
         for (wish, hearing) in &mut holders.gate.0 {
             let others = hearing.witnesses.iter_mut().map(|it| &mut it.question);
             let mut all = others.chain([&mut hearing.own]);
@@ -424,7 +425,7 @@ impl Crew {
     }
 
     /// Whether there is nothing to give up: the host has left the cluster, or has refused the copy.
-    fn is_void(&self, cx: &Context, record: &Record, place: Place) -> bool {
+    pub(super) fn is_void(&self, cx: &Context, record: &Record, place: Place) -> bool {
         let view = self.view_at(place);
         let epoch = view.map_or(record.epoch, |it| it.copy.epoch);
         let has_left = !cx.chain().is_member(place.host) && cx.chain().epoch() >= epoch;

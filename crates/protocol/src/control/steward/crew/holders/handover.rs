@@ -7,8 +7,6 @@
 //! 1. **No donor deletes anything.** It is only [excused](super::departures), while a whole holder that stays has its tally.
 //! 2. **A whole copy is unwanted only for the receiver's sake,** if that stays. It is retired if a reroute changes its lot.
 
-use std::cmp::Reverse;
-
 use super::super::Crew;
 use super::gate::Cover;
 use super::plan::{Condition, Holder};
@@ -75,34 +73,19 @@ impl Crew {
             && !(member.is_questioned && flows.any(|it| self.is_reopened(it)))
     }
 
-    pub fn is_departed(&self, cx: &Context, host: HostId) -> bool {
-        !cx.chain().is_member(host) || self.member(host).is_some_and(|it| it.departure.is_some())
+    /// Whether all of a lot has been handed over to a host that may send it back.
+    pub fn has_full_copy(&self, cx: &Context, name: HostId) -> bool {
+        self.lot(name).is_some_and(|lot| {
+            let is_full = |it: &CopyView| it.report.as_ref().is_none_or(|it| it.saved == lot.flows);
+            let may_send =
+                |host| cx.chain().is_member(host) && !cx.is_lost(host) && lot.cuts.is_empty();
+            lot.current()
+                .any(|it| it.copy.is_whole && is_full(it) && may_send(it.copy.host))
+        })
     }
 
-    /// In a failed coflow, a holder that may have more of a lot than this host. One that answers comes first, and then the fullest.
-    pub fn fuller_holder(
-        &self,
-        cx: &Context,
-        record: &Record,
-        name: HostId,
-        than: HostId,
-    ) -> Option<HostId> {
-        let holders = self.bare_holders_of(cx, record, name);
-        let count = |it: &Holder| it.tally.map(|it| it.0);
-        let own = holders
-            .iter()
-            .find(|it| it.host == than && it.is_whole)
-            .and_then(count);
-        let may_have_more = |it: &&Holder| {
-            let serves = it.is_whole && it.condition != Condition::Gone;
-            serves && it.host != than && (it.tally.is_none() || count(it) > own)
-        };
-        let others = holders.iter().filter(may_have_more);
-        Some(
-            others
-                .min_by_key(|it| (!it.answers(), Reverse(count(it))))?
-                .host,
-        )
+    pub fn is_departed(&self, cx: &Context, host: HostId) -> bool {
+        !cx.chain().is_member(host) || self.member(host).is_some_and(|it| it.departure.is_some())
     }
 
     /// A verdict can do without a receiver only if that has all its flows.

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::super::Crew;
-use super::plan::{Condition, Holder};
+use super::gate::Place;
+use super::plan::{Condition, Stock};
 use super::stake_out;
+use super::standing::answers;
 use crate::control::context::Context;
 use crate::control::message::{
     Answer, Borrowing, Decision, Role, Share, Shortage, Supply, ToMember,
@@ -16,11 +18,11 @@ use crate::transport::{Basis, Load, Profile, Size, Stake};
 use crate::{FlowId, HostId, Run};
 
 impl Crew {
-    /// Has the holders send a host these flows, which can never have other bytes, and which are in order under their lots.
+    /// Has the holders send a host these flows, which are in order under their lots.
     pub fn lend(
         &mut self,
         cx: &mut Context,
-        (log, record): (&Log, &Record),
+        record: &Record,
         (to, asked): (HostId, &Borrowing),
         mut lots: BTreeMap<HostId, Vec<FlowId>>,
     ) -> Answer {
@@ -28,10 +30,9 @@ impl Crew {
             (self.holders_of(cx, record, name).iter())
                 .any(|it| it.0.host == to && it.0.condition != Condition::Stuck)
         };
-        let may_lack = |flow: &FlowId| record.failure().and(self.former_of(flow.batch)).is_some();
-        lots.retain(|&name, flows| {
-            !asked.needs_share || !is_at_hand(name) || flows.iter().any(may_lack)
-        });
+        // A failed coflow's holder fetches nothing that it lacks.
+        let has_failed = record.failure().is_some();
+        lots.retain(|&name, _| !asked.needs_share || !is_at_hand(name) || has_failed);
         // The flows are taken to be of the coflow's usual size.
         let saved = match record.verdict {
             Some(_) => record.saved,
@@ -75,7 +76,7 @@ impl Crew {
                     .chunk_by(|a, b| a.first.batch == b.first.batch)
                     .map(part_of),
             );
-            self.pass_on(cx, log, record, supply);
+            self.lend_from_next(cx, record, supply);
         }
         let share = asked.needs_share.then(|| {
             // Every flow that it gets is proven by its stamp.
@@ -96,31 +97,114 @@ impl Crew {
         Answer::Lent(share, silent.collect())
     }
 
-    /// No holder that answers has these flows of a loan now. Tells its host, unless it is worth waiting.
-    pub(in super::super) fn refuse_loan(&self, cx: &mut Context, record: &Record, supply: Supply) {
-        let holders = self
-            .holders_of(cx, record, supply.lot)
-            .into_iter()
-            .map(|it| it.0);
-        let silent = holders.filter(|it| !it.answers() && (it.is_whole || it.host == supply.lot));
-        let silent = silent.min_by_key(|it| (it.condition == Condition::Gone, cx.is_lost(it.host)));
-        let error = match (supply.shortage, silent) {
-            (Some(Shortage::Passing), _) | (None, None) => return,
-            (None, Some(it)) if it.condition != Condition::Gone && !cx.is_lost(it.host) => return,
-            (
-                Some(Shortage::Lasting(error)),
-                None
-                | Some(Holder {
-                    condition: Condition::Gone,
-                    ..
-                }),
-            ) => error,
-            (_, Some(it)) => {
-                let message = format!("host {} holds the flow, and does not answer", it.host);
-                Error::new(Code::HostLost, message).at(it.host)
-            }
+    /// A place that lends from several lots returns all that it lacks with its latest order.
+    pub(super) fn pass_on_loan(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        record: &Record,
+        mut rest: Supply,
+    ) {
+        let (len, runs) = (self.shared, std::mem::take(&mut rest.flows));
+        let lots = match self.holders.as_mut().filter(|it| !it.formers.is_empty()) {
+            Some(holders) => Vec::from_iter(
+                holders
+                    .receivers
+                    .sort(log, len, &runs)
+                    .into_iter()
+                    .map(|it| (it.0, Run::cover(it.1))),
+            ),
+            None => vec![(rest.lot, runs)],
         };
-        let flows = supply.flows.into_iter().flat_map(Run::flows).collect();
+        // The others are asked for again.
+        for (_, flows) in lots.into_iter().filter(|it| it.0 == rest.lot) {
+            self.lend_from_next(
+                cx,
+                record,
+                Supply {
+                    flows,
+                    ..rest.clone()
+                },
+            );
+        }
+    }
+
+    /// Gives a loan's order to the best place that has not had it.
+    fn lend_from_next(&mut self, cx: &mut Context, record: &Record, mut supply: Supply) {
+        let (name, is_complete) = (supply.lot, record.verdict == Some(Verdict::Complete));
+        let flows = Vec::from_iter(supply.flows.iter().copied().flat_map(Run::flows));
+        let places = Vec::from_iter(
+            self.places_of(cx, record, name, &flows)
+                .into_iter()
+                .map(|it| it.0),
+        );
+        let holders = self.holders_of(cx, record, name);
+        let holder_at = |place: &Place| {
+            holders
+                .iter()
+                .find(|it| it.0.place(name, it.1) == *place)
+                .map(|it| it.0)
+        };
+        // Only a holder can prove a complete coflow's flow. It fetches that from the other places.
+        let mut lenders = Vec::from_iter(places.iter().filter(|it| {
+            answers(cx, it.host)
+                && if is_complete {
+                    holder_at(it).is_some()
+                } else {
+                    self.serves(**it)
+                }
+        }));
+        for host in &supply.tried {
+            lenders.extract_if(.., |it| it.host == *host).next();
+        }
+        // A reader does not wait until its holder is suspect. A host that leaves has all its lots to send.
+        let merit = |place: &&Place| {
+            let holder = holder_at(place);
+            let flaws = holder.map(|it| {
+                (
+                    it.is_broken,
+                    !it.is_whole,
+                    cx.link().is_doubtful(it.host),
+                    it.stock == Stock::Some,
+                    it.condition == Condition::Leaving,
+                )
+            });
+            (holder.is_none(), flaws)
+        };
+        if let Some(&Place { host, ticket, .. }) = lenders.into_iter().min_by_key(merit) {
+            if ticket == record.ticket {
+                self.confirm_member(cx, record, host);
+            }
+            supply.tried.push(host);
+            supply.is_complete = is_complete;
+            return cx.tell_member(host, ticket, ToMember::Supply(supply.into()));
+        }
+        let silent = places
+            .iter()
+            .map(|it| it.host)
+            .filter(|&it| !answers(cx, it));
+        let silent = silent.min_by_key(|&it| cx.is_lost(it));
+        let gone = holders
+            .iter()
+            .find(|it| it.0.condition == Condition::Gone)
+            .map(|it| it.0.host);
+        let error = match (supply.shortage, silent) {
+            (Some(Shortage::Passing), _) => return,
+            (_, Some(host)) if !cx.is_lost(host) => return,
+            // A former receiver that lacks the flow says only that.
+            (Some(Shortage::Lasting(error)), None) if error.code != Code::WrongHost => error,
+            _ if let Some(host) = silent.or(gone) => {
+                let message = format!("host {host} holds the flow, and does not answer");
+                Error::new(Code::HostLost, message).at(host)
+            }
+            _ if let Some(failure) = record
+                .failure()
+                .filter(|_| places.iter().all(|&it| self.serves(it))) =>
+            {
+                failure.clone()
+            }
+            _ => return,
+        };
         cx.tell_member(
             supply.to,
             supply.profile.ticket,

@@ -14,6 +14,7 @@ mod lending;
 mod placement;
 mod plan;
 mod review;
+mod search;
 mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use self::departures::Leaver;
 pub use self::gate::{Clearance, List};
 use self::gate::{Gate, Place};
 pub use self::review::too_few_hosts;
+use self::search::Search;
 use super::dealing::parts_of;
 use super::{Crew, Phase};
 use crate::control::chain::Epoch;
@@ -76,6 +78,8 @@ pub struct Holders {
     formers: BTreeSet<HostId>,
     receivers: Receivers,
     gate: Gate,
+    /// By the holder that lacks the flows, and whether it has asked.
+    searches: BTreeMap<(HostId, Ticket, bool), Search>,
 }
 
 #[derive(Default)]
@@ -335,6 +339,7 @@ impl Crew {
             self.holders_mut().read = Some(self.readings(log, self.shared, record));
         }
         let holders = self.holders.get_or_insert_default();
+        let is_rerouted = (holders.surveyed..self.shared).any(|at| log.get(at).is_reroute());
         if holders.surveyed < self.shared {
             holders.may_have_versions |= record.unnoted_below > 0;
             holders.survey(log, self.shared);
@@ -364,6 +369,10 @@ impl Crew {
             self.holders_mut().unreviewed.insert(name);
         }
         self.excuse_leavers(cx, log, record);
+        if is_rerouted && record.verdict.is_none() {
+            self.stand_in_for_senders(cx, log, |_| true);
+        }
+        self.tend_searches(cx, record);
     }
 
     fn view_at(&self, place: Place) -> Option<&CopyView> {

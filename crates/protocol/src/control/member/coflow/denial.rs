@@ -1,0 +1,304 @@
+//! The one rule by which a holder says that a flow cannot be had.
+//!
+//! That takes a *cause*: the source's answer, or the coflow's failure. It also takes proof that no copy is left. This
+//! host's disks must all work, and the steward must have asked every other place that may have the flow, after the
+//! cause was known. Anything less gives `unavailable` or `host_lost`. A read on another host is a *borrower* here,
+//! and gets the answer that a reader would.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Member;
+use super::repair::refetch_interval;
+use crate::control::context::Context;
+use crate::control::member::resources::Resources;
+use crate::control::message::{Shortage, ToSteward, Whereabouts};
+use crate::control::record::holdings::out_of_reach;
+use crate::control::shares::routes::wrong_host;
+use crate::request::{Code, Error};
+use crate::transport::Port;
+use crate::{FlowId, Nanos, Run};
+
+#[derive(Default)]
+pub struct Denials {
+    /// The flows for the next question to the steward, and those of the present one. Each has its cause, unless nobody waits for it.
+    unasked: BTreeMap<FlowId, Option<Error>>,
+    asked: BTreeMap<FlowId, Option<Error>>,
+    question: u64,
+    borrowers: BTreeMap<FlowId, Borrower>,
+    /// The borrowers that have just come.
+    new: Vec<FlowId>,
+    /// The flows that have come with wrong bytes since the verdict.
+    pub spurned: BTreeSet<FlowId>,
+}
+
+struct Borrower {
+    /// A later request is taken for another read's.
+    until: Nanos,
+    answer: Option<Error>,
+}
+
+impl Member {
+    fn is_at_hand(&self, flow: FlowId) -> bool {
+        !self.incoming.contains_key(&flow)
+            || (self.copy_of(flow).is_some() && !self.content.is_unproven(flow))
+    }
+
+    /// Refuses those who wait for a flow, unless it turns out that some place may have it.
+    pub(super) fn deny(&mut self, flow: FlowId, cause: Error) {
+        self.denials
+            .get_or_insert_default()
+            .unasked
+            .insert(flow, Some(cause));
+    }
+
+    pub(super) fn is_being_denied(&self, flow: FlowId) -> bool {
+        let mut causes = self.denials.iter().flat_map(|it| [&it.unasked, &it.asked]);
+        causes.any(|it| it.get(&flow).is_some_and(Option::is_some))
+    }
+
+    /// The flow's source has failed, so it is looked for elsewhere.
+    pub(super) fn seek(&mut self, flow: FlowId) {
+        self.denials
+            .get_or_insert_default()
+            .unasked
+            .entry(flow)
+            .or_default();
+    }
+
+    /// The flow has come, so its cause is out of date.
+    pub(super) fn call_off_denial(&mut self, flow: FlowId) {
+        if let Some(denials) = &mut self.denials {
+            denials.unasked.remove(&flow);
+            denials.asked.entry(flow).and_modify(|cause| *cause = None);
+        }
+    }
+
+    /// The last question may have died with its steward.
+    pub(super) fn seek_again(&mut self) {
+        if let Some(denials) = &mut self.denials {
+            for (flow, cause) in std::mem::take(&mut denials.asked) {
+                let later = denials.unasked.entry(flow).or_default();
+                *later = later.take().or(cause);
+            }
+        }
+    }
+
+    /// Runs at the end of each event.
+    pub fn tend_denials(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
+        let Some(denials) = &mut self.denials else {
+            return;
+        };
+        let mut is_first =
+            denials.new.len() == denials.borrowers.len() && !all.readers.any_of(self.ticket);
+        let new = std::mem::take(&mut denials.new);
+        for &flow in &new {
+            if self.is_complete() {
+                self.renew_answers(cx, flow, std::mem::take(&mut is_first));
+            }
+            self.look_for(cx, all, flow);
+        }
+        if !new.is_empty() {
+            self.settle(cx, all, net);
+        }
+        let denials = self.denials.get_or_insert_default();
+        if denials.unasked.is_empty() || !denials.asked.is_empty() {
+            return;
+        }
+        (denials.asked, denials.question) =
+            (std::mem::take(&mut denials.unasked), cx.rng().u64(..));
+        let (question, flows) = (
+            denials.question,
+            Vec::from_iter(denials.asked.keys().copied()),
+        );
+        // Other places get flows only from a receiver that has had them.
+        let is_only_place =
+            self.failure().is_some() && self.copy_of.is_none() && self.content.first_hand;
+        let is_known = is_only_place
+            && flows
+                .iter()
+                .all(|&it| self.other_copies(it).next().is_none());
+        match self.term().filter(|_| self.steward_seeks && !is_known) {
+            Some(term) => {
+                let seek = ToSteward::Seek(self.ticket, question, Run::cover(flows));
+                cx.tell_steward(term.host, self.id, seek);
+            }
+            None => self.on_sought(cx, all, net, question, self.guess_whereabouts(flows)),
+        }
+    }
+
+    /// A steward of the release before this one does not search. It only names a holder that is silent.
+    fn guess_whereabouts(&self, flows: Vec<FlowId>) -> Vec<(Vec<Run>, Whereabouts)> {
+        let silence = self
+            .silent_holder
+            .filter(|_| !self.steward_seeks)
+            .map(out_of_reach);
+        Vec::from_iter(silence.map(|it| (Run::cover(flows), Whereabouts::Unknown(it))))
+    }
+
+    pub fn on_sought(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        question: u64,
+        found: Vec<(Vec<Run>, Whereabouts)>,
+    ) {
+        let Some(denials) = self.denials.as_mut().filter(|it| it.question == question) else {
+            return;
+        };
+        let (asked, mut places) = (std::mem::take(&mut denials.asked), BTreeMap::new());
+        for (runs, whereabouts) in &found {
+            places.extend(
+                runs.iter()
+                    .copied()
+                    .flat_map(Run::flows)
+                    .map(|flow| (flow, whereabouts)),
+            );
+        }
+        let doubt = self.doubt(cx);
+        for (flow, cause) in asked {
+            if self.is_at_hand(flow) {
+                continue;
+            }
+            let is_spurned = self
+                .denials
+                .as_ref()
+                .is_some_and(|it| it.spurned.contains(&flow));
+            let (obstacle, is_lost) = match places.get(&flow).copied() {
+                Some(&Whereabouts::At(host)) if self.failure().is_some() => {
+                    (Some(wrong_host(flow, host)), false)
+                }
+                Some(&Whereabouts::At(host)) if !is_spurned && self.copy_of(flow).is_some() => {
+                    let message = format!(
+                        "host {} cannot prove its copy of the flow, and host {host} has another",
+                        cx.host()
+                    );
+                    (
+                        Some(
+                            Error::new(Code::Unavailable, message)
+                                .at(host)
+                                .retry_after(1_000),
+                        ),
+                        false,
+                    )
+                }
+                Some(Whereabouts::At(_)) if !is_spurned => {
+                    self.forget_answer(flow);
+                    self.fetch_at.get_or_insert(cx.now() + refetch_interval(cx));
+                    continue;
+                }
+                _ if doubt.is_some() => (doubt.clone(), false),
+                Some(Whereabouts::Unknown(error)) => (Some(error.clone()), false),
+                Some(Whereabouts::Lost(error)) => (Some(error.clone()), true),
+                Some(Whereabouts::At(_)) | None => (None, true),
+            };
+            let has_no_source =
+                matches!(self.answer(flow), Some(Err(it)) if it.code == Code::DataLost);
+            if has_no_source && self.copy_of(flow).is_none() {
+                self.give_up_on(cx, net, flow);
+            }
+            let Some(cause) = cause else { continue };
+            let error = match obstacle {
+                Some(error) if error.code == Code::WrongHost => error,
+                Some(error) => Error {
+                    message: format!("{error}. Without it, {cause}"),
+                    ..error
+                },
+                None => cause,
+            };
+            let is_open = !self.is_decided() && self.is_saved_batch(flow.batch);
+            if let Some(batches) = self.batches.as_mut().filter(|_| is_lost && is_open) {
+                batches.fail(flow.batch, error.clone());
+            }
+            self.refuse(cx, all, flow, &error);
+        }
+    }
+
+    /// Answers a flow's readers and borrowers.
+    pub(super) fn refuse(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        flow: FlowId,
+        error: &Error,
+    ) {
+        all.readers.refuse(cx, self.key_of(flow), error);
+        if let Some(it) = self
+            .denials
+            .as_mut()
+            .and_then(|it| it.borrowers.get_mut(&flow))
+            && it.answer.is_none()
+        {
+            // It asks several times meanwhile, and needs the answers of all holders in one turn.
+            (it.answer, it.until) = (Some(error.clone()), cx.now() + cx.link().patience());
+        }
+    }
+
+    pub(super) fn is_borrowed(&self, cx: &Context, flow: FlowId) -> bool {
+        let borrower = self.denials.as_ref().and_then(|it| it.borrowers.get(&flow));
+        borrower.is_some_and(|it| it.answer.is_none() && cx.now() < it.until)
+    }
+
+    /// The flows that readers or borrowers wait for.
+    pub(super) fn awaited(&self, cx: &Context, all: &Resources) -> Vec<FlowId> {
+        let mut flows = all.readers.flows(self.ticket);
+        let borrowed = self
+            .denials
+            .iter()
+            .flat_map(|it| it.borrowers.keys().copied());
+        flows.extend(borrowed.filter(|&it| self.is_borrowed(cx, it)));
+        flows
+    }
+
+    pub(super) fn has_borrowers(&self) -> bool {
+        self.denials
+            .as_ref()
+            .is_some_and(|it| !it.borrowers.is_empty())
+    }
+
+    pub(super) fn forget_borrowers(&mut self, cx: &Context) {
+        if let Some(denials) = &mut self.denials {
+            denials.borrowers.retain(|_, it| cx.now() < it.until);
+        }
+    }
+
+    /// What to tell a borrower of a flow that cannot be served now. [`Self::tend_denials`] must follow.
+    pub fn tell_borrower(&mut self, cx: &Context, flow: FlowId) -> Shortage {
+        let doubt = self.doubt(cx);
+        if !self.incoming.contains_key(&flow) {
+            let message = format!("host {} has no former copy of the flow", cx.host());
+            return Shortage::Lasting(doubt.unwrap_or(Error::new(Code::WrongHost, message)));
+        }
+        let (denials, until) = (
+            self.denials.get_or_insert_default(),
+            cx.now() + 2 * cx.link().patience(),
+        );
+        match denials
+            .borrowers
+            .get_mut(&flow)
+            .filter(|it| cx.now() < it.until)
+        {
+            // The place that has it gets its turn too.
+            Some(Borrower {
+                answer: Some(error),
+                ..
+            }) if error.code == Code::WrongHost => {}
+            Some(Borrower {
+                answer: Some(error),
+                ..
+            }) => return Shortage::Lasting(error.clone()),
+            Some(borrower) => borrower.until = until,
+            None => {
+                denials.borrowers.insert(
+                    flow,
+                    Borrower {
+                        until,
+                        answer: None,
+                    },
+                );
+                denials.new.push(flow);
+            }
+        }
+        Shortage::Passing
+    }
+}

@@ -1,0 +1,295 @@
+//! Looks for flows in every place that may have them, before a holder [denies](crate::control::member) them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::super::Crew;
+use super::gate::{List, Place};
+use super::standing::answers;
+use crate::control::context::Context;
+use crate::control::message::{Order, ToMember, Whereabouts};
+use crate::control::record::holdings::out_of_reach;
+use crate::control::record::{Log, Record};
+use crate::request::{Code, Error};
+use crate::{FlowId, HostId, Nanos, Run, Ticket};
+
+pub struct Search {
+    /// Unless the steward has begun it, only to have the flows sent.
+    question: Option<u64>,
+    /// By lot, in order.
+    flows: BTreeMap<HostId, Vec<FlowId>>,
+    /// Each place that has been asked: the serials of its share and of that order, and its answer.
+    asked: BTreeMap<Place, (u32, u32, Option<List>)>,
+    until: Nanos,
+}
+
+impl Search {
+    pub fn hear(&mut self, from: HostId, serial: u32, list: &List) {
+        let mut asked = self.asked.iter_mut();
+        if let Some((_, it)) = asked.find(|(place, it)| (place.host, it.1) == (from, serial)) {
+            it.2 = Some(list.clone());
+        }
+    }
+}
+
+impl Crew {
+    /// Every place that may have some of these flows of a lot, with those flows: its receiver and its former receivers,
+    /// and all the listed copies of either. The flows must be in order.
+    pub(super) fn places_of(
+        &self,
+        cx: &Context,
+        record: &Record,
+        name: HostId,
+        flows: &[FlowId],
+    ) -> Vec<(Place, Vec<FlowId>)> {
+        let (mut places, formers) = (Vec::new(), self.holders.iter().flat_map(|it| &it.formers));
+        for lot in [name]
+            .into_iter()
+            .chain(formers.copied().filter(|&it| it != name))
+        {
+            let past = self.lot(lot).map_or(&[][..], |it| &it.past);
+            let past = past.iter().filter(|it| {
+                flows
+                    .binary_search_by_key(&it.first.batch, |it| it.batch)
+                    .is_ok()
+            });
+            let past = past
+                .flat_map(|it| it.flows())
+                .filter(|it| flows.binary_search(it).is_ok());
+            let own = match lot == name {
+                true => flows.to_vec(),
+                false => Vec::from_iter(BTreeSet::from_iter(past)),
+            };
+            let has_refused = self
+                .batches
+                .as_ref()
+                .is_some_and(|it| it.refusal(lot).is_some())
+                || self.member(lot).is_some_and(|it| it.has_refused);
+            let holds = self.member(lot).is_some_and(|it| {
+                if lot == name {
+                    it.receives > 0
+                } else {
+                    it.has_former_copies
+                }
+            });
+            let receiver = (holds && !has_refused).then_some((lot, record.ticket));
+            let copies = self.lot(lot).into_iter().flat_map(|it| &it.copies);
+            let copies = copies.filter(|it| lot == name || self.is_outdated(record, it));
+            let copies = copies.map(|it| (it.copy.host, it.copy.ticket(record.ticket)));
+            for (host, ticket) in receiver.into_iter().chain(copies) {
+                let place = Place { lot, host, ticket };
+                if !own.is_empty() && !self.is_void(cx, record, place) {
+                    places.push((place, own.clone()));
+                }
+            }
+        }
+        places
+    }
+
+    /// In a failed coflow, whether a place serves what it has. A copy does once it is fed no more.
+    pub(super) fn serves(&self, place: Place) -> bool {
+        self.view_at(place)
+            .is_none_or(|it| it.copy.is_whole || it.copy.is_retired())
+    }
+
+    /// The host that can best tell a reader about a flow of a failed coflow, and whether the reader's own has a copy that can.
+    pub fn guide(
+        &self,
+        cx: &Context,
+        record: &Record,
+        (lot, flow): (HostId, FlowId),
+        reader: HostId,
+    ) -> (HostId, bool) {
+        let places = self
+            .places_of(cx, record, lot, &[flow])
+            .into_iter()
+            .map(|it| it.0);
+        let places = Vec::from_iter(places.filter(|&it| self.serves(it)));
+        let has_copy = places
+            .iter()
+            .any(|it| it.host == reader && it.ticket != record.ticket);
+        // A former receiver that lacks the flow does not search, so readers go through those in one order.
+        let is_former = |it: &Place| it.lot != lot && it.ticket == record.ticket;
+        let last = places
+            .iter()
+            .any(|it| is_former(it) && it.host == reader)
+            .then_some(reader);
+        let ahead = places
+            .iter()
+            .filter(|it| it.host != reader && !(is_former(it) && Some(it.host) < last));
+        let best = ahead.min_by_key(|it| (!answers(cx, it.host), is_former(it)));
+        (best.map_or(lot, |it| it.host), has_copy)
+    }
+
+    /// It takes the place of that holder's last search, unless the holder waits for that one.
+    pub fn start_search(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        (host, ticket): (HostId, Ticket),
+        question: Option<u64>,
+        flows: &[Run],
+    ) {
+        let len = self.shared;
+        match (&mut self.holders, question) {
+            (Some(holders), _) => {
+                let search = Search {
+                    question,
+                    flows: holders.receivers.sort(log, len, flows),
+                    asked: BTreeMap::new(),
+                    until: cx.now() + 8 * cx.link().patience(),
+                };
+                holders
+                    .searches
+                    .insert((host, ticket, question.is_some()), search);
+            }
+            (None, Some(question)) => {
+                cx.tell_member(host, ticket, ToMember::Sought(question, Vec::new()))
+            }
+            (None, None) => {}
+        }
+    }
+
+    /// Before an ordinary coflow's verdict, has other places send these receivers the flows of silent senders.
+    pub fn stand_in_for_senders(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        is_meant: impl Fn(HostId) -> bool,
+    ) {
+        if self.holders.is_none() || self.batches.is_some() {
+            return;
+        }
+        let silent = self
+            .members
+            .iter()
+            .filter(|it| it.sends > 0 && (it.waiver.is_some() || !answers(cx, it.host)));
+        let silent = Vec::from_iter(silent.map(|it| it.host));
+        let lots = (!silent.is_empty())
+            .then(|| self.flows_of(log, &silent))
+            .flatten();
+        for (lot, senders) in lots.into_iter().flatten() {
+            if is_meant(lot) && self.member(lot).is_some_and(|it| !it.is_saved()) {
+                let flows = Run::cover(BTreeSet::from_iter(senders.into_values().flatten()));
+                self.start_search(cx, log, (lot, self.ticket()), None, &flows);
+            }
+        }
+    }
+
+    pub(super) fn tend_searches(&mut self, cx: &mut Context, record: &Record) {
+        let mut searches = std::mem::take(&mut self.holders_mut().searches);
+        searches.retain(|&(host, ticket, _), search| {
+            self.tend_search(cx, record, (host, ticket), search)
+        });
+        self.holders_mut().searches = searches;
+    }
+
+    /// Returns whether it goes on.
+    fn tend_search(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        seeker: (HostId, Ticket),
+        search: &mut Search,
+    ) -> bool {
+        let lots = search.flows.iter();
+        let mut places =
+            Vec::from_iter(lots.flat_map(|(&lot, flows)| self.places_of(cx, record, lot, flows)));
+        places.retain(|it| (it.0.host, it.0.ticket) != seeker);
+        // A place that has gone may have given its flows to one that has answered already.
+        if search
+            .asked
+            .keys()
+            .any(|asked| places.iter().all(|it| it.0 != *asked))
+        {
+            search.asked.clear();
+        }
+        let mut waits = false;
+        for &(place, _) in places.iter() {
+            if !answers(cx, place.host) {
+                continue;
+            } else if let Some(brief) = self.brief_at(place)
+                && search.asked.get(&place).is_none_or(|it| it.0 != brief)
+            {
+                let serial = self.order_holder(cx, place.host, place.ticket, Order::TakeStock);
+                search.asked.insert(place, (brief, serial, None));
+            }
+            if search.asked.get(&place).is_none_or(|it| it.2.is_none()) && cx.now() < search.until {
+                self.holders_mut().look_again(cx, place.lot);
+                waits = true;
+            }
+        }
+        if waits {
+            return true;
+        }
+        let (mut unknown, mut found, mut sent) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (place, mut flows) in places {
+            let host = place.host;
+            let Some(List { saved, formers }) =
+                search.asked.get(&place).and_then(|it| it.2.as_ref())
+            else {
+                unknown.push((flows, out_of_reach(host), cx.is_lost(host)));
+                continue;
+            };
+            if formers.is_none() {
+                let message =
+                    format!("host {host} may have the flow on a disk that it cannot read now");
+                unknown.push((flows.clone(), passing(host, message), false));
+            }
+            let listed = BTreeSet::from_iter(
+                saved
+                    .iter()
+                    .chain(formers.iter().flatten())
+                    .flat_map(|it| it.flows()),
+            );
+            flows.retain(|it| listed.contains(it));
+            if let Some(is_for_good) = self
+                .cut_between(cx, place, seeker.0)
+                .filter(|_| record.failure().is_none())
+            {
+                unknown.push((flows, out_of_reach(host), is_for_good));
+            } else if record.failure().is_some() && !self.serves(place) {
+                unknown.push((
+                    flows,
+                    passing(host, format!("the flow is being moved to host {host}")),
+                    false,
+                ));
+            } else {
+                flows.retain(|&it| sent.insert(it));
+                self.supply_from(cx, record, place, seeker, &flows);
+                found.push((Run::cover(flows), Whereabouts::At(host)));
+            }
+        }
+        if let Some(question) = search.question {
+            unknown.sort_by_key(|it| !it.2);
+            let unknown = unknown
+                .into_iter()
+                .map(|(flows, error, is_lost)| match is_lost {
+                    true => (Run::cover(flows), Whereabouts::Lost(error)),
+                    false => (Run::cover(flows), Whereabouts::Unknown(error)),
+                });
+            cx.tell_member(
+                seeker.0,
+                seeker.1,
+                ToMember::Sought(question, unknown.chain(found).collect()),
+            );
+        }
+        false
+    }
+
+    /// If a place cannot send to a host, whether that has lasted for the host timeout.
+    fn cut_between(&self, cx: &Context, place: Place, to: HostId) -> Option<bool> {
+        let mut cuts = self.lot(place.lot).into_iter().flat_map(|lot| &lot.cuts);
+        let is_cut = cuts.any(|it| (it.0, it.1) == (place.host, to));
+        let of_former = self
+            .batches
+            .as_ref()
+            .and_then(|it| it.reach.cut(cx, (place.host, to)));
+        of_former.or(is_cut.then_some(false))
+    }
+}
+
+fn passing(host: HostId, message: String) -> Error {
+    Error::new(Code::Unavailable, message)
+        .at(host)
+        .retry_after(1_000)
+}
