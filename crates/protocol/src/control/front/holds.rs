@@ -12,10 +12,12 @@ use crate::control::context::{Clients, Timer};
 use crate::control::message::Op;
 use crate::control::record::renewal_period;
 use crate::request::{Caller, Code, RequestId, Response};
-use crate::{CoflowId, Nanos};
+use crate::{CoflowId, Nanos, SECOND};
 
 /// A hold on an ID that is not in use looks for its coflow so many times in a host timeout.
 const LOOKS_PER_HOST_TIMEOUT: u64 = 4;
+/// Between renewals, a member's hold looks so often for a verdict or release that may make it needless.
+const REVIEW: Nanos = 5 * SECOND;
 
 /// The coflow, and the request that began the hold.
 pub type HoldId = (CoflowId, RequestId);
@@ -32,6 +34,7 @@ struct Hold {
     requests: Vec<RequestId>,
     /// An end before this time needs no further renewal.
     covered_until: Nanos,
+    renewal_due: Nanos,
 }
 
 impl Holds {
@@ -58,17 +61,25 @@ impl Control {
         let holds = &mut self.front.holds;
         let shared = holds.of(id).find(|(_, hold)| hold.caller == caller);
         let key = shared.map_or((id, request), |(&key, _)| key);
-        let hold = holds.all.entry(key).or_insert_with(|| {
-            let covered_until = covered_until.unwrap_or(self.cx.now());
-            self.cx.set_timer(Timer::Hold(key), covered_until);
-            Hold {
-                caller,
-                requests: Vec::new(),
-                covered_until,
-            }
+        let covered_until = covered_until.unwrap_or(self.cx.now());
+        let hold = holds.all.entry(key).or_insert(Hold {
+            caller,
+            requests: Vec::new(),
+            covered_until,
+            renewal_due: covered_until,
         });
         hold.requests.push(request);
         holds.by_request.insert(request, key);
+        if key.1 == request {
+            self.await_renewal(key, covered_until);
+        }
+    }
+
+    fn await_renewal(&mut self, key: HoldId, mut due: Nanos) {
+        if self.members.know_of_a_lease(key.0) {
+            due = due.min(self.cx.now() + REVIEW);
+        }
+        self.cx.set_timer(Timer::Hold(key), due);
     }
 
     /// A hold that the steward has not heard of lately stays until it has.
@@ -94,9 +105,13 @@ impl Control {
     }
 
     pub(in crate::control) fn renew_hold(&mut self, key: HoldId) {
-        if let Some(hold) = self.front.holds.all.get(&key) {
-            self.start_call(key.0, hold.caller.clone(), Op::Renew, Origin::Hold(key));
+        let Some(hold) = self.front.holds.all.get(&key) else {
+            return;
+        };
+        if self.cx.now() < hold.renewal_due && self.members.know_of_a_lease(key.0) {
+            return self.await_renewal(key, hold.renewal_due);
         }
+        self.start_call(key.0, hold.caller.clone(), Op::Renew, Origin::Hold(key));
     }
 
     pub(super) fn on_hold_renewed(&mut self, key: HoldId, response: Response) {
@@ -123,7 +138,10 @@ impl Control {
             _ => None,
         };
         match pause {
-            Some(pause) => self.cx.set_timer(Timer::Hold(key), now + pause),
+            Some(pause) => {
+                hold.renewal_due = now + pause;
+                self.await_renewal(key, now + pause);
+            }
             None => self.drop_hold(key),
         }
     }
