@@ -214,3 +214,21 @@ fn no_mix_of_old_disks_cuts_and_declarations_gives_a_second_verdict() {
         }
     }
 }
+
+#[test]
+fn founders_may_restart_at_any_point_of_declaring_one_that_never_ran() {
+    for steps in 0..60 {
+        let mut cluster = Cluster::new(0);
+        cluster.found(3);
+        cluster.kill(2);
+        cluster.sleep(5 * SECOND);
+        let declaration = Call::Propose(Proposal::Change(Change::Destroyed(2)));
+        cluster.start(0, CoflowId([0; 16]), declaration);
+        for _ in 0..steps {
+            cluster.step(cluster.now + SECOND);
+        }
+        (0..2).for_each(|host| cluster.boot(host));
+        cluster.sleep(5 * SECOND);
+        assert!(declare(&mut cluster, 0, &[2]), "{steps}");
+    }
+}

@@ -7,6 +7,7 @@
 use super::{Context, Timer};
 use crate::HostId;
 use crate::control::chain::{GroupId, Progress, Restore, Token};
+use crate::control::disk::{self, Found, Key};
 
 pub const WHILE_BEHIND: &str = "this host's disk is from before its cluster's votes last moved, so it votes on \
     nothing until it has heard from the present voters. Start them. If it knows none, give it a `[join]` section \
@@ -23,6 +24,8 @@ pub struct Lag {
     caller: Option<(HostId, Restore)>,
     is_behind: bool,
     acceptance: Option<Acceptance>,
+    /// This disk has had a [young](Context::is_young) boot, so it has missed no move.
+    pub was_young: bool,
     /// How often it has asked its peers to confirm it.
     pub rounds_asked: u64,
     /// The root has answered in this boot.
@@ -34,6 +37,18 @@ struct Acceptance {
     record: Token,
     /// The chain's last restore before it.
     follows_ms: u64,
+}
+
+impl Lag {
+    pub fn new(found: &Found) -> Self {
+        Self {
+            was_young: found
+                .value(Key::Unconfirmed)
+                .and_then(disk::since_ms)
+                .is_some(),
+            ..Self::default()
+        }
+    }
 }
 
 impl Context {

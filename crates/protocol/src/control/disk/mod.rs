@@ -65,7 +65,7 @@ pub enum Key {
     Chain,
     /// The entry that made an epoch after that snapshot.
     Epoch(Epoch),
-    /// The disk was empty, and the root has yet to confirm its chain.
+    /// The disk was empty, and the root has yet to confirm its chain. It has a time once a boot was young.
     Unconfirmed,
     /// A voter's copy of the root's register.
     Root,

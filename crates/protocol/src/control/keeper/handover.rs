@@ -53,6 +53,7 @@ impl Keeper {
                 let is_sure = self.is_sure_of_group(cx, group);
                 let is_vouched_for = cx.is_confirmed()
                     || cx.is_accepted
+                    || cx.lag.was_young
                     || self.inheritance.lists.is_some()
                     || cx.root.slot().accepted.is_some();
                 let was_empty = (!is_vouched_for).then_some(true);

@@ -132,7 +132,8 @@ impl Membership {
             let advice = root_advice(cx).filter(|_| !cx.is_confirmed() || cx.is_provisional)?;
             return Some(format!(
                 "this host's disk was empty, and it votes on no older ID until the hosts that keep the \
-                 membership have answered. {advice}"
+                 membership have answered. {advice}. If those and the empty disks are a quorum, and the cluster \
+                 runs nowhere else, also run `tagflow restore accept` here"
             ));
         };
         match cx.chain().epoch() {
@@ -495,6 +496,7 @@ impl Membership {
             true
         } else if cx.is_young() && !cx.is_confirmed() {
             cx.is_provisional = true;
+            cx.store_since(Key::Unconfirmed, &(), cx.running_ms());
             cx.confirm();
             true
         } else {
