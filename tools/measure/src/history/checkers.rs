@@ -406,7 +406,7 @@ impl Excuses {
                 let fair = self.may_blame(at, coflow, Some(host));
                 self.blames.insert((coflow, host), fair);
             }
-            Event::Rationed => self.short_of_room = true,
+            Event::Rationed | Event::DiskHangs { .. } => self.short_of_room = true,
             Event::Fault(fault) => match *fault {
                 Fault::FillDisk(_) => self.short_of_room = true,
                 Fault::Restart(host, disk) if disk != Disk::Intact => {

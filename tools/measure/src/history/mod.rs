@@ -190,6 +190,13 @@ pub enum Event {
     ReadsRecover {
         host: Host,
     },
+    /// For a while no write to the host's disks ends.
+    DiskHangs {
+        host: Host,
+    },
+    DiskAnswers {
+        host: Host,
+    },
     /// The receiver's copy of a flow is gone.
     Discarded {
         flow: Flow,

@@ -6,7 +6,7 @@ use super::{Event, Fault, Host};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Part {
-    /// It is down, paused or full.
+    /// It is down or paused, or its disks are full or hang.
     Host(Host),
     /// A partition, which keeps every host from some other.
     Network,
@@ -56,6 +56,8 @@ impl Outages {
                 Fault::Reconnect => self.end(Part::Network, at),
                 _ => {}
             },
+            Event::DiskHangs { host } => self.begin(Part::Host(*host), at),
+            Event::DiskAnswers { host } => self.end(Part::Host(*host), at),
             Event::LinksCut { links, relays } => {
                 self.relays = *relays;
                 for outage in &mut self.all {

@@ -19,6 +19,9 @@ const LONGEST_WAIT: Nanos = 10 * SECOND;
 /// A flow may wait 10 s for room from when it is offered, and after a restart that takes some seconds.
 const LONGEST_WAIT_FOR_ROOM: Nanos = 13 * SECOND;
 
+/// For so long the daemon repeats a read that has a loan, and is sent to another host.
+const RECOVERY: Nanos = 3 * SECOND;
+
 pub struct Pending {
     job: usize,
     ask: Ask,
@@ -26,6 +29,8 @@ pub struct Pending {
     made: Nanos,
     /// The job had been told of its admission when it made the call.
     after_admission: bool,
+    /// When a read with a loan was first sent to another host.
+    misdirected_at: Option<Nanos>,
 }
 
 impl Chaos<'_> {
@@ -49,9 +54,13 @@ impl Chaos<'_> {
 
     /// The job has its ID.
     fn begin_job(&mut self, world: &mut World, number: usize) {
+        let names_leaver = self.leavers.keys().any(|&it| self.jobs[number].names(it));
         let job = &mut self.jobs[number];
         job.renewed = world.now;
-        job.welcome = world.now > self.healed && job.rival.is_none() && !self.operator.rationed;
+        job.welcome = world.now > self.healed
+            && job.rival.is_none()
+            && !self.operator.rationed
+            && !names_leaver;
         for entry in 0..self.jobs[number].files.len() {
             self.record_file(world.now, number, entry);
         }
@@ -99,8 +108,9 @@ impl Chaos<'_> {
 
     pub(super) fn enter(&mut self, world: &mut World, number: usize, phase: Phase) {
         let pauses = self.pauses(world.now);
+        let held = self.perhaps_hold(world, number, phase);
         for (pause, ask) in self.jobs[number].enter(phase, &mut self.rng, pauses) {
-            self.ask_later(world, pause, number, ask);
+            self.ask_later(world, held + pause, number, ask);
             if matches!(phase, Phase::Away | Phase::Sweeping) {
                 self.latest_progress = self.latest_progress.max(world.now + pause);
             }
@@ -124,7 +134,7 @@ impl Chaos<'_> {
         }
     }
 
-    fn lapse(&mut self, now: Nanos, number: usize) {
+    pub(super) fn lapse(&mut self, now: Nanos, number: usize) {
         if self.limits.complete_lease.is_some() {
             self.leave(now, number);
         } else if !std::mem::replace(&mut self.jobs[number].lapsed, true) {
@@ -153,11 +163,12 @@ impl Chaos<'_> {
     }
 
     pub(super) fn renew(&mut self, world: &mut World, number: usize) {
+        let is_held = self.renew_by_hold(world, number);
         let job = &self.jobs[number];
         if job.phase >= Phase::Releasing {
             return;
         }
-        let renews = job.admitted && job.phase != Phase::Away;
+        let renews = job.admitted && job.phase != Phase::Away && !is_held;
         let interval = self.limits.lease / 8;
         if world.now + interval >= job.renewed + self.limits.lease {
             self.lapse(world.now, number);
@@ -188,6 +199,7 @@ impl Chaos<'_> {
             host,
             made,
             after_admission,
+            misdirected_at: None,
         };
         if world.node(host).process.is_none() {
             return self.retry(world, &call);
@@ -249,6 +261,21 @@ impl Chaos<'_> {
         }
     }
 
+    pub(super) fn relocate(&mut self, world: &mut World, id: RequestId) {
+        if let Some(call) = self.calls.get(&id) {
+            let job = &self.jobs[call.job];
+            let request = Request {
+                coflow: job.id,
+                caller: Caller {
+                    loan: Some(id),
+                    ..Caller::default()
+                },
+                call: job.call(call.job, call.ask),
+            };
+            world.input(call.host, Input::Request(id, Box::new(request)));
+        }
+    }
+
     /// Ends a call that will get no answer.
     pub(super) fn give_up(&mut self, world: &mut World, id: RequestId) {
         if let Some(call) = self.calls.remove(&id) {
@@ -269,7 +296,17 @@ impl Chaos<'_> {
         if let Response::Status(status) = &response {
             self.admitted.insert(status.ticket);
         }
+        self.note_loads(world);
+        if matches!(&response, Response::Error(error) if error.code == Code::WrongHost)
+            && self.has_loan(id)
+            && let Some(call) = self.calls.get_mut(&id)
+            && !self.jobs[call.job].formers.contains(&call.host)
+            && world.now < *call.misdirected_at.get_or_insert(world.now) + RECOVERY
+        {
+            return self.later(world, RECOVERY / 100, Alarm::Relocate(id));
+        }
         let Some(call) = self.calls.remove(&id) else {
+            self.reply_to_hold(world, id, &response);
             return self.reply_to_stream(world, id, response);
         };
         let coflow = (call.job as Coflow, self.jobs[call.job].id);
@@ -286,6 +323,12 @@ impl Chaos<'_> {
             self.wrong(world.now, &call, answer);
         }
         let answered = match (response, call.ask) {
+            (Response::Error(error), Ask::Read(flow))
+                if let Some(holder) = self.refuter(world, &call, flow, &error) =>
+            {
+                let answer = format!("{error:?}, though host {holder} has it");
+                self.wrong(world.now, &call, answer)
+            }
             (Response::Error(error), Ask::Read(_))
                 if error.code == Code::WrongHost
                     && self.has_loan(id)
@@ -294,7 +337,7 @@ impl Chaos<'_> {
                 self.wrong(world.now, &call, error.message)
             }
             (Response::Error(error), Ask::Read(id))
-                if let Some(ruling) = self.judge_holders_error(call.job, id, &error) =>
+                if let Some(ruling) = self.judge_holders_error(world, call.job, id, &error) =>
             {
                 ruling.unwrap_or_else(|answer| self.wrong(world.now, &call, answer))
             }
@@ -349,6 +392,29 @@ impl Chaos<'_> {
         }
     }
 
+    /// A host whose disk shows that this answer to a read is false.
+    fn refuter(
+        &self,
+        world: &World,
+        call: &Pending,
+        flow: FlowId,
+        error: &Error,
+    ) -> Option<HostId> {
+        let job = &self.jobs[call.job];
+        let mut holders = self
+            .members_with(world, (job.ticket?, flow), call.made)
+            .into_iter();
+        match &job.verdict {
+            // Only its holders serve a failed coflow's flow.
+            Some((at, Verdict::Failed(failure))) => {
+                let is_denial =
+                    *at <= call.made && (error.code == Code::DataLost || **failure == *error);
+                holders.find(|&it| is_denial && it == call.host)
+            }
+            _ => holders.find(|_| error.code == Code::DataLost),
+        }
+    }
+
     /// Every lease has run out long ago, so a coflow that is left has had its verdict, and has flows.
     fn swept(&mut self, now: Nanos, call: &Pending, response: Response) -> bool {
         match response {
@@ -394,8 +460,12 @@ impl Chaos<'_> {
         }
         let job = &mut self.jobs[call.job];
         self.recorder.admitted(now, coflow, host, status.ticket);
-        job.admitted = true;
+        (job.admitted, job.ticket) = (true, Some(status.ticket));
+        job.released |= status.released;
         job.renewed = job.renewed.max(call.made);
+        if job.phase <= Phase::Rerouting && call.ask != Ask::Renew {
+            job.changed_at = now;
+        }
         let mut holders = status.risks.iter().flat_map(|risk| &risk.holders);
         job.lacks_room = (status.holdups.iter()).any(|holdup| holdup.1 == Holdup::NoRoom)
             || holders.any(|it| it.state == HolderState::Blocked);
@@ -419,6 +489,8 @@ impl Chaos<'_> {
             }
         }
         let Some(verdict) = status.verdict else {
+            let wanted_until = call.made.min(job.first_rerouted_at.unwrap_or(now));
+            job.wanted_until = job.wanted_until.max(wanted_until);
             let due = matches!(call.ask, Ask::Wait | Ask::Cancel | Ask::Release);
             let known = job
                 .verdict
@@ -452,7 +524,7 @@ impl Chaos<'_> {
         length: u64,
     ) -> bool {
         let replica = world.node(call.host).disk.image.replica(key);
-        if world.node(call.host).reads_fail {
+        if !world.node(call.host).disk.reaches(key) {
             world.input(call.host, Input::Damage(key));
             // Without its source, this copy is the only one.
             if self.rng.u32(..8) == 0 {
@@ -486,6 +558,9 @@ impl Chaos<'_> {
         {
             return self.wrong(world.now, call, "a former sender's bytes".into());
         }
+        if let Some((ticket, version)) = job.ticket.zip(version) {
+            self.saved.note_read(ticket, id, version);
+        }
         let result = Ok(content(length, version));
         self.recorder.record(
             world.now,
@@ -499,10 +574,17 @@ impl Chaos<'_> {
 
     fn error(&mut self, now: Nanos, call: &Pending, error: Error) -> bool {
         let (coflow, host) = (call.job as Coflow, call.host);
+        let names_leaver = self.names_leaver(&error);
         let job = &mut self.jobs[call.job];
 
         let event = match (error.code, call.ask) {
             (Code::Unavailable, _) => return false,
+            (_, Ask::Submit) if names_leaver && !call.after_admission => {
+                job.refusal = Some(error.message);
+                return true;
+            }
+            (_, Ask::Add(part)) if names_leaver && !job.batches[part].added => return true,
+            (_, Ask::Reroute | Ask::Rehome(..)) if names_leaver => return true,
             (Code::DataLost | Code::HostLost, Ask::Read(_))
                 if self
                     .misreading
@@ -588,9 +670,17 @@ impl Chaos<'_> {
         let calm = self.healed.max(self.operator.calm_since());
         let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
         let limit = |id, call: &Pending| match &self.jobs[call.job] {
+            // Work that names a host which has already stopped waits for it as for any silent one.
+            job if job.verdict.is_none() && self.names_stopped_host(job) => {
+                LONGEST_WAIT + self.limits.host_timeout
+            }
             // Hosts may refuse a second copy for the host timeout.
             job if job.lacks_room && job.spare_copies > 0 && job.verdict.is_none() => {
                 LONGEST_WAIT_FOR_ROOM + self.limits.host_timeout
+            }
+            // So does a read that needs a source on such a host.
+            job if matches!(call.ask, Ask::Read(flow) if self.needs_leaver(job, flow)) => {
+                LONGEST_WAIT + self.limits.host_timeout
             }
             job if job.lacks_room => LONGEST_WAIT_FOR_ROOM,
             // No status shows that a loan lacks room.
@@ -625,6 +715,14 @@ impl Chaos<'_> {
         if self.operator.is_busy() {
             let what = "handovers that hold up the operator".into();
             self.recorder.record(now, Event::Leftover { host: 0, what });
+        }
+        for &host in self
+            .leavers
+            .keys()
+            .filter(|it| self.operator.list.contains(it))
+        {
+            let what = "coflows or votes that keep it from leaving".into();
+            self.recorder.record(now, Event::Leftover { host, what });
         }
         for event in self.streams.stuck() {
             self.recorder.record(now, event);

@@ -13,13 +13,31 @@ use crate::world::{Image, Input, NEVER, Node, World};
 
 impl Chaos<'_> {
     pub(super) fn inject(&mut self, world: &mut World, fault: Fault) {
+        let fault = match fault {
+            Fault::Crash(host)
+            | Fault::Restart(host, _)
+            | Fault::Pause(host)
+            | Fault::Resume(host)
+                if !self.operator.list.contains(&host) =>
+            {
+                return;
+            }
+            Fault::Restart(host, disk)
+                if disk != Disk::Intact && !self.operator.can_spare_state(world, host) =>
+            {
+                Fault::Restart(host, Disk::Intact)
+            }
+            fault => fault,
+        };
+        self.operator.watch_voters(world);
         self.recorder.record(world.now, Event::Fault(fault.clone()));
         match fault {
             Fault::Crash(host) => world.crash(host),
             Fault::Restart(host, disk) => {
                 self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
-                if let Some(holders) = self.holders.as_mut().filter(|_| disk != Disk::Intact) {
-                    holders.forgetful.insert(host);
+                if disk != Disk::Intact {
+                    self.saved.lost_at.insert(host, world.now);
+                    self.operator.behind.insert(host);
                 }
                 world.node_mut(host).is_founder &= disk != Disk::Empty;
                 let is_copied = host > 0 && self.operator.copies && self.rng.bool();
@@ -95,9 +113,9 @@ impl Chaos<'_> {
             .record(world.now, Event::LinksCut { links, relays });
     }
 
-    /// In some runs one host's reads all fail for a while.
-    pub(super) fn plan_read_errors(&mut self, world: &mut World, rng: &mut Rng) {
-        if rng.u32(..4) == 0 {
+    /// In some runs one host's reads all fail for a while. Returns that host.
+    pub(super) fn plan_read_errors(&mut self, world: &mut World, rng: &mut Rng) -> Option<HostId> {
+        (rng.u32(..4) == 0).then(|| {
             let (host, start) = (
                 rng.host(..self.operator.first_spare),
                 rng.u64(..=self.healed / 2),
@@ -106,7 +124,8 @@ impl Chaos<'_> {
             self.later(world, start, Alarm::FailReads(host, true));
             self.later(world, end, Alarm::FailReads(host, false));
             self.healed = self.healed.max(end);
-        }
+            host
+        })
     }
 
     pub(super) fn fail_reads(&mut self, world: &mut World, host: HostId, failing: bool) {
@@ -116,7 +135,7 @@ impl Chaos<'_> {
             false => Event::ReadsRecover { host },
         };
         self.recorder.record(world.now, event);
-        world.node_mut(host).reads_fail = failing;
+        world.change_disk(host, |disk| disk.reads_fail = failing);
         self.misreading
             .insert(host, if failing { NEVER } else { world.now });
     }

@@ -3,18 +3,18 @@
 //!
 //! The history's checkers follow each flow on its receiver alone, so the other holders are checked here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tagflow_measure::draw::Draw;
 use tagflow_measure::history::Event;
-use tagflow_protocol::request::{Call, Code, Error, Request, RequestId, Risk, Status, Verdict};
+use tagflow_protocol::request::{Call, Code, Error, Request, RequestId, Status, Verdict};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::{FlowId, HostId, Nanos, Run, SECOND, Ticket};
 
 use super::job::{Ask, Job, Phase, spread};
 use super::operator::Task;
 use super::{Alarm, Chaos, recorder};
-use crate::world::{Image, Input, World, Written};
+use crate::world::{Image, Input, Node, World, Written};
 
 /// Runs with seeds from this one on have holders.
 pub const FIRST_SEED_WITH_HOLDERS: u64 = 1_000_000_000;
@@ -23,10 +23,6 @@ const REPAIR_TIME: Nanos = 15 * SECOND;
 
 #[derive(Default)]
 pub struct Holders {
-    /// By the host and salt of a ticket, which its copies share, the hosts that have ever had each flow synced.
-    synced: BTreeMap<(HostId, u32, FlowId), BTreeSet<HostId>>,
-    /// The hosts whose disks have lost anything.
-    pub forgetful: BTreeSet<HostId>,
     /// By job, when it last asked for a reroute after the verdict.
     pub rehomed_at: BTreeMap<usize, Nanos>,
     /// By job, its ticket and where it was last told to read each flow.
@@ -36,32 +32,12 @@ pub struct Holders {
     loans: BTreeMap<RequestId, RequestId>,
 }
 
-impl Holders {
-    /// The hosts that have ever had one of these flows synced.
-    pub fn holders_of(
-        &self,
-        Ticket { host, salt, .. }: Ticket,
-        (first, last): (FlowId, FlowId),
-    ) -> impl Iterator<Item = HostId> {
-        self.synced
-            .range((host, salt, first)..=(host, salt, last))
-            .flat_map(|it| it.1)
-            .copied()
-    }
-
-    /// How many hosts have ever had the flow synced.
-    pub fn synced_by(&self, Ticket { host, salt, .. }: Ticket, flow: FlowId) -> usize {
-        self.synced
-            .get(&(host, salt, flow))
-            .map_or(0, BTreeSet::len)
-    }
-}
-
-/// When a host last came upon new damage in the coflow. No simulated host scans its disk, so that repair could begin no sooner.
-fn last_found_damage(world: &World, coflow: Ticket) -> Nanos {
+/// When a host last came upon new damage in a receiver's lot. No simulated host scans its disk, so that repair could begin no sooner.
+fn last_found_damage(world: &World, (job, coflow): (&Job, Ticket), receiver: HostId) -> Nanos {
     let processes = world.nodes.iter().filter_map(|it| it.process.as_ref());
     let found = processes.flat_map(|it| &it.damage_found_at);
     let found = found.filter(|(key, _)| key.ticket == coflow || key.ticket.is_copy_of(coflow));
+    let found = found.filter(|(key, _)| job.receiver_of(key.with_copy(0).flow) == receiver);
     found.map(|(_, &at)| at).max().unwrap_or(0)
 }
 
@@ -129,18 +105,10 @@ impl Chaos<'_> {
         }
     }
 
-    pub(super) fn note_holder(&mut self, now: Nanos, host: HostId, written: Written) {
-        let (Some(holders), piece) = (&mut self.holders, written.append.piece) else {
-            return;
-        };
+    /// The history has only receivers' writes.
+    pub(super) fn check_origin(&mut self, now: Nanos, host: HostId, written: Written) {
+        let piece = written.append.piece;
         let (salt, flow) = (piece.key.ticket.salt, piece.key.with_copy(0).flow);
-        if written.whole {
-            holders
-                .synced
-                .entry((piece.key.ticket.host, salt, flow))
-                .or_default()
-                .insert(host);
-        }
         if let Some(origin) = written.append.origin
             && (origin.salt, origin.flow, origin.offset) != (salt, flow, piece.offset)
         {
@@ -181,9 +149,14 @@ impl Chaos<'_> {
             return receiver;
         };
         match holders.hints.remove(&(number, flow)) {
-            Some(host) => host,
-            None if self.jobs[number].verdict.is_some() && self.rng.bool() => self.any_host(now),
-            None => receiver,
+            Some(host)
+                if self.operator.list.contains(&host) || !self.leavers.contains_key(&host) =>
+            {
+                host
+            }
+            _ if self.jobs[number].verdict.is_some() && self.rng.bool() => self.any_host(now),
+            _ if !self.operator.is_member(receiver) => self.any_host(now),
+            _ => receiver,
         }
     }
 
@@ -249,28 +222,28 @@ impl Chaos<'_> {
 
     /// The operator removes hosts without moving their flows.
     pub(super) fn may_have_lost_flows(&self, host: HostId) -> bool {
-        self.holders.iter().any(|it| it.forgetful.contains(&host))
+        self.saved.lost_at.contains_key(&host)
             || self.misreading.contains_key(&host)
             || !self.operator.is_member(host)
     }
 
     /// Whether every copy of a flow may be gone, and its source too.
     fn may_be_lost(&self, holders: &Holders, number: usize, flow: FlowId) -> bool {
-        let (job, Ticket { host, salt, .. }) = (&self.jobs[number], holders.tickets[&number]);
-        let has_lost = |host: &&HostId| self.may_have_lost_flows(**host);
-        let synced = holders
-            .synced
-            .get(&(host, salt, flow))
-            .into_iter()
-            .flatten();
+        let (job, ticket) = (&self.jobs[number], holders.tickets[&number]);
+        let losers = self
+            .saved
+            .holders(ticket, flow)
+            .filter(|&it| self.may_have_lost_flows(it));
         // A flow that only its lot's sum could prove needs the lot's other sources too.
-        synced.filter(has_lost).count() > job.spare_copies.into()
-            && job.files.iter().any(|it| it.version > 0)
+        let lacks_source = job.files.iter().any(|it| it.version > 0)
+            || job.senders.iter().any(|&it| !self.operator.is_member(it));
+        losers.count() > job.spare_copies.into() && lacks_source
     }
 
     /// Judges a read that failed for where its flow is. Returns whether that is final, or why it is wrong.
     pub(super) fn judge_holders_error(
         &mut self,
+        world: &World,
         number: usize,
         flow: FlowId,
         error: &Error,
@@ -286,18 +259,22 @@ impl Chaos<'_> {
             }
             // It may have completed, and been moved.
             (Code::WrongHost, false) => Some(Ok(true)),
+            // Its sources have left with their host.
+            (Code::HostLost, true)
+                if error.host.is_some_and(|it| self.was_let_go(it))
+                    && self.may_be_lost(holders, number, flow)
+                    && self
+                        .members_with(world, (holders.tickets[&number], flow), world.now)
+                        .is_empty() =>
+            {
+                Some(Ok(true))
+            }
             // A loan may have no room.
             (Code::HostLost | Code::NoSpace | Code::OverQuota, true) => Some(Ok(false)),
             (Code::DataLost, true) if self.may_be_lost(holders, number, flow) => Some(Ok(true)),
             (Code::DataLost, true) => Some(Err(error.message.clone())),
             _ => None,
         }
-    }
-
-    /// No healing lifts a tight limit, so a lot may then wait, if its status says so.
-    fn waits_for_room(&self, risk: &Risk) -> bool {
-        let code = risk.obstacle.as_ref().map(|it| it.code);
-        self.operator.rationed && matches!(code, Some(Code::OverQuota | Code::Overloaded))
     }
 
     /// Checks a complete coflow's status against the disks.
@@ -318,11 +295,10 @@ impl Chaos<'_> {
             self.holders.as_ref().expect("it was just seen"),
             &self.jobs[number],
         );
-        let (Ticket { host, salt, .. }, wanted) =
-            (status.ticket, 1 + usize::from(job.spare_copies));
+        let (ticket, wanted) = (status.ticket, 1 + usize::from(job.spare_copies));
         for flow in job.added_flows() {
-            let synced = holders.synced.get(&(host, salt, flow));
-            if synced.map_or(0, BTreeSet::len) < wanted {
+            let synced = Vec::from_iter(self.saved.holders(ticket, flow));
+            if synced.len() < wanted {
                 return Err(format!(
                     "complete, though only {synced:?} have synced {flow:?}"
                 ));
@@ -333,36 +309,68 @@ impl Chaos<'_> {
             .max(self.operator.calm_since())
             .max(job.advanced);
         let calm = calm.max(holders.rehomed_at.get(&number).copied().unwrap_or(0));
-        let calm = calm.max(last_found_damage(world, status.ticket));
-        let is_repaired = world.now > calm + REPAIR_TIME + self.limits.host_timeout / 2;
-        if !is_repaired
-            || status.released
-            || job.left
-            || job
-                .added_flows()
-                .any(|it| self.may_be_lost(holders, number, it))
-        {
+        let calm = calm.max(job.verdict.as_ref().map_or(world.now, |it| it.0));
+        let due_since = world
+            .now
+            .saturating_sub(REPAIR_TIME + self.limits.host_timeout / 2);
+        if calm >= due_since || status.released || job.left {
             return Ok(());
-        } else if !status.risks.is_empty() {
-            return match (status.risks.iter()).all(|it| self.waits_for_room(it)) {
-                true => Ok(()),
-                false => Err(format!("{:?} in a healed cluster", status.risks)),
-            };
         }
-        for flow in job.added_flows() {
-            let members = world
-                .nodes
-                .iter()
-                .filter(|it| self.operator.is_member(it.id));
-            let holding = Vec::from_iter(
-                members
-                    .filter(|it| it.disk.image.has_whole(status.ticket, flow))
-                    .map(|it| it.id),
-            );
-            if holding.len() != wanted {
-                return Err(format!("no risk, though {holding:?} have {flow:?}"));
+        for &receiver in &job.receivers {
+            let lot = || {
+                job.added_flows()
+                    .filter(|&it| job.receiver_of(it) == receiver)
+            };
+            let is_lost = |flow| {
+                self.may_be_lost(holders, number, flow)
+                    && self
+                        .members_with(world, (ticket, flow), due_since)
+                        .is_empty()
+            };
+            if last_found_damage(world, (job, ticket), receiver) >= due_since || lot().any(is_lost)
+            {
+                continue;
+            }
+            // No healing lifts a tight limit, so a lot may then wait, if its status says so.
+            let lacks_room =
+                |it: &Error| self.lacked_room(world, it, job.bytes_for(receiver), due_since);
+            match status.risks.iter().find(|it| it.receiver == receiver) {
+                Some(risk) if risk.obstacle.as_ref().is_some_and(lacks_room) => {}
+                Some(risk) => return Err(format!("{risk:?} in a healed cluster")),
+                None => {
+                    lot().try_for_each(|flow| self.check_count(world, (ticket, flow), wanted))?
+                }
             }
         }
-        Ok(())
+        match status
+            .risks
+            .iter()
+            .find(|it| !job.receivers.contains(&it.receiver))
+        {
+            Some(risk) if !job.may_be_rerouted() => Err(format!("{risk:?}, of no receiver")),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_count(
+        &self,
+        world: &World,
+        (ticket, flow): (Ticket, FlowId),
+        wanted: usize,
+    ) -> Result<(), String> {
+        let members = world
+            .nodes
+            .iter()
+            .filter(|it| self.operator.is_member(it.id));
+        let has_it = |node: &&Node| {
+            node.disk
+                .image
+                .copies(ticket, flow)
+                .any(|it| it.sums().is_some())
+        };
+        match Vec::from_iter(members.filter(has_it).map(|it| it.id)) {
+            holding if holding.len() == wanted => Ok(()),
+            holding => Err(format!("no risk, though {holding:?} have {flow:?}")),
+        }
     }
 }

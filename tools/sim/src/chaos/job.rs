@@ -8,8 +8,9 @@ use tagflow_measure::draw::Draw;
 use tagflow_measure::history::Event;
 use tagflow_measure::workload::Stage;
 use tagflow_protocol::request::{Call, Estimate, Verdict};
-use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos};
+use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, Ticket};
 
+use super::holds::Hold;
 use super::recorder::{content, flow};
 use super::waits::Waits;
 use crate::shuffle;
@@ -107,6 +108,17 @@ pub struct Job<'a> {
     /// It began in a sound cluster with room to spare, which has no reason to refuse it.
     pub welcome: bool,
     pub admitted: bool,
+    pub ticket: Option<Ticket>,
+    /// A host has said that its coflow is released.
+    pub released: bool,
+    /// A flow whose sync ended later may have come after a reroute or a failure, and was never saved.
+    pub wanted_until: Nanos,
+    pub first_rerouted_at: Option<Nanos>,
+    /// When it last heard of a batch or a reroute of its own.
+    pub changed_at: Nanos,
+    pub hold: Option<Hold>,
+    /// It reads what was saved of a failed coflow.
+    pub salvages: bool,
     pub refusal: Option<String>,
     pub verdict: Option<(Nanos, Verdict)>,
     /// When the latest call that surely renewed the lease was made.
@@ -180,6 +192,13 @@ impl<'a> Job<'a> {
             unanswered: 0,
             welcome: false,
             admitted: false,
+            ticket: None,
+            released: false,
+            wanted_until: 0,
+            first_rerouted_at: None,
+            changed_at: 0,
+            hold: None,
+            salvages: false,
             refusal: None,
             verdict: None,
             renewed: 0,
@@ -295,6 +314,7 @@ impl<'a> Job<'a> {
                 }
             }
             Phase::Waiting | Phase::Away if self.is_complete() => Phase::Reading,
+            Phase::Waiting if self.salvages && self.verdict.is_some() => Phase::Rereading,
             Phase::Reading if rng.bool() => Phase::Rereading,
             Phase::Reading if pauses.away.is_some() && !self.lapsed && rng.bool() => Phase::Away,
             Phase::Waiting | Phase::Reading | Phase::Rereading | Phase::Away => Phase::Releasing,

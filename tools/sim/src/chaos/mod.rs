@@ -4,15 +4,20 @@
 //! submit whole or in batches, race each other for an ID, cancel, vanish, and read bytes back.
 
 mod ageing;
+mod ailments;
 mod blackout;
 mod calls;
 mod drafts;
 mod faults;
 mod holders;
+mod holds;
 mod job;
+mod leavers;
 mod operator;
 mod recorder;
 mod reroutes;
+mod room;
+mod saved;
 mod soak;
 mod streams;
 mod waits;
@@ -26,12 +31,16 @@ use tagflow_measure::history::{self, Budget, Event, Fault, FaultKind, History, P
 use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::io::Writers;
-use tagflow_protocol::request::{Code, Error, RequestId, Verdict};
-use tagflow_protocol::{FlowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket, control};
+use tagflow_protocol::request::{
+    Call, Caller, Code, Error, Request, RequestId, Selection, Verdict,
+};
+use tagflow_protocol::{
+    CoflowId, FlowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket, control,
+};
 
 use crate::alarms::Alarms;
 use crate::world::{
-    Bug, Image, NEVER, Notice, Opened, Scenario, Shard, SourceRequest, World, millis, nanos,
+    Bug, Image, Input, NEVER, Notice, Opened, Scenario, Shard, SourceRequest, World, millis, nanos,
 };
 use crate::{Options, shuffle};
 use blackout::Ids;
@@ -39,6 +48,7 @@ use calls::Pending;
 pub use holders::FIRST_SEED_WITH_HOLDERS;
 use holders::Holders;
 use job::{Ask, Job, Phase};
+pub use leavers::FIRST_SEED_WITH_LEAVERS;
 use operator::{Operator, Task};
 use recorder::Recorder;
 pub use soak::{Totals, small_case, soak};
@@ -52,6 +62,9 @@ const MOST_TIMES_SAVED: u32 = 20;
 
 /// The work of a cluster's first start grows with the square of its size.
 const MOST_HOSTS_THAT_MEET: usize = 64;
+
+/// Between a host's transport and its control plane.
+const LONGEST_LAG: Nanos = 5 * MILLISECOND;
 
 /// A finished run.
 pub struct Run {
@@ -71,6 +84,7 @@ enum Alarm {
     Start(usize),
     Ask(usize, u32, Ask),
     GiveUp(RequestId),
+    Relocate(RequestId),
     Renew(usize),
     Quit(usize),
     Source(HostId, Box<SourceRequest>),
@@ -78,6 +92,9 @@ enum Alarm {
     CutLinks(Vec<(HostId, HostId)>),
     /// The host's reads begin to fail, or succeed again.
     FailReads(HostId, bool),
+    Ail(HostId, ailments::Ailment),
+    Hold(usize, holds::Task),
+    Leaver(HostId),
     Operator(Task),
     Stream(streams::Task),
     Audit,
@@ -113,6 +130,11 @@ struct Chaos<'a> {
     /// Some clock has been wrong by a day or more.
     wild_clocks: bool,
     holders: Option<Holders>,
+    saved: saved::SavedFlows,
+    loads: room::Loads,
+    /// Its seed is one that may draw leavers, ailing disks and holds.
+    has_leavers: bool,
+    leavers: BTreeMap<HostId, leavers::Leaver>,
     streams: Streams<'a>,
     ids: Ids,
     ended: bool,
@@ -149,6 +171,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let settled = second_act + u64::from(aged) * (nanos(workload.span_ms()) + 12 * SECOND);
     let link = workload.link_bytes_per_s();
     let alone = workload.stages.iter().map(|stage| stage.alone_ms(link));
+    let has_leavers = options.seed >= FIRST_SEED_WITH_LEAVERS;
     let mut chaos = Chaos {
         rng,
         operator,
@@ -172,6 +195,10 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         has_freed_drafts: false,
         wild_clocks: false,
         holders: None,
+        saved: saved::SavedFlows::default(),
+        loads: room::Loads::new(),
+        has_leavers,
+        leavers: BTreeMap::new(),
         streams: Streams::default(),
         ids,
         ended: false,
@@ -179,7 +206,11 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let mut world = options.world(setup, 0);
     chaos.plan_lags(&mut world, &mut habits);
     chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
-    chaos.plan_read_errors(&mut world, &mut habits);
+    let misreader = chaos.plan_read_errors(&mut world, &mut habits);
+    if has_leavers {
+        chaos.plan_ailments(&mut world, misreader);
+        chaos.plan_leavers(&mut world);
+    }
     let has_holders = options.seed >= FIRST_SEED_WITH_HOLDERS && workload.hosts > 1;
     if has_holders {
         chaos.plan_moves(&mut world);
@@ -193,7 +224,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     }
     // Reroutes fail or finish many coflows that would otherwise wait for a fault to end.
     let reroutes = Rng::with_seed(options.seed.rotate_left(24)).bool();
-    (chaos.jobs.iter_mut()).for_each(|job| job.reroutes = reroutes);
+    (chaos.jobs.iter_mut()).for_each(|job| (job.reroutes, job.salvages) = (reroutes, has_leavers));
     chaos.start_operator(
         &mut world,
         second_act,
@@ -207,7 +238,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         );
     }
     let first_audit = chaos.healed.max(nanos(workload.span_ms())) + SECOND;
-    chaos.latest_progress = first_audit;
+    chaos.latest_progress = chaos.latest_progress.max(first_audit);
     chaos.later(&mut world, first_audit, Alarm::Audit);
 
     let mut shard = Shard {
@@ -275,7 +306,7 @@ impl<'a> Chaos<'a> {
 
     fn plan_lags(&mut self, world: &mut World, rng: &mut Rng) {
         for node in &mut world.nodes {
-            node.lag = [0, 50 * MICROSECOND, 5 * MILLISECOND][rng.usize(..3)];
+            node.lag = [0, 50 * MICROSECOND, LONGEST_LAG][rng.usize(..3)];
             if let Some(process) = &mut node.process {
                 process.host.set_lag(node.lag);
             }
@@ -307,20 +338,29 @@ impl<'a> Chaos<'a> {
             }
             Alarm::Ask(..) => {}
             Alarm::GiveUp(call) => self.give_up(world, call),
+            Alarm::Relocate(call) => self.relocate(world, call),
             Alarm::Renew(job) => self.renew(world, job),
             Alarm::Quit(job) => self.quit(world, job),
             Alarm::Source(host, request) => self.open_source(world, host, request),
             Alarm::Fault(fault) => self.inject(world, fault),
             Alarm::CutLinks(cuts) => self.cut_links(world, cuts),
             Alarm::FailReads(host, failing) => self.fail_reads(world, host, failing),
+            Alarm::Ail(host, ailment) => self.ail(world, host, ailment),
+            Alarm::Hold(job, task) => self.run_hold(world, job, task),
+            Alarm::Leaver(host) => self.poll_leaver(world, host),
             Alarm::Operator(task) => self.operate(world, task),
             Alarm::Stream(task) => self.run_stream(world, task),
             Alarm::Audit => self.audit(world),
             Alarm::Sweep => self.sweep(world),
-            Alarm::End if !self.has_freed_drafts && !self.kept_drafts(world).is_empty() => {
+            // A draft keeps its host from leaving.
+            Alarm::End
+                if !self.has_freed_drafts
+                    && (!self.kept_drafts(world).is_empty() || !self.leavers.is_empty()) =>
+            {
                 self.free_drafts(world)
             }
             Alarm::End => {
+                self.list_coflows(world);
                 for node in world
                     .nodes
                     .iter()
@@ -347,13 +387,14 @@ impl<'a> Chaos<'a> {
             self.ended = true;
             return;
         }
+        self.note_loads(world);
         self.accept_copies(world);
         self.ask_after_room(world);
         self.dismiss_leavers(world);
         let limits = &self.limits;
-        if self.jobs.iter().all(|job| job.phase == Phase::Gone)
-            && self.streams.have_ended()
+        if self.have_clients_gone()
             && !self.operator.is_busy()
+            && !(self.has_freed_drafts && self.has_leavers_running())
         {
             // A record whose ID is ahead of the clock is held for up to one retention time more.
             let made = self.jobs.iter().map(|job| job.id.created_ms()).max();
@@ -367,11 +408,30 @@ impl<'a> Chaos<'a> {
             };
             self.later(world, expiry, next);
         } else if world.now > self.latest_progress + STALL_TIMEOUTS * limits.host_timeout {
+            self.list_coflows(world);
             self.record_stuck(world.now);
             self.ended = true;
         } else {
             self.later(world, SECOND, Alarm::Audit);
         }
+    }
+
+    /// Puts what each host still has into the trace.
+    fn list_coflows(&mut self, world: &mut World) {
+        for host in self.operator.list.clone() {
+            let (after, limit) = (None, 100);
+            let request = Request {
+                coflow: CoflowId([0; 16]),
+                caller: Caller::default(),
+                call: Call::List(Selection::Page { after, limit }),
+            };
+            self.calls_made += 1;
+            world.input(host, Input::Request(self.calls_made, Box::new(request)));
+        }
+    }
+
+    fn have_clients_gone(&self) -> bool {
+        self.jobs.iter().all(|job| job.phase == Phase::Gone) && self.streams.have_ended()
     }
 
     /// The jobs whose ID no client knows to be admitted.
@@ -429,6 +489,11 @@ impl<'a> Chaos<'a> {
             })
         };
         world.open_source(host, &request, result);
+    }
+
+    /// For how long in all the host has been down, or cut off from any other.
+    fn away_ms(&self, now: Nanos, host: HostId) -> f64 {
+        (self.recorder.outages).out_of_reach_ms(millis(now), Some(host), |_, _| true)
     }
 
     /// A host may be blamed once it has been away for most of its timeout.
@@ -515,15 +580,21 @@ impl Scenario for Chaos<'_> {
                     let ended = written.whole.then_some(origin.flow);
                     (job.waits).advance(world.now, ended, job.stage, &self.recorder.outages);
                 }
-                self.note_holder(world.now, host, written);
+                self.saved.note_write(world.now, host, written);
+                self.check_origin(world.now, host, written);
                 self.recorder.written(world.now, host, written);
             }
-            Notice::Discarded(ticket, only) => {
+            Notice::Discarded(ticket, only, sound) => {
+                self.check_copies_remain(world, (host, "deleted", 0), ticket, sound);
                 self.recorder.discarded(world.now, host, ticket, only)
             }
-            Notice::Booted(found) => self.recorder.booted(world.now, host, found),
+            Notice::Booted(found) => {
+                self.recorder.booted(world.now, host, found);
+                self.end_revived_drain(world, host);
+            }
             Notice::Crashed => {
                 self.break_stream_calls(world, host);
+                self.break_holds(world, host);
                 let broken = self.calls.iter().filter(|(_, call)| call.host == host);
                 for id in broken.map(|(&id, _)| id).collect::<Vec<_>>() {
                     self.give_up(world, id);
@@ -599,6 +670,32 @@ mod tests {
             tally.batches_saved > 0 && tally.batches_dropped > 0,
             "{tally:?}"
         );
+    }
+
+    #[test]
+    fn faults_break_no_promise_of_leavers_and_holds() {
+        let first = FIRST_SEED_WITH_LEAVERS;
+        let tally = soak(first..first + 30, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
+    }
+
+    #[test]
+    fn the_checks_of_disks_and_holds_catch_their_planted_bugs() {
+        let planted = [
+            (Bug::LeavesAtOnce, "left with the last sound copy"),
+            (Bug::DropsHolds, "a release that no one asked for"),
+            (Bug::TrustsFailedDisks, "has had a sound copy all along"),
+        ];
+        for (bug, sign) in planted {
+            let catches = |seed| {
+                let (workload, options) = small_case(FIRST_SEED_WITH_LEAVERS + seed);
+                let run = run_with(&workload, &options, false, Some(bug));
+                run.violations.iter().any(|it| it.detail.contains(sign))
+            };
+            assert!((0..400).any(catches), "no run noticed {bug:?}");
+        }
     }
 
     /// In the first, a sender returns after its receiver was told that it is lost. In the second, a

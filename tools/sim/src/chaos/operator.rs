@@ -5,7 +5,7 @@
 //! must move. Every other one that leaves is stopped as soon as a chain shows it to be free. The rest go on
 //! running, and clients go on calling them until all is healed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -16,7 +16,7 @@ use tagflow_protocol::control::{self, Quota};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::job::spread;
-use super::{Alarm, Chaos};
+use super::{Alarm, Chaos, FIRST_SEED_WITH_LEAVERS};
 use crate::world::{Input, Setup, World};
 
 const REPEAT: Nanos = 500 * MILLISECOND;
@@ -62,6 +62,12 @@ pub struct Operator {
     /// One spare is to be destroyed, or has been.
     destroys: bool,
     has_destroyed: bool,
+    /// How many hosts that jobs name are to leave, and those that have been asked to.
+    pub leavers: usize,
+    removed: BTreeSet<HostId>,
+    /// The latest chain that any host has had, and the hosts that have lost state and not caught up.
+    chain: Arc<Chain>,
+    pub behind: BTreeSet<HostId>,
 }
 
 impl Operator {
@@ -113,9 +119,12 @@ impl Operator {
             let rack = racked.then(|| rack.to_string());
             (host, Machine::imagined(host, rack))
         };
+        let has_leavers = setup.seed >= FIRST_SEED_WITH_LEAVERS;
         // With few groups, each has many of the run's coflows when it moves.
         let groups = match Rng::with_seed(setup.seed.rotate_left(8)).u16(..256) {
-            draw if draw == 0 || first_spare > MOST_HOSTS_IN_FEW_GROUPS => Groups::STANDARD,
+            draw if draw == 0 || (first_spare > MOST_HOSTS_IN_FEW_GROUPS && !has_leavers) => {
+                Groups::STANDARD
+            }
             draw => Groups::few(2 << (draw % 4)),
         };
         setup.first = Arc::new(Chain::found_with(groups, (0..founders).map(machine)));
@@ -147,20 +156,52 @@ impl Operator {
             rationed,
             copies: habits.u32(..4) == 0,
             transient_quarters: [1, 1, 3][habits.usize(..3)],
+            leavers: match has_leavers {
+                true => habits
+                    .usize(..=2)
+                    .min(first_spare.saturating_sub(3) as usize),
+                false => 0,
+            },
+            removed: BTreeSet::new(),
+            chain: setup.first.clone(),
+            behind: BTreeSet::new(),
         }
     }
 
     /// How many hosts may lose their synced state: all but one of a quorum, in the smallest generation.
     /// A host that is destroyed counts as one.
     pub fn may_forget(&self) -> usize {
-        let most: usize = match self.first_spare {
-            _ if self.replacements_left > 0 || self.shrinks => 0,
-            0..=1 => 0,
-            2..=3 => 1,
-            4..=5 => 2,
-            _ => 3,
+        let most = match self.replacements_left > 0 || self.shrinks {
+            true => 0,
+            false => spare_voters(self.first_spare as usize - self.leavers),
         };
         most.saturating_sub(self.destroys.into())
+    }
+
+    /// Notes what running hosts know, before a fault stops them.
+    pub fn watch_voters(&mut self, world: &World) {
+        for node in &world.nodes {
+            let Some(host) = node.running() else { continue };
+            if host.chain().epoch() > self.chain.epoch() {
+                self.chain = host.chain().clone();
+            }
+            if self.behind.contains(&node.id)
+                && host.is_confirmed()
+                && host.stats().handovers_left == 0
+            {
+                self.behind.remove(&node.id);
+            }
+        }
+    }
+
+    /// Whether the host may lose its state now. Evictions can leave a group fewer voters than the plan reckoned with.
+    pub fn can_spare_state(&mut self, world: &World, host: HostId) -> bool {
+        self.watch_voters(world);
+        let groups = self.chain.groups_of(host);
+        groups.filter_map(|it| self.chain.voters(it)).all(|voters| {
+            let is_behind = |it: &&HostId| **it == host || self.behind.contains(it);
+            voters.hosts.iter().filter(is_behind).count() <= spare_voters(voters.hosts.len())
+        })
     }
 
     fn has_settled(&self, world: &World) -> bool {
@@ -168,11 +209,16 @@ impl Operator {
             let host = world.node(host).running();
             host.is_some_and(|host| host.stats().handovers_left == 0)
         };
-        (0..self.first_spare).all(|it| settled(&it)) && self.joined.iter().all(settled)
+        (0..self.first_spare).all(|it| self.removed.contains(&it) || settled(&it))
+            && self.joined.iter().all(settled)
     }
 
     pub fn calm_since(&self) -> Nanos {
         self.unsettled_at
+    }
+
+    pub fn unsettle(&mut self, now: Nanos) {
+        self.unsettled_at = now;
     }
 
     pub fn is_busy(&self) -> bool {
@@ -180,8 +226,13 @@ impl Operator {
     }
 
     pub fn is_member(&self, host: HostId) -> bool {
-        host < self.first_spare || self.joined.contains(&host)
+        (host < self.first_spare && !self.removed.contains(&host)) || self.joined.contains(&host)
     }
+}
+
+/// How many of so many voters may lose their state at once.
+fn spare_voters(voters: usize) -> usize {
+    (voters / 2).min(3)
 }
 
 fn is_shown(chain: &Chain, change: &Change) -> bool {
@@ -212,11 +263,9 @@ impl Chaos<'_> {
 
     pub(super) fn operate(&mut self, world: &mut World, task: Task) {
         match task {
+            Task::Drain(host, _) | Task::Move(host, _) if self.is_leaving(world.now, host) => {}
             Task::Drain(host, draining) => world.input(host, Input::Drain(draining)),
-            Task::Move(host, is_moving) => {
-                world.input(host, Input::Drain(is_moving));
-                world.input(host, Input::Move(is_moving));
-            }
+            Task::Move(host, is_moving) => self.set_moving(world, host, is_moving),
             Task::Change if self.operator.changes_left == 0 => {}
             Task::Change => {
                 self.operator.changes_left -= 1;
@@ -227,9 +276,7 @@ impl Chaos<'_> {
                 } {
                     self.decide_change(world);
                 }
-                if std::mem::take(&mut self.operator.is_settled) {
-                    self.later(world, 0, Alarm::Operator(Task::Repeat));
-                }
+                self.start_repeating(world);
                 let pause = spread(&mut self.rng, 10 * SECOND);
                 self.later(world, pause, Alarm::Operator(Task::Change));
             }
@@ -252,6 +299,40 @@ impl Chaos<'_> {
                 self.later(world, pause, Alarm::Operator(Task::Replace));
             }
         }
+    }
+
+    pub(super) fn set_moving(&mut self, world: &mut World, host: HostId, is_moving: bool) {
+        self.trace(world, host, format_args!("moves its flows: {is_moving}"));
+        world.input(host, Input::Drain(is_moving));
+        world.input(host, Input::Move(is_moving));
+    }
+
+    /// A sync that fails after the healing restarts its host, which may then have missed the end of its drain.
+    pub(super) fn end_revived_drain(&mut self, world: &mut World, host: HostId) {
+        let is_draining = world
+            .node(host)
+            .running()
+            .is_some_and(|it| it.stats().draining);
+        if is_draining && world.now > self.healed {
+            self.operate(world, Task::Move(host, false));
+        }
+    }
+
+    fn start_repeating(&mut self, world: &mut World) {
+        if std::mem::take(&mut self.operator.is_settled) {
+            self.later(world, 0, Alarm::Operator(Task::Repeat));
+        }
+    }
+
+    /// Has a leaver's change proposed until the chain shows it.
+    pub(super) fn ask_for_change(&mut self, world: &mut World, change: Change) {
+        let host = change.host().expect("it is about a host");
+        self.trace(world, host, format_args!("is to have {change:?}"));
+        if let Change::Leave(_) = change {
+            self.operator.removed.insert(host);
+        }
+        self.operator.unseen.entry(host).or_default().push(change);
+        self.start_repeating(world);
     }
 
     /// Host 0 is always stable and no copy, so the others need an operator only if it is not confirmed.
@@ -312,6 +393,9 @@ impl Chaos<'_> {
             }
         };
         let host = change.host().expect("it is about a host");
+        if self.leavers.contains_key(&host) {
+            return;
+        }
         // The root may need the declaration before it can take any other change.
         if let (Change::Destroyed(_), Some(unseen)) = (&change, operator.unseen.get_mut(&host)) {
             unseen.retain(|it| matches!(it, Change::Join { .. }));
@@ -330,8 +414,13 @@ impl Chaos<'_> {
             self.later(world, pause, Alarm::Operator(Task::Start(host)));
         } else if let Change::Destroyed(_) = change {
             self.operator.list.retain(|&other| other != host);
-            world.crash(host);
+            self.stop_spare(world, host);
         }
+    }
+
+    fn stop_spare(&mut self, world: &mut World, host: HostId) {
+        self.saved.lost_at.insert(host, world.now);
+        world.crash(host);
     }
 
     /// Has any running host propose each host's next change. It goes on until all groups have moved.
@@ -347,11 +436,13 @@ impl Chaos<'_> {
                 !unseen.is_empty()
             });
             let has_left = |it| host.chain().seat(it).is_some_and(|seat| seat.has_left());
+            let stops = |it| it >= self.operator.first_spare && it % 2 == 1;
             let is_free =
-                |it: &mut HostId| *it % 2 == 1 && has_left(*it) && host.chain().ties_of(*it) == 0;
+                |it: &mut HostId| stops(*it) && has_left(*it) && host.chain().ties_of(*it) == 0;
             free.extend(self.operator.list.extract_if(.., is_free));
         }
-        free.into_iter().for_each(|host| world.crash(host));
+        free.into_iter()
+            .for_each(|host| self.stop_spare(world, host));
         for change in changes {
             self.calls_made += 1;
             world.propose(at, self.calls_made, Proposal::Change(change));

@@ -42,6 +42,7 @@ impl Chaos<'_> {
         let from = *(rng.choice(Vec::from_iter(down)).or(rng.choice(&members)))
             .expect("there are receivers");
         job.formers.insert(from);
+        job.first_rerouted_at.get_or_insert(world.now);
         let spares = (0..self.operator.first_spare).filter(|host| !job.formers.contains(host));
         let Some(to) = rng.choice(Vec::from_iter(spares)) else {
             return false;
@@ -129,11 +130,12 @@ impl Chaos<'_> {
         number: usize,
         response: &Response,
     ) -> Result<(), String> {
+        let names_leaver = matches!(response, Response::Error(error) if self.names_leaver(error));
         let job = &mut self.jobs[number];
         let attempt = job.attempt.as_mut().expect("it was drawn");
         let chosen = match response {
             Response::Status(_) => true,
-            Response::Error(error) if error.code == Code::Decided => false,
+            Response::Error(error) if error.code == Code::Decided || names_leaver => false,
             _ => return Ok(()),
         };
         match attempt.chosen.replace(chosen) {

@@ -11,7 +11,7 @@ use tagflow_measure::report::Outcome;
 use tagflow_measure::workload::{Receiver, Sender, Stage, Workload};
 use tagflow_protocol::transport::Policy;
 
-use super::Run;
+use super::{FIRST_SEED_WITH_LEAVERS, Run};
 use crate::{Grain, Options};
 
 /// What a soak went through, to show that it tested something.
@@ -81,10 +81,13 @@ impl Totals {
     }
 }
 
-/// A cluster of 1 to 12 hosts, and a dozen or so stages that overlap.
+/// A cluster of 1 to 12 hosts or now and then of 25 to 32, and a dozen or so stages that overlap.
 pub fn small_case(seed: u64) -> (Workload, Options) {
     let mut rng = Rng::with_seed(seed ^ 0x5eed);
-    let hosts = rng.host(1..=12);
+    let hosts = match seed >= FIRST_SEED_WITH_LEAVERS && rng.u32(..8) == 0 {
+        true => rng.host(25..=32),
+        false => rng.host(1..=12),
+    };
     let link_gbps = 0.02 * 50f64.powf(rng.f64());
     let span_ms = 30.0 * 200f64.powf(rng.f64());
     let mut arrivals: Vec<f64> = (0..rng.usize(2..=20))

@@ -5,7 +5,7 @@
 //! after the journal entries made before it that concern it. Several disks count as one of their
 //! summed rate, since any of them takes what another is too busy for.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -69,6 +69,12 @@ impl Replica {
         (self.held.prefix() == self.meta.length).then_some(Checksums { crc32c: 0, digest })
     }
 
+    /// Its version, if it is whole and no bit has flipped.
+    pub fn sound_version(&self) -> Option<u32> {
+        self.version
+            .filter(|_| !self.damaged && self.sums().is_some())
+    }
+
     /// What its bytes before `end` stand for, if they can be read.
     pub fn read(&self, end: u64) -> Option<Origin> {
         let origin = self
@@ -84,6 +90,10 @@ impl Replica {
     pub fn truncate(&mut self, end: u64) {
         self.held = Ranges::up_to(self.held.prefix().min(end));
     }
+}
+
+fn sound_flow(key: FlowKey, replica: &Replica) -> Option<(FlowId, u32)> {
+    Some((key.with_copy(0).flow, replica.sound_version()?))
 }
 
 /// A piece and where its bytes were read. An empty flow has no origin.
@@ -151,6 +161,12 @@ impl Syncs {
 pub struct Disk {
     pub image: Image,
     pub full: bool,
+    /// For now, no read succeeds.
+    pub reads_fail: bool,
+    /// For now, no write ends.
+    pub hangs: bool,
+    /// While one of the host's disks is missing, the copies that have bytes on it.
+    pub unmounted: Option<BTreeSet<FlowKey>>,
     speed: DiskSpeed,
     journal: VecDeque<(Nanos, Entry)>,
     journal_synced: u64,
@@ -173,6 +189,9 @@ impl Disk {
         Self {
             image: Image::default(),
             full: false,
+            reads_fail: false,
+            hangs: false,
+            unmounted: None,
             speed,
             journal: VecDeque::new(),
             journal_synced: 0,
@@ -200,6 +219,25 @@ impl Disk {
             let due = self.journal_syncs.done(now, self.speed.sync);
             self.awaited.push_back((due, self.journal_made(), token));
         }
+    }
+
+    pub fn unmount(&mut self, rng: &mut Rng) {
+        let all = self.image.flows.iter();
+        let keys = all
+            .flat_map(|(&ticket, flows)| flows.keys().map(move |&flow| FlowKey { ticket, flow }));
+        let mut keys = BTreeSet::from_iter(keys);
+        keys.retain(|_| rng.bool());
+        self.unmounted = Some(keys);
+    }
+
+    /// Whether a read would get to the copy's bytes, be they sound or not.
+    pub fn reaches(&self, key: FlowKey) -> bool {
+        !self.reads_fail && self.unmounted.as_ref().is_none_or(|it| !it.contains(&key))
+    }
+
+    /// Whether it may have flows that it cannot read now.
+    pub fn is_in_doubt(&self) -> bool {
+        self.reads_fail || self.hangs || self.unmounted.is_some()
     }
 
     pub fn name(&mut self, ticket: Ticket, id: CoflowId) {
@@ -240,29 +278,45 @@ impl Disk {
         }
     }
 
-    /// Deletes one flow of a coflow, or all of them.
-    pub fn discard(&mut self, now: Nanos, ticket: Ticket, only: Option<FlowId>) {
+    /// Deletes one flow of a coflow, or all of them. Returns those that were sound, with their versions.
+    pub fn discard(
+        &mut self,
+        now: Nanos,
+        ticket: Ticket,
+        only: Option<FlowId>,
+    ) -> Vec<(FlowId, u32)> {
         for pending in self.pieces.iter_mut().chain(&mut self.waiting) {
             let key = pending.append.piece.key;
             pending.discarded |= key.ticket == ticket && only.is_none_or(|flow| flow == key.flow);
         }
         let mut flows = self.image.flows.remove(&ticket).unwrap_or_default();
         let gone = flows.extract_if(|&flow, _| only.is_none_or(|only| only == flow));
-        let gone = gone.map(|(flow, replica)| (FlowKey { ticket, flow }, replica));
+        let gone = Vec::from_iter(gone.map(|(flow, replica)| (FlowKey { ticket, flow }, replica)));
+        let sound = gone
+            .iter()
+            .filter_map(|(key, it)| sound_flow(*key, it))
+            .collect();
+        if let Some(unmounted) = &mut self.unmounted {
+            gone.iter().for_each(|it| _ = unmounted.remove(&it.0));
+        }
         let name = only
             .is_none()
             .then(|| self.image.names.remove_entry(&ticket));
         self.enter(
             now,
             Concern::Coflow(ticket),
-            Entry::Discard(gone.collect(), name.flatten()),
+            Entry::Discard(gone, name.flatten()),
         );
         if !flows.is_empty() {
             self.image.flows.insert(ticket, flows);
         }
+        sound
     }
 
     pub fn next_deadline(&self) -> Nanos {
+        if self.hangs {
+            return NEVER;
+        }
         let lazy = self
             .journal
             .front()
@@ -275,6 +329,9 @@ impl Disk {
 
     /// The next thing whose sync has ended by `now`.
     pub fn poll(&mut self, now: Nanos) -> Option<Done> {
+        if self.hangs {
+            return None;
+        }
         self.begin_writes(now);
         if self
             .journal
@@ -366,26 +423,23 @@ impl Image {
         self.flows.get(&key.ticket)?.get(&key.flow)
     }
 
-    /// Whether it has all of a flow, under this coflow's ticket or that of a copy.
-    pub fn has_whole(&self, coflow: Ticket, flow: FlowId) -> bool {
-        let mut coflows = self
-            .flows
-            .iter()
-            .filter(|it| *it.0 == coflow || it.0.is_copy_of(coflow));
-        coflows.any(|(&ticket, flows)| {
-            let is_it = |stored| {
-                FlowKey {
-                    ticket,
-                    flow: stored,
-                }
-                .with_copy(0)
-                .flow
-                    == flow
-            };
-            flows
-                .iter()
-                .any(|(&stored, it)| is_it(stored) && it.sums().is_some())
+    /// What it has of a flow, under this coflow's ticket or that of a copy.
+    pub fn copies(&self, coflow: Ticket, wanted: FlowId) -> impl Iterator<Item = &Replica> {
+        let all = self.flows.iter();
+        let its = all.filter(move |it| *it.0 == coflow || it.0.is_copy_of(coflow));
+        its.flat_map(move |(&ticket, flows)| {
+            let is_it = move |flow| FlowKey { ticket, flow }.with_copy(0).flow == wanted;
+            flows.iter().filter(move |it| is_it(*it.0)).map(|it| it.1)
         })
+    }
+
+    /// By ticket, each sound flow with its version.
+    pub fn sound_flows(&self) -> BTreeMap<Ticket, Vec<(FlowId, u32)>> {
+        let sound = |(&ticket, flows): (&Ticket, &FxHashMap<FlowId, Replica>)| {
+            let sound = |(&flow, it)| sound_flow(FlowKey { ticket, flow }, it);
+            (ticket, flows.iter().filter_map(sound).collect())
+        };
+        self.flows.iter().map(sound).collect()
     }
 
     pub fn reread(&mut self, key: FlowKey) -> Option<Checksums> {

@@ -71,6 +71,9 @@ pub enum Bug {
     NeverSyncsRecords,
     NeverDeletes,
     LeasesCompleteCoflows,
+    LeavesAtOnce,
+    DropsHolds,
+    TrustsFailedDisks,
 }
 
 impl Setup {
@@ -144,8 +147,8 @@ pub enum Notice {
     Reply(RequestId, Box<Response>),
     OpenSource(Box<SourceRequest>),
     Written(Written),
-    /// One flow of a coflow was deleted, or all of them.
-    Discarded(Ticket, Option<FlowId>),
+    /// One flow of a coflow was deleted, or all of them. The list has those that were sound, with their versions.
+    Discarded(Ticket, Option<FlowId>, Vec<(FlowId, u32)>),
     Booted(Vec<StoredFlow>),
     Crashed,
 }

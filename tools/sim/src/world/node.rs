@@ -1,6 +1,7 @@
 //! One machine: does for a [`Host`] what the daemon does.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
@@ -9,13 +10,13 @@ use tagflow_protocol::control::membership::Proposal;
 use tagflow_protocol::io::{
     Boot, Burst, Fresh, Output, SourceInfo, SourceNews, SourceRef, Writers,
 };
-use tagflow_protocol::request::{Call, Caller, Code, Error, Request, RequestId};
+use tagflow_protocol::request::{Call, Caller, Code, Error, Request, RequestId, Response};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
     Checksums, CoflowId, FlowId, FlowKey, Host, HostConfig, HostId, MILLISECOND, Nanos, Ticket,
 };
 
-use super::disk::{Append, Disk, Done, Image, Replica, digest_of};
+use super::disk::{Append, Disk, Done, Replica, digest_of};
 use super::network::{Body, Packet, Port};
 use super::origin::Origin;
 use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Origins, SourceRequest, World};
@@ -23,6 +24,7 @@ use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Origins, SourceRequest
 /// A host with no chain asks so many of the first hosts.
 const MOST_SEEDS: usize = 32;
 const LONG_RECORD_BYTES: usize = 16 << 10;
+const DISK: &str = "/data";
 /// Room on a disk that is not full.
 const FREE_BYTES: u64 = 1 << 60;
 /// What a paused process's socket holds before it drops packets.
@@ -55,6 +57,9 @@ pub enum Input {
     Reread(u32, FlowKey),
     /// The disk has filled up, or been freed.
     Space,
+    /// The disk has hung for the host timeout, or has answered.
+    DiskHealth,
+    AllDisksRead,
     Drain(bool),
     AcceptRestore,
     Move(bool),
@@ -109,12 +114,13 @@ pub struct Node {
     pub lag: Nanos,
     pub process: Option<Process>,
     pub disk: Disk,
+    /// What its host is told of [`Disk::is_in_doubt`].
+    doubts_disk: Arc<AtomicBool>,
     pub port: Port,
     pub rng: Rng,
     pub clock_offset: i64,
     pub fail_next_sync: bool,
-    /// For now, no read of its disk succeeds.
-    pub reads_fail: bool,
+
     pub boots: u32,
     /// What each process that has ended had counted.
     ended: Vec<Counted>,
@@ -135,11 +141,12 @@ impl Node {
             lag: 0,
             process: None,
             disk,
+            doubts_disk: Arc::default(),
             port,
             rng,
             clock_offset: 0,
             fail_next_sync: false,
-            reads_fail: false,
+
             boots: 0,
             ended: Vec::new(),
             scheduled: 0,
@@ -240,12 +247,18 @@ impl World {
             flows,
             names: node.disk.image.names.clone(),
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
-            missing_disk: None,
+            missing_disk: node.disk.unmounted.as_ref().map(|_| DISK.into()),
             moved_journal: None,
             is_copy: node.is_copy,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);
+        let doubts = node.doubts_disk.clone();
+        host.consult_on_disks(Box::new(move |_| {
+            doubts
+                .load(Relaxed)
+                .then(|| (DISK.into(), "cannot be read".into()))
+        }));
         node.boots += 1;
         node.process = Some(Process {
             host,
@@ -256,6 +269,28 @@ impl World {
             damage_found_at: FxHashMap::default(),
         });
         self.input(id, Input::Space);
+        self.report_unmounted_flows(id);
+    }
+
+    /// What a running host that moves its flows tells an operator who waits for that.
+    pub fn unmoved_coflows(&self, id: HostId) -> Option<u64> {
+        let count = self.node(id).running()?.stats().coflows_unmoved?;
+        Some(count * u64::from(!self.setup.has_bug(Bug::LeavesAtOnce)))
+    }
+
+    /// Has a disk fail, or work again.
+    pub fn change_disk(&mut self, id: HostId, change: impl FnOnce(&mut Disk)) {
+        let is_told = !self.setup.has_bug(Bug::TrustsFailedDisks);
+        let node = self.node_mut(id);
+        change(&mut node.disk);
+        node.doubts_disk
+            .store(is_told && node.disk.is_in_doubt(), Relaxed);
+    }
+
+    pub fn report_unmounted_flows(&mut self, id: HostId) {
+        for key in self.node(id).disk.unmounted.clone().into_iter().flatten() {
+            self.input(id, Input::Damage(key));
+        }
     }
 
     /// Cuts a host's power.
@@ -350,6 +385,8 @@ impl World {
                     }
                 }
             },
+            Input::Request(_, request)
+                if matches!(request.call, Call::Hold) && self.setup.has_bug(Bug::DropsHolds) => {}
             Input::Request(request_id, request) => {
                 host.handle_wall_clock(now, unix_nanos);
                 host.handle_request(now, request_id, *request);
@@ -360,11 +397,22 @@ impl World {
             Input::AcceptRestore => host.handle_restore_accepted(now),
             Input::Move(is_moving) => host.set_moving(now, is_moving),
             Input::Damage(key) => host.handle_damage(now, key),
+            Input::Reread(..) if node.disk.hangs => {
+                return self.schedule(id, self.now + REREAD, id, Action::Input(input));
+            }
             Input::Reread(boot, key) if boot == node.boots => {
-                let sums = node.disk.image.reread(key).filter(|_| !node.reads_fail);
+                let sums = node
+                    .disk
+                    .image
+                    .reread(key)
+                    .filter(|_| node.disk.reaches(key));
                 host.handle_reread(now, key, sums)
             }
             Input::Reread(..) => {}
+            Input::DiskHealth => {
+                host.handle_disk_fault(now, node.disk.hangs.then(|| "no write ends".into()))
+            }
+            Input::AllDisksRead => host.handle_all_disks_read(),
             Input::Space => {
                 host.handle_free_space(now, if node.disk.full { 0 } else { FREE_BYTES })
             }
@@ -428,7 +476,6 @@ impl World {
             process: Some(process),
             port,
             disk,
-            reads_fail,
             ..
         } = &mut self.nodes[index]
         {
@@ -443,9 +490,7 @@ impl World {
             if let Some((to, bytes)) = process.host.poll_datagram(now) {
                 self.send(id, to, Body::Datagram(bytes));
             } else if let Some(burst) = process.host.poll_burst(now) {
-                if let Some(origins) =
-                    process.read(now, &burst, (!*reads_fail).then_some(&disk.image))
-                {
+                if let Some(origins) = process.read(now, &burst, disk) {
                     self.send_burst(id, burst, origins);
                 }
             } else if let Some(output) = process.host.poll_output() {
@@ -497,13 +542,12 @@ impl World {
                 return self.schedule(id, at, id, Action::Input(input));
             }
             Output::DiscardFlow(key) => {
-                node.disk.discard(now, key.ticket, Some(key.flow));
-                Notice::Discarded(key.ticket, Some(key.flow))
+                let sound = node.disk.discard(now, key.ticket, Some(key.flow));
+                Notice::Discarded(key.ticket, Some(key.flow), sound)
             }
             Output::Discard(_) if self.setup.has_bug(Bug::NeverDeletes) => return,
             Output::Discard(ticket) => {
-                node.disk.discard(now, ticket, None);
-                Notice::Discarded(ticket, None)
+                Notice::Discarded(ticket, None, node.disk.discard(now, ticket, None))
             }
             Output::OpenSource {
                 token,
@@ -539,6 +583,13 @@ impl World {
                 Notice::OpenSource(Box::new(request))
             }
             Output::Blame { .. } | Output::Disputed(_) | Output::Unknown { .. } => return,
+            Output::Reply {
+                id,
+                response: Response::Error(loss),
+            } if loss.code == Code::DataLost && node.disk.is_in_doubt() => {
+                let doubt = Error::new(Code::Unavailable, loss.message);
+                Notice::Reply(id, Box::new(Response::Error(doubt)))
+            }
             Output::Reply { id, response } => Notice::Reply(id, Box::new(response)),
         };
         self.notices.push_back((id, notice));
@@ -626,8 +677,7 @@ impl Process {
         self.host.handle_source(now, token, info);
     }
 
-    /// There is no `disk` while its reads fail.
-    fn read(&mut self, now: Nanos, burst: &Burst, disk: Option<&Image>) -> Option<Origins> {
+    fn read(&mut self, now: Nanos, burst: &Burst, disk: &Disk) -> Option<Origins> {
         let runs = burst.parts().map(|(source, bytes)| {
             let origin = Origin {
                 offset: bytes.start,
@@ -643,7 +693,7 @@ impl Process {
         now: Nanos,
         source: SourceRef,
         end: u64,
-        disk: Option<&Image>,
+        disk: &Disk,
     ) -> Option<Origin> {
         match *self.sources.get(&source.token)? {
             SourceState::Open(mut origin) | SourceState::Checked(mut origin) => {
@@ -652,7 +702,8 @@ impl Process {
             }
             SourceState::Saved(ref flows) => {
                 let (key, _) = flows[source.part as usize];
-                let origin = disk.and_then(|it| it.replica(key)?.read(end));
+                let replica = disk.image.replica(key).filter(|_| disk.reaches(key));
+                let origin = replica.and_then(|it| it.read(end));
                 if origin.is_none() {
                     let error = Error::new(Code::DataLost, "the copy cannot be read");
                     self.host.handle_source(now, source.token, Err(error));

@@ -36,9 +36,9 @@ impl Chaos<'_> {
         call: &Pending,
         response: Response,
     ) -> Ruling {
-        let stream = &mut self.streams.all[call.stream];
         match (response, &call.ask) {
             (Response::Status(status), ask) => {
+                let stream = &mut self.streams.all[call.stream];
                 if let Ask::Add(batch) = *ask {
                     stream.attempts[batch as usize].is_added = true;
                 }
@@ -50,6 +50,7 @@ impl Chaos<'_> {
             }
             (Response::Batches(news), Ask::Follow) => self.take_news(world, call.stream, *news),
             (Response::Batches(news), _) => {
+                let stream = &self.streams.all[call.stream];
                 let agrees = news.events.iter().zip(&stream.events).all(|(a, b)| a == b);
                 ensure(
                     agrees && news.events.len() >= call.heard,
@@ -64,18 +65,56 @@ impl Chaos<'_> {
                     flows.iter().all(|it| it.index == receiver),
                     "another receiver's flows",
                 )?;
-                stream
+                self.streams.all[call.stream]
                     .list(flows.iter().map(|it| it.batch).collect())
                     .map(|()| true)
             }
             (Response::Located(location), &Ask::Read(flow)) => {
                 self.read_for_stream(world, call, flow, location)
             }
+            (Response::Error(error), &Ask::Read(flow))
+                if error.code == Code::DataLost
+                    && let Some(holder) = self.holder_of(world, call.stream, flow, call.made) =>
+            {
+                Err(format!("{error:?}, though host {holder} has it"))
+            }
+            (Response::Error(error), _) if self.is_out_of_reach_for_good(world, call, &error) => {
+                Ok(true)
+            }
             (Response::Error(error), _) => self
                 .judge_refusal(world.now, call, &error)
                 .map_err(|why| format!("{error:?}: {why}")),
             (other, _) => Err(format!("{other:?}")),
         }
+    }
+
+    /// A member that has had a sound copy of a saved batch's flow since then.
+    fn holder_of(
+        &self,
+        world: &World,
+        number: usize,
+        flow: FlowId,
+        since: Nanos,
+    ) -> Option<HostId> {
+        let ticket = self.streams.all[number].ticket?;
+        self.members_with(world, (ticket, flow), since).pop()
+    }
+
+    /// Whether a read fails for a host that has left, and no member has its flow.
+    pub(super) fn is_out_of_reach_for_good(
+        &self,
+        world: &World,
+        call: &Pending,
+        error: &Error,
+    ) -> bool {
+        let has_left = |host| self.was_let_go(host);
+        let is_gone = |flow| {
+            self.holder_of(world, call.stream, flow, world.now)
+                .is_none()
+        };
+        error.code == Code::HostLost
+            && error.host.is_some_and(has_left)
+            && matches!(call.ask, Ask::Read(flow) if is_gone(flow))
     }
 
     fn take_news(&mut self, world: &mut World, number: usize, news: BatchNews) -> Ruling {
@@ -110,12 +149,9 @@ impl Chaos<'_> {
         match &event.fate {
             Fate::Saved => {
                 ensure(!is_won, "its task was won")?;
-                let (holders, ticket) = self
-                    .holders
-                    .as_ref()
-                    .zip(stream.ticket)
-                    .expect("both come before any batch");
-                let is_synced = |index| holders.synced_by(ticket, FlowId { batch, index }) > 0;
+                let ticket = stream.ticket.expect("it comes before any batch");
+                let is_synced =
+                    |index| self.saved.holders(ticket, FlowId { batch, index }).count() > 0;
                 ensure(
                     (0..stream.lengths(attempt).len() as u32).all(is_synced),
                     "a flow was never synced",
@@ -123,6 +159,15 @@ impl Chaos<'_> {
             }
             Fate::Lost(cause) => {
                 ensure(attempt.is_saved, "it was not saved")?;
+                let exists = |index| {
+                    self.holder_of(world, number, FlowId { batch, index }, attempt.saved_at)
+                        .is_some()
+                };
+                ensure(
+                    cause.code != Code::DataLost
+                        || !(0..stream.lengths(attempt).len() as u32).all(exists),
+                    "each of its flows has had a sound copy all along",
+                )?;
                 self.explain(world.now, number, Some(batch), cause)?;
             }
             Fate::Dropped(cause) if cause.code == Code::Withdrawn => {
@@ -137,7 +182,7 @@ impl Chaos<'_> {
         let attempt = &mut self.streams.all[number].attempts[batch as usize];
         match event.fate {
             Fate::Saved => {
-                attempt.is_saved = true;
+                (attempt.is_saved, attempt.saved_at) = (true, world.now);
                 match self.rng.u32(..4) {
                     0 => {}
                     1 => attempt.version += 1,
@@ -198,12 +243,13 @@ impl Chaos<'_> {
                 )
             }
             Some(Verdict::Failed(error)) => {
-                // Only the refusal of a reroute, or the loss of a saved batch at the end, fails the whole.
+                // Only a cancel, the refusal of a reroute, or the loss of a saved batch at the end, fails the whole.
                 let is_lost =
                     stream.phase >= Phase::Sealed && stream.attempts.iter().any(Attempt::is_kept);
                 let is_source = matches!(error.code, Code::SourceMissing | Code::SourceChanged);
                 ensure(
-                    (is_lost || !stream.formers.is_empty()) && !is_source,
+                    (is_lost || !stream.formers.is_empty() || error.code == Code::Cancelled)
+                        && !is_source,
                     &error.message,
                 )?;
                 self.explain(now, number, None, &error)
@@ -214,18 +260,15 @@ impl Chaos<'_> {
 
     /// The hosts that have ever had a flow of the batch synced.
     fn holders_of_batch(&self, stream: &Stream, batch: u32) -> impl Iterator<Item = HostId> {
-        let known = self.holders.as_ref().zip(stream.ticket).into_iter();
-        known.flat_map(move |(all, ticket)| {
-            all.holders_of(ticket, FlowId::all_of(batch).into_inner())
-        })
+        let flows = stream.lengths(&stream.attempts[batch as usize]).len() as u32;
+        let of_ticket = move |ticket| {
+            (0..flows).flat_map(move |index| self.saved.holders(ticket, FlowId { batch, index }))
+        };
+        stream.ticket.into_iter().flat_map(of_ticket)
     }
 
     fn may_have_lost_copy(&self, stream: &Stream, batch: u32) -> bool {
         (self.holders_of_batch(stream, batch)).any(|host| self.may_have_lost_flows(host))
-    }
-
-    fn away_ms(&self, now: Nanos, host: HostId) -> f64 {
-        (self.recorder.outages).out_of_reach_ms(millis(now), Some(host), |_, _| true)
     }
 
     /// Whether a receiver that was to hand the batch on has been out of reach for most of the host timeout.
@@ -256,6 +299,7 @@ impl Chaos<'_> {
             _ => {
                 it.is_removed
                     || it.version > 0
+                    || !self.operator.is_member(it.sender)
                     || (it.differs_elsewhere && !stream.formers.is_empty())
             }
         };
@@ -295,7 +339,7 @@ impl Chaos<'_> {
             // It has just been dropped or moved.
             return Ok(false);
         };
-        if node.reads_fail || replica.damaged {
+        if !node.disk.reaches(key) || replica.damaged {
             world.input(call.host, Input::Damage(key));
             return Ok(false);
         }
@@ -327,8 +371,13 @@ impl Chaos<'_> {
     }
 
     fn judge_refusal(&mut self, now: Nanos, call: &Pending, error: &Error) -> Ruling {
+        let names_leaver = self.names_leaver(error);
         let stream = &mut self.streams.all[call.stream];
         match (error.code, &call.ask) {
+            (_, &Ask::Add(batch)) if names_leaver => {
+                stream.attempts[batch as usize].is_refused = true
+            }
+            (_, Ask::Reroute(_)) if names_leaver => {}
             (Code::Released | Code::Expired, _) if stream.phase >= Phase::Releasing => {}
             (Code::NotFound, Ask::Release) if stream.ticket.is_none() => {}
             // The coflow has kept only batches that took files over.

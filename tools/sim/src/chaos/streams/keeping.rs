@@ -1,6 +1,7 @@
 //! Attempts whose sender takes their file over first. As the daemon does, it saves the file as a batch to itself, and
 //! opens the attempt's source by locating or borrowing that batch's flow.
 
+use tagflow_measure::history::Event;
 use tagflow_protocol::request::{Call, Caller, Code, Error, Location, Request, Response};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND, Run};
 
@@ -74,7 +75,7 @@ impl Chaos<'_> {
         let (stream, node) = (&self.streams.all[number - FIRST_STREAM], world.node(host));
         let result = match response {
             Response::Located(Location { key, .. }) => match node.disk.image.replica(key) {
-                Some(replica) if !replica.damaged && !node.reads_fail => Some(Ok(Opened {
+                Some(replica) if !replica.damaged && node.disk.reaches(key) => Some(Ok(Opened {
                     coflow: number as u32,
                     first: FlowId {
                         batch: batch as u32,
@@ -98,6 +99,17 @@ impl Chaos<'_> {
                 let source = (host, request.boot, request.token);
                 let since = *self.streams.cramped.entry(source).or_insert(world.now);
                 let is_over = since + self.limits.host_timeout <= world.now;
+                let bytes = stream.lengths(&stream.attempts[batch]).iter().sum();
+                let is_true = match error.code {
+                    Code::Draining => node.running().is_some_and(|it| it.stats().draining),
+                    _ => self.lacked_room(world, &error, bytes, since),
+                };
+                if is_over && !is_true {
+                    let what = format!("host {host} refused a kept source's loan with {error:?}");
+                    let coflow = number as u64;
+                    self.recorder
+                        .record(world.now, Event::Wrong { coflow, what });
+                }
                 is_over.then(|| Err(Error::new(Code::HostLost, error.message)))
             }
             _ => None,

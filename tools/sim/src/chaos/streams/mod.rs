@@ -18,7 +18,7 @@ use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 use self::keeping::Kind;
 use super::job::spread;
 use super::{Alarm, Chaos};
-use crate::world::{Input, SourceRequest, World, nanos};
+use crate::world::{Input, NEVER, SourceRequest, World, nanos};
 
 /// Runs with seeds from this one on have streams.
 pub const FIRST_SEED_WITH_STREAMS: u64 = 3_000_000_000;
@@ -55,6 +55,7 @@ pub struct Pending {
     host: HostId,
     /// How many events the stream had heard when it made the call.
     heard: usize,
+    made: Nanos,
     /// It reads a saved batch after the verdict, in a healed cluster.
     is_last_read: bool,
 }
@@ -78,11 +79,15 @@ struct Attempt {
     sender: HostId,
     receivers: Vec<HostId>,
     is_added: bool,
+    /// It names a host that has left, so it will have no fate unless it is withdrawn.
+    is_refused: bool,
     /// Its file: every host has one under the same name.
     version: u32,
     is_removed: bool,
     differs_elsewhere: bool,
     is_saved: bool,
+    /// When the stream heard so.
+    saved_at: Nanos,
     is_dropped: bool,
     is_withdrawing: bool,
     /// The version that readers have had of any of its flows.
@@ -104,6 +109,8 @@ struct Stream<'a> {
     events: Vec<BatchEvent>,
     next: u32,
     verdict: Option<Verdict>,
+    /// Its coflow had not failed by then.
+    wanted_until: Nanos,
     /// The batches that a reader of partitions was told of.
     listed: Option<Vec<u32>>,
     /// Its calls that have no final answer yet, apart from those that wait for the verdict.
@@ -146,6 +153,46 @@ impl Streams<'_> {
                 what,
             }
         })
+    }
+
+    /// The stream's ticket, if it knows the batch to be saved and has not given it up.
+    pub fn ticket_if_owed(&self, number: usize, batch: u32) -> Option<Ticket> {
+        let stream = &self.all[number];
+        let attempt = &stream.attempts[batch as usize];
+        let is_owed = attempt.is_kept() && !attempt.is_withdrawing;
+        stream
+            .ticket
+            .filter(|_| is_owed && stream.phase < Phase::Releasing)
+    }
+
+    pub fn wanted_until(&self, number: usize) -> Nanos {
+        self.all[number].wanted_until
+    }
+
+    /// The unreleased streams that name the host, each with the most bytes that it could be charged there.
+    pub fn parts_of(&self, host: HostId) -> impl Iterator<Item = (Option<Ticket>, u64)> {
+        let receives =
+            move |it: &Stream| it.receivers.contains(&host) || it.formers.contains(&host);
+        let live = self
+            .all
+            .iter()
+            .filter(|it| it.phase != Phase::Gone && !it.attempts.is_empty());
+        live.filter(move |it| receives(it) || it.senders.contains(&host))
+            .map(move |stream| {
+                let bytes = |attempt: &Attempt| {
+                    let is_here = |index: usize| match attempt.kind {
+                        Kind::Keeping => attempt.sender == host || !stream.formers.is_empty(),
+                        _ => [attempt.receivers[index], stream.receivers[index]].contains(&host),
+                    };
+                    let lengths = stream.lengths(attempt).into_iter().enumerate();
+                    lengths
+                        .filter(|it| is_here(it.0))
+                        .map(|it| it.1)
+                        .sum::<u64>()
+                };
+                let attempts = stream.attempts.iter().filter(|it| !it.is_dropped);
+                (stream.ticket, attempts.map(bytes).sum())
+            })
     }
 
     /// How many batches were saved, and how many dropped.
@@ -194,6 +241,7 @@ impl<'a> Chaos<'a> {
                 events: Vec::new(),
                 next: 0,
                 verdict: None,
+                wanted_until: 0,
                 listed: None,
                 unanswered: 0,
                 hints: BTreeMap::new(),
@@ -244,6 +292,12 @@ impl<'a> Chaos<'a> {
                 .unwrap_or(stream.receivers[flow.index as usize]),
             _ => any_host,
         };
+        let host = if self.was_let_go(host) {
+            any_host
+        } else {
+            host
+        };
+        let stream = &self.streams.all[number];
         if stream.phase == Phase::Gone {
             return;
         } else if world.node(host).process.is_none() {
@@ -274,13 +328,17 @@ impl<'a> Chaos<'a> {
                 ask,
                 host,
                 heard,
+                made: world.now,
                 is_last_read,
             },
         );
         self.perhaps_borrow(world, (host, id), &mut request);
         world.input(host, Input::Request(id, Box::new(request)));
         // Once all is healed, a host that cannot leave must answer.
-        if world.now <= self.healed || host >= self.operator.first_spare {
+        if world.now <= self.healed
+            || host >= self.operator.first_spare
+            || self.leavers.contains_key(&host)
+        {
             let patience = 4 * spread(&mut self.rng, self.limits.host_timeout).max(MILLISECOND);
             self.later(world, patience, Alarm::Stream(Task::GiveUp(id)));
         }
@@ -297,6 +355,17 @@ impl<'a> Chaos<'a> {
         };
         let names = (coflow(call.stream), self.streams.all[call.stream].id);
         let response = self.cancel_if_restored(world, call.host, names, response);
+        let stream = &mut self.streams.all[call.stream];
+        let verdict = match &response {
+            Response::Status(status) => Some(&status.verdict),
+            Response::Batches(news) => Some(&news.status.verdict),
+            _ => None,
+        };
+        match verdict {
+            Some(None) => stream.wanted_until = stream.wanted_until.max(call.made),
+            Some(Some(Verdict::Complete)) => stream.wanted_until = NEVER,
+            _ => {}
+        }
         let stream = &self.streams.all[call.stream];
         let failure = match &stream.verdict {
             Some(Verdict::Failed(error)) => Some(&**error),
@@ -309,7 +378,10 @@ impl<'a> Chaos<'a> {
             }) => Ok(false),
             // A loan may cross a link that is cut, and must succeed once that is mended.
             Response::Error(error)
-                if error.code == Code::HostLost && self.has_loan(id) && failure != Some(&error) =>
+                if error.code == Code::HostLost
+                    && self.has_loan(id)
+                    && failure != Some(&error)
+                    && !self.is_out_of_reach_for_good(world, &call, &error) =>
             {
                 Ok(false)
             }

@@ -83,7 +83,9 @@ impl Stream<'_> {
     fn unattempted(&self) -> Option<usize> {
         let is_left = |&task: &usize| {
             self.batches(|it| {
-                it.task == task && !it.is_dropped && !(it.kind == Kind::Keeping && it.is_saved)
+                let is_over =
+                    it.is_dropped || it.is_refused || (it.kind == Kind::Keeping && it.is_saved);
+                it.task == task && !is_over
             })
             .next()
             .is_none()
