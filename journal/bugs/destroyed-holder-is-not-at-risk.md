@@ -10,4 +10,4 @@
 
 **Cost.** One message to and from each holder for such a status, and up to 2 s if one has just died.
 
-**Tests.** `destroyed_holder_is_not_at_risk`.
+**Tests.** `destroyed_holder_is_not_at_risk` and `waited_status_hides_destroyed_holder`. The tester of the gate wrote the second, since the first fix covered only a plain status.

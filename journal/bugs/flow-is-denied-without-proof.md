@@ -12,4 +12,4 @@
 
 **Cost.** A denial takes a round trip to the steward and one to each other place, so it needs a steward. While a rerouted receiver is dead and not removed, a flow that no other place has gives `host_lost`, and its batch is lost with that cause.
 
-**Tests.** The walk reads every flow on every host, during its faults and after them. In `tests/faults/denials`, every script that no other entry names.
+**Tests.** The walk reads every flow on every host, during its faults and after them. In `tests/faults/denials`, every script that no other entry names. Also `kept_former_copy_never_repairs_complete_coflow`.

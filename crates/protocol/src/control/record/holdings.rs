@@ -3,30 +3,94 @@
 //! The flows of one receiver are its *lot*, which is named by that host. A further *copy* of a lot is
 //! kept by a member on another host, under a ticket of its own. `docs/copies.md` has the invariants.
 
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
 use crate::control::chain::Epoch;
 use crate::control::record::Record;
 use crate::request::{Code, Error};
 use crate::{HostId, Ticket};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holdings {
     /// See [`Caller::spare_copies`](crate::request::Caller::spare_copies).
-    #[n(0)]
     pub spares: u8,
     /// In order of lot, and then of age.
-    #[n(1)]
     pub copies: Vec<LotCopy>,
     /// The time in the last ticket that a copy was given. No ticket is given twice.
-    #[n(2)]
     pub issued: u64,
     /// In order, the receivers that have given up their lots. None ever takes its lot back as a receiver.
-    #[n(3)]
     pub relieved: Vec<HostId>,
     /// The number and digest of each reroute that came after the verdict.
-    #[n(4)]
     pub reroutes: Vec<(u32, u64)>,
+}
+
+/// The holdings as they are sent and stored. The release before this one would take retired copies for current ones,
+/// so they are apart. It leaves those out, and their holders then have them listed again.
+#[derive(Encode, Decode)]
+struct Written {
+    #[n(0)]
+    spares: u8,
+    #[n(1)]
+    current: Vec<LotCopy>,
+    #[n(2)]
+    issued: u64,
+    #[n(3)]
+    relieved: Vec<HostId>,
+    #[n(4)]
+    reroutes: Vec<(u32, u64)>,
+    #[n(5)]
+    retired: Option<Vec<LotCopy>>,
+}
+
+impl<C> Encode<C> for Holdings {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        let Self {
+            spares,
+            copies,
+            issued,
+            relieved,
+            reroutes,
+        } = self.clone();
+        let (retired, current): (Vec<_>, _) = copies.into_iter().partition(LotCopy::is_retired);
+        let retired = Some(retired).filter(|it| !it.is_empty());
+        Written {
+            spares,
+            current,
+            issued,
+            relieved,
+            reroutes,
+            retired,
+        }
+        .encode(encoder, context)
+    }
+}
+
+impl<'b, C> Decode<'b, C> for Holdings {
+    fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, decode::Error> {
+        let Written {
+            spares,
+            current: mut copies,
+            issued,
+            relieved,
+            reroutes,
+            retired,
+        } = Written::decode(decoder, context)?;
+        if let Some(retired) = retired {
+            copies.extend(retired);
+            copies.sort_by_key(|it| (it.lot, it.micros));
+        }
+        Ok(Self {
+            spares,
+            copies,
+            issued,
+            relieved,
+            reroutes,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -118,7 +182,8 @@ impl Holdings {
     pub fn add_retired(&mut self, copy: LotCopy) {
         self.issued = self.issued.max(copy.micros);
         let moved = RETIRED;
-        (self.copies).insert(self.places_of(copy.lot).end, LotCopy { moved, ..copy });
+        let at = (self.copies).partition_point(|it| (it.lot, it.micros) < (copy.lot, copy.micros));
+        self.copies.insert(at, LotCopy { moved, ..copy });
     }
 
     fn current_mut(&mut self, lot: HostId) -> impl Iterator<Item = &mut LotCopy> {
