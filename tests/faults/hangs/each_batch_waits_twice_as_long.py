@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The time until an independent batch is `saved` doubles with each batch that names one file twice, if the file grew between.
 
 Promise (batches.md): a batch is `saved` when every flow is synced, in a coflow that may stay "open for hours".

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A late source that names a flow which is yet to be kept fails at once.
 
 Promise (batches.md): "A flow that is not saved yet is awaited for the host timeout, or as a `late` source for as long

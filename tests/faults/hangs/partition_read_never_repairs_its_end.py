@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read of a long partition with `checksums` has a damaged copy fetched again.
 
 docs/storage.md: "A copy that is corrupt, short or missing is read again, and is then fetched anew while the reader waits."

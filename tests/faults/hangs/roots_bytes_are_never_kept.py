@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Bytes that root hands over to a tenant's coflow hang for the host timeout, and then fail their batch.
 
 Promise (api.md): "An operator may use any coflow". batches.md: `PUT .../bytes` answers with the path once it is synced.

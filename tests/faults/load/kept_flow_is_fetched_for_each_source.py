@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """A host fetches a saved flow anew for each source that names it, so a stage of 20 MB moves 4 GB.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """A source that names a saved flow takes four times the memory that it counts for.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """One manifest with `partitions` and too many flows takes gigabytes before it is refused.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Late sources that name saved flows use up `max_calls`, so their sender refuses every call.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """A tenant's withdrawals take memory on every keeper that no quota or portion counts.
 

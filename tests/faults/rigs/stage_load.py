@@ -97,7 +97,7 @@ def offer(c, source, rate, seconds):
     return sum((tallies.get() for _ in range(CLIENTS)), Counter())
 
 
-def compare(c, declared, times):
+def compare(c, declared, times, share=0.5):
     """Finds the peak with declared sizes, and offers `times` that. Gives the arguments of `finish`."""
     source = {"path": c.file("block", os.urandom(FLOW_BYTES))}
     sized = dict(source, bytes=FLOW_BYTES)
@@ -110,4 +110,4 @@ def compare(c, declared, times):
         daemon.kill()
     useful = ends["complete"] / 10
     line = f"at {times} times the peak of {peak:.0f} stages a second, {useful:.0f} ended a second: {dict(ends)}"
-    return useful > 0.5 * peak and ends["under way"] < 6 * peak, line
+    return useful > share * peak and ends["under way"] < 6 * peak, line

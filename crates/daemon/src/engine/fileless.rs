@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use tagflow_protocol::Digest;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Caller, Code, Error};
+use tagflow_protocol::{Digest, Ticket};
 use tagflow_store::Reader;
 use tokio::sync::{mpsc, oneshot};
 
@@ -15,6 +15,7 @@ use crate::source::{Opened, Pieces, Roots};
 /// See [`Output::OpenSource`](tagflow_protocol::io::Output::OpenSource).
 pub struct Order {
     pub token: u64,
+    pub ticket: Ticket,
     /// Whose rights it is read with.
     pub caller: Caller,
     pub source: Source,

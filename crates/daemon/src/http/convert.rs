@@ -67,6 +67,13 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
 }
 
 pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
+    // Each sender is about to get a copy of its shuffle's partitions.
+    let pairs = |it: &api::Shuffle| it.senders.len() * it.receivers.len();
+    let count = batch.flows.len() + batch.shuffles.iter().map(pairs).sum::<usize>();
+    if count as u64 > MAX_FLOWS {
+        let message = format!("the batch has {count} flows, and the limit is {MAX_FLOWS}");
+        return Err(Refusal::new(api::Code::TooLarge, message));
+    }
     let flows = batch.flows.into_iter().enumerate();
     let flows =
         flows.map(|(at, one)| flow(one).map_err(|cause| bad(format!("flows[{at}]: {cause}"))));
@@ -181,9 +188,6 @@ fn check_bounds(bounds: &[u32], shuffle: &api::Shuffle) -> Result<(), String> {
         Err(format!(
             "each must be at least the one before, and at most {most} more"
         ))
-    } else if (shuffle.senders.len() * shuffle.receivers.len()) as u64 > MAX_FLOWS {
-        // Each sender is about to get a copy of them.
-        Err(format!("a coflow may have {MAX_FLOWS} flows"))
     } else {
         Ok(())
     }

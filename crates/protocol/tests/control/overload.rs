@@ -279,3 +279,10 @@ fn coflows_that_wait_for_a_silent_host_are_no_flood() {
         600
     );
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_slow_disk_of_an_idle_cluster_is_no_overload() {
+    let (admitted, _) = offer(&mut Cluster::new(3), 3 * SECOND / 5, false);
+    assert_eq!(admitted, 1_000, "a known issue");
+}

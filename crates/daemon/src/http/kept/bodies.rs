@@ -4,9 +4,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::request::Caller;
+use tagflow_protocol::Ticket;
 use tokio::sync::watch;
 
+use crate::engine::fileless::Order;
 use crate::http::Refusal;
 use crate::http::shares::{Budget, Client, holding};
 
@@ -15,8 +16,15 @@ pub const BYTES_PREFIX: &str = "tagflow:bytes/";
 /// The memory that bodies may take while they are being saved.
 const MOST_BYTES: usize = 256 << 20;
 
-/// A tenant, a key and a path.
-type Name = (String, [u8; 16], String);
+/// Whose sources may name a body.
+#[derive(PartialEq, Eq, Hash)]
+pub enum Owner {
+    Tenant(String),
+    Coflow(Ticket),
+}
+
+/// With a key and a path.
+type Name = (Owner, [u8; 16], String);
 
 pub struct Bodies {
     budget: Budget,
@@ -42,13 +50,11 @@ impl Bodies {
     }
 
     /// The bytes can be found until the result is dropped, by this call and any repeat of it.
-    pub fn offer(&self, caller: &Caller, path: String, bytes: Bytes) -> Arc<Bytes> {
+    pub fn offer(&self, name: Name, bytes: Bytes) -> Arc<Bytes> {
         let mut bytes = Arc::new(bytes);
         self.offered.send_modify(|all| {
             all.retain(|_, it| it.strong_count() > 0);
-            let offered = all
-                .entry((caller.tenant.clone(), caller.key, path))
-                .or_default();
+            let offered = all.entry(name).or_default();
             match offered.upgrade() {
                 Some(same) => bytes = same,
                 None => *offered = Arc::downgrade(&bytes),
@@ -58,16 +64,16 @@ impl Bodies {
     }
 
     /// Waits until a call offers them.
-    pub async fn find(&self, caller: &Caller, path: &str) -> Bytes {
-        let (name, mut offered) = (
-            (caller.tenant.clone(), caller.key, path.into()),
-            self.offered.subscribe(),
-        );
+    pub async fn find(&self, order: &Order, path: &str) -> Bytes {
+        let tenant = Owner::Tenant(order.caller.tenant.clone());
+        let names =
+            [tenant, Owner::Coflow(order.ticket)].map(|it| (it, order.caller.key, path.into()));
+        let mut offered = self.offered.subscribe();
         loop {
-            if let Some(bytes) = offered
-                .borrow_and_update()
-                .get(&name)
-                .and_then(Weak::upgrade)
+            offered.mark_unchanged();
+            if let Some(bytes) = names
+                .iter()
+                .find_map(|it| offered.borrow().get(it)?.upgrade())
             {
                 return (*bytes).clone();
             }

@@ -2,6 +2,7 @@
 //! and is answered once that is saved. So they have a flow's room, rights, checks and end.
 
 mod bodies;
+mod inquiries;
 mod opening;
 
 use axum::Json;
@@ -10,6 +11,7 @@ use tagflow_api::{self as api, Code, CoflowId, FLOW_PREFIX, Files, Kept};
 use tagflow_protocol::request::{Call, Caller, Response};
 use tagflow_protocol::{Digest, FlowId};
 
+use self::bodies::Owner;
 pub use self::bodies::{BYTES_PREFIX, Bodies};
 pub use self::opening::serve;
 use super::auth::Author;
@@ -97,7 +99,15 @@ pub async fn keep_bytes(
         shuffles: Vec::new(),
     };
     let call = addition(number, attempt, batch, (caller.key, user))?;
-    let _offer = app.kept_bodies.offer(&caller, path, bytes);
+    // The source is opened for the coflow's tenant, which need not be an operator's own.
+    let mut owner = Owner::Tenant(caller.tenant.clone());
+    if caller.operator && !app.engine.config().tenants.is_empty() {
+        require_version_7(id)?;
+        if let Response::Status(status) = app.call(id, &caller, Call::Status).await? {
+            owner = Owner::Coflow(status.ticket);
+        }
+    }
+    let _offer = app.kept_bodies.offer((owner, caller.key, path), bytes);
     Ok(save(&app, caller, (id, number, 1), (call, None)).await?.0)
 }
 

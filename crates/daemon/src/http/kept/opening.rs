@@ -10,20 +10,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tagflow_api::{CoflowId, FLOW_PREFIX, FlowRange};
+use tagflow_api::{CoflowId, FLOW_PREFIX};
 use tagflow_protocol::manifest::{MAX_SOURCE_BYTES, Source};
-use tagflow_protocol::request::{Call, Caller, Code, Error, Response};
+use tagflow_protocol::request::{Code, Error, Response};
 use tagflow_protocol::{Digest, FlowId};
 use tagflow_store::crc;
 use tagflow_store::digest::Partial;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::BYTES_PREFIX;
+use super::inquiries::{Hold, Inquiries, Inquiry};
 use crate::engine::fileless::Order;
-use crate::http::read::loan::Loan;
+use crate::http::App;
 use crate::http::shares::Client;
-use crate::http::{App, lease};
 use crate::source::{Blob, Pieces};
 
 const ENTRY_BYTES: u64 = 8;
@@ -34,35 +33,41 @@ const PAUSE: Duration = Duration::from_millis(200);
 
 /// Fills the engine's orders, for as long as the API is served.
 pub fn serve(app: &App) {
+    let all = Arc::new(Inquiries::new(app.engine.config().control().max_calls));
     let (Some(mut orders), app) = (app.engine.fileless_orders(), Arc::downgrade(app)) else {
         return;
     };
     tokio::spawn(async move {
-        while let Some((order, closing)) = orders.recv().await
+        while let Some((order, mut closing)) = orders.recv().await
             && let Some(app) = app.upgrade()
         {
+            // Boxed, so that an open source keeps none of its memory.
+            let filling = Box::pin(fill(app, all.clone(), order));
             tokio::spawn(async move {
-                tokio::select! {
+                let _kept = tokio::select! {
                     biased;
-                    _ = closing => {}
-                    () = keep_open(app, order) => {}
-                }
+                    _ = &mut closing => return,
+                    kept = filling => kept,
+                };
+                let _ = closing.await;
             });
         }
     });
 }
 
-/// It holds the leases of the source's flows until it is dropped.
-async fn keep_open(app: App, order: Order) {
+/// The result keeps the source's flows, and their leases, until it is dropped.
+async fn fill(app: App, all: Arc<Inquiries>, order: Order) -> (Vec<Arc<Inquiry>>, Vec<Hold>) {
     if let Err(refusal) = app.engine.permit(&order) {
-        return app.engine.fill(order, Err(refusal));
+        app.engine.fill(order, Err(refusal));
+        return Default::default();
     }
     let mut opening = Opening {
         app: &app,
+        all: &all,
         order: &order,
         blobs: FxHashMap::default(),
         loans: Vec::new(),
-        holds: JoinSet::new(),
+        holds: Vec::new(),
     };
     opening.hold_leases();
     let patience = Duration::from_nanos(app.engine.config().control().host_timeout);
@@ -80,9 +85,9 @@ async fn keep_open(app: App, order: Order) {
         opening.blobs.clear();
         opening.loans.clear();
     };
-    opening.blobs.clear();
+    let Opening { loans, holds, .. } = opening;
     app.engine.fill(order, found);
-    std::future::pending().await
+    (loans, holds)
 }
 
 fn flow_named(path: &str) -> Option<(CoflowId, FlowId)> {
@@ -107,12 +112,13 @@ fn fault(code: Code, path: &str, cause: impl std::fmt::Display) -> Error {
 
 struct Opening<'a> {
     app: &'a App,
+    all: &'a Inquiries,
     order: &'a Order,
     /// By path.
     blobs: FxHashMap<String, Blob>,
-    loans: Vec<Loan>,
+    loans: Vec<Arc<Inquiry>>,
     /// One for each coflow that the source names, except while it waits for a flow to be saved.
-    holds: JoinSet<()>,
+    holds: Vec<Hold>,
 }
 
 impl Opening<'_> {
@@ -132,10 +138,8 @@ impl Opening<'_> {
                 unreachable!("the source is unwrapped")
             }
         }
-        for id in coflows {
-            let (engine, caller) = (self.app.engine.clone(), self.order.caller.clone());
-            (self.holds).spawn(async move { lease::hold(&engine, id, &caller).await });
-        }
+        let hold = |id| self.all.hold(self.app, id, &self.order.caller);
+        self.holds = coflows.into_iter().map(hold).collect();
     }
 
     /// A wait that lasts holds no lease, since nobody may be left to end it.
@@ -144,7 +148,7 @@ impl Opening<'_> {
         if let Ok(outcome) = timeout(PAUSE, &mut wait).await {
             return outcome;
         }
-        self.holds = JoinSet::new();
+        self.holds.clear();
         let outcome = wait.await;
         self.hold_leases();
         outcome
@@ -361,11 +365,7 @@ impl Opening<'_> {
             } else {
                 patience
             };
-            let bytes = timeout(
-                patience,
-                self.app.kept_bodies.find(&self.order.caller, path),
-            )
-            .await;
+            let bytes = timeout(patience, self.app.kept_bodies.find(self.order, path)).await;
             Blob::Memory(bytes.map_err(|_| {
                 Error::new(
                     Code::SourceMissing,
@@ -399,30 +399,6 @@ impl Opening<'_> {
                 ),
             ));
         };
-        let mut caller = Caller {
-            waits_idly: true,
-            loan: Some(Loan::next_number()),
-            ..self.order.caller.clone()
-        };
-        let engine = &self.app.engine;
-        let locate =
-            |caller: &Caller| engine.request(lease::request(id, caller, Call::Locate { flow }));
-        let mut found = self.idly(timeout(patience, locate(&caller))).await;
-        if matches!(&found, Ok(Response::Error(it)) if it.code == Code::WrongHost) {
-            let FlowId { batch, index } = flow;
-            let loan = Loan::new(
-                [FlowRange::single(tagflow_api::FlowId { batch, index })].into(),
-                false,
-            );
-            loan.open(self.app, id, &caller);
-            self.loans.push(loan);
-            found = self.idly(timeout(patience, locate(&caller))).await;
-        }
-        if let Ok(Response::Fetching) = found {
-            // The rest is a transfer, which may take long.
-            caller.waits_idly = false;
-            found = Ok(locate(&caller).await);
-        }
         let unsaved = |_| {
             fault(
                 Code::HostLost,
@@ -430,10 +406,25 @@ impl Opening<'_> {
                 format!("was not saved within {patience:?}, and is not late"),
             )
         };
-        let error = match found.map_err(unsaved)? {
-            Response::Located(location) => return Ok(Blob::Flow(location)),
-            Response::Error(error) => error,
-            _ => unreachable!("a flow is located or refused"),
+        let (app, all, began) = (self.app, self.all, Instant::now());
+        let error = loop {
+            let inquiry = all.join(id, flow, &self.order.caller, self.order.late);
+            let saved = Box::pin(timeout(patience, all.saved(app, &inquiry)));
+            let found = match self.idly(saved).await.map_err(unsaved)? {
+                // The rest is a transfer, which may take long.
+                Response::Fetching => all.fetched(app, &inquiry).await,
+                found => found,
+            };
+            match found {
+                &Response::Located(location) => {
+                    self.loans.push(inquiry);
+                    return Ok(Blob::Flow(location));
+                }
+                // A refusal of an earlier question may be out of date.
+                Response::Error(_) if inquiry.began < began => {}
+                Response::Error(error) => break error.clone(),
+                _ => unreachable!("a flow is located or refused"),
+            }
         };
         let code = match error.code {
             Code::Overloaded if error.retry_after_ms.is_some() => Code::Unavailable,

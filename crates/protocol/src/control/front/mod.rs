@@ -18,7 +18,7 @@ pub(super) mod presence;
 mod reads;
 mod routing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::holds::{HoldId, Holds};
 use super::Control;
@@ -103,7 +103,7 @@ pub struct Front {
     manifests: Holders,
     pub last_call: u64,
     /// Readers of a coflow that another reader is already asking the steward about.
-    parked: BTreeMap<CoflowId, Vec<Reader>>,
+    parked: BTreeMap<CoflowId, VecDeque<Reader>>,
     /// Calls that the daemon has yet to hand over.
     pub announced: BTreeMap<RequestId, (CoflowId, Caller)>,
     holds: Holds,

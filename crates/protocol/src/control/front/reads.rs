@@ -1,5 +1,7 @@
 //! Finds a flow here for its reader, and asks the steward if this host does not know it.
 
+use std::collections::VecDeque;
+
 use super::{Origin, Pending, Reader};
 use crate::control::Control;
 use crate::control::context::Clients;
@@ -30,13 +32,13 @@ impl Control {
                 // Readers that have gone must not pile up behind a slow call.
                 parked.retain(|reader| self.cx.is_waiting(reader.request));
             }
-            parked.push(Reader {
+            parked.push_back(Reader {
                 request,
                 caller,
                 flow,
             });
         } else {
-            self.front.parked.insert(id, Vec::new());
+            self.front.parked.insert(id, VecDeque::new());
             self.start_call(
                 id,
                 caller,
@@ -89,11 +91,19 @@ impl Control {
             self.front.insert(number, call);
             return self.retry_call(number);
         }
-        for reader in self.front.parked.remove(&id).unwrap_or_default() {
+        let is_elsewhere = matches!(&response, Response::Error(e) if e.code == Code::WrongHost);
+        let mut parked = self.front.parked.remove(&id).unwrap_or_default();
+        while let Some(reader) = parked.pop_front() {
             if unavailable {
                 self.cx.reply(reader.request, response.clone());
             } else {
                 self.read(net, reader.request, id, reader.caller, reader.flow);
+            }
+            // That answer served nobody else, so to try them all after each would take quadratic time.
+            if let Some(behind) = self.front.parked.get_mut(&id).filter(|_| is_elsewhere) {
+                parked.append(behind);
+                *behind = parked;
+                return;
             }
         }
     }

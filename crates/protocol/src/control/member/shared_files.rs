@@ -116,6 +116,8 @@ impl SharedFiles {
     /// For a source whose batch has its fate.
     pub fn forget(&mut self, first: FlowId, paths: impl Iterator<Item = u64>) {
         self.due.remove(&first);
+        // No round reads it again, and the next batch's fate waits for one.
+        self.rounds = 0;
         for path in paths {
             self.seen.remove(&path);
             self.stale.remove(&path);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Steward;
 use super::crew::Ruling;
-
+use super::quota::{DROP_BYTES, check_memory, check_quota};
 use crate::control::context::Context;
 use crate::control::message::Answer;
 use crate::control::record::fates::{superseded, withdrawn};
@@ -13,7 +13,6 @@ use crate::control::shares;
 use crate::control::shares::sizes;
 use crate::request::{BatchNews, Code, Error};
 
-/// No limit on manifests counts the drop of a batch that was never added.
 const MAX_DROPPED: u32 = 1_000_000;
 
 /// The log's batches by task.
@@ -100,10 +99,22 @@ impl Steward {
         });
     }
 
-    pub(super) fn withdraw(&mut self, record: &Record, number: u32) -> Result<(), Error> {
+    pub(super) fn withdraw(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        number: u32,
+    ) -> Result<(), Error> {
         if self.term.log.dropped_at(number).is_none() {
             check_may_drop(record)?;
+            // That of a batch which was added frees its bytes, and so is never refused.
+            if self.term.log.position_of(number).is_none() {
+                let bytes = self.holding.manifest_bytes + DROP_BYTES;
+                check_quota(cx, &record.tenant, self.holding, bytes)?;
+                check_memory(cx, &record.tenant, self.holding, bytes)?;
+            }
             self.drop_batch(number, withdrawn(number));
+            self.charge_tenant(cx);
         }
         Ok(())
     }

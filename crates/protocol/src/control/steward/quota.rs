@@ -8,6 +8,9 @@ use crate::control::record::Record;
 use crate::control::shares::footprint::SMALL_LOG_BYTES;
 use crate::request::{Code, Error};
 
+/// What a keeper's memory of a dropped batch counts for among manifests.
+pub const DROP_BYTES: u64 = 350;
+
 /// Refuses to let a coflow that holds `old` have a manifest of this size, if its tenant may not.
 pub fn check_quota(
     cx: &Context,
