@@ -7,6 +7,7 @@
 #[allow(dead_code)]
 #[path = "../control/cluster.rs"]
 mod cluster;
+mod known_issues;
 #[allow(dead_code)]
 #[path = "../control/network.rs"]
 mod network;

@@ -6,7 +6,7 @@ use tagflow_protocol::*;
 use crate::promises::play;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
-fn after(start: Start, steps: &[Step]) -> World {
+pub fn after(start: Start, steps: &[Step]) -> World {
     let mut world = World::new(start);
     steps.iter().for_each(|&step| world.take(step).unwrap());
     world
