@@ -61,6 +61,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
 | | [source-sums.md](source-sums.md) | Keeping what identifies a complete coflow's bytes as safely as its verdict |
 | | [source-queues.md](source-queues.md) | A line for each disk, so that a slow source delays no other |
+| | [going-back.md](going-back.md) | How a host notices that its state is old |
+| | [bytes-of-the-call.md](bytes-of-the-call.md) | Sending only the bytes that a file had during its call |
 | | [unsynced-sources.md](unsynced-sources.md) | Power cuts and failed writebacks on a sender |
 | | [proved-sources.md](proved-sources.md) | Files that have a writer, or could hide one |
 | | [shared-files.md](shared-files.md) | One version of a file that several batches name |
@@ -102,6 +104,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
 | | [bugs/](bugs/), [cost-of-the-fixes.md](cost-of-the-fixes.md) | Each bug found since 0.3.0, and what the fixes cost |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
+| | [defaults.md](defaults.md) | Which defaults were unsafe, and why the rest stay |
+| | [testers.md](testers.md), [changed-tests.md](changed-tests.md) | The testers of 0.6.0 and their finds, and a review of the tests that its fixes changed |
 | | [holds.md](holds.md) | Holds on a lease that outlive the daemon |
 | | [checks-at-the-edge.md](checks-at-the-edge.md) | Roots, users and checksums |
 | | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |

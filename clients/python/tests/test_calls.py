@@ -13,6 +13,7 @@ import threading
 import time
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -265,7 +266,10 @@ def test_a_unix_socket_is_checked_on_request(cluster, monkeypatch):
         client.read_many_into(coflow, FlowRange(0), allocate=bytearray)
 
 
-def test_a_read_resumes_at_its_place_in_the_buffer(cluster, monkeypatch):
+@pytest.mark.parametrize(
+    "error", [ConnectionResetError(), http.client.IncompleteRead(b"")]
+)
+def test_a_read_resumes_at_its_place_in_the_buffer(cluster, monkeypatch, error):
     (coflow, data), fill, turns = (
         saved(cluster, 5_000_000),
         _http.fill,
@@ -276,7 +280,8 @@ def test_a_read_resumes_at_its_place_in_the_buffer(cluster, monkeypatch):
         if next(turns) % 2:
             return fill(response, view)
         view[:] = bytes(len(view))
-        raise http.client.IncompleteRead(b"")
+        # From the standard library, as a socket would raise it.
+        Mock(side_effect=error)()
 
     monkeypatch.setattr(_http, "fill", breaking)
     assert cluster.client(1).read_many_into(

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 from contextlib import contextmanager
 
 import dask.dataframe as dd
@@ -145,6 +146,23 @@ def test_a_killed_worker_changes_no_row(client, events, phase):
 
     disturbed(client, phase, kill)
     assert len([event for event in events() if "coflow" in event]) >= 2
+
+
+def test_no_map_runs_again_for_a_daemon_that_is_away_from_readers(
+    cluster, client, events
+):
+    @contextmanager
+    def away():
+        cluster.run("kill", 2)
+        restart = threading.Timer(8, cluster.run, ["restart", 2])
+        restart.start()
+        try:
+            yield
+        finally:
+            restart.join()
+
+    disturbed(client, "reduce", away)
+    assert len([event for event in events() if "coflow" in event]) == 2
 
 
 def test_readers_go_on_without_a_daemon_that_stays_away(cluster, client, events):

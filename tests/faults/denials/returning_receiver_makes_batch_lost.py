@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Shows by chance
 """A rerouted receiver returns with its intact copy, and that makes the batch `lost` and fails the coflow with `data_lost`.
 
 Promise (batches.md): after a reroute "the new receiver gets them from the old one, or from their sources if that is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Shows by chance
 """docs/storage.md: a copy "that may be on a failed, hung or unmounted disk gives `unavailable`, until the disk answers or
 is given up". docs/api.md: "Saved flows can be read until the release, even those of a failed coflow."
 

@@ -171,7 +171,7 @@ impl JoinToken {
         }
     }
 
-    fn whole(stored: [u8; 32]) -> Self {
+    pub fn whole(stored: [u8; 32]) -> Self {
         Self {
             id: id_of(b"", &stored),
             stored,

@@ -242,11 +242,15 @@ pub async fn create_token(
     headers: HeaderMap,
     Query(Terms { stable, ttl_ms }): Query<Terms>,
 ) -> Result<Json<NewToken>, Refusal> {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH);
-    let now_ms = now.unwrap_or_default().as_millis() as u64;
-    let secret = headers
+    let mut secret = headers
         .get(REPEAT_HEADER)
         .map_or_else(JoinToken::generate, token_of_call);
+    // A machine with that release can join only by a token that is stored whole.
+    if super::fleet::runs(&app, "0.5.0").await {
+        secret = JoinToken::whole(secret.stored);
+    }
+    let now = SystemTime::now().duration_since(UNIX_EPOCH);
+    let now_ms = now.unwrap_or_default().as_millis() as u64;
     let ttl_ms = ttl_ms.unwrap_or(DEFAULT_TOKEN_MS);
     let token = Token {
         id: secret.id(),

@@ -247,6 +247,20 @@ fn random_loss_does_not_shut_a_racks_link() {
     );
 }
 
+#[test]
+#[should_panic(expected = "an unlucky run")] // Expected to fail
+fn nor_does_any_unlucky_loss() {
+    for seed in 1..=48 {
+        let options = Options {
+            loss: 0.1,
+            seed,
+            ..in_racks()
+        };
+        let (times, _) = times_ms(vec![mesh(0, 8, 0.0, 2_000)], &options);
+        assert!(times[0] < 3_000.0, "an unlucky run: seed {seed}, {times:?}");
+    }
+}
+
 /// The median of five seeds, which range from 2.1 to 2.9 s.
 fn time_with_shallow_queues_ms() -> f64 {
     let options = Options {

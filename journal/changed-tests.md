@@ -1,0 +1,62 @@
+# A review of the tests that changed since 0.5.0
+
+When a test fails, the system is fixed. A test that is itself wrong is replaced with one as strict. A reviewer who wrote none of the changes held each to that rule.
+
+The review covers 2b4d0621 to 681e08ad, the stricter check of copies (cb5a69d5), the soak's changes (5e151a18) and the bounds on kept sources (7677eacc). Verdicts come from reading, except where a run is named. No Rust or Spark test was run. A star marks a change that was not on its author's list. `docs/guarantees.md` is unchanged.
+
+## Loosened
+
+| Test | What changed | A replacement that is as strict |
+|---|---|---|
+| `random_loss_does_not_shut_a_racks_link` | Its one seed took 3,437 ms against a limit of 3,000. Two of five seeds may now take 7,000. The fix did not cause the slow runs: by the author's figures, 6 of 24 seeds were over the limit before it, and 2 after. So the old test passed by luck, but the new one accepts the slow runs | Keep the five seeds as a guard. Add a test that each of seeds 1 to 24 takes under 3,000 ms. Until the slow runs are fixed, mark it as expected to fail and list a known issue |
+| The soak's `cancel_if_restored` * | "Has been restored" is believed in any run that *may* copy a directory, which is one in four. The coflow is then cancelled, so a false refusal goes unseen | Note each start from a copy. Believe the refusal only if one of the coflow's keepers has had such a start since the coflow began |
+| CI's `clients/spark/check --short` * | It ran the debug build and now runs the release build, which has no debug assertions | Set `TAGFLOW` to the release build only for `ordeals`, as before |
+| Dask: `test_no_map_runs_again_for_a_daemon_that_is_away_from_readers` | Deleted. Its replacement has no daemon that returns during the query | Restore it. Allow a fallback, and require the right rows and just two coflows |
+| `test_a_read_resumes_at_its_place_in_the_buffer` | The mock raises `IncompleteRead`, not a reset. That bypasses `_is_applications`, the very code that changed | Run it with both errors, raised by `Mock(side_effect=error)()`. A run confirmed that such a reset is not taken for the application's |
+| Spark: `daemon_returns_after_host_timeout` | It must now pass, but has 40 tries where it had 20 | Give `within_stage` a count, and pass 20 |
+
+## Necessary results of right fixes
+
+| Test | What changed, and why it stands |
+|---|---|
+| `failed_coflows_holder_leaves_on_old_word.py` | A spare copy now goes after `drain --cancel`, so the old script stops in its setup. In runs, both new cases fail on 0.5.0 and pass now. But the heir no longer leaves. To keep that case, take the old script and move the cancel to just after the flip or the wipe. That too failed on 0.5.0 and passed now, twice each |
+| `heirs.rs`, two tests | The batch comes 10 s into the drain, not 20 s, since a host that has said that it may stop takes no more. One assertion before it went too *. `drained_host_takes_batch_of_open_coflow.py` has the later case |
+| `reroutes.rs`, two tests | They wait 10 ms of simulated time, since a read-back now comes before the deletion |
+| `batches.rs`, `readings.rs` | A silent holder gives `host_lost`, not a final error, and a failed coflow's read names the holder. Each answer is still exact |
+| `loans.rs`, `formers.rs` | A failed coflow's saved flow must be served, where it had to be refused |
+| `leases.rs` | A stranger's hold gets `NothingToHold`. The lease must still lapse |
+| `no_plan_drops_a_holder_that_is_not_replaced` | It skips only holders that have left the cluster. The demand for over 500 replacements stays |
+| Seven fault scripts and `checks/maintenance.py` | They remove hosts by command before the reload, which no longer does. Two ignore the command's answer: one always allowed a refusal, and the other asserts the reload's |
+| `joining.rs`, `moves.rs` | They require that a reload removes no host |
+| `earlier_reload_undoes_later_one.py` | A new trigger, for the same reason. Its author saw it fail on 0.5.0 |
+| `commands.rs` | Declared sizes were the bug. It checks the bytes saved |
+| Dask: `test_a_query_fails_if_a_daemon_stays_away_from_readers` | It required a failure. Its replacement requires the right rows and no new run |
+| Spark: `silent_host_is_given_up` | It sets `lostAfter`, since giving up by default was the bug. Its assertions are the same |
+| The soak's streams * | A whole stream may end as cancelled. The history's checker still requires that someone asked for that |
+
+## As strict, or stricter
+
+| Test | What changed |
+|---|---|
+| The mark `# Shows by chance` * | It only lets a script that is expected to fail pass. A crash still fails, and without `# Expected to fail` it does nothing. But nothing now tells when such a bug is fixed. The mark is left over in `returning_receiver_makes_batch_lost.py` and `unmounted_disk_denies_failed_coflows_flows.py`, and should go |
+| `scan_reads_page_cache.py` * | Its first version was wrong: it wanted a repair from a source that the rig had deleted. It now has two copies, fails on 0.5.0 and passes now. In a run it did the same with one copy and its source, which is worth adding |
+| `exchange_sends_map_that_its_disk_lost.py` * | It writes one map first, so that only the sync can notice the fault |
+| `replaced_data_unseen_behind_new_index.py` | It allows for the source being read twice. Its limits stay, and 20 tries must still count. It has not been rerun on a build with its bug |
+| `compaction_in_turns_loses_flow.py`, `failed_coflow_hides_spare_copy.py` * | They list segments before the start, which ends a race of their own |
+| `block_clones_outvote_paused_originals.py` * | It gains an option for a further case |
+| The chart's seven scripts, their rig and `packaging/helm/check` | Three rigs became one. The disk must keep 15%, not 10%. The rack may take 10 s to appear, but a wrong one fails |
+| `device.py`, `stage_load.py`, `test_faults.py`, lint comments | New options with the old defaults. Rigs are not run as tests |
+| `seal/tests.rs`, `config/join.rs`, `rules.rs`, `damage.rs`, `proof.rs` * (the last) | More assertions |
+| `a_move_ends_whoever_stops_at_any_point` * | 25 cases, among them the old 10 |
+| `a_copy_gets_a_flow_again_though_its_request_overtakes_its_acknowledgement` * | A lag of 20 ms favours the race that it is about. Its assertions are the same |
+| The protocol's `walk` * | It also reads everywhere. It no longer counts a batch whose addition gave an error |
+| `checks/copies` | It gains holds, rolls and `losses_are_final`. Blame takes three quarters of the host timeout, not one, and a cut excuses only its own hosts. The new story changes what a seed draws, but none is removed |
+| The soak's rules | Losses, deletions and waits for room are compared with the disks. Excuses for leavers and hung disks apply only to new seeds. A repair's time now counts from the verdict at the earliest * |
+| The soak's reads with a loan * | `wrong_host` is repeated for 3 s before it counts, as the daemon of 0.5.0 already does. `data_lost` beside a doubtful disk becomes `unavailable`, also as in the daemon |
+| The soak's faults | A restore past what a shrunken group can bear becomes a plain restart, in old seeds too. The bound is that of the guarantees' table, if evicted hosts are not counted, which that table should say. A drain that a late restart revives is ended again |
+| Spark's harness, the rest of CI, and fixtures | Moved helpers, locks, new fields, and more checks |
+
+## What was done about it
+
+The racks' limit has its test that is expected to fail, Spark's check has the debug build again, both Python tests are restored, and the heir's leave is `failed_coflows_heir_leaves_on_old_word`.
+`cancel_if_restored` is still loose, and is a known issue. The stricter check of copies is not merged: on 0.5.0 it showed a read that gave `host_lost` 2.3 s after a kill, with a host timeout of 8 s. This build passed it six times of six, but CI's roll from 0.5.0 has the same rules, and would fail by chance.
