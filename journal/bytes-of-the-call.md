@@ -34,6 +34,7 @@ A delay of over twice the host timeout is taken for a wild clock, and ignored. D
 
 A sender allows 25 ms for clocks, and the steward answers no call in under 60 ms without its senders' word. So a write after such an answer shows.
 A call that its sender checks is answered sooner. If that sender then loses its sum, a write within the 25 ms passes. Sums in the register would close that, at the price of a message and an entry for every source.
+[Links and directories on the path](bugs/missed-call-sends-swapped-directory.md) are dated too.
 A doubt during the call costs only a digest, since the steward then says whether the call still waits.
 
 XFS and Btrfs keep no record of a failed overwrite, once another program has taken the error. A descriptor that stayed open on each file system would hear of it, but would stop anyone from unmounting that, and dies with the daemon.

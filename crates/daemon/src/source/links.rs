@@ -1,5 +1,6 @@
 //! Resolves the links in a path, following only those that the caller trusts.
 
+use std::cell::Cell;
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -7,6 +8,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use super::quiet::changed_ns;
 use crate::user_ids;
 
 /// As the kernel allows in one path.
@@ -17,6 +19,28 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// names that do not exist. Files can change meanwhile, so open it with links forbidden.
 pub fn resolve(path: &Path, follow: impl Fn(&Path, &Metadata) -> bool) -> PathBuf {
     resolve_in_steps(path, follow, drop)
+}
+
+/// The latest time at which a link or directory on the way to a file shows that it may have got its name.
+/// That moves its own change time and its parent's. A new entry in a directory hides its rename.
+pub(super) fn last_redirected(file: &Path) -> u64 {
+    let named_at = |path: &Path| {
+        let meta = path.symlink_metadata().ok()?;
+        let is_moved = (meta.ctime(), meta.ctime_nsec()) != (meta.mtime(), meta.mtime_nsec());
+        let shows = meta.is_symlink() || (meta.is_dir() && is_moved);
+        let parent = path.parent().filter(|_| shows)?.symlink_metadata().ok()?;
+        Some(changed_ns(&meta).min(changed_ns(&parent)))
+    };
+    let latest = Cell::new(0);
+    let note = |path: &Path| {
+        let times = path.ancestors().filter_map(named_at);
+        latest.set(times.fold(latest.get(), u64::max));
+    };
+    note(&resolve(file, |link, _| {
+        note(link);
+        true
+    }));
+    latest.get()
 }
 
 /// `step` is shown the path after each link.

@@ -1,6 +1,7 @@
 //! What a sender must show of a source that has no sum, unless it opens that during its call.
 //! `journal/bytes-of-the-call.md` has the reasons.
 
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -9,7 +10,7 @@ use tagflow_protocol::request::Code;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::pinned::Pinned;
-use super::{Fault, unusable};
+use super::{Fault, links, unusable};
 use crate::clock;
 
 /// How far two hosts' logical clocks may be apart. The steward answers no call so soon without its sender.
@@ -27,9 +28,13 @@ pub(super) struct Call {
     at: Nanos,
     /// Its files had to be finished by then.
     binds: bool,
+    /// They had to be, and it is old enough for a later change to show.
+    pub is_past: bool,
     was_disturbed: bool,
     /// A failed writeback may have gone unheard since.
     is_unwatched: bool,
+    /// It is late, and was seen to appear. A sender that had heard the call would know no more.
+    pub saw_arrival: bool,
 }
 
 impl Call {
@@ -45,17 +50,30 @@ impl Call {
         Self {
             at: (wall.as_nanos() as u64).saturating_sub(age.unwrap_or(0)),
             binds: age.is_some() && !history.is_late,
+            is_past: age > Some(DATE_SLACK) && !history.is_late,
             was_disturbed: history.was_disturbed,
             is_unwatched: age.is_some() && (history.heard_at.is_none() || is_overdue),
+            saw_arrival: absent_at.is_some() && !is_overdue,
         }
     }
 
-    /// Succeeds unless the source has been written, replaced or touched since. `newest` is the file that changed last.
-    pub fn check_unchanged(&self, newest: &Pinned) -> Result<(), Fault> {
+    /// Succeeds unless the file has been written, replaced or touched since.
+    pub fn check_unchanged(&self, file: &Pinned) -> Result<(), Fault> {
         let cause = "has changed since its call, and its sender had yet to read it; submit it with \
                      `await_senders`, or declare its `crc32c`";
-        match self.was_disturbed || (self.binds && newest.changed_ns > self.at + DATE_SLACK) {
-            true => Err(unusable(Code::SourceChanged, &newest.path, cause)),
+        match self.was_disturbed || (self.binds && file.changed_ns > self.at + DATE_SLACK) {
+            true => Err(unusable(Code::SourceChanged, &file.path, cause)),
+            false => Ok(()),
+        }
+    }
+
+    /// Succeeds unless a link or directory on the way to this file shows that it was put there since.
+    pub fn check_way(&self, file: &Pinned) -> Result<(), Fault> {
+        let cause = "is behind a link or directory that has changed since its call, and its sender had \
+                     yet to read it; submit it with `await_senders`, or declare its `crc32c`";
+        let look = || links::last_redirected(Path::new(&*file.path));
+        match *file.redirected_ns.get_or_init(look) > self.at + DATE_SLACK {
+            true => Err(unusable(Code::SourceChanged, &file.path, cause)),
             false => Ok(()),
         }
     }

@@ -82,6 +82,8 @@ pub(super) struct Pinned {
     cold: AtomicBool,
     /// Its file system's, once the syncer has looked.
     pub mount: OnceLock<Option<Mount>>,
+    /// When its path was last seen to be redirected, once that has been asked.
+    pub redirected_ns: OnceLock<u64>,
 }
 
 impl Pinned {
@@ -146,6 +148,7 @@ impl Pinned {
             shows_writers,
             cold: AtomicBool::new(false),
             mount: OnceLock::new(),
+            redirected_ns: OnceLock::new(),
         };
         Ok((file, Arc::new(pinned)))
     }
