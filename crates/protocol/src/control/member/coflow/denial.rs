@@ -155,11 +155,13 @@ impl Member {
                     .map(|flow| (flow, whereabouts)),
             );
         }
-        let doubt = self.doubt(cx);
+        let unread = self.content.doubts.iter().flat_map(|it| it.doubted());
+        let unread = BTreeSet::from_iter(unread.map(|it| it.0));
         for (flow, cause) in asked {
             if self.is_at_hand(flow) {
                 continue;
             }
+            let doubt = self.doubt_given(cx, unread.contains(&flow));
             let is_spurned = self
                 .denials
                 .as_ref()
@@ -187,7 +189,7 @@ impl Member {
                     self.fetch_at.get_or_insert(cx.now() + refetch_interval(cx));
                     continue;
                 }
-                _ if doubt.is_some() => (doubt.clone(), false),
+                _ if doubt.is_some() => (doubt, false),
                 Some(Whereabouts::Unknown(error)) => (Some(error.clone()), false),
                 Some(Whereabouts::Lost(error)) => (Some(error.clone()), true),
                 Some(Whereabouts::At(_)) | None => (None, true),

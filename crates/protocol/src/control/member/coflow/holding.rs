@@ -81,8 +81,14 @@ impl Member {
 
     /// Why it cannot tell which flows it lacks, if it cannot.
     pub(super) fn doubt(&self, cx: &Context) -> Option<Error> {
+        let mut unread = self.content.doubts.iter().flat_map(|it| it.doubted());
+        self.doubt_given(cx, unread.next().is_some())
+    }
+
+    /// The same for some flows, given whether a disk has kept it from reading a copy of one of them.
+    pub(super) fn doubt_given(&self, cx: &Context, has_unread_copy: bool) -> Option<Error> {
         cx.disk_in_doubt(self.ticket).or_else(|| {
-            self.content.doubts.as_ref()?.doubted().next()?;
+            has_unread_copy.then_some(())?;
             let message = format!(
                 "host {} has yet to read a disk that has just returned",
                 cx.host()

@@ -1,5 +1,6 @@
 //! Looks for flows in every place that may have them, before a holder [denies](crate::control::member) them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::super::Crew;
@@ -116,7 +117,15 @@ impl Crew {
         let ahead = places
             .iter()
             .filter(|it| it.host != reader && !(is_former(it) && Some(it.host) < last));
-        let best = ahead.min_by_key(|it| (!answers(cx, it.host), is_former(it)));
+        // A receiver has at least as much as any copy of it.
+        let saved = |it: Place| {
+            let copy = self.view_at(it);
+            copy.map_or(u32::MAX, |it| it.report.as_ref().map_or(0, |it| it.saved))
+        };
+        let best = ahead.min_by_key(|&&it| {
+            let is_silent = !answers(cx, it.host);
+            (is_silent, is_former(&it), it.lot != lot, Reverse(saved(it)))
+        });
         (best.map_or(lot, |it| it.host), has_copy)
     }
 
