@@ -496,9 +496,9 @@ def long_stage(
     no_task_failed(counted(app.finish(), rows))
 
 
-def within_stage(what: str, probe: Callable[[], bool]) -> None:
-    """Tries for a minute or more, in fewer steps than the stage has."""
-    for _ in range(40):
+def within_stage(what: str, probe: Callable[[], bool], tries: int = 40) -> None:
+    """The stage must have more steps left than `tries`."""
+    for _ in range(tries):
         if probe():
             return
         time.sleep(1.5)
@@ -521,7 +521,7 @@ def daemon_returns_after_host_timeout(ordeal: Ordeal) -> None:
             step()
             time.sleep(2)
         ordeal.bed.daemon("restart", host)
-        within_stage("the daemon that had returned", step)
+        within_stage("the daemon that had returned", step, 20)
 
 
 def coflow_fails_while_tasks_compute(ordeal: Ordeal) -> None:
