@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness import (
+    batches,
     departed,
     driver_side,
     faults,
@@ -221,14 +222,18 @@ def run(
         judge.await_release()
 
 
-def check_addresses(spark: install.Spark) -> None:
+def check_units(spark: install.Spark) -> None:
     classes = install.TARGET / f"unit-classes-{spark.version}"
     path = f"{classes}:{spark.plugin}:{spark.home}/jars/*"
-    source = Path(__file__).with_name("unit") / "AddressCheck.java"
+    sources = Path(__file__).with_name("unit").glob("*.java")
     subprocess.run(
-        ["javac", "-proc:none", "-cp", path, "-d", classes, source], check=True
+        ["javac", "-proc:none", "-cp", path, "-d", classes, *sources], check=True
     )
     subprocess.run(["java", "-cp", path, "tagflow.spark.AddressCheck"], check=True)
+    for case in batches.cases():
+        subprocess.run(
+            ["java", "-cp", path, "tagflow.spark.TallyCheck", *case], check=True
+        )
 
 
 def check(
@@ -258,7 +263,7 @@ def check(
                 print(f" FAILED: {failure}\nLogs are in {logs}", flush=True)
                 failures += 1
 
-    check_addresses(spark)
+    check_units(spark)
     run_all(chosen(groups(spark, short), only), Testbed)
     if not short and (wanted := chosen(ISOLATED_GROUPS, only)):
         if obstacle := isolation.obstacle():

@@ -4,60 +4,118 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.NoSuchElementException;
 
-/** Counts the rows in a batch of a Python RDD, without making their objects. */
+/**
+ * Counts the rows in a batch of a Python RDD, and sums their numbers, without making their objects.
+ *
+ * <p>A batch spells an object that its rows share just once. Each reference to it adds its numbers
+ * again, so that the sum does not depend on how the rows were batched.
+ */
 final class Pickles {
-  static final int UNKNOWN = -1;
+  /** With a cycle, the sum depends on which of its objects came first. */
+  record Summary(int rows, long sum, boolean hasCycle) {}
 
-  /** Takes each number's bytes. Strings would not do: a batch may spell a repeated one just once. */
   interface Numbers {
-    void take(int offset, int length);
+    long hash(int offset, int length);
   }
+
+  private static final class Value {
+    long sum;
+    boolean isShared;
+  }
+
+  private final List<Value> stack = new ArrayList<>();
+  private final List<Value> memo = new ArrayList<>();
+  private final Deque<Integer> marks = new ArrayDeque<>();
+  private boolean hasCycle;
 
   private Pickles() {}
 
   /**
-   * The length of a list that was pickled with protocol 4 or 5. It follows only the depth of the
-   * stack, at whose bottom the list lies. Python's {@code pickletools} describes the opcodes.
+   * Null unless it is a list that was pickled with protocol 4 or 5. Python's {@code pickletools}
+   * describes the opcodes.
    */
-  static int length(byte[] pickle, Numbers numbers) {
+  static Summary summarize(byte[] pickle, Numbers numbers) {
     try {
-      return length(ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN), numbers);
-    } catch (BufferUnderflowException | IllegalArgumentException | NoSuchElementException e) {
-      return UNKNOWN;
+      return new Pickles().read(ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN), numbers);
+    } catch (BufferUnderflowException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException
+        | NoSuchElementException e) {
+      return null;
     }
   }
 
-  private static int length(ByteBuffer in, Numbers numbers) {
-    Deque<Integer> marks = new ArrayDeque<>();
-    for (int depth = 0, length = 0; ; ) {
+  private Summary read(ByteBuffer in, Numbers numbers) {
+    for (int rows = 0; ; ) {
       int code = in.get() & 0xff;
       int argument = Math.max(0, argumentBytes(code, in));
-      in.position(in.position() + argument);
+      int at = in.position();
+      int depth = stack.size();
+      in.position(at + argument);
       switch (code) {
-        case 'K', 'M', 'J', 'G', 0x8a, 0x8b -> {
-          numbers.take(in.position() - argument, argument);
-          depth++;
-        }
+        case 'K', 'M', 'J', 'G', 0x8a, 0x8b -> push(numbers.hash(at, argument));
         case '.' -> {
-          return depth == 1 ? length : UNKNOWN;
+          return depth == 1 ? new Summary(rows, popTo(0), hasCycle) : null;
         }
         case '(' -> marks.push(depth);
+        // PROTO and FRAME.
+        case 0x80, 0x95 -> {}
+        // MEMOIZE, BINGET and LONG_BINGET.
+        case 0x94 -> memo.add(stack.get(depth - 1));
+        case 'h' -> recall(in.get(at) & 0xff);
+        case 'j' -> recall(in.getInt(at));
         // APPEND and APPENDS.
         case 'a', 'e' -> {
           int below = code == 'a' ? depth - 1 : marks.pop();
-          length += below == 1 ? depth - below : 0;
-          depth = below;
+          rows += below == 1 ? depth - below : 0;
+          fill(below);
         }
-        // SETITEMS, ADDITEMS and POP_MARK.
-        case 'u', 0x90, '1' -> depth = marks.pop();
+        // SETITEMS, ADDITEMS, SETITEM and BUILD.
+        case 'u', 0x90 -> fill(marks.pop());
+        case 's' -> fill(depth - 2);
+        case 'b' -> fill(depth - 1);
+        // POP and POP_MARK.
+        case '0' -> popTo(depth - 1);
+        case '1' -> popTo(marks.pop());
         // TUPLE and FROZENSET.
-        case 't', 0x91 -> depth = marks.pop() + 1;
-        default -> depth += pushes(code);
+        case 't', 0x91 -> push(popTo(marks.pop()));
+        default -> push(popTo(depth - parts(code)));
       }
     }
+  }
+
+  private void push(long sum) {
+    Value value = new Value();
+    value.sum = sum;
+    stack.add(value);
+  }
+
+  private void recall(int index) {
+    Value value = memo.get(index);
+    value.isShared = true;
+    stack.add(value);
+  }
+
+  /** Returns the sum of what it took off. */
+  private long popTo(int depth) {
+    long sum = 0;
+    while (stack.size() > depth) {
+      sum += stack.remove(stack.size() - 1).sum;
+    }
+    return sum;
+  }
+
+  /** Moves what lies above a container into it. */
+  private void fill(int depth) {
+    long sum = popTo(depth);
+    Value container = stack.get(depth - 1);
+    container.sum += sum;
+    hasCycle |= container.isShared && sum != 0;
   }
 
   private static int argumentBytes(int code, ByteBuffer in) {
@@ -73,18 +131,19 @@ final class Pickles {
     };
   }
 
-  private static int pushes(int code) {
+  /** How many values an opcode makes its own from. */
+  private static int parts(int code) {
     return switch (code) {
       // Strings and bytes.
-      case 'C', 'B', 'X', 0x8c, 0x8d, 0x8e, 0x96 -> 1;
-      // Constants, empty containers, and references.
-      case 'N', 0x88, 0x89, ']', ')', '}', 0x8f, 'h', 'j', 0x82, 0x83, 0x84 -> 1;
-      // PROTO, FRAME, MEMOIZE and TUPLE1.
-      case 0x80, 0x95, 0x94, 0x85 -> 0;
-      // TUPLE2, STACK_GLOBAL, REDUCE, BUILD, NEWOBJ and POP.
-      case 0x86, 0x93, 'R', 'b', 0x81, '0' -> -1;
-      // TUPLE3, SETITEM and NEWOBJ_EX.
-      case 0x87, 's', 0x92 -> -2;
+      case 'C', 'B', 'X', 0x8c, 0x8d, 0x8e, 0x96 -> 0;
+      // Constants, empty containers, and extensions.
+      case 'N', 0x88, 0x89, ']', ')', '}', 0x8f, 0x82, 0x83, 0x84 -> 0;
+      // TUPLE1.
+      case 0x85 -> 1;
+      // TUPLE2, STACK_GLOBAL, REDUCE and NEWOBJ.
+      case 0x86, 0x93, 'R', 0x81 -> 2;
+      // TUPLE3 and NEWOBJ_EX.
+      case 0x87, 0x92 -> 3;
       default -> throw new IllegalArgumentException("opcode " + code);
     };
   }

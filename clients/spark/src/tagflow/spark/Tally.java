@@ -25,6 +25,7 @@ final class Tally implements Serializable {
   private long rows;
 
   private boolean hasEveryByte = true;
+  private boolean hasColumns = true;
 
   /** Of each column's values, and of those with their partitions. */
   private final long[] values = new long[COLUMNS];
@@ -66,10 +67,15 @@ final class Tally implements Serializable {
   /** Rows that Python has pickled together. Returns false if they cannot be counted. */
   boolean addPickled(int partition, byte[] batch) {
     long weight = weight(partition);
-    int count = Pickles.length(batch, (at, size) -> place(0, hash(batch, at, size), weight));
+    Pickles.Summary summary = Pickles.summarize(batch, (at, size) -> hash(batch, at, size));
+    if (summary == null) {
+      return false;
+    }
+    place(0, summary.sum(), weight);
+    hasColumns &= !summary.hasCycle();
     rows += hash(batch, 0, batch.length) * weight;
-    counts += count * weight;
-    return count != Pickles.UNKNOWN;
+    counts += summary.rows() * weight;
+    return true;
   }
 
   private static long hash(byte[] bytes, int offset, int length) {
@@ -93,8 +99,10 @@ final class Tally implements Serializable {
   /** Whether a partition has another number of rows, or a column's values are dealt another way. */
   boolean showsMovedRows(Tally other) {
     return counts != other.counts
-        || IntStream.range(0, COLUMNS)
-            .anyMatch(i -> values[i] == other.values[i] && placed[i] != other.placed[i]);
+        || hasColumns
+            && other.hasColumns
+            && IntStream.range(0, COLUMNS)
+                .anyMatch(i -> values[i] == other.values[i] && placed[i] != other.placed[i]);
   }
 
   boolean showsSameRows(Tally other) {
