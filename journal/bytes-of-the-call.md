@@ -23,7 +23,7 @@
 The hold ends after 0.5 s, since a source can be terabytes on a cold disk. Its digests then follow, and a write before they do fails it.
 The sum stays on the sender, in the note that used to be stored once the flows were delivered. So no message or write was added, and a source with a sum needs no note of its mounts.
 
-**Cost.** Every source is read a second time, and hashed. One that does not fit the page cache is read twice from its disk. A call takes as long as its senders need for that, up to 0.5 s more than before.
+**Cost.** Every source is read a second time, and hashed. One that does not fit the page cache is read twice from its disk. A call takes as long as its senders need for that, up to 0.5 s more than before. [The figures](../docs/performance/tcp.md#what-060-costs) are of all fixes together.
 
 ## A missed call
 

@@ -58,5 +58,5 @@ The review covers 2b4d0621 to 681e08ad, the stricter check of copies (cb5a69d5),
 
 ## What was done about it
 
-The racks' limit has its test that is expected to fail, Spark's check has the debug build again, both Python tests are restored, and the heir's leave is `failed_coflows_heir_leaves_on_old_word`.
+The racks' limit has its test that is expected to fail, Spark's check has the debug build again, both Python tests and Spark's 20 tries are restored, and the heir's leave is `failed_coflows_heir_leaves_on_old_word`.
 `cancel_if_restored` is still loose, and is a known issue. The stricter check of copies is not merged: on 0.5.0 it showed a read that gave `host_lost` 2.3 s after a kill, with a host timeout of 8 s. This build passed it six times of six, but CI's roll from 0.5.0 has the same rules, and would fail by chance.

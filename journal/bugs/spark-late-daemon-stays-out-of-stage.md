@@ -8,4 +8,4 @@
 
 **Why it stays.** No fix was tried. The one to try leaves `host_lost` and `draining` to `Health` alone.
 
-**Test.** The ordeal `daemon_returns_after_host_timeout` is expected to fail.
+**Test.** The ordeal `daemon_returns_after_host_timeout` was expected to fail until 0.6.0 fixed this, and must now pass.

@@ -7,6 +7,7 @@
 #[allow(dead_code)]
 #[path = "../control/cluster.rs"]
 mod cluster;
+mod four_steps;
 mod known_issues;
 #[allow(dead_code)]
 #[path = "../control/network.rs"]

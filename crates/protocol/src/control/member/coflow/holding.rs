@@ -106,8 +106,7 @@ impl Member {
         let is_owing = !self.is_decided() && self.batches.as_ref().is_some_and(|it| it.is_owing());
         self.lacks_flows()
             || is_owing
-            || ((self.failure().is_some() || self.content.keeps_formers)
-                && self.has_given_up_flows())
+            || ((!self.is_complete() || self.content.keeps_formers) && self.has_given_up_flows())
     }
 
     pub(super) fn reread_all(&mut self, cx: &mut Context, wanted: impl Fn(&FlowCopy) -> bool) {
