@@ -9,6 +9,8 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | The operator's tools | 0.5.0 | 8 | |
 | | The gate for deletions, and leases | 36f8fe7f | 6 | 2 |
 | | Denials, sources and overload. It only read the fixes of disks and of the command | 681e08ad | 6 | 4, and part of a fifth |
-| | The connectors' fixes | 70765175 | It ran no test | |
+| | The connectors' fixes, and those of membership: two testers that were cut off | | They ran no test | |
+| | Membership, tokens and guards | 4b53ac58 | 4 | 3 |
+| | The connectors' fixes | fa416506 | 5 | 4, and a hole in a new guard |
 
 Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """docs/operating.md, on a restored host: "It votes once a peer that was not restored answers."
 
 The three stable hosts are restored from files. A transient host with the same membership runs throughout, and was not restored.
