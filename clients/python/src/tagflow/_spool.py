@@ -1,6 +1,7 @@
 """The files that maps write. They are the flows' sources, so they go only once the coflow is released."""
 
 import errno
+import fcntl
 import hashlib
 import math
 import os
@@ -9,8 +10,8 @@ import shutil
 import threading
 import time
 import uuid
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from ._client import Client
@@ -55,6 +56,14 @@ class Spool:
                 if _swept.setdefault((os.getpid(), found), thread) is thread:
                     thread.start()
         return directory
+
+    def pin(self, coflow: str, until: ExitStack) -> None:
+        """Keeps every process from sweeping the coflow's directory, even if the coflow is released."""
+        is_there = False
+        while not is_there:
+            directory = self.directory(coflow)
+            with suppress(FileNotFoundError):
+                is_there = until.enter_context(_locked(directory, fcntl.LOCK_SH))
 
     def rewrites(self, coflow: str) -> Path:
         """The directory for maps that are written again. All of this host's processes get the same."""
@@ -103,8 +112,28 @@ def _sweep(client: Client, directory: Path) -> None:
     with suppress(OSError, ValueError, ForbiddenError, NotFoundError):
         while not (_is_due(directory, coflow) and _is_released(client, coflow)):
             time.sleep(_PAUSE_SECONDS)
-        shutil.rmtree(directory)
+        while not _delete_unless_pinned(directory):
+            time.sleep(_PAUSE_SECONDS)
     del _swept[os.getpid(), directory]
+
+
+def _delete_unless_pinned(directory: Path) -> bool:
+    with suppress(BlockingIOError), _locked(directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        shutil.rmtree(directory)
+        return True
+    return False
+
+
+@contextmanager
+def _locked(directory: Path, how: int) -> Iterator[bool]:
+    """Gives whether the directory still exists."""
+    with ExitStack() as held:
+        descriptor = os.open(directory, os.O_RDONLY)
+        held.callback(os.close, descriptor)
+        fcntl.flock(descriptor, how)
+        # A forked child may keep the descriptor open.
+        held.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
+        yield os.fstat(descriptor).st_nlink > 0
 
 
 def _is_due(directory: Path, coflow: str) -> bool:
