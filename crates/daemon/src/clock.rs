@@ -2,14 +2,20 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 /// Time since the first call.
 pub fn now() -> Nanos {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
     START.elapsed().as_nanos() as Nanos
+}
+
+/// The wall clock that dates files and datagrams, past any library that shifts this process's.
+pub fn kernel_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default()
 }
 
 /// A clock for deadlines, which a pause of the process does not use up. It moves by a second at most

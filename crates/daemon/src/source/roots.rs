@@ -203,6 +203,10 @@ impl Roots {
         roots.find_map(|root| Some((root, root.below(path)?)))
     }
 
+    pub(super) fn contain(&self, path: &Path) -> bool {
+        self.find(path).is_some()
+    }
+
     /// Opens a regular file.
     pub(super) fn open(&self, path: &str, wait: Wait) -> Result<File, Fault> {
         let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);

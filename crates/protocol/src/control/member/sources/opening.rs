@@ -33,8 +33,10 @@ impl Sources {
         if let Some(call) = part.call {
             (self.own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
         }
-        let age = (part.date).map(|it| it.age(cx.clock_reading(), 2 * cx.config().host_timeout));
-        let called_at = age.map(|age| cx.now() as i64 - age as i64);
+        if let Some(before) = part.call.and(start) {
+            self.note_young_call(cx, before, part.batch);
+        }
+        let called_at = part.date.map(|it| cx.called_at(it));
         let (ticket, batch) = (self.ticket, part.batch);
         let key = |index| FlowKey {
             ticket,

@@ -109,7 +109,7 @@ impl Crew {
         cut: Cut,
     ) -> Self {
         let mut crew = Self::new(cx, id, ballot, record, cut.survey);
-        crew.unanswered.add(0, cx.now());
+        crew.unanswered.add_draft(cx.now());
         crew.note_sources(0, cut.fans);
         let date = Some(cx.clock_reading());
         crew.hand_out(cx, record, (Phase::Draft, date), cut.parts);

@@ -23,7 +23,7 @@ const MOST_DOUBLINGS: u8 = 6;
 pub struct Gathering {
     /// In order.
     fans: Sparse<Vec<Fan>>,
-    /// The sums of wide sources at their first openings.
+    /// See [`Sums::firsts`].
     pub firsts: Sparse<BTreeMap<FlowId, Digest>>,
     /// From a comparison that gave no verdict, until anything that it rested on changes.
     impasse: Option<Box<Impasse>>,
@@ -148,7 +148,8 @@ impl Crew {
         }
         for (first, sum) in sums.firsts {
             if gathering.firsts.edit(|all| all.insert(first, sum)) != Some(sum) {
-                gathering.receipts.hear_first(cx, (first, sum));
+                let awaited_until = self.unanswered.young_until();
+                (gathering.receipts).hear_first(cx, (first, sum), awaited_until);
                 is_news = true;
             }
         }
