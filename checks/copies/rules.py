@@ -95,6 +95,9 @@ def is_its_hosts_doing(history: History, read: Call) -> bool:
         faults = history.faults(history.calls[0].start, read.end)
         has_moved = any(it.how in MOVES and read.host in it.hosts for it in faults)
         return has_moved and read.answer.get("host") != read.host
+    if history.record.is_mixed and read.code == "host_lost":
+        faults = history.faults(read.start - NOTICE_S, read.end)
+        return any(read.host in it.hosts for it in faults)
     return read.code == "host_lost" and history.was_silent(
         read.host, read.start, read.end
     )
@@ -102,7 +105,7 @@ def is_its_hosts_doing(history: History, read: Call) -> bool:
 
 def losses_are_final(history: History) -> Findings:
     """No source is put right here, and no destroyed disk returns."""
-    for call in history.reads:
+    for call in [] if history.record.is_mixed else history.reads:
         flows = [call.answer["flow"]] if "flow" in call.answer else call.asked
         if call.code == "data_lost" and len(flows) == 1:
             later = (
