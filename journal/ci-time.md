@@ -49,3 +49,5 @@ Spark's processes now get only a process group, each fault script gets a session
 
 `two_copies_outlive_a_rack` failed 7 of 54 runs. It took a copy that was no longer listed for deleted. Since the gate, such a copy stays until the others have been read back, and in the four failures that we looked into, a third host still served the right bytes.
 The test now wants both listed holders to serve at once, and the third copy gone within the same 30 s.
+
+`bytes_that_a_failed_sync_destroyed_are_written_again_before_they_are_acknowledged` once counted one failure of its two. By reading, the second fault can hit the mend that follows the first, whose failures are not counted. It now awaits that mend. The cause is not proved: 3,600 runs on starved cores did not show it again.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::buffer::Pool;
 use crate::catalog::history::State;
-use crate::disk::{Access, Disk};
+use crate::disk::{Access, BLOCK, Disk};
 use crate::error::{Context, Error};
 use crate::frame::{self, Scanner};
 use crate::journal;
@@ -21,6 +21,8 @@ pub struct Survey {
     /// What messages call it.
     pub directory: String,
     pub is_readable: bool,
+    /// An operator has given up what cannot be read.
+    pub salvages: bool,
     /// Why it cannot be written.
     pub fault: Option<Error>,
     pub files: Vec<String>,
@@ -41,6 +43,7 @@ impl Survey {
     ) -> Result<Self, Error> {
         let mut survey = Self {
             directory: disk.name(),
+            salvages,
             ..Self::default()
         };
         match disk.attach().and_then(|()| sync(disk)) {
@@ -90,7 +93,13 @@ impl Survey {
     fn leave_out_unreadable(&mut self, disk: &dyn Disk, pool: &Pool) {
         let try_file = |name: &str| {
             let file = disk.open(name, Access::Read)?;
-            Scanner::new(&*file, pool).first_block()?;
+            let mut scanner = Scanner::new(&*file, pool);
+            scanner.first_block()?;
+            if journal::stem_of(name).is_some() {
+                for offset in (0..file.size()?).step_by(BLOCK) {
+                    scanner.header(offset)?;
+                }
+            }
             file.allocated()
         };
         let mut lacks_journal = false;

@@ -118,6 +118,11 @@ fn bytes_that_a_failed_sync_destroyed_are_written_again_before_they_are_acknowle
     host.set("index", None);
     switches.fail_next_sync().unwrap();
     host.save(hit);
+    // A mend's own syncs would take the next fault, and are not counted.
+    eventually("it is mended", || {
+        let stats = host.store.stats();
+        stats.failures == 1 && stats.disks[0].fault.is_none()
+    });
     switches.fail_next_sync().unwrap();
     host.set("key", Some(b"value"));
     assert_eq!(host.store.stats().failures, 2);
