@@ -9,7 +9,7 @@ from pathlib import Path
 from ..coflow import Finding, Findings
 from ..judge import hosts_end_clean, print_findings
 from ..record import Call, Json, Record, read_record
-from .history import KEPT, MOVES, RACKS, History, histories_of
+from .history import KEPT, MOVES, NOTICE_S, RACKS, History, histories_of
 
 # The states that a batch may go through.
 PATHS = [
