@@ -27,12 +27,24 @@ pub struct Ask {
     pub caller: Caller,
     #[n(4)]
     pub op: Op,
+    #[n(5)]
+    pub hold: Option<HoldNews>,
     /// Until then its client wants no answer but a verdict. Only the front's own host is told.
     #[cbor(skip)]
     pub waits_until: Nanos,
     /// Likewise a whole submission's parts, which spare the steward that work.
     #[cbor(skip)]
     pub cut: Option<Box<Cut>>,
+}
+
+/// What a renewal says of the hold that it is for.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct HoldNews {
+    /// No other hold at that host has it, so news that comes late ends no later one.
+    #[n(0)]
+    pub number: u64,
+    #[n(1)]
+    pub has_ended: bool,
 }
 
 /// What the asked host should do if it is not the coflow's steward.

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
 
-pub use self::calls::{Answer, Ask, Borrowing, Op, Readings, Route, Standing};
+pub use self::calls::{Answer, Ask, Borrowing, HoldNews, Op, Readings, Route, Standing};
 use self::groups::{Bequest, RecallAnswer, RecallQuestion, Successor, ToMover, ToVoter};
 pub use self::to_keeper::{Age, Full, Prepare, ToKeeper};
 pub use self::to_member::{Brief, Decision, Order, Role, Share, ToMember, Whereabouts};

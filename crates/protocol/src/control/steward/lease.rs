@@ -9,6 +9,7 @@ use super::crew::Crew;
 use super::roll_call::{RollCall, is_gone, time_for_unasked};
 use super::term::Term;
 use crate::control::context::Context;
+use crate::control::message::HoldNews;
 use crate::control::record::{Record, renewal_period};
 use crate::control::register::Ballot;
 use crate::request::{Code, Error};
@@ -177,6 +178,21 @@ impl Steward {
         {
             crew.set_closing(cx, record, false);
         }
+    }
+
+    /// It goes in the record, so that a later steward waits for that host too.
+    pub(super) fn note_hold(&mut self, record: &Record, host: HostId, news: HoldNews) {
+        if record.released || record.lease.keeps_flows() {
+            return;
+        }
+        self.change(|record| {
+            let holds = record.holds.get_or_insert_default();
+            match news.has_ended {
+                true => holds.remove(&(host, news.number)),
+                false => holds.insert((host, news.number)),
+            };
+            record.holds.take_if(|all| all.is_empty());
+        });
     }
 
     fn lease_length(&self, cx: &Context) -> Option<Nanos> {

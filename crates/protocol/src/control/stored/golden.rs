@@ -74,6 +74,7 @@ pub fn record() -> SharedRecord {
         debtors: Vec::new(),
         awaits_senders: false,
         is_restored: None,
+        holds: None,
         holdings: None,
         independent: None,
         ticket: TICKET,

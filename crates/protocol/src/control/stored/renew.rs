@@ -185,6 +185,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         debtors: Vec::new(),
         awaits_senders: false,
         is_restored: None,
+        holds: None,
         independent: None,
         holdings: None,
         verdict: match old.verdict {
