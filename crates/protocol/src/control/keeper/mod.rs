@@ -354,6 +354,7 @@ impl Keeper {
                 live: true,
                 unsure: is_voter && copy.past != Past::Known,
                 bytes: copy.log.bytes(),
+                reading_bytes: copy.log.reading_bytes(),
                 ..Charge::record(Payer::of(&record.tenant))
             },
             None => Charge::record(copy.charge.map(|old| old.payer).unwrap_or_default()),
