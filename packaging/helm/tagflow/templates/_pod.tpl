@@ -11,7 +11,7 @@ app.kubernetes.io/component: {{ .pool }}
 metadata:
   labels: {{- include "tagflow.labels" . | nindent 4 }}
   annotations:
-    checksum/config: {{ include (print .top.Template.BasePath "/config.yaml") .top | sha256sum }}
+    checksum/config: {{ regexReplaceAll "found_until=[0-9]+" (include (print .top.Template.BasePath "/config.yaml") .top) "" | sha256sum }}
 spec:
   hostNetwork: true
   dnsPolicy: ClusterFirstWithHostNet

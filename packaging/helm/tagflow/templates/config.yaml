@@ -7,6 +7,9 @@ metadata:
 stringData:
   {{- range list "start" "ready" "stop" }}
   {{ . }}: |
+    {{- if eq . "start" }}
+    found_until={{ if $.Release.IsInstall }}{{ now | dateModify "1h" | unixEpoch }}{{ else }}0{{ end }}
+    {{- end }}
     {{- $.Files.Get (print "files/" .) | nindent 4 }}
   {{- end }}
   common.toml: |
