@@ -2,7 +2,7 @@
 """docs/kubernetes.md: "A pod that stops for good leaves first", and any other keeps its host.
 
 Each pod's hook asks a stand-in for the API server, on this script's own loopback. It is run as in an upgrade, and then with
-a node that an autoscaler is deleting and a StatefulSet that has shrunk. The flows must outlive those pods. It needs jq and openssl.
+a node that an autoscaler is deleting and a StatefulSet that has shrunk, where its first calls fail. The flows must outlive those pods. It needs jq and openssl.
 """
 
 import http.server
@@ -20,11 +20,14 @@ OBJECTS = {
     "/api/v1/nodes/node-of-transient-a": NODE,
     "/apis/apps/v1/namespaces/default/statefulsets/t-stable": SET,
 }
+OUTAGE = []
 GOING = "transient-a", "stable-3"
 
 
 class Api(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
+        if OUTAGE:
+            return OUTAGE.pop()(self)
         body = json.dumps(OBJECTS[self.path]).encode()
         self.send_response(
             200 if self.headers["Authorization"] == "Bearer pod" else 401
@@ -56,6 +59,7 @@ with Chart() as c:
     assert hook("stable-2") == ""
     assert set(c.standings(FIRST).values()) == {"active"}
     for pod in GOING:
+        OUTAGE += [lambda _: None, lambda it: it.send_error(503)]
         hook(pod)
         c.kill(pod)
     read = lambda url: c.call(FIRST, "GET", url + "/flows/0/0?anywhere=true")[1]

@@ -177,6 +177,12 @@ mod tests {
             cipher.seal(0x0102, b"head", &mut sealed);
             hex::encode(sealed)
         });
-        assert_eq!(sealed, ["60e9d8b3d8b8312a25a433f6447b377cff885ea4", "GOLD"]);
+        assert_eq!(
+            sealed,
+            [
+                "60e9d8b3d8b8312a25a433f6447b377cff885ea4",
+                "5aec0afb35d17276f450d8f814a870b5defce2f7"
+            ]
+        );
     }
 }
