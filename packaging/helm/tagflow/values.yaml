@@ -19,7 +19,7 @@ leaveSeconds: 3600
 resources:
   requests:
     cpu: 500m
-    memory: 1Gi
+    memory: 1280Mi
 
 # These hosts vote, and each has a volume that outlives its pod.
 stable:
