@@ -313,7 +313,12 @@ fn early_reads_stop_at_their_tenants_portion_of_the_keepers_memory() {
             }
         }));
     }
-    assert!((1..4).contains(&refusals.len()), "{refusals:?}");
+    // The first takes the whole portion, and the others get only what a small coflow may.
+    let served = Vec::from_iter(refusals.iter().map(|it| it.2));
+    assert!(
+        matches!(served[..], [300.., 1..10, 1..10, 1..10]),
+        "{served:?}"
+    );
     for (host, id, index, code) in refusals {
         assert_eq!(code, Code::Overloaded);
         cluster.ok(host, id, Call::Seal);
