@@ -316,7 +316,7 @@ fn early_reads_stop_at_their_tenants_portion_of_the_keepers_memory() {
     // The first takes the whole portion, and the others get only what a small coflow may.
     let served = Vec::from_iter(refusals.iter().map(|it| it.2));
     assert!(
-        matches!(served[..], [300.., 1..10, 1..10, 1..10]),
+        matches!(served[..], [300..FLOWS, 1..10, 1..10, 1..10]),
         "{served:?}"
     );
     for (host, id, index, code) in refusals {
