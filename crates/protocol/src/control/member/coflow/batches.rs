@@ -215,7 +215,7 @@ impl Batches {
 }
 
 impl Member {
-    pub fn is_saved_batch(&self, number: u32) -> bool {
+    pub(super) fn is_saved_batch(&self, number: u32) -> bool {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
     }
 
