@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """With copies=2, two hosts that are lost a second apart fail an Exchange with a false `source_changed`.
 
 Promise (I36, I37): a map may be written twice, even with other rows, and a host lost before the finish is worked round.

@@ -7,7 +7,7 @@ use crate::world::*;
 
 /// `None` if some step makes no sense, and otherwise the promise that is broken, if any.
 pub fn play(start: Start, steps: &[Step]) -> Option<Result<(), String>> {
-    let mut world = World::new(start);
+    let mut world = World::new(start, steps);
     steps.iter().try_for_each(|&step| world.take(step))?;
     Some(world.check_end(start, steps))
 }
@@ -124,6 +124,13 @@ impl World {
         };
         if is_stuck && spares.count() > 1 && !must_stay {
             return Err("a drain never ends".into());
+        }
+        if let Some((host, request)) = self.hold {
+            self.c.on(host, |it, _| it.abandon_request(request));
+            self.c.sleep(150 * SECOND);
+            if self.saved.iter().any(|&it| !self.holders_of(it).is_empty()) {
+                return Err("a copy outlives the lease".into());
+            }
         }
         Ok(())
     }

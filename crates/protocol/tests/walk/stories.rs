@@ -7,7 +7,7 @@ use crate::promises::play;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
 pub fn after(start: Start, steps: &[Step]) -> World {
-    let mut world = World::new(start);
+    let mut world = World::new(start, steps);
     steps.iter().for_each(|&step| world.take(step).unwrap());
     world
 }

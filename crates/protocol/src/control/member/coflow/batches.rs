@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::repair::refetch_interval;
+use super::repair::{code_of_loss, refetch_interval};
 use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::term;
@@ -16,7 +16,7 @@ use crate::control::shares::{Part, Receives};
 use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::transport::{Offered, Port};
-use crate::{Digest, FlowId, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
+use crate::{Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
 
 #[derive(Default)]
 pub struct Batches {
@@ -66,6 +66,8 @@ struct Batch {
     source_bytes: u64,
     declared_bytes: u64,
     offered_bytes: u64,
+    /// Flows that it lacks may have taken room, or wait for it.
+    is_on_offer: bool,
     fault: Option<Box<Error>>,
     told: Told,
 }
@@ -74,6 +76,10 @@ impl Batch {
     /// Whether its offers have come without its part.
     fn is_unknown(&self) -> bool {
         self.state == State::Moving && self.flows == 0 && self.offered_bytes > 0
+    }
+
+    fn is_lost(&self) -> bool {
+        self.state == State::Saved && self.fault.is_some()
     }
 
     fn incoming(&self, batch: u32) -> impl Iterator<Item = FlowId> {
@@ -95,6 +101,10 @@ impl Batches {
         self.all
             .get(&number)
             .is_some_and(|it| it.state == State::Saved)
+    }
+
+    pub fn is_heir(&self, number: u32) -> bool {
+        self.all.get(&number).is_some_and(|it| it.is_heir)
     }
 
     pub fn is_dropped(&self, number: u32) -> bool {
@@ -151,6 +161,7 @@ impl Batches {
     pub fn note_offer(&mut self, Offered { flow, bytes, .. }: Offered) {
         let batch = self.all.entry(flow.batch).or_default();
         batch.offered_bytes = batch.offered_bytes.saturating_add_signed(bytes);
+        batch.is_on_offer |= bytes > 0;
         self.stirred
             .extend(batch.is_unknown().then_some(flow.batch));
     }
@@ -169,33 +180,21 @@ impl Batches {
         }
     }
 
-    /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays
-    /// the same one until it is dropped.
-    pub fn fail_largest(&mut self, cause: Error) {
-        let is_unfinished = |it: &Batch| it.lacking > 0 || it.is_unknown();
+    /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays the same
+    /// one until it is dropped or has made way. A saved one comes last, unless it would not fit even alone.
+    pub fn fail_largest(&mut self, cause: Error, fits_alone: impl Fn(u64) -> bool) {
+        let takes_room = |it: &Batch| {
+            let has_made_way = it.is_lost() && !it.is_on_offer;
+            (it.lacking > 0 && !has_made_way) || it.is_unknown()
+        };
         let need = |it: &Batch| {
-            (
-                it.state == State::Moving,
-                it.declared_bytes.max(it.offered_bytes),
-            )
+            let bytes = it.declared_bytes.max(it.offered_bytes);
+            (it.state == State::Moving || !fits_alone(bytes), bytes)
         };
-        let largest = self
-            .all
-            .iter()
-            .filter(|it| is_unfinished(it.1))
-            .max_by_key(|it| need(it.1));
-        let failing = match largest {
-            // A saved batch is never dropped, so it makes no room for the other saved ones.
-            Some((_, batch)) if batch.state == State::Saved => Vec::from_iter(
-                self.all
-                    .iter()
-                    .filter(|it| is_unfinished(it.1))
-                    .map(|it| *it.0),
-            ),
-            _ => Vec::from_iter(largest.map(|it| *it.0)),
-        };
-        for number in failing {
-            self.fail(number, cause.clone());
+        let unfinished = self.all.iter().filter(|it| takes_room(it.1));
+        if let Some((&number, _)) = unfinished.max_by_key(|it| need(it.1)) {
+            self.fail(number, cause);
+            self.edit(number).is_on_offer = true;
         }
     }
 
@@ -308,6 +307,42 @@ impl Member {
         self.set_charge(all, charge);
     }
 
+    /// The coflow has failed. The whole flows of those batches stay until its release.
+    pub(super) fn stop_unsaved_batches(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+    ) {
+        let batches = self.batches.get_or_insert_default();
+        batches.has_dropped = true;
+        let unsaved = batches.all.iter().filter(|it| it.1.state == State::Moving);
+        let flows = Vec::from_iter(
+            unsaved
+                .clone()
+                .flat_map(|(&number, it)| it.incoming(number)),
+        );
+        for (&number, _) in unsaved {
+            self.sources
+                .remove_batch(cx, (net, &mut all.tokens), number);
+        }
+        for flow in flows.into_iter().filter(|&it| self.copy_of(it).is_none()) {
+            net.bar(self.key_of(flow), None);
+            net.abandon(self.key_of(flow));
+        }
+        self.room.reserves.give_up();
+        self.sources.complete(cx, (net, &mut all.tokens));
+    }
+
+    /// Whether it fetches a saved batch's lost flows as such. After a failure, that takes a steward that searches.
+    pub(super) fn repairs(&self, batch: u32) -> bool {
+        self.is_saved_batch(batch) && self.repairs_batches()
+    }
+
+    fn repairs_batches(&self) -> bool {
+        !self.is_decided() || (self.failure().is_some() && self.steward_seeks)
+    }
+
     /// Deletes every copy of a flow, and takes no more of it.
     fn delete(&mut self, cx: &mut Context, net: &mut Port, flow: FlowId) {
         let key = self.key_of(flow);
@@ -334,14 +369,14 @@ impl Member {
             return;
         };
         let mut stirred = std::mem::take(&mut batches.stirred);
-        if self.is_decided() {
+        if !self.repairs_batches() {
             stirred.clear();
         }
         let words = stirred
             .into_iter()
             .filter_map(|number| Some((number, self.next_word(cx, number)?)));
         let words = Vec::from_iter(words);
-        if !words.is_empty() {
+        if !words.is_empty() && !self.is_decided() {
             let message = ToSteward::Batches(self.ticket, (term, self.brief_serial), words);
             cx.tell_steward(term.host, self.id, message);
         }
@@ -408,12 +443,12 @@ impl Member {
 
     /// Asks for the flows of saved batches that this host lacks, when it is time.
     pub(super) fn repair_batches(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
-        let is_decided = self.is_decided();
+        let repairs = self.repairs_batches();
         let Some(batches) = &mut self.batches else {
             return;
         };
         if batches.repair_at.take_if(|at| *at <= cx.now()).is_none()
-            || is_decided
+            || !repairs
             || batches.wanting.is_empty()
         {
             return;
@@ -497,11 +532,34 @@ impl Member {
         }
     }
 
+    /// A lost batch is never dropped, so it gives up the room of the flows that it lacks until they are next asked for.
+    /// Returns whether there was such a batch.
+    pub(super) fn make_way(&mut self, net: &mut Port) -> bool {
+        let (ticket, mut any) = (self.ticket, false);
+        let Some(batches) = &mut self.batches else {
+            return false;
+        };
+        for &number in &batches.wanting {
+            if let Some(batch) = batches
+                .all
+                .get_mut(&number)
+                .filter(|it| it.is_lost() && it.is_on_offer)
+            {
+                (batch.is_on_offer, any) = (false, true);
+                self.room.reserves.remove(number);
+                batch
+                    .incoming(number)
+                    .for_each(|flow| net.abandon(FlowKey { ticket, flow }));
+            }
+        }
+        any
+    }
+
     /// Refuses the readers of the saved batches' flows that this host lacks, and has no room for.
     pub(super) fn refuse_roomless(&self, cx: &mut Context, all: &mut Resources, cause: &Error) {
         for flow in all.readers.flows(self.ticket) {
             let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
-            let is_lost = batch.is_some_and(|it| it.state == State::Saved && it.fault.is_some());
+            let is_lost = batch.is_some_and(Batch::is_lost);
             if is_lost && self.copy_of(flow).is_none() {
                 all.readers.refuse(cx, self.key_of(flow), cause);
             }
@@ -517,15 +575,9 @@ impl Member {
         let message = format!(
             "host {host} lacks flow {index} of batch {batch}, which was saved, and {cause}"
         );
-        // A silent sender may yet come back with its source.
-        let code = if cause.code == Code::HostLost {
-            cause.code
-        } else {
-            Code::DataLost
-        };
         let error = Error {
             host: cause.host,
-            ..Error::new(code, message)
+            ..Error::new(code_of_loss(cx, cause), message)
         };
         match self.content.aside(flow) {
             Some(aside) => self.try_once_more(cx, flow, aside.copy, error),

@@ -173,13 +173,35 @@ impl Member {
         self.vouchings.edit(|all| *all = vouchings);
     }
 
-    /// Whether the coflow has failed without a flow that some other place may serve.
-    pub fn will_never_have(&self, flow: FlowId) -> bool {
+    /// Whether a reader must turn to the steward, for a flow that the coflow has failed without and some other place may serve.
+    pub fn sends_on(&self, cx: &Context, flow: FlowId, may_borrow: bool) -> bool {
         let may_be_served = self.batches.is_none() || self.is_saved_batch(flow.batch);
-        self.steward_seeks
-            && self.failure().is_some()
+        // A steward of the release before this one does not search. It names a fuller holder to a copy, and lends to an heir.
+        let is_helped = || {
+            let is_heir = self
+                .batches
+                .as_ref()
+                .is_some_and(|it| it.is_heir(flow.batch));
+            (self.copy_of.is_some() || (is_heir && may_borrow))
+                && self.other_copies(flow).next().is_none()
+                && self.doubt(cx).is_none()
+        };
+        self.failure().is_some()
             && may_be_served
             && self.copy_of(flow).is_none()
+            && if self.steward_seeks {
+                may_borrow
+            } else {
+                is_helped()
+            }
+    }
+
+    /// Whether it waits for its disk to read the flow.
+    pub fn is_reading(&self, flow: FlowId) -> bool {
+        let others = self.other_copies(flow).map(|it| it.copy);
+        others
+            .chain(self.copy_of(flow))
+            .any(|it| self.is_being_read(flow, it))
     }
 
     pub fn is_loan(&self) -> bool {

@@ -124,6 +124,8 @@ pub struct Member {
     pub is_stranded: bool,
     given_up: Option<Box<GivenUp>>,
     check_at: Nanos,
+    /// At how many checks in a row a failed coflow's readers have waited, and nothing had come.
+    checks_in_vain: u8,
     /// The bytes stored by the last check.
     stored_bytes: u64,
     /// The silent receivers that it has flows for, and since when it has seen them so.
@@ -182,6 +184,7 @@ impl Member {
             is_stranded: false,
             given_up: None,
             check_at: Nanos::MAX,
+            checks_in_vain: 0,
             stored_bytes: 0,
             unanswered: Sparse::default(),
             stall_excused_until: 0,
@@ -217,6 +220,11 @@ impl Member {
         }
     }
 
+    /// Whether no flow moves any more.
+    fn is_closed(&self) -> bool {
+        self.failure().is_some() && self.batches.is_none()
+    }
+
     /// Whether it has found why the coflow cannot complete, and awaits the verdict.
     pub fn is_doomed(&self) -> bool {
         self.outcome.fault().is_some()
@@ -239,9 +247,10 @@ impl Member {
     }
 
     /// This host lacks room for the coflow, or for one of its independent batches.
-    pub fn fail(&mut self, error: Error) {
+    fn fail(&mut self, cx: &Context, all: &Resources, error: Error) {
+        let fits_alone = |bytes| all.ledger.check_size(cx, Some(&self.tenant), bytes).is_ok();
         match &mut self.batches {
-            Some(batches) => batches.fail_largest(error),
+            Some(batches) => batches.fail_largest(error, fits_alone),
             None => self.doom(error),
         }
     }

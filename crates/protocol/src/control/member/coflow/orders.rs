@@ -29,6 +29,7 @@ impl Member {
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
+        self.room.was_whole |= brief.again && matches!(brief.role, Some(Role::Copy(_)));
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
             self.tenant = all.ledger.name(&brief.tenant);
@@ -106,7 +107,7 @@ impl Member {
         }
         self.retell();
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {
-            self.fail(error);
+            self.fail(cx, all, error);
         }
         if let Some(decision) = brief.decision {
             self.doubt_restored(&decision);
@@ -178,7 +179,7 @@ impl Member {
                         }
                         self.upto = share.upto;
                     }
-                    Err(error) => self.fail(error),
+                    Err(error) => self.fail(cx, all, error),
                 }
             }
             Order::Fates(mut fates) => {
@@ -192,7 +193,7 @@ impl Member {
                 self.settle(cx, all, net);
                 self.check_room(cx, all, net);
             }
-            Order::Resend(flows, sums, terms) if self.failure().is_none() => {
+            Order::Resend(flows, sums, terms) if !self.is_closed() => {
                 (self.sources).set_recorded(cx, (net, &mut all.tokens), sums, terms);
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
@@ -306,9 +307,13 @@ impl Member {
             self.excuse.take_if(|_| self.batches.is_some());
         }
         if verdict != Verdict::Complete {
-            // What was saved can still be read, but nothing more moves.
-            net.close_and_count(self.ticket);
-            self.sources.close_all(cx, (net, &mut all.tokens));
+            // What was saved can still be read, but only saved batches move.
+            if self.batches.is_some() {
+                self.stop_unsaved_batches(cx, all, net);
+            } else {
+                net.close_and_count(self.ticket);
+                self.sources.close_all(cx, (net, &mut all.tokens));
+            }
             if self.copy_of.is_some() {
                 self.content.revised = decision.revised;
             } else if self.content.has_fed || !self.content.first_hand {
@@ -333,7 +338,10 @@ impl Member {
         }
         if self.is_complete() {
             let read = self.read.take().map(|read| read.recorded());
-            self.take_proofs(read.unwrap_or_default());
+            let read = read.unwrap_or_default();
+            let formers = read.iter().filter(|it| !self.incoming.contains_key(&it.0));
+            self.logged_terms.edit(|all| all.extend(formers.copied()));
+            self.take_proofs(read);
         }
         self.settle_former_copies(cx, net);
         let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());

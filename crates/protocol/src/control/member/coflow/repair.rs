@@ -30,7 +30,8 @@ impl Member {
         if resized.is_some()
             && !self.is_decided()
             && !self.is_saved_batch(flow.batch)
-            && !self.disinherit(flow)
+            // Holders may still offer a former sender's bytes. A stand-in checks its own.
+            && !self.is_inherited(flow)
         {
             return self.blame(flow.batch, source_changed(flow, resized));
         }
@@ -48,6 +49,9 @@ impl Member {
         terms: Vec<(FlowId, Digest)>,
     ) {
         for (flow, term) in terms {
+            if self.failure().is_some() && self.repairs(flow.batch) {
+                self.on_saved_flow_lost(cx, flow, &source_changed(flow, None));
+            }
             self.on_answer_for(cx, all, flow, Ok(term));
         }
         self.settle(cx, all, net);
@@ -63,17 +67,16 @@ impl Member {
         flows: Vec<FlowId>,
         cause: &Error,
     ) {
-        // A silent sender may yet come back with its source.
         let (host, is_silent) = (cx.host(), cause.code == Code::HostLost);
-        let code = if is_silent {
-            cause.code
-        } else {
-            Code::DataLost
-        };
+        let code = code_of_loss(cx, cause);
         for flow in flows {
             if self.is_loan() {
                 all.readers.refuse(cx, self.key_of(flow), cause);
-            } else if self.is_saved_batch(flow.batch) && !self.is_decided() {
+            } else if (self.is_complete() || self.is_saved_batch(flow.batch))
+                && !self.incoming.contains_key(&flow)
+            {
+                self.sources.decline(cx, (net, &mut all.tokens), flow);
+            } else if self.repairs(flow.batch) {
                 self.on_saved_flow_lost(cx, flow, cause);
             } else if self.awaits_stand_in(flow) && is_silent {
                 let message = format!(
@@ -84,8 +87,6 @@ impl Member {
                     ..cause.clone()
                 };
                 all.readers.refuse(cx, self.key_of(flow), &error);
-            } else if self.is_complete() && !self.incoming.contains_key(&flow) {
-                self.sources.decline(cx, (net, &mut all.tokens), flow);
             } else if self.is_complete() {
                 let message = format!("host {host} lost its copy of the flow, and {cause}");
                 let mut error = Error::new(code, message);
@@ -138,12 +139,13 @@ impl Member {
         self.fetch(cx, flows);
     }
 
+    pub(super) fn may_fetch(&self, flow: FlowId) -> bool {
+        self.failure().is_none() || (self.repairs(flow.batch) && !self.is_revived(flow))
+    }
+
     fn fetch(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {
-        flows.retain(|&flow| !self.needs_old_disk(flow));
-        if let Some(term) = self
-            .term()
-            .filter(|_| self.failure().is_none() && !flows.is_empty())
-        {
+        flows.retain(|&flow| !self.needs_old_disk(flow) && self.may_fetch(flow));
+        if let Some(term) = self.term().filter(|_| !flows.is_empty()) {
             let terms = self.ask_by_terms(&flows);
             let silent_holder = self.silent_holder;
             let fetch = ToSteward::Fetch(
@@ -193,14 +195,24 @@ impl Member {
             self.fetch_missing(cx, all, net);
         }
         if stalled && self.is_stranded && self.is_decided() {
-            self.refuse_lost(cx, all);
+            self.refuse_lost(cx, all, "too few of the coflow's keepers answer it");
+        }
+        // A sender of the release before this one ignores a failed coflow's requests.
+        let is_in_vain = stalled && self.failure().is_some() && !self.awaited(cx, all).is_empty();
+        self.checks_in_vain = if is_in_vain {
+            self.checks_in_vain.saturating_add(1)
+        } else {
+            0
+        };
+        if self.checks_in_vain > 3 {
+            self.refuse_lost(cx, all, "its sender has not sent it");
         }
         let mut before = self.unanswered.take();
         if self.term().is_some_and(|it| cx.link().is_suspect(it.host)) && !self.is_decided() {
             // The fault may be on this side, so its receivers' time begins again.
             before.clear();
         }
-        if self.failure().is_none() {
+        if !self.is_closed() {
             for receiver in self.sources.awaited() {
                 // It has its whole timeout for this coflow, however long it has been silent.
                 let at = before.binary_search_by_key(&receiver, |it| it.0);
@@ -231,11 +243,8 @@ impl Member {
     }
 
     /// Only a steward passes on a request for flows, or says that their sender is lost.
-    fn refuse_lost(&mut self, cx: &mut Context, all: &mut Resources) {
-        let message = format!(
-            "host {} must fetch the flow again, and too few of the coflow's keepers answer it",
-            cx.host()
-        );
+    fn refuse_lost(&mut self, cx: &mut Context, all: &mut Resources, cause: &str) {
+        let message = format!("host {} must fetch the flow again, and {cause}", cx.host());
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
         self.refuse_unheld(cx, all, &error);
     }
@@ -266,4 +275,13 @@ impl Member {
 
 pub(super) fn refetch_interval(cx: &Context) -> Nanos {
     4 * cx.link().patience()
+}
+
+/// What a flow's readers are told of its sender's answer. A silent one may come back with its source, until it is removed.
+pub(super) fn code_of_loss(cx: &Context, cause: &Error) -> Code {
+    let seat = cause.host.and_then(|host| cx.chain().seat(host));
+    match cause.code == Code::HostLost && !seat.is_some_and(|it| it.has_left()) {
+        true => Code::HostLost,
+        false => Code::DataLost,
+    }
 }

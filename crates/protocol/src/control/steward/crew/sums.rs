@@ -172,6 +172,12 @@ impl Crew {
         (self.gathering.as_ref()).is_some_and(|it| self.noted(it.source_of(flow).0).is_some())
     }
 
+    /// Whether the flow has a stand-in that has yet to say which bytes it has.
+    pub(super) fn awaits_opening(&self, flow: FlowId) -> bool {
+        let first = self.gathering.as_ref().map(|it| it.source_of(flow).0);
+        first.is_some_and(|first| self.members.iter().any(|it| it.unnoted.contains(&first)))
+    }
+
     pub fn comparison_deadline(&self) -> Option<Nanos> {
         Some(self.gathering.as_ref()?.impasse.as_ref()?.ask_at)
     }
