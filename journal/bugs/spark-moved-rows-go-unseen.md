@@ -19,6 +19,6 @@ A shuffle holds no reference to its plan, and `Dataset.rdd` has no execution ID 
 `MapWriter` now overhears the writer's own call of the partitioner, so a user's is asked only once. Reads of only some maps, as in adaptive local reads, now ask for admission too.
 
 **Cost.** A job with no such proof fails if its values differ, where stock shuffle goes on and may be right: an RDD with a time of day in its rows, say. It takes a lost unkept map, and results already given. A JVM object of a class that `Digests` does not know is serialized twice.
-In a loop on a busy machine, the best of five runs took about 100 ns for a SQL row of 12 fields, where the old tally had taken 60. A small object of an unknown class took 0.3 µs with Kryo, and 1.2 µs with Java's serializer.
+In a loop on a busy machine, the best of five runs took about 100 ns for a SQL row of 12 fields, where the old tally had taken 60. A small object of an unknown class took 0.7 µs with Kryo, and 0.8 µs with Java's serializer. A first version gathered those bytes, and ran out of memory on a large value.
 
-**Tests.** `clients/spark/ordeals unseen_moves other_values_pass harmless_reruns_pass`, and `TallyCheck`. `rows_alike_move_unseen` is expected to fail.
+**Tests.** `clients/spark/ordeals unseen_moves other_values_pass harmless_reruns_pass`, `TallyCheck` and `ObjectCheck`. `rows_alike_move_unseen` is expected to fail.

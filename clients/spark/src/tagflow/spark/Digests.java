@@ -1,10 +1,11 @@
 package tagflow.spark;
 
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
-import org.apache.spark.network.util.JavaUtils;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.spark.serializer.SerializerInstance;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
@@ -57,6 +58,14 @@ final class Digests {
     return XXH64.hashUnsafeBytes(bytes, Platform.BYTE_ARRAY_OFFSET + (long) offset, length, 0);
   }
 
+  private static long ofText(String text) {
+    long digest = mix(text.length());
+    for (int at = 0; at < text.length(); at++) {
+      digest = (digest ^ text.charAt(at)) * 0x9e3779b97f4a7c15L;
+    }
+    return mix(digest);
+  }
+
   static long ofRounded(long doubleBits) {
     return mix(doubleBits + ROUNDING >>> BITS_ROUNDED);
   }
@@ -89,8 +98,13 @@ final class Digests {
 
   private long of(Object whole) {
     isOpaque = false;
-    long digest = ofPart(whole, 0);
-    return isOpaque ? ofSerialized(whole) : digest;
+    try {
+      long digest = ofPart(whole, 0);
+      return isOpaque ? ofSerialized(whole) : digest;
+    } catch (RuntimeException e) {
+      // A user's collection need not give its items.
+      return ofSerialized(whole);
+    }
   }
 
   private long ofPart(Object part, int depth) {
@@ -103,8 +117,7 @@ final class Digests {
     } else if (part instanceof Boolean || part instanceof Float || part instanceof Character) {
       return mix(part.hashCode());
     } else if (part instanceof String text) {
-      char[] chars = text.toCharArray();
-      return XXH64.hashUnsafeBytes(chars, Platform.SHORT_ARRAY_OFFSET, 2 * chars.length, 0);
+      return ofText(text);
     } else if (part instanceof byte[] bytes) {
       return ofBytes(bytes, 0, bytes.length);
     } else if (part instanceof double[] numbers) {
@@ -151,9 +164,12 @@ final class Digests {
   private long ofSerialized(Object whole) {
     try {
       if (serializer != null) {
-        ByteBuffer buffer = serializer.serialize(whole, ClassTag$.MODULE$.Any());
-        byte[] bytes = JavaUtils.bufferToArray(buffer);
-        return ofBytes(bytes, 0, bytes.length);
+        // A value may fill most of the heap, so its bytes are not gathered.
+        var sink = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
+        try (var stream = serializer.serializeStream(sink)) {
+          stream.writeObject(whole, ClassTag$.MODULE$.Any());
+        }
+        return mix(sink.getChecksum().getValue());
       }
     } catch (Exception e) {
       serializer = null;

@@ -58,7 +58,7 @@ public final class Exchanges extends AbstractFunction1<SparkSessionExtensions, B
       var columns = new Columns();
       try {
         plan.foreachUp(step -> note(step, columns));
-      } catch (RuntimeException | StackOverflowError e) {
+      } catch (Exception | StackOverflowError e) {
         LOG.warn("Cannot read a plan, so its maps must give the same rows if they run again", e);
       }
       return plan;

@@ -25,9 +25,11 @@ final class Fields {
     }
   }
 
-  /** A closure, what it has captured, and the same for each closure among that. */
+  /** A closure, what it has captured, and the same for each closure among that but Java's. */
   static Stream<Object> captured(Object closure) {
-    if (closure == null || !closure.getClass().isSynthetic()) {
+    if (closure == null
+        || !closure.getClass().isSynthetic()
+        || closure.getClass().getModule().isNamed()) {
       return Stream.ofNullable(closure);
     }
     var fields = Arrays.stream(closure.getClass().getDeclaredFields());
