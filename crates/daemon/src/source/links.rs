@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use super::mounts;
 use super::quiet::changed_ns;
 use crate::user_ids;
 
@@ -21,7 +22,7 @@ pub fn resolve(path: &Path, follow: impl Fn(&Path, &Metadata) -> bool) -> PathBu
     resolve_in_steps(path, follow, drop)
 }
 
-/// The latest time at which a link or directory on the way to a file may have got its name. That moves its own change
+/// The latest time at which a link, directory or mount on the way to a file may have got its name. A rename moves its own change
 /// time and its parent's, and so does a new entry in each. Outside the roots, where `is_clients` is false and only an
 /// operator moves directories, one whose last change was to its entries is taken to have stayed.
 pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -> u64 {
@@ -37,7 +38,7 @@ pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -
     let latest = Cell::new(0);
     let note = |path: &Path| {
         let times = path.ancestors().filter_map(named_at);
-        latest.set(times.fold(latest.get(), u64::max));
+        latest.set(times.fold(latest.get().max(mounts::last_change(path)), u64::max));
     };
     note(&resolve(file, |link, _| {
         note(link);

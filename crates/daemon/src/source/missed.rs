@@ -51,8 +51,7 @@ pub(super) struct Call {
 impl Call {
     /// A late source was last known to be missing at `absent_at`.
     pub fn new(history: History, absent_at: Option<Nanos>) -> Self {
-        let now = clock::now();
-        let wall = clock::kernel_time();
+        let (now, wall) = clock::now_with(clock::kernel_time);
         let age = history.called_at.map(|at| (now as i64 - at).max(0) as u64);
         let is_overdue = match absent_at {
             Some(at) => at < looking_since(),
@@ -88,9 +87,9 @@ impl Call {
         }
     }
 
-    /// Succeeds unless a link or directory on the way to this file may have been put there since.
+    /// Succeeds unless a link, directory or mount on the way to this file may have been put there since.
     pub fn check_way(&self, file: &Pinned, roots: &Roots) -> Result<(), Fault> {
-        let cause = "is behind a link or directory that has changed since its call, and its sender had \
+        let cause = "is behind a link, directory or mount that has changed since its call, and its sender had \
                      yet to read it; submit it with `await_senders`, or declare its `crc32c`";
         let look = || links::last_redirected(Path::new(&*file.path), |it| roots.contain(it));
         match *file.redirected_ns.get_or_init(look) > self.at + DATE_SLACK {

@@ -226,7 +226,7 @@ impl Steward {
         let DigestStage::Taken(question, sums, _) = word.stage else {
             return;
         };
-        if !crew.has_routed(from, word.routed) {
+        if !crew.has_routed(from, word.routed) || (!in_time && !decided && crew.owes_share(from)) {
             // Its next share is on its way, and starts it again.
             return;
         }
