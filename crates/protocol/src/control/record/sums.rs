@@ -94,4 +94,7 @@ pub struct Sums {
     /// Of sources that have been opened again, and offer nothing until the log has these sums.
     #[n(3)]
     pub reopened: Vec<SourceSum>,
+    /// A call waits for the sums of large sources, so its time says nothing of overload.
+    #[n(4)]
+    pub is_summing_much: Option<bool>,
 }

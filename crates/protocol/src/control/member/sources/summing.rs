@@ -12,6 +12,8 @@ use crate::{FlowId, Nanos, SECOND};
 
 /// The digests of a larger source come after the answer. A write before they do fails it.
 const LONGEST_HOLD: Nanos = SECOND / 2;
+/// Summing fewer takes a few milliseconds.
+const MANY_BYTES: u64 = 16 << 20;
 
 /// A call whose sums the steward must hear, if its sources are checked `until` then.
 pub(super) struct YoungCall {
@@ -55,6 +57,11 @@ impl Sources {
             (source.call, source.holds_call) = (Some(call), true);
             source.before
         });
+        let own = &mut *self.own;
+        if own.summed_bytes < MANY_BYTES {
+            own.summed_bytes += own.sources[&first].bytes().min(MANY_BYTES);
+            self.untold.is_summing_much |= own.summed_bytes >= MANY_BYTES;
+        }
         let held = before.map(|before| ((before, first), cx.now() + LONGEST_HOLD));
         self.own.summing.edit(|all| all.extend(held));
     }
