@@ -23,7 +23,7 @@ resources:
 
 # These hosts vote, and each has a volume that outlives its pod.
 stable:
-  replicas: 6
+  replicas: 9
   # They run on the nodes that have this label, with any value. Transient hosts run on the others.
   nodeLabel: tagflow-stable
   tolerations: []

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """B6: restarting a host costs time, never a right answer. guarantees.md: of two stable hosts, one may lose its state.
 
 Host 0 of two dies for good, and host 1 restarts on its own sound disk, as after a power cut. `hosts destroyed 0` is refused

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """B1, B3, and failures.md: if no keeper remembers, a coflow that was undecided in the backups "refuses new batches".
 
 Three stable hosts keep an open coflow. Hosts 0 and 1 are backed up, and host 2 is stopped. The coflow gets batch 1, from
@@ -56,8 +55,7 @@ with Site(3) as c:
         sh(
             f"rm -r {c.home(host)}/data && cp -a {c.dir}/backup-{host} {c.home(host)}/data"
         )
-    if not IS_STALE:
-        c.restore("accept")
+    c.restore("accept")
     if "--again" in sys.argv:
         c.start(0)
         time.sleep(1)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """B6, and storage.md: "The membership records an accepted restore. A host that still has a later membership from before it
 is refused".
 

@@ -3,7 +3,8 @@
 //!
 //! **The file never names a move that the store has yet to sync,** or a power cut would pass for a restore.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tagflow_protocol::control::Plane;
@@ -22,7 +23,7 @@ pub struct Witness {
     paths: Arc<[PathBuf]>,
     /// What the files said at the start.
     pub found: Option<Progress>,
-    /// One was written since the machine booted, so the machine as a whole has not gone back.
+    /// One was written in its place since the machine booted, so the machine is no clone and has not gone back.
     pub is_of_this_boot: bool,
     written: Option<Progress>,
     /// What is to be written once the store has synced so many changes.
@@ -43,7 +44,7 @@ impl Witness {
         });
         let beside_socket = config.api.socket.with_added_extension(NAME);
         let paths = Arc::from_iter(states.iter().map(|it| it.join(NAME)).chain([beside_socket]));
-        let read = |path| parse(&std::fs::read_to_string(path).ok()?);
+        let read = |path: &PathBuf| parse(path, &std::fs::read_to_string(path).ok()?);
         let all = Vec::from_iter(paths.iter().filter_map(read));
         let later = |a: Progress, b| if a.is_behind(b) { b } else { a };
         Self {
@@ -95,8 +96,8 @@ fn write(
         moves,
     }: Progress,
 ) {
-    let text = format!("{cluster} {restored_ms} {moves} {}\n", boot());
     for path in paths {
+        let text = format!("{cluster} {restored_ms} {moves} {}\n", place(path));
         // The socket's directory may have yet to be made.
         let _ = path.parent().map(std::fs::create_dir_all);
         if let Err(error) = files::replace(path, &text, |_| files::PRIVATE) {
@@ -106,7 +107,7 @@ fn write(
 }
 
 /// Also says whether it is of this boot.
-fn parse(text: &str) -> Option<(Progress, bool)> {
+fn parse(path: &Path, text: &str) -> Option<(Progress, bool)> {
     let mut words = text.split_whitespace();
     let mut number = || words.next()?.parse().ok();
     let progress = Progress {
@@ -114,10 +115,20 @@ fn parse(text: &str) -> Option<(Progress, bool)> {
         restored_ms: number()?,
         moves: number()?,
     };
-    Some((progress, words.next()? == boot()))
+    Some((progress, words.next()? == place(path)))
 }
 
-fn boot() -> String {
+/// Names the boot, and the file's directory, since a container's clone may have the same kernel.
+fn place(path: &Path) -> String {
     let name = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
-    name.unwrap_or_default().trim().into()
+    let directory = path
+        .with_file_name(".")
+        .metadata()
+        .map_or((0, 0), |it| (it.dev(), it.ino()));
+    format!(
+        "{}/{}/{}",
+        name.unwrap_or_default().trim(),
+        directory.0,
+        directory.1
+    )
 }

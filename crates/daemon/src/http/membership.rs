@@ -108,9 +108,15 @@ pub async fn remove(
     if destroyed {
         let others = with.split_terminator(',').map(str::parse);
         let all: Result<Vec<HostId>, _> = others.chain([Ok(host)]).collect();
-        let all = all.map_err(|_| Refusal::new(Code::BadRequest, "`with` takes host numbers"))?;
+        let mut all =
+            all.map_err(|_| Refusal::new(Code::BadRequest, "`with` takes host numbers"))?;
+        all.sort_unstable();
+        all.dedup();
         let chain = app.engine.chain();
-        chain.check_destroyed(&all, chain.epoch())?;
+        match app.engine.may_give_up() {
+            true => chain.check_given_up(&all, chain.epoch())?,
+            false => chain.check_destroyed(&all, chain.epoch())?,
+        }
         if !app.engine.is_accepting() && !chain.is_destroyed(host) {
             chain.check_sides(&all)?;
         }

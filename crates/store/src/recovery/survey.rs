@@ -28,7 +28,7 @@ pub struct Survey {
     pub files: Vec<String>,
     pub journals: Vec<Found>,
     pub marks: Vec<Mark>,
-    pub restore: Option<Restore>,
+    pub words: Vec<Restore>,
     pub format_3: format_3::Markers,
 }
 
@@ -75,7 +75,8 @@ impl Survey {
         self.format_3 = format_3::Markers::among(&self.files);
         for file in &self.files {
             self.marks.extend(Mark::read(disk, file).to("read", file)?);
-            self.restore = (self.restore).max(Restore::read(disk, file).to("read", file)?);
+            self.words
+                .extend(Restore::read(disk, file).to("read", file)?);
         }
         for stem in BTreeSet::from_iter(self.files.iter().filter_map(|it| journal::stem_of(it))) {
             let mut found = replay::find(disk, pool, stem, &self.files)?;

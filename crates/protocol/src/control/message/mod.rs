@@ -23,8 +23,8 @@ use self::groups::{Bequest, RecallAnswer, RecallQuestion, Successor, ToMover, To
 pub use self::to_keeper::{Age, Full, Prepare, ToKeeper};
 pub use self::to_member::{Brief, Decision, Order, Role, Share, ToMember, Whereabouts};
 pub use self::to_steward::{
-    Debt, Departure, DigestStage, Digesting, Excuse, Finding, Origin, Promise, Pulse, Report,
-    Shortage, Supply, ToSteward, Upkeep, Wanted,
+    Debt, Departure, DigestStage, Digesting, Excuse, Finding, Promise, Pulse, Report, Shortage,
+    Supply, ToSteward, Upkeep, Wanted,
 };
 use super::chain::{GroupId, Voters};
 use super::packed::Packed;
