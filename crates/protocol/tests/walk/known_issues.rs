@@ -19,12 +19,6 @@ fn a_host_leaves_an_open_independent_coflow() {
 
 #[test]
 #[should_panic = "it must stay"]
-fn a_host_leaves_a_failed_independent_coflow() {
-    receiver_leaves(after(Independent, &[Cancel]));
-}
-
-#[test]
-#[should_panic = "it must stay"]
 fn a_host_leaves_an_open_coflow_with_two_copies() {
     receiver_leaves(after(OpenTwoCopies, &[]));
 }

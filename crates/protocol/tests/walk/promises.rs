@@ -119,8 +119,8 @@ impl World {
         // These are the waits that docs/copies.md allows.
         let must_stay = match verdict {
             Some(Verdict::Complete) => false,
-            None if start == Start::OpenTwoCopies => true,
-            _ => start == Start::Independent || steps.contains(&Step::Reroute),
+            None if matches!(start, Start::OpenTwoCopies | Start::Independent) => true,
+            _ => steps.contains(&Step::Reroute),
         };
         if is_stuck && spares.count() > 1 && !must_stay {
             return Err("a drain never ends".into());

@@ -83,3 +83,19 @@ fn a_failed_coflows_saved_batch_is_fetched_again_from_an_unchanged_source() {
         }
     }
 }
+
+#[test]
+fn a_saved_batchs_copy_needs_no_proof_by_a_flow_that_is_lost() {
+    let mut w = after(Independent, &[]);
+    let lost = std::mem::take(&mut w.c.files);
+    w.c.replace(R);
+    w.c.sleep(10 * SECOND);
+    w.c.files = lost;
+    w.take(Seal).unwrap();
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+    let disk = w.c.disks.get_mut(&R).unwrap();
+    disk.flows.pop_first();
+    disk.records.clear();
+    w.c.boot(R);
+    assert_eq!(read(&mut w, R, 1), Ok(sums_of(0).digest));
+}

@@ -245,6 +245,15 @@ impl World {
         !matches!(response, Response::Error(_))
     }
 
+    pub fn reroute(&mut self, number: u32, from: HostId, to: HostId) -> bool {
+        let flow = None;
+        let reroute = Reroute {
+            receivers: vec![Move { from, to, flow }],
+            ..Reroute::default()
+        };
+        self.call(Call::Reroute { number, reroute })
+    }
+
     /// `None` if the step makes no sense now.
     pub fn take(&mut self, step: Step) -> Option<()> {
         let last = self.last.replace(step);
@@ -277,14 +286,7 @@ impl World {
             }
             Seal => self.is_sealed = self.call(Call::Seal),
             Cancel => _ = self.call(Call::Cancel),
-            Step::Reroute => {
-                let (from, to, flow, number) = (R, STAND_IN, None, 0);
-                let reroute = Reroute {
-                    receivers: vec![Move { from, to, flow }],
-                    ..Reroute::default()
-                };
-                self.rerouted = Some(self.call(Call::Reroute { number, reroute }));
-            }
+            Step::Reroute => self.rerouted = Some(self.reroute(0, R, STAND_IN)),
             NewSteward => self.c.kill(STEWARD),
             SlowReads => self.c.reread_time = 5 * SECOND,
             Hold(who) => self.hold_at(self.find(who)?),

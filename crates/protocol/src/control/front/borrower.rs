@@ -136,6 +136,7 @@ impl Control {
             profile: loan.profile,
             needs_share,
             priority: loan.caller.priority,
+            takes_unproven: Some(true),
             flows,
         };
         loan.is_calling = true;

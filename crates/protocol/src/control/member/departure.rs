@@ -39,12 +39,9 @@ impl Members {
                 true
             }
             // It fails an independent coflow's new batches one by one.
-            None if brief.fates.is_some() => !share
-                .parts
-                .iter()
-                .any(|it| it.change.is_some() && it.flows_in() > 0),
+            _ if brief.fates.is_some() => true,
             None => flows == 0,
-            Some(_) if !cx.may_stop || brief.fates.is_some() => true,
+            Some(_) if !cx.may_stop => true,
             Some(member) if member.term().is_some() => !member.gains_flows(share),
             Some(member) => member.room.promise.is_none_or(|it| flows <= it.flows),
         };

@@ -100,7 +100,11 @@ impl Members {
             .members
             .get(&ticket)
             .is_some_and(|it| it.holds_flows() || self.all.stored.contains_key(&ticket));
-        if brief.role == Some(Role::Relieved) && holds_flows {
+        // Restored keepers may have forgotten that it was relieved.
+        let is_reinstated = (self.members.get(&ticket)).is_some_and(|it| {
+            it.is_relieved && brief.role.is_none() && it.tie.leader() <= Some(brief.ballot)
+        });
+        if (brief.role == Some(Role::Relieved) && holds_flows) || is_reinstated {
             self.leave_for(cx, net, ticket, &moved_away(cx));
         }
         let repeat = self.check_is_repeat(cx, ticket, (&brief, &share));

@@ -170,19 +170,32 @@ impl Batches {
         self.edit(number).fault.get_or_insert(Box::new(cause));
     }
 
-    pub fn fail_moving(&mut self, cause: &Error) {
-        let moving = self
-            .all
+    /// Those that have no fate yet, and the saved ones that a reroute has yet to bring here.
+    pub fn newcomers(&self) -> Vec<u32> {
+        let is_new = |it: &Batch| {
+            (it.state == State::Moving && it.flows > 0) || (it.is_heir && it.lacking > 0)
+        };
+        Vec::from_iter(self.all.iter().filter(|it| is_new(it.1)).map(|it| *it.0))
+    }
+
+    /// Why this host does not fetch a saved batch, while its drain lasts.
+    pub fn refusal(&self, cx: &Context, number: u32) -> Option<&Error> {
+        let fault = self.all.get(&number)?.fault.as_deref();
+        fault.filter(|it| it.code == Code::Draining && cx.is_draining())
+    }
+
+    /// How many flows it lacks for that reason.
+    pub fn refused_flows(&self, cx: &Context) -> usize {
+        let refused = self
+            .wanting
             .iter()
-            .filter(|it| it.1.state == State::Moving && it.1.flows > 0);
-        for number in Vec::from_iter(moving.map(|it| *it.0)) {
-            self.fail(number, cause.clone());
-        }
+            .filter(|&&it| self.refusal(cx, it).is_some());
+        refused.map(|it| self.all[it].lacking as usize).sum()
     }
 
     /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays the same
     /// one until it is dropped or has made way. A saved one comes last, unless it would not fit even alone.
-    pub fn fail_largest(&mut self, cause: Error, fits_alone: impl Fn(u64) -> bool) {
+    pub fn fail_largest(&mut self, cause: Error, fits_alone: impl Fn(u64) -> bool) -> Option<u32> {
         let takes_room = |it: &Batch| {
             let has_made_way = it.is_lost() && !it.is_on_offer;
             (it.lacking > 0 && !has_made_way) || it.is_unknown()
@@ -192,10 +205,10 @@ impl Batches {
             (it.state == State::Moving || !fits_alone(bytes), bytes)
         };
         let unfinished = self.all.iter().filter(|it| takes_room(it.1));
-        if let Some((&number, _)) = unfinished.max_by_key(|it| need(it.1)) {
-            self.fail(number, cause);
-            self.edit(number).is_on_offer = true;
-        }
+        let number = *unfinished.max_by_key(|it| need(it.1))?.0;
+        self.fail(number, cause);
+        self.edit(number).is_on_offer = true;
+        Some(number)
     }
 
     /// For a whole share. Its steward has heard nothing yet.
@@ -307,12 +320,13 @@ impl Member {
         self.set_charge(all, charge);
     }
 
-    /// The coflow has failed. The whole flows of those batches stay until its release.
+    /// The coflow has failed. The whole flows of those batches stay on the disk until its release, and count for nothing.
     pub(super) fn stop_unsaved_batches(
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
         net: &mut Port,
+        failure: &Error,
     ) {
         let batches = self.batches.get_or_insert_default();
         batches.has_dropped = true;
@@ -326,7 +340,15 @@ impl Member {
             self.sources
                 .remove_batch(cx, (net, &mut all.tokens), number);
         }
-        for flow in flows.into_iter().filter(|&it| self.copy_of(it).is_none()) {
+        for flow in flows {
+            self.count(flow, None);
+            if let Some(doubts) = &mut self.content.doubts {
+                doubts.forget(flow);
+                doubts.aside.remove(&flow);
+                doubts.shelf.remove(&flow);
+            }
+            self.incoming.remove(&flow);
+            all.readers.refuse(cx, self.key_of(flow), failure);
             net.bar(self.key_of(flow), None);
             net.abandon(self.key_of(flow));
         }
@@ -532,6 +554,16 @@ impl Member {
         }
     }
 
+    pub(super) fn refuse_batches(&mut self, numbers: Vec<u32>, cause: &Error) {
+        let Some(batches) = &mut self.batches else {
+            return;
+        };
+        for number in numbers {
+            batches.fail(number, cause.clone());
+            self.room.reserves.remove(number);
+        }
+    }
+
     /// A lost batch is never dropped, so it gives up the room of the flows that it lacks until they are next asked for.
     /// Returns whether there was such a batch.
     pub(super) fn make_way(&mut self, net: &mut Port) -> bool {
@@ -546,7 +578,6 @@ impl Member {
                 .filter(|it| it.is_lost() && it.is_on_offer)
             {
                 (batch.is_on_offer, any) = (false, true);
-                self.room.reserves.remove(number);
                 batch
                     .incoming(number)
                     .for_each(|flow| net.abandon(FlowKey { ticket, flow }));

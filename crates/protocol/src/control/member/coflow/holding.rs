@@ -51,7 +51,7 @@ impl Member {
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
             (_, Some(batches)) => {
-                self.has_batches_left() || (excuse.is_none() && batches.has_handed_on())
+                self.has_batches_left(cx) || (excuse.is_none() && batches.has_handed_on())
             }
             (_, None) => self.lacks_flows() || is_busy || !is_handed_over,
         }
@@ -60,11 +60,11 @@ impl Member {
     /// An operator may have been told that this host can go, and an independent coflow's sources go before its verdict.
     pub(super) fn takes_no_more(&self, cx: &Context) -> bool {
         // Not `needs_host`: an order withdraws the excuse, but cannot withdraw what the operator was told.
-        cx.may_stop || (self.batches.is_some() && cx.is_draining() && !self.has_batches_left())
+        cx.may_stop || (self.batches.is_some() && cx.is_draining() && !self.has_batches_left(cx))
     }
 
-    fn has_batches_left(&self) -> bool {
-        self.holds_flows()
+    fn has_batches_left(&self, cx: &Context) -> bool {
+        self.incoming.len() > self.batches.as_ref().map_or(0, |it| it.refused_flows(cx))
             || self.sources.is_busy()
             || self.batches.as_ref().is_some_and(|it| it.is_moving())
             || self.owes_former_copies()

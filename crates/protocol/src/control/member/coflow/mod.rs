@@ -250,7 +250,13 @@ impl Member {
     fn fail(&mut self, cx: &Context, all: &Resources, error: Error) {
         let fits_alone = |bytes| all.ledger.check_size(cx, Some(&self.tenant), bytes).is_ok();
         match &mut self.batches {
-            Some(batches) => batches.fail_largest(error, fits_alone),
+            Some(batches) => {
+                let failed = batches.fail_largest(error, fits_alone);
+                // No drop will end a saved batch's reservation.
+                if let Some(number) = failed.filter(|&it| batches.is_saved(it)) {
+                    self.room.reserves.remove(number);
+                }
+            }
             None => self.doom(error),
         }
     }

@@ -11,7 +11,7 @@ use crate::control::member::resources::Resources;
 use crate::control::member::state::{Orders, Past, Tie};
 use crate::control::message::{Brief, Decision, Order, Role, Share};
 use crate::control::record::sums::ContentSum;
-use crate::control::shares;
+use crate::control::shares::{self, Part};
 use crate::request::Verdict;
 use crate::transport::{Port, Question};
 
@@ -71,10 +71,18 @@ impl Member {
         let refusal = (undecided && !fresh)
             .then(|| self.vet_reroutes(cx, (all, net), &share))
             .flatten();
-        if let Some(error) = refusal {
+        let gains = |part: &&Part| part.flows_in() + part.flows_out() > 0 && !self.has(part);
+        let gained = Vec::from_iter(
+            share
+                .parts
+                .iter()
+                .filter(|it| refusal.is_some() && gains(it))
+                .map(|it| it.batch),
+        );
+        if let Some(error) = refusal.clone().filter(|_| self.batches.is_none()) {
             self.doom(error);
         }
-        let excess = (undecided && unproven)
+        let excess = (undecided && unproven && !(refusal.is_some() && self.batches.is_some()))
             .then(|| self.vet(cx, (all, net), &share, restored))
             .flatten();
         let again = brief.again || brief.replayed || restarted;
@@ -90,8 +98,10 @@ impl Member {
                 self.takes_no_more(cx)
             };
         self.take_on(cx, all, net, share, undecided.then_some(again));
-        if let Some(batches) = self.batches.as_mut().filter(|_| is_closed) {
-            batches.fail_moving(&draining(cx));
+        if let Some(batches) = self.batches.as_ref().filter(|_| is_closed) {
+            self.refuse_batches(batches.newcomers(), &draining(cx));
+        } else if let Some(error) = &refusal {
+            self.refuse_batches(gained, error);
         }
         self.sources.expect(Vec::new());
         self.sources.review_debt(brief.is_in_debt && undecided);
@@ -112,6 +122,8 @@ impl Member {
         if let Some(decision) = brief.decision {
             self.doubt_restored(&decision);
             self.learn(cx, all, net, decision);
+            // The verdict may have called off a check of its sources, which a report would wait for.
+            self.report_now(cx);
         }
         self.settle(cx, all, net);
         // A new steward changes nothing between members, unless a request died with the old one.
@@ -306,10 +318,11 @@ impl Member {
             // An independent coflow's excuse was only for the batches that it has handed on.
             self.excuse.take_if(|_| self.batches.is_some());
         }
-        if verdict != Verdict::Complete {
+        if let Verdict::Failed(failure) = &verdict {
             // What was saved can still be read, but only saved batches move.
             if self.batches.is_some() {
-                self.stop_unsaved_batches(cx, all, net);
+                self.stop_unsaved_batches(cx, all, net, failure);
+                self.report_at = Some(cx.now());
             } else {
                 net.close_and_count(self.ticket);
                 self.sources.close_all(cx, (net, &mut all.tokens));
@@ -339,8 +352,10 @@ impl Member {
         if self.is_complete() {
             let read = self.read.take().map(|read| read.recorded());
             let read = read.unwrap_or_default();
-            let formers = read.iter().filter(|it| !self.incoming.contains_key(&it.0));
-            self.logged_terms.edit(|all| all.extend(formers.copied()));
+            if self.batches.is_some() {
+                self.logged_terms
+                    .edit(|all| all.extend(read.iter().copied()));
+            }
             self.take_proofs(read);
         }
         self.settle_former_copies(cx, net);

@@ -139,12 +139,20 @@ impl Member {
         self.fetch(cx, flows);
     }
 
+    pub(super) fn refusal_of(&self, cx: &Context, flow: FlowId) -> Option<&Error> {
+        self.batches.as_ref()?.refusal(cx, flow.batch)
+    }
+
     pub(super) fn may_fetch(&self, flow: FlowId) -> bool {
         self.failure().is_none() || (self.repairs(flow.batch) && !self.is_revived(flow))
     }
 
     fn fetch(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {
-        flows.retain(|&flow| !self.needs_old_disk(flow) && self.may_fetch(flow));
+        flows.retain(|&flow| {
+            !self.needs_old_disk(flow)
+                && self.may_fetch(flow)
+                && self.refusal_of(cx, flow).is_none()
+        });
         if let Some(term) = self.term().filter(|_| !flows.is_empty()) {
             let terms = self.ask_by_terms(&flows);
             let silent_holder = self.silent_holder;

@@ -142,6 +142,10 @@ impl Batches {
         self.fail(&cause, |it| {
             it.senders.contains(&host) || it.awaited.contains(&host)
         });
+        for (&number, _) in self.moved.iter().filter(|it| it.1.has_heir(host)) {
+            self.losses.insert((number, host), cause.clone());
+            self.due.insert(number);
+        }
         self.refusals.insert(host, cause);
     }
 

@@ -24,7 +24,7 @@ impl Record {
     /// Whether its lots are handed over in this way. Two copies promise two hosts that are there at the verdict.
     pub fn hands_over(&self) -> bool {
         let is_open = self.verdict.is_none() && self.wanted_copies() == 1;
-        (is_open || self.failure().is_some()) && self.independent.is_none()
+        (is_open && self.independent.is_none()) || self.failure().is_some()
     }
 }
 

@@ -219,6 +219,14 @@ impl Holders {
         }
     }
 
+    fn keep_batches(&mut self, is_kept: impl Fn(u32) -> bool) {
+        for lot in self.lots.values_mut() {
+            lot.parts.retain(|it| is_kept(it.batch));
+            lot.past.retain(|it| is_kept(it.first.batch));
+            lot.flows = load_of(&lot.parts).flows;
+        }
+    }
+
     /// Notes which lots the flows of the batch at this position have been taken from.
     fn survey_past(&mut self, log: &Log, plans: &Plans, position: u32) -> Option<()> {
         let entry = log.get(position);
@@ -342,9 +350,14 @@ impl Crew {
         }
         let holders = self.holders.get_or_insert_default();
         let is_rerouted = (holders.surveyed..self.shared).any(|at| log.get(at).is_reroute());
-        if holders.surveyed < self.shared {
+        let has_news = holders.surveyed < self.shared;
+        if has_news {
             holders.may_have_versions |= record.unnoted_below > 0;
             holders.survey(log, self.shared);
+        }
+        if (has_news || !holders.era.1) && record.verdict.is_some() && self.batches.is_some() {
+            // Its other batches have been dropped or will never be served, so no copy gets them.
+            holders.keep_batches(|it| log.keeps(it));
         }
         if holders.review_at.take_if(|at| *at <= cx.now()).is_some() {
             holders.stirred.append(&mut holders.unsettled);

@@ -245,6 +245,12 @@ impl Crew {
             return true;
         }
         let (mut unknown, mut found, mut sent) = (Vec::new(), Vec::new(), BTreeSet::new());
+        if record.failure().is_some() && self.batches.is_some() && seeker.1 != record.ticket {
+            // A copy does not know of batches, and would give the coflow's failure.
+            let message = "the flow's batch was saved, and its last copy is lost";
+            let flows = search.flows.values().flatten().copied().collect();
+            unknown.push((flows, Error::new(Code::DataLost, message), true));
+        }
         for (place, mut flows) in places {
             let host = place.host;
             let Some(List { saved, formers }) =
