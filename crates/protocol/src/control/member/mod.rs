@@ -309,7 +309,8 @@ impl Members {
             if let Err(error) = record::permit_owner(caller, &member.tenant, &owner_key) {
                 return cx.reply(request, Response::Error(error));
             }
-            let is_on_its_way = member.is_complete() && member.incoming.get(&flow) == Some(&None);
+            let is_saved = member.is_decided() || member.is_saved_batch(flow.batch);
+            let is_on_its_way = is_saved && member.incoming.get(&flow) == Some(&None);
             if caller.waits_idly && (member.loan.is_some() || is_on_its_way) {
                 return cx.reply(request, Response::Fetching);
             }

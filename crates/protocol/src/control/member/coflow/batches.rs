@@ -227,7 +227,7 @@ impl Batches {
 }
 
 impl Member {
-    pub(super) fn is_saved_batch(&self, number: u32) -> bool {
+    pub fn is_saved_batch(&self, number: u32) -> bool {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
     }
 

@@ -42,6 +42,7 @@ impl Member {
             self.lease = Lease::new(cx, brief.lease_ms, brief.again);
         }
         (self.lease.keeps_flows, self.lease.is_closing) = (brief.kept, false);
+        self.lease.is_undecided = brief.is_undecided == Some(true);
         let old = std::mem::replace(&mut self.tie, Tie::Led(brief.ballot)).term();
         cx.rewatch(
             old.map(|term| term.host),

@@ -413,6 +413,7 @@ impl Crew {
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
             seeks: Some(true),
+            is_undecided: None,
             role: record.is_relieved(host).then_some(Role::Relieved),
             fates: self.batches.is_some().then(|| Box::new(hand.fates)),
             read,

@@ -163,6 +163,7 @@ impl Crew {
             label: record.label.clone(),
             key: decision.is_some().then_some(record.key),
             lease_ms: record.lease.shortest_ms(),
+            is_undecided: (decision.is_some() && record.verdict.is_none()).then_some(true),
             kept: decision.is_some() && record.lease.keeps_flows(),
             decision,
             again: true,
