@@ -6,7 +6,7 @@
 
 **Cause.** `curl` repeats only some failures, and only five times.
 
-**Fix.** The hook asks until it has an answer. A node that is already deleted counts as retired.
+**Fix.** The hook asks until it has an answer. The tester of the operator's tools then found that a pod also stayed if its node was deleted or labelled as stable. Those count as retired now, as does a node that the DaemonSet no longer selects.
 
 **Cost.** While the API server is down, a pod takes up to `leaveSeconds` to stop.
 
