@@ -7,6 +7,8 @@ import math
 import os
 import secrets
 import shutil
+import stat
+import tempfile
 import threading
 import time
 import uuid
@@ -48,6 +50,7 @@ class Spool:
         """Makes it. It is deleted after the release, as are any that dead processes have left."""
         directory = self._parent / f"tagflow.{coflow}.{self._daemon}"
         directory.mkdir(_UNLISTED, exist_ok=True)
+        _check_own(directory)
         if (os.getpid(), directory) not in _swept:
             for found in self._parent.glob(f"tagflow.*.{self._daemon}"):
                 thread = threading.Thread(
@@ -85,6 +88,20 @@ class Spool:
         """Deletes a released coflow's files on this machine."""
         for directory in self._parent.glob(f"tagflow.{coflow}.*"):
             shutil.rmtree(directory, ignore_errors=True)
+
+
+def _check_own(directory: Path) -> None:
+    """Whoever may write the root can make the name first."""
+    # One that has just been swept is made again.
+    with suppress(FileNotFoundError):
+        found, own = directory.lstat(), os.geteuid()
+        if found.st_uid != own:
+            # NFS can give this process's files another owner.
+            with tempfile.TemporaryFile(dir=directory.parent) as file:
+                own = os.fstat(file.fileno()).st_uid
+        if found.st_uid != own or not stat.S_ISDIR(found.st_mode):
+            cause = "another user has made this shuffle's directory"
+            raise PermissionError(errno.EACCES, cause, str(directory))
 
 
 def publish(directory: Path, entries: Mapping[str, Path | None]) -> bool:
