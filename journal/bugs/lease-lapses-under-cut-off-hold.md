@@ -6,7 +6,7 @@
 
 **Cause.** Only its own host knew of a hold, so the steward could not tell that host from any other silent one.
 
-**Fix.** If a lease can delete flows, a hold's renewal puts its host and a number in the coflow's record, in the write that the renewal made anyway. A roll call waits for such a host until it answers or is removed. `held: true` follows that write. The host reports the end by the same number, so a late report ends no later hold.
+**Fix.** If a lease can delete flows, a hold's renewal puts its host and a number in the coflow's record, in the write that the renewal made anyway. A roll call waits for such a host until it answers or is removed. `held: true` follows that write. The host reports the end by the same number, so a late report ends no later hold. Its restart starts the lease afresh, since a daemon answers roll calls before it has read its stored holds.
 
 **Cost.** A coflow whose reader's host dies for good in mid-read stays until it is released or the host is removed. Under such a lease, `PUT .../holds` at a receiver now waits for the keepers, and without them answers `false` after 5 s. A receiver's read of over 5 s makes two calls to the steward, and any other recorded hold one more than before. A steward with 0.5.0 keeps the field and ignores it.
 

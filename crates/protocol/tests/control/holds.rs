@@ -184,3 +184,16 @@ fn the_end_of_one_hold_does_not_end_the_next() {
         assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "{gap_ms} ms");
     }
 }
+
+#[test]
+fn a_restarted_host_has_a_whole_lease_to_take_up_its_holds() {
+    for down_ms in (7_000..11_000).step_by(250) {
+        let (mut cluster, id) = complete(12, 0, &[2]);
+        confirmed_hold(&mut cluster, 5, id);
+        cluster.kill(5);
+        cluster.sleep(down_ms * MILLISECOND);
+        cluster.boot(5);
+        cluster.sleep(LEASE);
+        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "{down_ms} ms");
+    }
+}

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::Steward;
 use super::calls::Hold;
 use super::crew::Crew;
-use super::roll_call::{RollCall, is_gone, time_for_unasked};
+use super::roll_call::{RollCall, has_hold, is_gone, time_for_unasked};
 use super::term::Term;
 use crate::control::context::Context;
 use crate::control::message::HoldNews;
@@ -62,6 +62,10 @@ impl Lease {
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, term: &Term, peer: HostId) {
+        // A daemon takes up its stored holds only after it has begun to answer.
+        if has_hold(term, peer) {
+            self.renew(cx.now());
+        }
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.on_reset(cx, term, peer);
         }

@@ -45,7 +45,7 @@ pub fn is_gone(cx: &Context, host: HostId) -> bool {
     !cx.chain().is_peer(host) || cx.is_lost(host)
 }
 
-fn has_hold(term: &Term, host: HostId) -> bool {
+pub fn has_hold(term: &Term, host: HostId) -> bool {
     term.value.as_ref().is_some_and(|it| it.is_held_at(host))
 }
 
