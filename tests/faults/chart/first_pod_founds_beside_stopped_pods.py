@@ -2,11 +2,12 @@
 """docs/membership.md: "An empty disk alone never founds a cluster."
 
 The chart has been upgraded since its install. The tokens' secret is deleted, every stable pod is stopped, and the first starts on an
-empty volume. It must wait, until an operator says that it may found a cluster.
+empty volume. It must wait, until an operator says that it may found a cluster. With --at-once there is no upgrade.
 """
 
 import os
 import shutil
+import sys
 
 from pool import until
 from rig import finish
@@ -15,7 +16,8 @@ from rigs.chart import FIRST, Chart
 with Chart() as c:
     c.install("stable-1")
     pods = c.kinds["StatefulSet"]
-    c.render("--is-upgrade")
+    if "--at-once" not in sys.argv:
+        c.render("--is-upgrade")
     assert c.kinds["StatefulSet"] == pods
     c.kill(FIRST), c.kill("stable-1")
     shutil.rmtree(c.home(FIRST)), os.unlink("/run/stable/token")
