@@ -171,7 +171,13 @@ impl Members {
         self.all.readers.refuse_all(cx, ticket, reason);
         self.all.supplies.stop_from(cx, net, ticket);
         self.all.supplies.stop_to(cx, net, ticket);
+        // A member that a start has found does not know its role.
+        let is_unknown = member.term().is_none() && ticket.may_be_loan_to(cx.host());
+        let (id, may_be_loan) = (member.id, member.is_loan() || is_unknown);
         member.leave(cx, &mut self.all, net);
+        if may_be_loan {
+            self.keep_name(cx, id, ticket);
+        }
     }
 }
 
