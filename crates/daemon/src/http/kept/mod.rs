@@ -2,14 +2,18 @@
 //! and is answered once that is saved. So they have a flow's room, rights, checks and end.
 
 mod bodies;
+mod gathering;
 mod inquiries;
+mod loans;
 mod opening;
+mod savings;
 
 use axum::Json;
 use axum::extract::State;
 use tagflow_api::{self as api, Code, CoflowId, FLOW_PREFIX, Files, Kept};
-use tagflow_protocol::request::{Call, Caller, Response};
+use tagflow_protocol::request::{Call, Caller, Error, Location, Response};
 use tagflow_protocol::{Digest, FlowId};
+use tagflow_store::Span;
 
 use self::bodies::Owner;
 pub use self::bodies::{BYTES_PREFIX, Bodies};
@@ -22,7 +26,7 @@ use super::lease::announce;
 use super::read::Octets;
 use super::upload::Upload;
 use super::{App, Refusal};
-use crate::engine::Parsed;
+use crate::engine::{Engine, Parsed};
 use crate::source::check_kept;
 
 /// Have this host take over files, so that they may be deleted
@@ -55,13 +59,34 @@ pub async fn keep_files(
     let roots = app.engine.roots_of(&caller.tenant, user);
     let (kept, saved) = save(&app, caller, (id, number, paths.len()), (call, parsed)).await?;
     // A repeat is answered from the first call's batch, and its caller is about to delete these files.
+    let engine = app.engine.clone();
     let compare = move || {
         let mut files = paths.iter().zip(saved).filter(|it| it.0.starts_with('/'));
-        files.try_for_each(|(path, saved)| check_kept(&roots, path, saved))
+        files.try_for_each(|(path, saved)| {
+            check_kept(&roots, path, (saved.length, digest_of(&engine, saved)?))
+        })
     };
     let compared = app.threads.pool.run(connection.client().tenant(), compare);
     compared.await.map_err(|_| Refusal::stopping())??;
     Ok(kept)
+}
+
+/// After a crash, only the store may know it.
+fn digest_of(engine: &Engine, Location { key, digest, .. }: Location) -> Result<Digest, Error> {
+    let (offset, length) = (0, 0);
+    digest.map_or_else(
+        || {
+            Ok(engine
+                .read(&[Span {
+                    key,
+                    offset,
+                    length,
+                }])?
+                .1[0]
+                .digest)
+        },
+        Ok,
+    )
 }
 
 /// Have this host take over bytes that are in no file
@@ -111,13 +136,13 @@ pub async fn keep_bytes(
     Ok(save(&app, caller, (id, number, 1), (call, None)).await?.0)
 }
 
-/// Also gives each flow's length and digest.
+/// Also gives where each flow is.
 async fn save(
     app: &App,
     mut caller: Caller,
     (id, batch, flows): (CoflowId, u32, usize),
     (call, parsed): (Call, Parsed),
-) -> Result<(Json<Kept>, Vec<(u64, Option<Digest>)>), Refusal> {
+) -> Result<(Json<Kept>, Vec<Location>), Refusal> {
     require_version_7(id)?;
     caller.is_independent = true;
     app.call_parsed(id, &caller, call, parsed).await?;
@@ -129,7 +154,7 @@ async fn save(
         let Response::Located(found) = app.call(id, &caller, Call::Locate { flow }).await? else {
             return Err(Refusal::stopping());
         };
-        saved.push((found.length, found.digest));
+        saved.push(found);
     }
     let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));
     let kept = Kept {

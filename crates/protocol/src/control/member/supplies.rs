@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Members;
-use super::coflow::Availability;
+use super::coflow::{Availability, Member};
 use crate::control::context::{Context, Flows, Timer};
 use crate::control::message::{Shortage, Supply, ToSteward};
 use crate::control::record::holdings::cut_off;
@@ -179,11 +179,15 @@ impl Members {
         // A former steward's order would have the answers sent where nobody waits for them.
         let is_present = |term: Ballot| term.host == steward;
         let holder = (self.members.get(&from)).filter(|it| it.term().is_some_and(is_present));
+        let can_vouch = |it: &Member| {
+            it.is_complete()
+                || (it.goes_by_readings() && order.profile.ticket.is_loan_of(it.ticket))
+        };
         // Its own loan may have ended, and no member would delete what came.
         let is_unwanted =
             order.to == cx.host() && !self.members.contains_key(&order.profile.ticket);
         let Some(holder) =
-            holder.filter(|it| !is_unwanted && (it.is_complete() || !order.is_complete))
+            holder.filter(|it| !is_unwanted && (can_vouch(it) || !order.is_complete))
         else {
             return;
         };

@@ -140,7 +140,8 @@ pub struct Supply {
     /// Why none of those had the flows.
     #[cbor(n(8), decode_with = "codec::strict")]
     pub shortage: Option<Shortage>,
-    /// The coflow is complete, so a holder that has yet to hear of that cannot vouch for its flows.
+    /// The coflow is complete, so a holder that has yet to hear of that cannot vouch for its flows. It is also set for
+    /// a loan from an open ordinary coflow, which only a holder that records the loan as a reading may serve.
     #[n(9)]
     pub is_complete: bool,
 }

@@ -223,6 +223,9 @@ impl Member {
         flow: FlowId,
         is_loan: bool,
     ) -> Availability {
+        if is_loan && self.goes_by_readings() {
+            return self.availability_as_read(cx, flow);
+        }
         match self.availability(cx, flow) {
             other if !is_loan => other,
             Availability::Now(

@@ -297,7 +297,11 @@ impl Member {
             self.room.retry_at.get_or_insert(cx.now() + RETRY);
         } else if self.is_complete() {
             // The verdict stands, so the flows go on waiting, and their readers are told why.
-            self.refuse_unheld(cx, all, &no_room_to_repair(cx, &error));
+            let error = match &self.loan {
+                Some(loan) if loan.is_for_sources => error,
+                _ => no_room_to_repair(cx, &error),
+            };
+            self.refuse_unheld(cx, all, &error);
             self.room.retry_at = Some(cx.now() + SECOND);
         } else {
             self.fail(cx, all, error.clone());
