@@ -10,6 +10,7 @@ and then raise. With `--control` a read of that flow alone finds the damage firs
 import os
 
 import tagflow
+
 from rig import Cluster, finish
 from rigs.open_coflows import CONTROL, flip
 
@@ -30,8 +31,7 @@ with Cluster(2) as c:
         assert c.call(1, "GET", url + "/flows/0/4")[1]["code"] == "data_lost"
     got, client = [], tagflow.Client(c.home(1) + "/api.sock")
     try:
-        for flow in client.read_many(url.split("/")[-1], tagflow.FlowRange(0, 5)):
-            got.append(flow)
+        got.extend(client.read_many(url.split("/")[-1], tagflow.FlowRange(0, 5)))
     except tagflow.DataLostError:
         pass
     alone = c.check(1, url, data[0])
