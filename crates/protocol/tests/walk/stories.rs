@@ -181,3 +181,13 @@ fn a_host_leaves_a_failed_independent_coflow() {
     w.c.replace(heir);
     assert_eq!(w.c.refusal(heir, w.id, locate(0, 0)).code, Code::DataLost);
 }
+
+#[test]
+fn a_failed_coflows_former_receiver_leaves_only_if_its_successor_has_the_flows() {
+    for start in [Open, Independent] {
+        let w = after(start, &[Reroute, Cancel, Leave(Receiver)]);
+        assert_eq!((w.find(Receiver), w.check_copies()), (None, Ok(())));
+        let w = after(start, &[Reroute, Cancel, Flip(Heir), Leave(Receiver)]);
+        assert_eq!(w.check_copies(), Ok(()));
+    }
+}
