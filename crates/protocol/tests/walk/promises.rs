@@ -1,5 +1,6 @@
 //! What must hold at the end of every walk.
 
+use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::*;
 
@@ -127,6 +128,11 @@ impl World {
         }
         if let Some((host, request)) = self.hold {
             self.c.on(host, |it, _| it.abandon_request(request));
+            // A hold whose host has died lasts until that is removed.
+            if steps[0] == Step::Hold(Who::Receiver) && !self.c.hosts.contains_key(&R) {
+                self.c.list = (0..3).collect();
+                self.c.propose(Change::Leave(R));
+            }
             self.c.sleep(150 * SECOND);
             if self.saved.iter().any(|&it| !self.holders_of(it).is_empty()) {
                 return Err("a copy outlives the lease".into());
