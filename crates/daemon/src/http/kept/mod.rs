@@ -24,6 +24,7 @@ use super::connections::Connection;
 use super::extract::{Path, Query, require_version_7};
 use super::lease::announce;
 use super::read::Octets;
+use super::read::loan::Loan;
 use super::upload::Upload;
 use super::{App, Refusal};
 use crate::engine::{Engine, Parsed};
@@ -149,11 +150,29 @@ async fn save(
     // An independent batch's flow is located only once the whole batch is saved. By the time of a repeated
     // call, any of them may have been lost, and be on its way again.
     let mut saved = Vec::with_capacity(flows);
+    let all = api::FlowRange {
+        batch,
+        index: 0,
+        count: flows as u32,
+        stride: 1,
+    };
+    let loan = Loan::new([all].into(), true);
     for index in 0..flows as u32 {
         let flow = FlowId { batch, index };
-        let Response::Located(found) = app.call(id, &caller, Call::Locate { flow }).await? else {
+        let mut answer = app.call(id, &caller, Call::Locate { flow }).await;
+        // The flow has been rerouted or moved, and the call can be repeated at no other host.
+        if answer
+            .as_ref()
+            .is_err_and(|it| it.0.code == Code::WrongHost)
+        {
+            caller.loan.get_or_insert_with(Loan::next_number);
+            loan.open(app, id, &caller);
+            answer = app.call(id, &caller, Call::Locate { flow }).await;
+        }
+        let Response::Located(found) = answer? else {
             return Err(Refusal::stopping());
         };
+        loan.spend(app, id, &caller, &[api::FlowId { batch, index }]);
         saved.push(found);
     }
     let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));

@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::repair::{code_of_loss, refetch_interval};
+use super::room::RETRY;
 use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::term;
+use crate::control::member::reserves::Reserves;
 use crate::control::member::resources::Resources;
 use crate::control::message::{Shortage, ToSteward};
 use crate::control::record::fates::{BatchWord, Dropped, Fates};
@@ -69,6 +71,8 @@ struct Batch {
     /// Flows that it lacks may have taken room, or wait for it.
     is_on_offer: bool,
     fault: Option<Box<Error>>,
+    /// It is saved and has no room, but a disk that is away may have its flows. So the steward hears of no loss.
+    awaits_disk: bool,
     told: Told,
 }
 
@@ -167,7 +171,10 @@ impl Batches {
     }
 
     pub fn fail(&mut self, number: u32, cause: Error) {
-        self.edit(number).fault.get_or_insert(Box::new(cause));
+        let batch = self.edit(number);
+        if std::mem::take(&mut batch.awaits_disk) || batch.fault.is_none() {
+            batch.fault = Some(Box::new(cause));
+        }
     }
 
     /// Those that have no fate yet, and the saved ones that a reroute has yet to bring here.
@@ -195,19 +202,35 @@ impl Batches {
 
     /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays the same
     /// one until it is dropped or has made way. A saved one comes last, unless it would not fit even alone.
-    pub fn fail_largest(&mut self, cause: Error, fits_alone: impl Fn(u64) -> bool) -> Option<u32> {
+    /// Given `reserves` that stand, the bytes that those do not cover count first.
+    pub fn fail_largest(
+        &mut self,
+        (cause, doubt): (Error, Option<Error>),
+        reserves: Option<&Reserves>,
+        fits_alone: impl Fn(u64) -> bool,
+    ) -> Option<u32> {
         let takes_room = |it: &Batch| {
             let has_made_way = it.is_lost() && !it.is_on_offer;
             (it.lacking > 0 && !has_made_way) || it.is_unknown()
         };
-        let need = |it: &Batch| {
+        let need = |number, it: &Batch| {
+            let uncovered = reserves
+                .map(|all| u128::from(it.offered_bytes).saturating_sub(all.used_by(number)));
             let bytes = it.declared_bytes.max(it.offered_bytes);
-            (it.state == State::Moving || !fits_alone(bytes), bytes)
+            (
+                it.state == State::Moving || !fits_alone(bytes),
+                uncovered,
+                bytes,
+            )
         };
         let unfinished = self.all.iter().filter(|it| takes_room(it.1));
-        let number = *unfinished.max_by_key(|it| need(it.1))?.0;
-        self.fail(number, cause);
-        self.edit(number).is_on_offer = true;
+        let (&number, batch) = unfinished.max_by_key(|it| need(*it.0, it.1))?;
+        let may_wait = batch.state == State::Saved && (batch.awaits_disk || !batch.is_lost());
+        let doubt = doubt.filter(|_| may_wait);
+        let awaits_disk = doubt.is_some();
+        self.fail(number, doubt.unwrap_or(cause));
+        let batch = self.edit(number);
+        (batch.is_on_offer, batch.awaits_disk) = (true, awaits_disk);
         Some(number)
     }
 
@@ -313,6 +336,9 @@ impl Member {
             }
             all.readers.refuse(cx, self.key_of(flow), &dropped.cause);
         }
+        if batch.fault.is_some() && batch.offered_bytes > 0 {
+            self.room.clear_at = cx.now() + RETRY;
+        }
         self.room.reserves.remove(dropped.batch);
         let mut charge = self.room.charge;
         charge.flows -= batch.flows;
@@ -417,7 +443,8 @@ impl Member {
         } else if batches.wanting.insert(number) {
             batches.repair_at = Some(cx.now());
         }
-        let outcome = batch.fault.as_deref().cloned().map(Err).or(terms);
+        let fault = batch.fault.as_deref().filter(|_| !batch.awaits_disk);
+        let outcome = fault.cloned().map(Err).or(terms);
         let (told, word) = match outcome {
             Some(Err(cause)) if batch.state == State::Saved => {
                 (Told::Fault, BatchWord::Lost(cause))
@@ -464,7 +491,7 @@ impl Member {
     }
 
     /// Asks for the flows of saved batches that this host lacks, when it is time.
-    pub(super) fn repair_batches(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
+    pub(super) fn repair_batches(&mut self, cx: &mut Context, all: &mut Resources, net: &Port) {
         let repairs = self.repairs_batches();
         let Some(batches) = &mut self.batches else {
             return;
@@ -494,6 +521,15 @@ impl Member {
         };
         batches.repair_at = Some(cx.now() + pause);
         self.fetch_unsaved(cx, flows);
+        let Some(doubt) = self.doubt(cx) else { return };
+        for flow in all.readers.flows(self.ticket) {
+            let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
+            if batch.is_some_and(|it| it.is_lost() && it.awaits_disk)
+                && self.copy_of(flow).is_none()
+            {
+                all.readers.refuse(cx, self.key_of(flow), &doubt);
+            }
+        }
     }
 
     /// Another host is sent only what a reader would be served.
@@ -566,8 +602,9 @@ impl Member {
 
     /// A lost batch is never dropped, so it gives up the room of the flows that it lacks until they are next asked for.
     /// Returns whether there was such a batch.
-    pub(super) fn make_way(&mut self, net: &mut Port) -> bool {
+    pub(super) fn make_way(&mut self, cx: &Context, net: &mut Port) -> bool {
         let (ticket, mut any) = (self.ticket, false);
+        let is_in_doubt = self.doubt(cx).is_some();
         let Some(batches) = &mut self.batches else {
             return false;
         };
@@ -577,12 +614,19 @@ impl Member {
                 .get_mut(&number)
                 .filter(|it| it.is_lost() && it.is_on_offer)
             {
+                if batch.awaits_disk && !is_in_doubt {
+                    // The disk is back or given up, so the batch is judged afresh.
+                    batch.fault = None;
+                    self.room.waiting_since = cx.now();
+                    continue;
+                }
                 (batch.is_on_offer, any) = (false, true);
                 batch
                     .incoming(number)
                     .for_each(|flow| net.abandon(FlowKey { ticket, flow }));
             }
         }
+        batches.has_dropped |= any;
         any
     }
 
@@ -590,9 +634,10 @@ impl Member {
     pub(super) fn refuse_roomless(&self, cx: &mut Context, all: &mut Resources, cause: &Error) {
         for flow in all.readers.flows(self.ticket) {
             let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
-            let is_lost = batch.is_some_and(Batch::is_lost);
-            if is_lost && self.copy_of(flow).is_none() {
-                all.readers.refuse(cx, self.key_of(flow), cause);
+            if let Some(batch) = batch.filter(|it| it.is_lost() && self.copy_of(flow).is_none()) {
+                let doubt = batch.fault.as_deref().filter(|_| batch.awaits_disk);
+                all.readers
+                    .refuse(cx, self.key_of(flow), doubt.unwrap_or(cause));
             }
         }
     }

@@ -56,6 +56,8 @@ use crate::sparse::Sparse;
 use crate::transport::{Port, Question};
 use crate::{CoflowId, Digest, FlowId, FlowKey, HostId, Nanos, Ticket};
 
+type Unanswered = (HostId, Nanos, BTreeMap<u32, Nanos>);
+
 pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
@@ -128,8 +130,8 @@ pub struct Member {
     checks_in_vain: u8,
     /// The bytes stored by the last check.
     stored_bytes: u64,
-    /// The silent receivers that it has flows for, and since when it has seen them so.
-    unanswered: Sparse<Vec<(HostId, Nanos)>>,
+    /// The silent receivers that it has flows for, and since when it has seen them so: in all, and in each independent batch.
+    unanswered: Sparse<Vec<Unanswered>>,
     /// Until then, a stall is no reason to ask for flows.
     stall_excused_until: Nanos,
 }
@@ -248,10 +250,16 @@ impl Member {
 
     /// This host lacks room for the coflow, or for one of its independent batches.
     fn fail(&mut self, cx: &Context, all: &Resources, error: Error) {
+        self.lack_room(cx, all, error, false);
+    }
+
+    /// The same. With `has_reserved`, it lacks room only for bytes that were not declared.
+    fn lack_room(&mut self, cx: &Context, all: &Resources, error: Error, has_reserved: bool) {
+        let (doubt, reserves) = (self.doubt(cx), has_reserved.then_some(&self.room.reserves));
         let fits_alone = |bytes| all.ledger.check_size(cx, Some(&self.tenant), bytes).is_ok();
         match &mut self.batches {
             Some(batches) => {
-                let failed = batches.fail_largest(error, fits_alone);
+                let failed = batches.fail_largest((error, doubt), reserves, fits_alone);
                 // No drop will end a saved batch's reservation.
                 if let Some(number) = failed.filter(|&it| batches.is_saved(it)) {
                     self.room.reserves.remove(number);

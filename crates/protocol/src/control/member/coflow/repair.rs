@@ -2,6 +2,8 @@
 //!
 //! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
+use std::collections::BTreeMap;
+
 use super::Member;
 use crate::control::context::{Context, Flows};
 use crate::control::member::resources::Resources;
@@ -226,11 +228,26 @@ impl Member {
                 let at = before.binary_search_by_key(&receiver, |it| it.0);
                 let since = at.map_or(cx.now(), |at| before[at].1);
                 let silence = cx.link().direct_silence(receiver);
+                let mut batches = BTreeMap::new();
                 if silence >= cx.link().patience() || net.suspects(receiver) {
-                    self.unanswered.edit(|all| all.push((receiver, since)));
+                    for flow in self
+                        .batches
+                        .iter()
+                        .flat_map(|_| self.sources.offered_to(receiver))
+                    {
+                        let since = at
+                            .ok()
+                            .and_then(|at| before[at].2.get(&flow.batch).copied());
+                        batches.insert(flow.batch, since.unwrap_or(cx.now()));
+                    }
+                    self.unanswered
+                        .edit(|all| all.push((receiver, since, batches.clone())));
                 }
                 if silence.min(cx.now() - since) >= cx.config().host_timeout {
-                    self.lose_receiver(cx, receiver, cx.host_lost(receiver));
+                    batches.retain(|_, since| cx.now() - *since < cx.config().host_timeout);
+                    self.lose_receiver(cx, receiver, cx.host_lost(receiver), |it| {
+                        batches.contains_key(&it)
+                    });
                 } else if net.unheard(receiver) >= cx.config().host_timeout {
                     let message = format!(
                         "host {receiver} answers host {} and gets none of its data: look for a \
@@ -241,7 +258,7 @@ impl Member {
                         message,
                         ..cx.host_lost(receiver)
                     };
-                    self.lose_receiver(cx, receiver, error);
+                    self.lose_receiver(cx, receiver, error, |_| false);
                 } else if receiver != cx.host() && net.suspects(receiver) {
                     // Probing every receiver of every waiting coflow would grow with the backlog.
                     cx.probe(receiver);
@@ -268,11 +285,19 @@ impl Member {
 
     /// After the verdict only the receiver's readers wait, and a detour may still reach them. One
     /// that answers on no path would hear of it only when it is back, and it is no longer true.
-    fn lose_receiver(&mut self, cx: &mut Context, receiver: HostId, error: Error) {
+    fn lose_receiver(
+        &mut self,
+        cx: &mut Context,
+        receiver: HostId,
+        error: Error,
+        is_young: impl Fn(u32) -> bool,
+    ) {
         let (repairs, firsts): (Vec<_>, Vec<_>) = (self.sources.offered_to(receiver).into_iter())
             .partition(|flow| self.is_complete() || self.is_saved_batch(flow.batch));
         for flows in firsts.chunk_by(|a, b| a.batch == b.batch) {
-            self.blame(flows[0].batch, error.clone());
+            if !is_young(flows[0].batch) {
+                self.blame(flows[0].batch, error.clone());
+            }
         }
         if !repairs.is_empty() && !cx.link().is_suspect(receiver) {
             let lost = ToMember::Lost(repairs, error.at(cx.host()));

@@ -194,7 +194,10 @@ impl Member {
         copy: FlowCopy,
         sender: Option<HostId>,
     ) -> bool {
-        let is_read = self.content.has_readers || (self.content.restarted && self.has_readings());
+        // Nothing of an independent batch is served before it is saved.
+        let is_hidden = self.batches.is_some() && !self.may_be_read(flow);
+        let is_read = !is_hidden
+            && (self.content.has_readers || (self.content.restarted && self.has_readings()));
         let is_formers = match copy.sender.zip(sender) {
             _ if self.predates_stand_in(flow, copy.meta.stamp) => true,
             Some((former, sender)) => former != sender,

@@ -21,7 +21,7 @@ use crate::{FlowId, MILLISECOND, Nanos, SECOND};
 
 /// How long offered flows wait for room before their coflow fails, and how often they ask.
 const LONGEST_WAIT: Nanos = 10 * SECOND;
-const RETRY: Nanos = 100 * MILLISECOND;
+pub(super) const RETRY: Nanos = 100 * MILLISECOND;
 
 /// How long after a restart a coflow may wait to hear whose the bytes in its way are.
 const LONGEST_DOUBT: Nanos = 5 * SECOND;
@@ -180,7 +180,7 @@ impl Member {
             if self.room.retry_at.is_none() {
                 self.room.waiting_since = cx.now();
             }
-            if self.make_way(net) {
+            if self.make_way(cx, net) {
                 self.refuse_roomless(cx, all, &error);
                 self.room.clear_at = cx.now() + RETRY;
             }
@@ -198,6 +198,10 @@ impl Member {
         }
         let allowance = match all.ledger.writable() == 0 || self.room.in_doubt {
             true => 0,
+            // No batch may take another's reserved room, so each flow asks as it is offered.
+            false if self.is_independent_and_open() => (offered - uncovered)
+                .saturating_add(self.room.charge.allowed)
+                .min(self.room.charge.bytes()),
             false => self.room.charge.bytes(),
         };
         net.allow(self.ticket, allowance);
@@ -304,7 +308,8 @@ impl Member {
             self.refuse_unheld(cx, all, &error);
             self.room.retry_at = Some(cx.now() + SECOND);
         } else {
-            self.fail(cx, all, error.clone());
+            let has_reserved = !self.room.in_doubt && all.ledger.writable() > 0;
+            self.lack_room(cx, all, error.clone(), has_reserved);
             self.refuse_roomless(cx, all, &error);
             // The other batches have waited as long.
             self.room.retry_at = self.batches.is_some().then(|| cx.now() + RETRY);
@@ -328,12 +333,10 @@ impl Member {
 
     pub fn give_up_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         if !self.is_decided() && self.lacks_flows() {
-            self.fail(
-                cx,
-                all,
-                all.ledger.no_space(cx, self.room.charge.reserved()),
-            );
-            self.make_way(net);
+            let error = all.ledger.no_space(cx, self.room.charge.reserved());
+            self.fail(cx, all, error.clone());
+            self.refuse_roomless(cx, all, &error);
+            self.make_way(cx, net);
             self.recharge(cx, all, net);
         }
     }

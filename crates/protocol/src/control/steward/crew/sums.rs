@@ -64,7 +64,7 @@ impl Gathering {
     }
 
     /// The first flow of a flow's source, and how many flows that has.
-    fn source_of(&self, mut flow: FlowId) -> (FlowId, usize) {
+    pub fn source_of(&self, mut flow: FlowId) -> (FlowId, usize) {
         let before = &self.fans[..self.fans.partition_point(|fan| fan.first <= flow)];
         if let Some(fan) = before.last().filter(|fan| fan.first.batch == flow.batch)
             && let at = flow.index - fan.first.index
