@@ -14,4 +14,7 @@ To keep the unread bytes and go on would have been gentler, but the flows in the
 **Tests.** `passing_read_error_at_start_frees_saved_flows.py`, `passing_read_errors_after_clean_stop_hide_flows.py`, `a_start_gives_up_an_unreadable_frame_only_on_an_operators_word`.
 `a_bad_sector_is_blamed_on_the_flow_that_lies_on_it` had asked for the very start that frees those flows. It now has them indexed first, and also reads the sound ones afterwards.
 
+**What the first fix broke.** Its tester put a bad sector in the journal's unused padding. That stopped the start, and `--give-up` then left out that file alone. A lone host went on from the journal's other, older file, and gave a coflow a second verdict.
+Padding no longer stops a start, and a journal is given up whole. `give_up_trusts_older_journal.py` and `a_journal_is_given_up_whole` show them.
+
 **Left.** A header that is really damaged within a second of a crash still looks like a torn write.

@@ -116,8 +116,10 @@ impl Survey {
                 _ => true,
             }
         });
-        // A mark would have the store await the journal that is being given up.
-        (self.files).retain(|name| !(lacks_journal && name.starts_with(reached::PREFIX)));
+        // The journal's other file has an older state, and a mark would have the store await it.
+        let is_journals =
+            |name: &str| name.starts_with(reached::PREFIX) || journal::stem_of(name).is_some();
+        (self.files).retain(|name| !(lacks_journal && is_journals(name)));
     }
 
     fn has_segment(&self) -> bool {

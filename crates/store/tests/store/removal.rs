@@ -333,6 +333,27 @@ fn a_start_gives_up_an_unreadable_frame_only_on_an_operators_word() {
 }
 
 #[test]
+fn a_journal_is_given_up_whole() {
+    for half in 0..2 {
+        let disks = disks::<2>();
+        for value in [b"old", b"new"] {
+            let mut host = open(&disks[..1]);
+            host.save(Flow::new(1, value[0].into(), 100));
+            host.set("key", Some(value));
+            host.store.close();
+        }
+        let names = Vec::from_iter(disks[0].state().names.keys().cloned());
+        let mut journals = names.into_iter().filter(|it| crate::is_journal(it));
+        disks[0].state().unreadable = Some(journals.nth(half).unwrap().leak());
+        let mut host = open(&disks);
+        remove(&host, true).unwrap();
+        await_removal(&mut host);
+        host.poll();
+        assert_eq!(host.found.records, []);
+    }
+}
+
+#[test]
 fn a_disk_stays_added_however_its_path_was_spelt_at_its_removal() {
     let disks = disks::<2>();
     disks[0].state().name = Some("a/");
