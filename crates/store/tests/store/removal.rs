@@ -334,6 +334,7 @@ fn a_start_gives_up_an_unreadable_frame_only_on_an_operators_word() {
 
 #[test]
 fn a_journal_is_given_up_whole() {
+    let open = |disks: &[MemoryDisk]| Host::on_all(disks, crate::merging()).unwrap();
     for half in 0..2 {
         let disks = disks::<2>();
         for value in [b"old", b"new"] {
