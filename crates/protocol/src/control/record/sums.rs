@@ -88,7 +88,7 @@ pub struct Sums {
     pub routed: u32,
     #[n(1)]
     pub received: Option<Summands>,
-    /// Of sources that have been opened once: wide ones, and those of a call that may be answered at once.
+    /// Of sources that have been opened once: wide and late ones, and those of a call that may be answered at once.
     #[n(2)]
     pub firsts: Vec<SourceSum>,
     /// Of sources that have been opened again, and offer nothing until the log has these sums.

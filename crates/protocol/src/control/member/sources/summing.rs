@@ -71,6 +71,10 @@ impl Sources {
         for (flow, fingerprint) in stamps.unwrap_or_default() {
             self.own.notes.add(flow, Note::Stamp(fingerprint));
         }
+        // No date says anything of a late source, so only its sum shows a later write.
+        if let Some(source) = self.own.sources.get(&first).filter(|it| it.late) {
+            (self.untold.firsts).edit(|all| source.list_narrow_sums(all));
+        }
     }
 
     pub(super) fn end_overdue_holds(&mut self, cx: &Context) {
