@@ -197,3 +197,21 @@ fn a_restarted_host_has_a_whole_lease_to_take_up_its_holds() {
         assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "{down_ms} ms");
     }
 }
+
+#[test]
+fn a_hold_that_a_restart_has_ended_leaves_the_record() {
+    for host in [0, 2, 5] {
+        for (up, left) in [(20, FLOW_BYTES), (120, 0)] {
+            let (mut cluster, id) = complete(30, 0, &[2, 3]);
+            confirmed_hold(&mut cluster, host, id);
+            cluster.boot(host);
+            for _ in 0..up {
+                cluster.ok(1, id, Call::Status);
+                cluster.sleep(SECOND);
+            }
+            cluster.kill(host);
+            cluster.sleep(300 * SECOND);
+            assert_eq!(cluster.stored_bytes(3), left, "host {host}, up for {up} s");
+        }
+    }
+}

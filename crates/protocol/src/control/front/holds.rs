@@ -194,7 +194,10 @@ impl Control {
             let due = hold.renewal_due;
             return self.await_renewal(key, due);
         } else if !self.members.know_that_lease_keeps_flows(key.0) {
-            hold.number.get_or_insert(self.front.last_call);
+            hold.number.get_or_insert(HoldNews::number(
+                self.cx.link().boot(),
+                self.front.last_call,
+            ));
         }
         hold.is_renewing = true;
         let caller = hold.caller.clone();

@@ -47,6 +47,16 @@ pub struct HoldNews {
     pub has_ended: bool,
 }
 
+impl HoldNews {
+    pub fn number(boot: u32, call: u64) -> u64 {
+        u64::from(boot) << 32 | u64::from(call as u32)
+    }
+
+    pub fn boot_of(number: u64) -> u32 {
+        (number >> 32) as u32
+    }
+}
+
 /// What the asked host should do if it is not the coflow's steward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
