@@ -11,7 +11,8 @@ Empty disks, moves and forgotten verdicts had the same hole.
 **Fix.** A keeper whose disk was empty, a copy or behind stores that in each group until it has caught up. Stewards and movers count such keepers, with the destroyed. If they are a quorum, an undecided coflow takes no change and gets no verdict.
 The store stays a copy until those records are written, and `restore accept` no longer wipes out a `restore mark`.
 
-A first draft dropped the mark when the cluster looked new. Two wiped hosts of three look just so, and a restart then gave a second verdict. Now founders have the mark too, and each register records that its keeper has caught up since.
+A first draft dropped the mark when the cluster looked new. Two wiped hosts of three look just so, and a restart then gave a second verdict. The second gave every founder the mark, and the soak showed refusals after a power cut in a new cluster.
+Now an empty disk has it unless it has a good `founder` file, and then gets it if a peer shows that it has voted before. The soak also showed that the mark's end must be synced.
 
 **Cost.** Beyond the table of what may fail, undecided coflows must be submitted again, even if the keeper that is left had missed nothing. The soak now counts a copied directory as lost state, and its excuse for this refusal is gone.
 

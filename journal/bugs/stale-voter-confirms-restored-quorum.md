@@ -7,6 +7,7 @@
 **Cause.** Any one stable host with the same chain was enough. The fix for transient hosts had removed one case of that, and not the mistake.
 
 **Fix.** One of every quorum of the root must be sound and have the same chain. A draft that only required the peer to vote in the root would not have stopped this.
+Empty disks in place of the copies still do it, as `control/going_back.rs` shows.
 
 **Cost.** If a quorum of the root's voters is restored, the cluster waits for `restore accept`, even if the others ran throughout. To the restored hosts, a peer that was cut off during a growth looks the same.
 So `restored_hosts_ignore_transient_peer.py` asked for what forks a cluster, and now checks the wait and its end.

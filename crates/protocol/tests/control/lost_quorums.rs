@@ -77,6 +77,18 @@ fn no_restart_hides_that_a_forgotten_verdict_may_exist() {
 }
 
 #[test]
+fn wiped_founders_learn_that_they_have_voted_before() {
+    let mut cluster = Cluster::new(3);
+    let ids = admit(&mut cluster, 0);
+    cluster.unstarted.extend([0, 1]);
+    (0..2).for_each(|host| cluster.replace(host));
+    assert_eq!(
+        ask(&mut cluster, 2, &ids, Call::Seal),
+        vec![Err(Code::Conflict); ids.len()]
+    );
+}
+
+#[test]
 fn an_acceptance_outlasts_restarts_but_no_backup_of_it_accepts_again() {
     let mut cluster = Cluster::new(3);
     (1..3).for_each(|host| cluster.kill(host));

@@ -43,6 +43,7 @@ impl Chaos<'_> {
                 let is_copied = host > 0
                     && self.operator.copies
                     && self.rng.bool()
+                    && (disk != Disk::Intact || !self.operator.destroys)
                     && self.operator.can_spare_state(world, host);
                 self.operator.behind.extend(is_copied.then_some(host));
                 let node = world.node_mut(host);

@@ -22,6 +22,13 @@ impl RegisterCopy {
 }
 
 impl Keeper {
+    /// An empty disk that may found the cluster has lost nothing, unless a peer shows that it has voted before.
+    pub(super) fn starts_with_loss(&self, cx: &Context) -> bool {
+        let was_empty = !cx.is_confirmed() && self.inheritance.lists.is_none();
+        let is_noted = self.tenures.values().any(|it| it.stored.loss.is_some());
+        cx.is_copy || (was_empty && (cx.chain().epoch() != 1 || is_noted))
+    }
+
     /// Call it when the host has found a loss, or may have caught up in the group.
     pub(super) fn review_loss(&mut self, cx: &mut Context, group: GroupId) {
         let Some(tenure) = self.office(group) else {
@@ -32,13 +39,16 @@ impl Keeper {
         let is_doubtful =
             |copy: &RegisterCopy| copy.may_have_lost_votes(loss) && is_undecided(copy);
         let loss = loss.filter(|_| {
-            !tenure.recall.is_whole() || self.copies.of(group, None).any(|it| is_doubtful(it.1))
+            !cx.is_confirmed()
+                || cx.is_provisional
+                || !tenure.recall.is_whole()
+                || self.copies.of(group, None).any(|it| is_doubtful(it.1))
         });
         if loss != noted
             && let Some(tenure) = self.tenures.get_mut(&group)
         {
             tenure.stored.loss = loss;
-            self.note_tenure(cx, group);
+            self.store_tenure(cx, group);
         }
     }
 

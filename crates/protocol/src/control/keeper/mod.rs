@@ -141,8 +141,7 @@ impl Keeper {
         for (id, chain) in batches.into_keys() {
             cx.erase(Key::Batch(id, chain));
         }
-        cx.lag.has_lost_state = cx.is_copy
-            || !(cx.is_confirmed() || cx.lag.was_young || keeper.inheritance.lists.is_some());
+        cx.lag.has_lost_state = keeper.starts_with_loss(cx);
         keeper.on_epoch(cx);
         if founding {
             for group in Vec::from_iter(keeper.groups()) {

@@ -398,6 +398,11 @@ impl Membership {
             Message::Testimony(testimony) => {
                 if let Some(founding) = &mut self.founding {
                     founding.hear(cx, from, testimony);
+                    if founding.shows_loss(cx, testimony)
+                        && !std::mem::replace(&mut cx.lag.has_lost_state, true)
+                    {
+                        keeper.on_epoch(cx);
+                    }
                 }
                 return self.handle(cx, keeper, from, Message::At(testimony.tip));
             }

@@ -180,4 +180,7 @@ pub struct Testimony {
     pub is_untouched: bool,
     #[n(3)]
     pub vouches: bool,
+    /// It has accepted a write of the root.
+    #[n(4)]
+    pub has_write: Option<bool>,
 }

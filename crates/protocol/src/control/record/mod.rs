@@ -284,7 +284,7 @@ impl Record {
             sealed: self.sealed,
             verdict: self.verdict.clone(),
             released: self.released,
-            flows: self.flows - dropped.flows,
+            flows: self.flows.saturating_sub(dropped.flows),
             flows_saved: self.saved.flows,
             bytes: self.bytes.map(|all| all.saturating_sub(dropped.bytes)),
             bytes_saved: self.saved.bytes,

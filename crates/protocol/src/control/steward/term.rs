@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::dispute::is_sound;
 use super::spared::Spared;
 use crate::control::context::Context;
 use crate::control::keeper;
@@ -58,6 +59,8 @@ pub enum Outcome {
     /// Some keepers have this record, and too few are sure of it. This one is blank, and so may have
     /// dropped its release.
     Disputed(SharedRecord, HostId),
+    /// The latest record contradicts itself or its log. The term never writes.
+    Unsound(SharedRecord),
 }
 
 pub struct Term {
@@ -79,6 +82,7 @@ pub struct Term {
     pub alone: bool,
     /// A bit for each keeper that has lost state, and has yet to catch up on this register.
     forgetful: u8,
+    unsound: Value,
     /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
     pub value: Value,
     pub log: Log,
@@ -128,6 +132,7 @@ impl Term {
             marked: false,
             alone: true,
             forgetful: 0,
+            unsound: None,
             value: None,
             log,
             dirty: false,
@@ -401,8 +406,8 @@ impl Term {
     }
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
-        if !self.has_keeper(from) {
-            return None;
+        if !self.has_keeper(from) || self.unsound.is_some() {
+            return self.unsound.clone().map(Outcome::Unsound);
         }
         self.full = self.full.max(promise.full);
         self.proposer.note_bonds(from, promise.bonds);
@@ -448,7 +453,10 @@ impl Term {
         if let Some(entries) = entries {
             self.log = entries.into_iter().collect();
         }
-        if self.log.tip() != Tip::of(&value) {
+        self.unsound = value.clone().filter(|it| !is_sound(it, &self.log));
+        if self.unsound.is_some() {
+            return self.unsound.clone().map(Outcome::Unsound);
+        } else if self.log.tip() != Tip::of(&value) {
             return Some(Outcome::Deposed(self.ballot()));
         }
         self.prepared = true;
