@@ -1,5 +1,6 @@
 //! The context's other side: what comes in from the driver, and what goes out to it.
 
+use super::turns::Chore;
 use super::{Context, Timer};
 use crate::control::config::{Config, Stats};
 use crate::control::link;
@@ -16,6 +17,7 @@ pub trait Pump {
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]);
     fn handle_link_timeout(&mut self);
     fn poll_timer(&mut self) -> Option<Timer>;
+    fn poll_chore(&mut self) -> Option<Chore>;
     /// Whether some group may have moved since the last call.
     fn poll_moved(&mut self) -> bool;
     /// The next message from one of this host's roles to another.
@@ -70,6 +72,10 @@ impl Pump for Context {
         self.timers.pop_due(self.now)
     }
 
+    fn poll_chore(&mut self) -> Option<Chore> {
+        self.turns.chores.pop_due(self.now, &mut self.rng)
+    }
+
     fn poll_moved(&mut self) -> bool {
         std::mem::take(&mut self.has_moved)
     }
@@ -111,7 +117,8 @@ impl Pump for Context {
 
     #[inline]
     fn next_deadline(&self) -> Option<Nanos> {
-        earlier(self.timers.earliest(), self.link.next_deadline())
+        let own = earlier(self.timers.earliest(), self.turns.chores.deadline());
+        earlier(own, self.link.next_deadline())
     }
 
     fn stats(&self) -> Stats {

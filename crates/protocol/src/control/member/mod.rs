@@ -235,7 +235,7 @@ impl Members {
         over: impl Fn(&Context, Ballot) -> bool,
     ) {
         let adrift =
-            |cx: &Context, member: &Member| member.term().is_some_and(|term| over(cx, term));
+            |cx: &Context, member: &Member| member.tie.leader().is_some_and(|term| over(cx, term));
         self.each(cx, net, adrift, |member, cx| member.lose_steward(cx));
     }
 
@@ -263,6 +263,13 @@ impl Members {
         for ticket in members.map(|member| member.ticket).collect::<Vec<_>>() {
             self.with(cx, net, ticket, |member, cx, _, _| event(member, cx));
         }
+    }
+
+    /// Its turn to ask for a steward has come, if it still has none.
+    pub fn hasten_rejoin(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        self.with(cx, net, ticket, |member, cx, _, _| {
+            member.tie.postpone(cx.now())
+        });
     }
 
     /// Returns the coflow's ID if this host should ask for its share again.

@@ -43,6 +43,7 @@ use super::resources::Resources;
 use super::room::Room;
 use super::sources::Sources;
 use super::state::{Admission, Orders, Outcome, Past, Tie};
+use crate::control::context::turns::Chore;
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
@@ -335,7 +336,8 @@ impl Member {
             self.tie
                 .postpone(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
-        rejoin && !self.is_loan()
+        let can_wait = || self.term().is_some() && self.is_decided() && self.is_idle();
+        rejoin && !self.is_loan() && (!can_wait() || cx.begin_chore(Chore::Rejoin(self.ticket)))
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {

@@ -61,6 +61,8 @@ pub struct Holders {
     /// The lots that wait for time to pass, and when to look at them again.
     unsettled: BTreeSet<HostId>,
     review_at: Option<Nanos>,
+    /// The lots whose repair waits for its turn among this host's chores.
+    unrepaired: BTreeSet<HostId>,
     /// The hosts that have failed to take a copy, and when each last did.
     failed_at: BTreeMap<HostId, Nanos>,
     /// Some source has been opened twice, so a copy's disk may have had another version.
@@ -361,6 +363,9 @@ impl Crew {
         }
         if holders.review_at.take_if(|at| *at <= cx.now()).is_some() {
             holders.stirred.append(&mut holders.unsettled);
+        }
+        if cx.may_begin_chore() {
+            holders.stirred.append(&mut holders.unrepaired);
         }
         // A holder may have left, or be in another rack. A verdict changes what each lot needs.
         let era = (cx.chain().epoch(), record.verdict.is_some());
