@@ -71,6 +71,8 @@ def last_witness(faults: Faults, root: str) -> None:
     ]
     together(*[partial(client.once, call, 2.0) for call in tries])
     faults.cluster("restart", *witnesses)
+    # One witness could have missed the cluster's growth, so a restored quorum needs the operator's word.
+    faults.accept_restore(forgetful[0])
     faults.note("down", witnesses, start, "kill")
     for story in stories:
         story.ask_around(len(client.hosts))
