@@ -4,7 +4,7 @@ use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::reroute::{self, Move, SenderMove};
 use tagflow_protocol::*;
 
-use crate::cluster::{HOP, locate, sums_of};
+use crate::cluster::{HOP, locate, shuffle, sums_of};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
@@ -98,4 +98,26 @@ fn a_saved_batchs_copy_needs_no_proof_by_a_flow_that_is_lost() {
     disk.records.clear();
     w.c.boot(R);
     assert_eq!(read(&mut w, R, 1), Ok(sums_of(0).digest));
+}
+
+#[test]
+fn a_receiver_from_before_a_batch_was_saved_gives_it_back() {
+    let mut w = after(Independent, &[]);
+    let (number, batch) = (1, shuffle(&[0, 1], &[R]));
+    w.c.queued.insert("data-1".into(), 10 * SECOND);
+    w.c.start(0, w.id, Call::Add { number, batch });
+    w.c.sleep(SECOND);
+    assert_eq!(w.c.disks[&R].flows.len(), 3);
+    w.take(Reroute).unwrap();
+    let flow = locate(1, 0);
+    assert!(matches!(
+        w.c.call(STAND_IN, w.id, flow.clone()),
+        Response::Located(_)
+    ));
+    w.c.files.insert("data-0".into(), None);
+    w.c.replace(STAND_IN);
+    assert!(matches!(
+        w.c.call(STAND_IN, w.id, flow),
+        Response::Located(_)
+    ));
 }

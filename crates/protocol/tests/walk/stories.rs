@@ -143,7 +143,7 @@ fn a_refused_reroute_leaves_an_independent_coflow_open() {
         w.c.report_space(host);
         w.set_moving(host, is_drained);
         assert!(!is_drained || w.may_stop(host));
-        assert!(w.reroute(0, R, host));
+        assert!(w.call(reroute(0, R, host)));
         for _ in 0..2 {
             w.c.sleep(20 * SECOND);
             let code = if is_drained {
@@ -156,7 +156,7 @@ fn a_refused_reroute_leaves_an_independent_coflow_open() {
             assert_eq!(w.unmoved(host), is_drained.then_some(0));
             w.c.boot(host);
         }
-        assert!(w.reroute(1, host, STAND_IN));
+        assert!(w.call(reroute(1, host, STAND_IN)));
         completes(w);
     }
 }
@@ -189,5 +189,29 @@ fn a_failed_coflows_former_receiver_leaves_only_if_its_successor_has_the_flows()
         assert_eq!((w.find(Receiver), w.check_copies()), (None, Ok(())));
         let w = after(start, &[Reroute, Cancel, Flip(Heir), Leave(Receiver)]);
         assert_eq!(w.check_copies(), Ok(()));
+    }
+}
+
+#[test]
+fn a_copy_whose_host_restarts_as_it_is_retired_is_asked_again() {
+    for pause in (0..8).map(|it| it * 100 * MILLISECOND) {
+        let mut w = after(OpenTwoCopies, &[]);
+        let (second, flow) = (w.find(Heir).unwrap(), *w.saved.first().unwrap());
+        w.c.record_times
+            .extend((0..3).map(|it| (it, 300 * MILLISECOND)));
+        let stand_in = if second == STAND_IN { 6 } else { STAND_IN };
+        w.c.start(STEWARD, w.id, reroute(0, R, stand_in));
+        w.c.sleep(pause);
+        w.c.capacities.insert(second, FLOW_BYTES / 2);
+        w.c.replace(second);
+        w.c.sleep(10 * SECOND);
+        w.take(Seal).unwrap();
+        w.c.sleep(60 * SECOND);
+        w.c.files.insert(format!("data-{S}"), None);
+        w.holders_of(flow)
+            .into_iter()
+            .for_each(|it| w.c.replace(it));
+        let denial = w.c.refusal(stand_in, w.id, locate(0, 0));
+        assert_eq!(denial.code, Code::DataLost, "{pause}");
     }
 }

@@ -98,6 +98,15 @@ impl Step {
     }
 }
 
+pub fn reroute(number: u32, from: HostId, to: HostId) -> Call {
+    let flow = None;
+    let reroute = Reroute {
+        receivers: vec![Move { from, to, flow }],
+        ..Reroute::default()
+    };
+    Call::Reroute { number, reroute }
+}
+
 pub struct World {
     pub c: Cluster,
     pub id: CoflowId,
@@ -239,19 +248,10 @@ impl World {
         self.drained.contains(&host)
     }
 
-    fn call(&mut self, call: Call) -> bool {
+    pub fn call(&mut self, call: Call) -> bool {
         let response = self.c.call(0, self.id, call);
         self.c.sleep(SECOND / 2);
         !matches!(response, Response::Error(_))
-    }
-
-    pub fn reroute(&mut self, number: u32, from: HostId, to: HostId) -> bool {
-        let flow = None;
-        let reroute = Reroute {
-            receivers: vec![Move { from, to, flow }],
-            ..Reroute::default()
-        };
-        self.call(Call::Reroute { number, reroute })
     }
 
     /// `None` if the step makes no sense now.
@@ -286,7 +286,7 @@ impl World {
             }
             Seal => self.is_sealed = self.call(Call::Seal),
             Cancel => _ = self.call(Call::Cancel),
-            Step::Reroute => self.rerouted = Some(self.reroute(0, R, STAND_IN)),
+            Step::Reroute => self.rerouted = Some(self.call(reroute(0, R, STAND_IN))),
             NewSteward => self.c.kill(STEWARD),
             SlowReads => self.c.reread_time = 5 * SECOND,
             Hold(who) => self.hold_at(self.find(who)?),

@@ -262,6 +262,9 @@ impl Crew {
             if view.copy.is_retired() || !self.is_outdated(record, view) {
                 self.join_copy(cx, record, name, at);
                 self.stir(name);
+            } else {
+                // It gets its share once it is retired.
+                self.holders_mut().lots.entry(name).or_default().copies[at].parts = None;
             }
         }
     }

@@ -199,7 +199,9 @@ impl Crew {
         let is_wanted = |&flow: &FlowId| match record.verdict {
             Some(Verdict::Complete) => !is_holder,
             Some(Verdict::Failed(_)) => false,
-            None if self.batches.is_some() || self.awaits_opening(flow) => false,
+            // It may have been the receiver only before the batch was saved, and then no request goes there.
+            None if self.batches.is_some() => true,
+            None if self.awaits_opening(flow) => false,
             // Any other place may have an earlier version.
             None => is_holder || !self.is_reopened(flow),
         };
@@ -208,7 +210,7 @@ impl Crew {
             vec![place.host],
         );
         if !supply.flows.is_empty() {
-            if record.verdict.is_none() && ticket == record.ticket {
+            if record.verdict.is_none() && ticket == record.ticket && self.batches.is_none() {
                 let relayed = self.holders_mut().relays.entry((place, to)).or_default();
                 relayed.extend(supply.flows.iter().copied().flat_map(Run::flows));
             }
