@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A reroute to a draining host fails an independent coflow. Every host must still read its saved batch with anywhere."""
+"""A draining host refuses an independent coflow's reroute. Every host must still read its saved batch with anywhere."""
 
 import os
 

@@ -173,8 +173,11 @@ impl Member {
         self.vouchings.edit(|all| *all = vouchings);
     }
 
-    /// Whether a reader must turn to the steward, for a flow that the coflow has failed without and some other place may serve.
+    /// Whether a reader must turn to the steward, for a flow that some other place may serve. The coflow has
+    /// failed without it, or this host has refused it.
     pub fn sends_on(&self, cx: &Context, flow: FlowId, may_borrow: bool) -> bool {
+        let is_not_coming =
+            self.failure().is_some() || (self.steward_seeks && self.refusal_of(cx, flow).is_some());
         let may_be_served = self.batches.is_none() || self.is_saved_batch(flow.batch);
         // A steward of the release before this one does not search. It names a fuller holder to a copy, and lends to an heir.
         let is_helped = || {
@@ -186,7 +189,7 @@ impl Member {
                 && self.other_copies(flow).next().is_none()
                 && self.doubt(cx).is_none()
         };
-        self.failure().is_some()
+        is_not_coming
             && may_be_served
             && self.copy_of(flow).is_none()
             && if self.steward_seeks {

@@ -155,6 +155,10 @@ impl Batches {
         self.refusals.insert(host, cause);
     }
 
+    pub(super) fn has_loss_on(&self, host: HostId) -> bool {
+        self.losses.keys().any(|it| it.1 == host)
+    }
+
     pub(super) fn refusal(&self, host: HostId) -> Option<&Error> {
         self.refusals.get(&host)
     }

@@ -37,7 +37,8 @@ impl Crew {
                 .any(|it| it.0.host == to && it.0.condition != Condition::Stuck)
         };
         // A failed coflow's holder fetches nothing that it lacks, and an open one's copy serves nobody.
-        let lends_all = record.failure().is_some() || goes_by_readings(record);
+        let has_refused = self.batches.as_ref().is_some_and(|it| it.has_loss_on(to));
+        let lends_all = record.failure().is_some() || goes_by_readings(record) || has_refused;
         lots.retain(|&name, _| !asked.needs_share || !is_at_hand(name) || lends_all);
         // The flows are taken to be of the coflow's usual size.
         let saved = match record.verdict {
