@@ -10,4 +10,4 @@
 
 **Cost.** Sources that collide wait up to 10 s before they line up, and are then fetched one at a time.
 
-**Tests.** `full_sender_makes_kept_flow_data_lost.py`, `kept_sources_deadlock_on_room.py`.
+**Tests.** `full_sender_makes_kept_flow_data_lost.py`, `kept_sources_deadlock_on_room.py`, `lasting_lack_of_room_is_no_loss.py`.

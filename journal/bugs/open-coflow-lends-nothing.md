@@ -10,4 +10,4 @@
 
 **Cost.** Beside a steward or a receiver with 0.5.0, such a source waits for the verdict.
 
-**Tests.** `saved_flow_of_ordinary_coflow_cannot_be_sent.py`.
+**Tests.** `saved_flow_of_ordinary_coflow_cannot_be_sent.py`, `flow_that_was_sent_on_is_not_replaced.py`.
