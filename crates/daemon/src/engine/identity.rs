@@ -300,8 +300,8 @@ fn ask_for_number(
         }
         match await_answer(&socket, &mut visits, LONGEST_PAUSE)? {
             Some((at, Answer::Member(list))) => {
-                let mut others = seeds.to_vec();
-                let first = others.swap_remove((turn + at) % seeds.len());
+                let first = seeds[(turn + at) % seeds.len()];
+                let others = Vec::from_iter(seeds.iter().copied().filter(|&it| it != first));
                 let confirmed = confirm(&socket, &token, machine, list.parse()?, others, patience);
                 return confirmed
                     .map(|it| it.to_string())

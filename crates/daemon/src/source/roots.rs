@@ -299,7 +299,7 @@ impl Roots {
             && may_be_planted(&file, &meta).map_err(|cause| io_fault(path, cause))?
         {
             return Err(forbidden(
-                "is a hard link that another user could have made: copy it, or set fs.protected_hardlinks",
+                "may be a hard link that another user has made: set fs.protected_hardlinks",
             ));
         }
         Ok(file)
