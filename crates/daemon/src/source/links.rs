@@ -29,6 +29,10 @@ pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -
     let named_at = |path: &Path| {
         let meta = path.symlink_metadata().ok()?;
         let is_moved = (meta.ctime(), meta.ctime_nsec()) != (meta.mtime(), meta.mtime_nsec());
+        // What is bound here is renamed in another parent.
+        if is_moved && meta.is_dir() && path.parent().is_some() && mounts::is_point(path) {
+            return Some(changed_ns(&meta));
+        }
         let counts = |parent: &&Path| {
             meta.is_symlink() || (meta.is_dir() && (is_moved || is_clients(parent)))
         };

@@ -56,17 +56,15 @@ struct Table {
     /// The failures that each has counted, if any, and when that count was first seen.
     #[serde(default)]
     failures: BTreeMap<Mount, (u64, SystemTime)>,
-    #[serde(default)]
+    #[serde(default = "MountPoints::as_of_boot")]
     points: MountPoints,
 }
 
 impl Table {
     /// For the first daemon of a boot, which takes the mounts that it finds for the boot's own.
     fn as_of_boot() -> Self {
-        let mut points = MountPoints::default();
-        points.refresh(0);
         Self {
-            points,
+            points: MountPoints::as_of_boot(),
             boot: BOOT.clone(),
             seen_at: present().map(|mount| (mount, Duration::ZERO)).collect(),
             failures: BTreeMap::new(),
@@ -139,6 +137,10 @@ pub(super) fn least_age() -> Duration {
 /// When something was last seen to be mounted or unmounted along a path with no links, on the clock that dates files.
 pub(super) fn last_change(path: &Path) -> Nanos {
     current().points.last_change(path)
+}
+
+pub(super) fn is_point(path: &Path) -> bool {
+    current().points.has(path)
 }
 
 fn current() -> MutexGuard<'static, Table> {

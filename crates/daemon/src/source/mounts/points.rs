@@ -23,6 +23,17 @@ struct Point {
 pub(super) struct MountPoints(BTreeMap<String, Point>);
 
 impl MountPoints {
+    /// For a daemon that follows none which kept them. It takes those that it finds for the boot's own.
+    pub fn as_of_boot() -> Self {
+        let mut points = Self::default();
+        points.refresh(0);
+        points
+    }
+
+    pub fn has(&self, path: &Path) -> bool {
+        self.0.contains_key(&*path.to_string_lossy())
+    }
+
     /// Reads the kernel's table, and dates every difference `now`.
     pub fn refresh(&mut self, now: Nanos) {
         let mut found = BTreeMap::from_iter(self.0.keys().map(|path| (path.clone(), 0u64)));
