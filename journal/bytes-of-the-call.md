@@ -52,3 +52,7 @@ We first guessed that this script left unwritten blocks, as a full thin volume d
 
 **A store through a map that was writable during a missed call.** If its page was dirty already, it moves no time. Once the writer has gone, the file is the one that the same store before the call would have left.
 So whatever refuses it refuses every missed call, and only a call that waits rules it out (`bytes/missed_call_sends_store_through_older_map.py`). A map that is made [after the call](bugs/missed-call-sends-mapped-bytes.md) does show.
+
+## The first timing
+
+At 681e08ad, in turn with 0.5.0, `fast` had means of 150.3, 60.5 and 55.3 ms against 511.5, 54.2 and 46.7, and `blocks` 44.6, 51.6 and 52.3 against 42.7, 41.7 and 42.3. [The manual](../docs/performance/tcp.md#what-060-costs) has the later runs.
