@@ -19,6 +19,9 @@ def cases() -> Iterator[list[str]]:
         whole: list[list[object]] = [[row, row]]
         split: list[list[object]] = [[row], [row]]
         yield ["false", attempt(whole, split), attempt(split, whole)]
+    # A known issue: the same rows count as changed if they enter a shared cycle in another order.
+    forth, back = [ring, ring[1]], [ring[1], ring]
+    yield ["true", attempt([forth], [back]), attempt([back], [forth])]
     for same in (0.1 + 0.2, 0.3), ([1, 2], [2, 1]), ({1: 2, 3: 4}, {3: 4, 1: 2}):
         yield ["false", *(attempt([[row]]) for row in same)]
     others: list[tuple[object, object]] = [

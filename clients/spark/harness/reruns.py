@@ -41,7 +41,7 @@ def moved_rows_fail_the_job(ordeal: Ordeal) -> None:
     """Stock shuffle would lose some rows, and give others twice."""
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
     halves.stopped_for_its_rows(in_mid_stage(bed, app, False))
-    for kind in "salted", "salted_sql", "in_turn":
+    for kind in "salted", "salted_sql", "in_turn", "timed_in_turn":
         halves.stopped_for_its_rows(between_halves(bed, app, kind))
         counted(app.run(("both_halves",)), ROWS)
 
