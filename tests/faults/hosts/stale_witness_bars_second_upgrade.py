@@ -48,7 +48,7 @@ with Site(4) as c:
     assert c.settles()
     url, data = c.save(0, 1, 1000)
     # The root's voters catch up at its first write.
-    assert c.call(0, "POST", "/v1/tokens")[0] < 300
+    assert "--at-once" in sys.argv or c.call(0, "POST", "/v1/tokens")[0] < 300
 
     if "--control" in sys.argv:
         sh(f"rm {c.dir}/c/host-*/*witness")

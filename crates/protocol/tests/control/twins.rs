@@ -109,7 +109,7 @@ fn nor_do_two_at_one_address_whoever_restarts_in_between() {
 fn a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart() {
     let mut cluster = Cluster::new(3);
     let ids = admit(&mut cluster, 0);
-    let cancelled = ask(&mut cluster, 0, &ids, Call::Cancel);
+    let cancelled = ask(&mut cluster, 0, &ids[..4], Call::Cancel);
     for host in [1, 2] {
         supplant(&mut cluster, host);
     }
@@ -126,7 +126,11 @@ fn a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart() {
     }
     await_handovers(&mut cluster);
     cluster.kill(0);
-    assert_eq!(ask(&mut cluster, 1, &ids, Call::Status), cancelled);
+    assert_eq!(ask(&mut cluster, 1, &ids[..4], Call::Status), cancelled);
+    assert_eq!(
+        ask(&mut cluster, 1, &ids[4..], Call::Status),
+        vec![Ok(None); 4]
+    );
 }
 
 #[test]
