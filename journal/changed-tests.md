@@ -50,7 +50,7 @@ The review covers 2b4d0621 to 681e08ad, the stricter check of copies (cb5a69d5),
 | `a_move_ends_whoever_stops_at_any_point` * | 25 cases, among them the old 10 |
 | `a_copy_gets_a_flow_again_though_its_request_overtakes_its_acknowledgement` * | A lag of 20 ms favours the race that it is about. Its assertions are the same |
 | The protocol's `walk` * | It also reads everywhere. It no longer counts a batch whose addition gave an error |
-| `checks/copies` | It gains holds, rolls and `losses_are_final`. Blame takes three quarters of the host timeout, not one, and a cut excuses only its own hosts. The new story changes what a seed draws, but none is removed |
+| `checks/copies` | It gains holds, rolls and `losses_are_final`. Blame takes three quarters of the host timeout, not one. The new story changes what a seed draws, but none is removed |
 | The soak's rules | Losses, deletions and waits for room are compared with the disks. Excuses for leavers and hung disks apply only to new seeds. A repair's time now counts from the verdict at the earliest * |
 | The soak's reads with a loan * | `wrong_host` is repeated for 3 s before it counts, as the daemon of 0.5.0 already does. `data_lost` beside a doubtful disk becomes `unavailable`, also as in the daemon |
 | The soak's faults | A restore past what a shrunken group can bear becomes a plain restart, in old seeds too. The bound is that of the guarantees' table, if evicted hosts are not counted, which that table should say. A drain that a late restart revives is ended again |
@@ -63,7 +63,7 @@ The racks' limit has its test that is expected to fail, Spark's check has the de
 
 ## A second review
 
-It covers 7a8f8b8f to eab8243c, and the test of visits (b042f18e). The reviewer wrote none of the changes. Verdicts come from reading: nothing was built or run, and the figures are the authors'. A star marks a change that was not on its author's list.
+It covers 7a8f8b8f to ebce3d2a, and the test of visits (b042f18e). The reviewer wrote none of the changes. Verdicts come from reading: nothing was built or run, and the figures are the authors'. A star marks a change that was not on its author's list.
 
 Some promises are narrower now. `docs/guarantees.md` adds that new coflows wait after a power cut in a small cluster. In `docs/failures.md`, a quorum that loses its state no longer "costs only time": its undecided coflows stop.
 
@@ -73,7 +73,7 @@ Some promises are narrower now. `docs/guarantees.md` adds that new coflows wait 
 |---|---|---|---|
 | The soak's copied directories | A host restarts on a copy only within the budget of lost state, so the new rules for a restored quorum are never soaked. A copy also uses up that budget, which turns later losses of disks into plain restarts * | Its excuse was, but not its workload | Draw copies as before, and note when one passes the budget. Only after that, believe `conflict` and accept the restore |
 | The seeded test of proposals, in `membership/tests/rules.rs` | It relies on `Chain::check`, which now allows a destroyed quorum | No. Only `GiveUp` may destroy a quorum, and the test never proposes that | Assert in the test that each group has fewer destroyed voters than a quorum |
-| `a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart` | Its coflows are cancelled first, so none is open | Yes: an open coflow must not go on there | Cancel half, and require `conflict` from a seal of the rest |
+| `a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart` | Its coflows are cancelled first, so none is open | No: its steward runs throughout, so the old answer still holds | Cancel half, and keep the old assertion for the rest |
 | `stale_witness_bars_second_upgrade.py` | The port adds a write to the root. Without it, the tester's script still fails | No | Keep the tester's form too, as expected to fail, and list a known issue |
 | `await_senders_skips_long_silent_sender.py` | It requires the wait and a complete coflow, which is stricter. But it rewrites the source only after the verdict, so it cannot see later bytes being sent | Yes: `source_changed` was right, in 12 of 60 loaded runs | Add the old order, and allow the first bytes or `source_changed` |
 | `stand_in_denies_saved_batch.py` * | Its steps are the same, but a refused reroute no longer fails the coflow. Its bug was in reads of a failed one | No | Cancel after the five reads, and repeat them |
@@ -96,6 +96,7 @@ Some promises are narrower now. `docs/guarantees.md` adds that new coflows wait 
 | `a_bad_sector_is_blamed_on_the_flow_that_lies_on_it` | Stricter | Yes: it asked for a start that freed saved flows | The flows are indexed first, and the sound ones are read afterwards. `removal.rs` has the case without an index |
 | `a_call_ages_on_its_way_whatever_the_clocks` * | Stricter | Yes: it let a wrong clock hide a delay | The delay must count under any clock |
 | The soak's operator | Slightly looser | Yes: one sound host no longer confirms copies | It accepts copies while any founder is unconfirmed, and not only host 0 |
+| `rollback_deletes_copy_of_open_coflow.py` | Looser: nothing will tell when its bug is fixed | Its strict mark was: the result depends on who is steward when | It gains `# Shows by chance`. To fix the order of its stewards would let the mark be strict again |
 | The walk's count of copies | Stricter, but for three walks that are no longer played | Yes: it counted dropped and unsaved bytes, and then destroyed the last copy | A disk that is away loses discarded flows. Three of the four expected failures in `four_steps.rs` are deleted, and the fourth must pass |
 
 ### As strict, or stricter
@@ -113,4 +114,7 @@ Some promises are narrower now. `docs/guarantees.md` adds that new coflows wait 
 | Marks of expected failure | Stricter | Those of fixed bugs are removed. No test that passed has gained one |
 | Golden tests *, `http/threads.rs` *, five scripts' cluster names *, two scripts of upgrades, the chart's rig, `TallyCheck` | As strict | New fields, flags and names, and one JVM for all cases. No expected bytes changed |
 
-The changes of the first table were made as it says, but for the soak's, which is a known issue. Spark's cycle is back as a case that must count as changed.
+### What was done about it
+
+Ten of the eleven loosened tests have their cases back, and the reviewer read those changes too. Two of them now record known issues: Spark's cycle, and `stale_witness_bars_upgrade_just_after_restore.py`, whose mark is not strict and which its author did not run.
+The soak still never restores a quorum of keepers. That is a known issue.

@@ -18,5 +18,6 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | Handovers, recorded holds, and read errors at a start | f672fb6f | 3 | 2 |
 | | Restores, clones, joins, guards and the chart | 065d9229 | 8 | All are in new code, or holes in it |
 | | Batches, borrowed flows and sources | 2617c0f3 | 7 | 4, and 2 holes in fixes |
+| | Spark's guard on rows, and the `Exchange`. It only read the fixes to Dask and gevent | eab8243c | 7 | 4, and 3 holes in fixes |
 
 Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences. Some of those were [its own faults](bugs/walk-destroyed-last-copies.md). Once they and the others were mended, it passed all of 172,065.

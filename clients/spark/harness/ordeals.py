@@ -624,6 +624,9 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     outliving.spare_copies_make_room: 4,
     upkeep.holder_is_cut_off_from_sender: 4,
     readers.corrupt_map_waits_for_its_copy: 4,
+    reruns.split_shuffle_loses_rows: 4,
+    reruns.sorted_lists_stop_job: 4,
+    reruns.long_tuple_exhausts_heap: 4,
 }
 EVERY_ORDEAL = EXTRA_ORDEALS | ORDEALS
 

@@ -7,7 +7,7 @@ from harness.application import Application, Outcome
 from harness.kept import NEVER
 from harness.ordeal import ExpectedFailure, Ordeal, counted
 from harness.outliving import ROWS
-from harness.testbed import Testbed, require
+from harness.testbed import Testbed, await_true, require
 
 SETTINGS = NEVER | {"spark.shuffle.io.maxRetries": "0"}
 
@@ -96,6 +96,27 @@ def rows_alike_move_unseen(ordeal: Ordeal) -> None:
     outcome = in_mid_iteration(ordeal, ["alike_in_turn"]).run(("end_iterator", 0))
     require("twice" in outcome.first, "it is expected to give some rows twice")
     raise ExpectedFailure(f"the job gave {outcome.first}")
+
+
+def split_shuffle_loses_rows(ordeal: Ordeal) -> None:
+    """No row changes its partition, but a filter on its changed value sends it to the other branch."""
+    outcome = in_mid_iteration(ordeal, ["split_flags"]).run(("end_iterator", 0))
+    require("twice" in outcome.first, "it is expected to give some rows twice")
+    raise ExpectedFailure(f"the job gave {outcome.first}")
+
+
+def sorted_lists_stop_job(ordeal: Ordeal) -> None:
+    """Only the order within each list differs, so stock shuffle gives the right rows."""
+    iterator_is_stopped(in_mid_iteration(ordeal, ["sorted_lists"]), 0)
+    raise ExpectedFailure("the job was stopped")
+
+
+def long_tuple_exhausts_heap(ordeal: Ordeal) -> None:
+    """Stock shuffle takes this row of 60 MB."""
+    app = halves.application(ordeal, SETTINGS | {"spark.executor.memory": "1g"})
+    app.start(("long_tuple", 30_000_000))
+    await_true("a full heap", lambda: "OutOfMemoryError" in app.log())
+    raise ExpectedFailure("hashing the row filled an executor's heap")
 
 
 def other_values_pass(ordeal: Ordeal) -> None:

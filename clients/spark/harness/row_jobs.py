@@ -122,8 +122,10 @@ class RowJobs(Jobs):
             "own_keyed": lambda: self._own_partitioner(rows, False),
             "salted_lists": lambda: self._lists(mixed, f.floor(f.rand(1) * 99)),
             "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
+            "split_flags": lambda: self._split_flags(rows, now),
+            "sorted_lists": lambda: self._sorted_lists(rows),
             "other_flags": lambda: self._other_flags(rows),
-            "first_flags": lambda: self._first_flags(rows, now),
+            "first_flags": lambda: self._first_flags(rows, now).rdd.keys(),
         }
         return kinds[kind]()
 
@@ -148,9 +150,25 @@ class RowJobs(Jobs):
         twice = self.spark.range(0, 2 * rows, 1, WIDTH)
         pairs = twice.selectExpr("id div 2 as n", "id % 2 = 0 as flag")
         mixed = pairs.repartition(WIDTH, -f.col("n")).withColumn("now", now)
-        return (
-            mixed.sortWithinPartitions(f.hash("now")).dropDuplicates(["n"]).rdd.keys()
+        return mixed.sortWithinPartitions(f.hash("now")).dropDuplicates(["n"])
+
+    def _split_flags(self, rows: int, now: Any) -> Any:
+        """Both branches read one shuffle."""
+        first = self._first_flags(rows, now)
+        some, rest = (
+            first.where(it).selectExpr("string(n)") for it in ("flag", "!flag")
         )
+        return some.union(rest).rdd.keys().map(int)
+
+    def _sorted_lists(self, rows: int) -> Any:
+        groups = self.spark.range(0, rows, 1, WIDTH).groupBy(f.hash("id") % 999)
+        lists = groups.agg(f.collect_list("id"), f.count("id").alias("n"))
+        return lists.orderBy("n").rdd.values().flatMap(list)
+
+    def long_tuple(self, items: int) -> list[str]:
+        one = self.spark.sparkContext.range(1, numSlices=1)
+        pair = one.map(lambda n: (n, tuple(bytes(items)))).partitionBy(2)
+        return [str(pair.values().map(len).sum())]
 
     def begin_iterators(self, rows: int, *kinds: str) -> list[str]:
         """Takes half of the rows of each kind. A kind that is named twice has one shuffle."""

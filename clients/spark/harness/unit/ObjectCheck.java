@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -31,6 +32,12 @@ final class ObjectCheck {
     hashesByContent("a long text", n -> Integer.toString(n).repeat(LARGE_BYTES));
     hashesByContent("a closed list", Closed::new);
     hashesByContent("a cycle", ObjectCheck::cycle);
+    Object chain = null;
+    for (int link = 0; link < 100_000; link++) {
+      chain = new AtomicReference<>(chain);
+    }
+    // Stock shuffle may only combine such a value, and never serialize it.
+    new Digests(new JavaSerializer(new SparkConf()).newInstance()).summarize(0, chain);
     Comparator<String> javas = Comparator.comparing(String::length);
     Supplier<Object> closure = () -> javas;
     if (!Fields.captured(closure).toList().equals(List.of(closure, javas))) {

@@ -171,7 +171,7 @@ final class Digests {
         }
         return mix(sink.getChecksum().getValue());
       }
-    } catch (Exception e) {
+    } catch (Exception | StackOverflowError e) {
       serializer = null;
     }
     return whole.hashCode();
