@@ -1,11 +1,11 @@
-# Large coflows had new ones refused as `overloaded`
+# Large sources have new coflows refused as `overloaded`
 
-**Found by** a tester of the fixes.
+**Found by** the tester of the fixes to sources.
 
-**How it showed.** At 120 coflows of 2 GB a second, up to 180 of 600 were refused, though they only waited for their link.
+**How it showed.** Coflows of 2 GB were submitted at one host, 120 a second, and some were refused. At 30 a second none was. 0.5.0 admitted all.
 
-**Cause.** Since [every source is summed](../bytes-of-the-call.md), such an admission takes 0.5 s. The throttle took that for a queue.
+**Cause.** Our [wait for a source's sum](../bytes-of-the-call.md) holds an admission for 0.5 s, which the throttle takes for overload.
 
-**Fix.** A sender that holds a call for 16 MiB or more says so, and that admission is not timed.
+**Fix.** None yet. The steward must learn that a sender held the call for a sum, and leave that transit untimed. A shorter hold would fail more sound files.
 
-**Test.** `load/large_sources_cause_overloaded.py`.
+**Test.** `load/large_sources_cause_overloaded.py`, expected to fail.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 # Needs a quiet machine
 """A stage that sends many saved flows from a host that does not hold them fails with `source_missing`.
 

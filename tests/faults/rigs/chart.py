@@ -48,17 +48,18 @@ class Chart(Field):
         self.root, self.nodes, self.settings = ROOT, {}, {}
         values |= {"image": "tagflow", "roots": [ROOT], "config": config + OPERATOR}
         values["link"] = {"gbps": 1, "realtime": False}
-        write("/run/values", json.dumps(values))
-        self.render()
-
-    def render(self, *options):
         line = [
             os.environ.get("HELM", "helm"),
             "template",
             "t",
             "packaging/helm/tagflow",
         ]
-        line += ["--namespace", "default", "-f", "/run/values", *options]
+        line += [
+            "--namespace",
+            "default",
+            "-f",
+            write("/run/values", json.dumps(values)),
+        ]
         pages = subprocess.check_output(line, text=True).split("\n---")
         self.kinds = {
             it[1]: it.string

@@ -1,8 +1,9 @@
 //! One coflow, and the steps that can befall it. `S` and `R` each send a flow to `R`. Hosts 0 to 2 only keep records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tagflow_protocol::control::membership::{Change, Groups};
+use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::request::{Call, Response};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::*;
@@ -14,8 +15,6 @@ pub const S: HostId = 3;
 pub const R: HostId = 4;
 pub const STAND_IN: HostId = 5;
 pub const STEWARD: HostId = 8;
-/// A walk takes under a tenth of these, unless hosts answer each other without end.
-const MOST_PACKETS: usize = 300_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Start {
@@ -42,8 +41,6 @@ pub enum Who {
     Receiver,
     /// Any other holder.
     Heir,
-    /// A host with no part in the coflow.
-    Outsider,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,8 +59,6 @@ pub enum Step {
     NewSteward,
     /// From then on, a flow takes 5 s to read back.
     SlowReads,
-    /// The coflow has a short lease, which a client holds there. If that host fails, the client goes on at another.
-    Hold(Who),
     /// For 10 s, and then until the end.
     Cut(Who),
     /// It restarts without the disk that has its flows, until the end.
@@ -76,11 +71,11 @@ pub enum Step {
 }
 
 #[rustfmt::skip]
-pub const STEPS: [Step; 25] = [
+pub const STEPS: [Step; 23] = [
     Drain(Receiver), Undrain(Receiver), Leave(Sender), Leave(Receiver), Leave(Heir), SwitchOff(Receiver),
     Reinstall(Receiver), Add, Seal, Cancel, Step::Reroute, NewSteward, SlowReads, Cut(Receiver), Cut(Heir),
     Unmount(Receiver), Unmount(Heir), Destroy(Receiver), Destroy(Heir), Wipe(Receiver), Wipe(Heir),
-    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider),
+    Flip(Receiver), Flip(Heir),
 ];
 
 impl Step {
@@ -92,48 +87,28 @@ impl Step {
                 Add => is_open && !steps.contains(&Seal),
                 Seal | Cancel => is_open,
                 Step::Reroute => start != Failed && !steps.contains(&Cancel),
-                SlowReads | Hold(_) => steps.is_empty(),
+                SlowReads => steps.is_empty(),
                 _ => true,
             }
     }
 }
 
-pub fn reroute(number: u32, from: HostId, to: HostId) -> Call {
-    let flow = None;
-    let reroute = Reroute {
-        receivers: vec![Move { from, to, flow }],
-        ..Reroute::default()
-    };
-    Call::Reroute { number, reroute }
-}
-
 pub struct World {
     pub c: Cluster,
     pub id: CoflowId,
-    ticket: Ticket,
     /// Each flow that some disk has had.
     pub saved: BTreeSet<FlowId>,
     cut: BTreeSet<HostId>,
-    unmounted: BTreeSet<HostId>,
+    unmounted: BTreeMap<HostId, BTreeMap<FlowKey, StoredFlow>>,
     /// The hosts that have said that they may stop.
     drained: BTreeSet<HostId>,
     last: Option<Step>,
     has_added: bool,
-    /// The host of the hold, and its request.
-    pub hold: Option<(HostId, u64)>,
-    is_sealed: bool,
-    /// Whether the reroute has succeeded, if there has been one.
-    rerouted: Option<bool>,
 }
 
 impl World {
-    pub fn new(start: Start, steps: &[Step]) -> Self {
+    pub fn new(start: Start) -> Self {
         let mut c = Cluster::with_groups(STEWARD + 1, Groups::few(2));
-        let mut allowed = 0..MOST_PACKETS;
-        c.forger = Some(Box::new(move |_| {
-            allowed.next().expect("the hosts come to rest");
-            None
-        }));
         let stable = false;
         c.propose_all((S..=STEWARD).map(|host| Change::SetStable { host, stable }));
         c.sleep(SECOND);
@@ -144,12 +119,7 @@ impl World {
         c.caller.is_independent = start == Independent;
         c.caller.spare_copies = u8::from(start >= TwoCopies);
         let (id, number, batch) = (c.id(), 0, shuffle(&[S, R], &[R]));
-        let submit = Call::Submit {
-            whole: None,
-            estimate: None,
-            lease_ms: matches!(steps, [Hold(_), ..]).then_some(5_000),
-        };
-        c.ok(STEWARD, id, submit);
+        c.ok(STEWARD, id, open());
         c.ok(STEWARD, id, Call::Add { number, batch });
         c.sleep(3 * SECOND);
         match start {
@@ -161,18 +131,14 @@ impl World {
             Open | Independent | OpenTwoCopies => {}
         }
         let mut world = Self {
-            ticket: *c.disks[&R].names.keys().next().unwrap(),
             c,
             id,
             saved: BTreeSet::new(),
             cut: BTreeSet::new(),
-            unmounted: BTreeSet::new(),
+            unmounted: BTreeMap::new(),
             drained: BTreeSet::new(),
             last: None,
             has_added: false,
-            hold: None,
-            is_sealed: false,
-            rerouted: None,
         };
         if matches!(start, Independent | TwoCopies) {
             world.lose_source(S);
@@ -187,9 +153,12 @@ impl World {
     }
 
     fn flows_on(&self, host: HostId) -> BTreeSet<FlowId> {
-        let disk = &self.c.disks[&host];
-        let keys = disk.flows.keys().chain(disk.away.keys());
-        keys.map(|it| it.with_copy(0).flow).collect()
+        let disks = self
+            .unmounted
+            .get(&host)
+            .into_iter()
+            .chain([&self.c.disks[&host].flows]);
+        disks.flatten().map(|it| it.0.with_copy(0).flow).collect()
     }
 
     fn note_saved(&mut self) {
@@ -213,7 +182,6 @@ impl World {
         let host = match who {
             Sender => S,
             Receiver => R,
-            Outsider => 0,
             Heir => self.c.hosts.keys().copied().find(is_heir)?,
         };
         (self.c.hosts.contains_key(&host) && !self.cut.contains(&host)).then_some(host)
@@ -248,7 +216,7 @@ impl World {
         self.drained.contains(&host)
     }
 
-    pub fn call(&mut self, call: Call) -> bool {
+    fn call(&mut self, call: Call) -> bool {
         let response = self.c.call(0, self.id, call);
         self.c.sleep(SECOND / 2);
         !matches!(response, Response::Error(_))
@@ -284,27 +252,30 @@ impl World {
                     shuffle(&[0], &[R]).groups[0].senders[0].source.clone();
                 self.has_added = self.call(Call::Add { number, batch })
             }
-            Seal => self.is_sealed = self.call(Call::Seal),
+            Seal => _ = self.call(Call::Seal),
             Cancel => _ = self.call(Call::Cancel),
-            Step::Reroute => self.rerouted = Some(self.call(reroute(0, R, STAND_IN))),
+            Step::Reroute => {
+                let (from, to, flow, number) = (R, STAND_IN, None, 0);
+                let reroute = Reroute {
+                    receivers: vec![Move { from, to, flow }],
+                    ..Reroute::default()
+                };
+                self.call(Call::Reroute { number, reroute });
+            }
             NewSteward => self.c.kill(STEWARD),
             SlowReads => self.c.reread_time = 5 * SECOND,
-            Hold(who) => self.hold_at(self.find(who)?),
             Cut(who) => {
                 let host = self.find(who)?;
                 self.cut.insert(host);
                 let others = (0..=STEWARD).filter(|&it| it != host);
                 (self.c.network.cuts).extend(others.flat_map(|it| [(it, host), (host, it)]));
-                self.move_hold_off(host);
                 self.c.sleep(10 * SECOND);
             }
             Unmount(who) => {
                 let host = self.find(who)?;
-                let disk = self.c.disks.get_mut(&host)?;
-                (!disk.flows.is_empty()).then_some(())?;
-                disk.away.append(&mut disk.flows);
-                self.unmounted.insert(host);
-                self.move_hold_off(host);
+                let flows = std::mem::take(&mut self.c.disks.get_mut(&host)?.flows);
+                (!flows.is_empty()).then_some(())?;
+                self.unmounted.entry(host).or_default().extend(flows);
                 self.c.boot(host);
                 let doubt = |_| Some(("/disk".into(), "is not mounted".into()));
                 self.c
@@ -315,17 +286,11 @@ impl World {
             Destroy(who) | Wipe(who) | Flip(who) => {
                 let host = self.find(who)?;
                 let flows = self.flows_on(host);
-                // A former copy stays on an unmounted disk even if it has been given up since.
-                let may_be_given_up = self.is_sealed
-                    && self.rerouted == Some(true)
-                    && self.unmounted.contains(&R)
-                    && last != Some(Unmount(Receiver));
-                // A reroute that fails its coflow leaves bytes on the stand-in that were never saved.
-                let has_no_copy = |it| self.c.disks[&it].names.keys().eq([&self.ticket]);
-                let is_unsaved =
-                    |it| it == STAND_IN && self.rerouted == Some(false) && has_no_copy(it);
-                let counts =
-                    |&it: &HostId| it != host && !(it == R && may_be_given_up) && !is_unsaved(it);
+                // A copy on an unmounted disk stays there even if it has been given up since.
+                let counts = |it: &HostId| {
+                    *it != host
+                        && (!self.unmounted.contains_key(it) || matches!(last, Some(Unmount(_))))
+                };
                 let is_spare = flows
                     .iter()
                     .all(|&it| self.holders_of(it).iter().any(counts));
@@ -346,19 +311,7 @@ impl World {
         Some(())
     }
 
-    fn hold_at(&mut self, host: HostId) {
-        self.hold = Some((host, self.c.start(host, self.id, Call::Hold)));
-    }
-
-    fn move_hold_off(&mut self, host: HostId) {
-        if let Some((_, request)) = self.hold.filter(|it| it.0 == host) {
-            self.c.on(host, |it, _| it.abandon_request(request));
-            self.hold_at(0);
-        }
-    }
-
     fn destroy(&mut self, host: HostId) {
-        self.move_hold_off(host);
         self.c.kill(host);
         self.drained.remove(&host);
         self.unmounted.remove(&host);
@@ -367,9 +320,8 @@ impl World {
     pub fn heal(&mut self) {
         self.cut.clear();
         self.c.network.cuts.clear();
-        for host in std::mem::take(&mut self.unmounted) {
-            let disk = self.c.disks.entry(host).or_default();
-            disk.flows.append(&mut disk.away);
+        for (host, flows) in std::mem::take(&mut self.unmounted) {
+            self.c.disks.entry(host).or_default().flows.extend(flows);
             self.c.boot(host);
         }
     }

@@ -95,8 +95,9 @@ impl Header {
         }
     }
 
-    /// The operator has said that no later state is to be expected. It stays a copy until its owner has recorded that.
+    /// The operator has said that no later state is to be expected.
     pub fn accept(&mut self) {
+        self.is_copy = false;
         for name in self.awaited.clone() {
             self.take(name);
         }

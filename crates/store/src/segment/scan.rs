@@ -5,7 +5,8 @@
 
 use tagflow_protocol::{CoflowId, Ticket};
 
-use crate::disk::BLOCK;
+use crate::buffer::Pool;
+use crate::disk::{BLOCK, File};
 use crate::error::{Context, Error};
 use crate::frame::{self, Header, Scanner};
 use crate::index::SegmentId;
@@ -34,28 +35,30 @@ pub struct Tail {
 /// A journal says that a frame ends at `start`. A later punch may have put that place inside a void frame,
 /// where no header need lead on. The tail then begins where the void ends.
 pub fn scan(
-    scanner: &mut Scanner,
+    file: &dyn File,
+    pool: &Pool,
     id: SegmentId,
     layout: Layout,
     start: u32,
 ) -> Result<Tail, Error> {
-    let tail = read_frames(scanner, id, layout, start)?;
+    let tail = read_frames(file, pool, id, layout, start)?;
     if tail.unknown_from.is_some()
-        && let Some(end) = end_of_void_around(scanner, id, layout, start)?
+        && let Some(end) = end_of_void_around(file, pool, id, layout, start)?
     {
-        return read_frames(scanner, id, layout, end);
+        return read_frames(file, pool, id, layout, end);
     }
     Ok(tail)
 }
 
 /// Follows the headers from the segment's first, to see whether `place` is inside a void frame.
 fn end_of_void_around(
-    scanner: &mut Scanner,
+    file: &dyn File,
+    pool: &Pool,
     id: SegmentId,
     layout: Layout,
     place: u32,
 ) -> Result<Option<u32>, Error> {
-    let name = segment::name(id);
+    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
     let (mut at, stream) = (layout.mark_bytes(), layout.stream(id));
     while at < place
         && let Some(header) = scanner.header(at.into()).to("read", &name)?
@@ -70,13 +73,14 @@ fn end_of_void_around(
 }
 
 fn read_frames(
-    scanner: &mut Scanner,
+    file: &dyn File,
+    pool: &Pool,
     id: SegmentId,
     layout: Layout,
     mut start: u32,
 ) -> Result<Tail, Error> {
-    let name = segment::name(id);
-    let (size, mut tail) = (scanner.size().to("measure", &name)?, Tail::default());
+    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
+    let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
     start = start.max(layout.mark_bytes());
     while u64::from(start) < size {
         let block = scanner.bytes(start.into(), BLOCK).to("read", &name)?;

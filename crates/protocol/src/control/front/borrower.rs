@@ -136,7 +136,6 @@ impl Control {
             profile: loan.profile,
             needs_share,
             priority: loan.caller.priority,
-            takes_unproven: Some(true),
             flows,
         };
         loan.is_calling = true;
@@ -164,21 +163,14 @@ impl Control {
         let Some((brief, share)) = share else { return };
         loan.profile = Some(brief.profile);
         let order = loan.flows.iter().copied().filter(|_| loan.in_order);
-        let borrowed = Borrowed::new(number, order.collect(), loan.caller.waits_idly);
+        let borrowed = Borrowed::new(number, order.collect());
         if let Err(error) = self
             .members
             .borrow(&mut self.cx, net, borrowed, *brief, share)
         {
             return self.on_loan_refused(net, number, &error);
         }
-        // A source's loan is idle, and its readers are not.
-        let (id, caller) = (
-            loan.id,
-            Caller {
-                waits_idly: false,
-                ..loan.caller.clone()
-            },
-        );
+        let (id, caller) = (loan.id, loan.caller.clone());
         for (request, flow) in std::mem::take(&mut loan.parked) {
             self.read(net, request, id, caller.clone(), flow);
         }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use super::{Chain, Entry, Epoch, SharedChains, Snapshot, Tip};
 use crate::codec;
-use crate::control::context::lag::StoredChain;
 use crate::control::context::{Context, Epochs, Records};
 use crate::control::disk::{self, Found, Key};
 use crate::control::message::membership::Message;
@@ -75,12 +74,8 @@ impl Replica {
     }
 
     /// The disk has entries up to `last`, which the snapshot replaces.
-    pub fn store_snapshot(&mut self, cx: &mut Context, last: Epoch) {
-        let stored = StoredChain {
-            snapshot: self.chains.pack(cx.chain()),
-            acceptance: cx.lag.acceptance.clone(),
-        };
-        cx.persist(Key::Chain, Some(codec::encode(&stored)), None);
+    fn store_snapshot(&mut self, cx: &mut Context, last: Epoch) {
+        cx.store(Key::Chain, &self.chains.pack(cx.chain()));
         for epoch in self.stored + 1..=last {
             cx.erase(Key::Epoch(epoch));
         }

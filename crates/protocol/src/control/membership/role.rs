@@ -165,12 +165,6 @@ impl Membership {
         }
     }
 
-    pub fn store_acceptance(&mut self, cx: &mut Context) {
-        if cx.acceptance().is_some() {
-            self.replica.store_snapshot(cx, cx.chain().epoch());
-        }
-    }
-
     pub fn put_off(&mut self, steward: HostId) {
         self.put_off.insert(steward);
     }
@@ -398,11 +392,6 @@ impl Membership {
             Message::Testimony(testimony) => {
                 if let Some(founding) = &mut self.founding {
                     founding.hear(cx, from, testimony);
-                    if founding.shows_loss(cx, testimony)
-                        && !std::mem::replace(&mut cx.lag.has_lost_state, true)
-                    {
-                        keeper.on_epoch(cx);
-                    }
                 }
                 return self.handle(cx, keeper, from, Message::At(testimony.tip));
             }
@@ -449,8 +438,7 @@ impl Membership {
             self.pull.hear(cx, from, head.base());
             self.early_write = Some((from, request));
         } else if keeper.admits(cx, from, GroupId::ROOT, request.ballot().generation) {
-            let bonds = keeper.bonds(cx, GroupId::ROOT);
-            root::vote(cx, from, request, bonds);
+            root::vote(cx, from, request);
         } else {
             cx.send(from, Message::Beat(cx.chain().tip()).into());
         }
@@ -534,16 +522,10 @@ impl Membership {
     }
 
     /// Answers with the chain, once it shows what came of the proposal.
-    pub fn take_proposal(&mut self, cx: &mut Context, request: RequestId, mut proposal: Proposal) {
+    pub fn take_proposal(&mut self, cx: &mut Context, request: RequestId, proposal: Proposal) {
         // The root may need this declaration before it can record it.
         if let Proposal::Change(Change::Destroyed(host)) = proposal {
-            if cx.may_give_up() {
-                proposal = Proposal::GiveUp(host);
-            }
-            if let Err(error) = cx
-                .chain()
-                .judge(&proposal, cx.chain().epoch(), cx.wall_ms())
-            {
+            if let Err(error) = cx.chain().check_destroyed(&[host], cx.chain().epoch()) {
                 return cx.reply(request, Response::Error(error));
             }
             Movers::declare_destroyed(cx, &[host]);

@@ -74,7 +74,6 @@ pub fn record() -> SharedRecord {
         debtors: Vec::new(),
         awaits_senders: false,
         is_restored: None,
-        holds: None,
         holdings: None,
         independent: None,
         ticket: TICKET,
@@ -144,7 +143,6 @@ pub fn tenure() -> StoredTenure {
         blank: false,
     };
     StoredTenure {
-        loss: None,
         is_partial: true,
         voters: successor().voters,
         is_stocked: true,
@@ -328,7 +326,7 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         (
             "slot",
             Key::Slot(ID),
-            encode_since(&StoredSlot::from(slot), 104),
+            encode_since(&StoredSlot { slot }, 104),
         ),
         logged("batch", 39, entry()),
         logged("reroute", 89, Entry::pack_reroute(91, &reroute()).unwrap()),

@@ -106,7 +106,6 @@ fn the_chain_keeps_its_bytes() {
         (
             "promise",
             Message::Steward(ToSteward::Promise {
-                bonds: None,
                 ballot,
                 poll,
                 slot,
@@ -115,11 +114,7 @@ fn the_chain_keeps_its_bytes() {
         ),
         (
             "accepted",
-            Message::Steward(ToSteward::Accepted {
-                version,
-                memory,
-                bonds: None,
-            }),
+            Message::Steward(ToSteward::Accepted { version, memory }),
         ),
         (
             "refused",
