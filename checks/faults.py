@@ -275,6 +275,12 @@ class Faults:
         self.note("disk", hosts, start, f"{how} disk")
         self.note("down", down, start, "kill")
 
+    def accept_restore(self, host: int) -> None:
+        socket = Path(self.client.apis[host])
+        accept = ["restore", "accept", f"--config={socket.with_name('tagflow.toml')}"]
+        for words in accept, ["reload", f"--socket={socket}"]:
+            subprocess.check_output([self.cluster.binary, *words])
+
     def empty_one_disk(self, hosts: list[int]) -> None:
         """That disk may have had the only copy of the latest records."""
         victim = [self.rng.choice(self.victims)]

@@ -64,13 +64,20 @@ def last_witness(faults: Faults, root: str) -> None:
     start = time.time()
     faults.cluster("kill", *witnesses)
     faults.replace_disks(forgetful, forgetful, "old")
-    tries = [
-        Call(op, 0, story.id, request=request, tag="given up")
-        for story in stories
-        for op, request in [("submit", small_flow(story, 1, 0)), ("cancel", {})]
-    ]
-    together(*[partial(client.once, call, 2.0) for call in tries])
+
+    def try_again() -> None:
+        tries = [
+            Call(op, 0, story.id, request=request, tag="given up")
+            for story in stories
+            for op, request in [("submit", small_flow(story, 1, 0)), ("cancel", {})]
+        ]
+        together(*[partial(client.once, call, 2.0) for call in tries])
+
+    try_again()
     faults.cluster("restart", *witnesses)
+    try_again()
+    # One witness could have missed the cluster's growth, so a restored quorum needs the operator's word.
+    faults.accept_restore(forgetful[0])
     faults.note("down", witnesses, start, "kill")
     for story in stories:
         story.ask_around(len(client.hosts))

@@ -96,6 +96,8 @@ class Record:
     # The hosts' `limits.retention_ms`.
     retention: float = 3600.0
     link_gbps: float = 0.1
+    # Some hosts ran the last release, which can blame a host early, and deny a flow that it later finds.
+    is_mixed: bool = False
 
     def hindered(self, start: float, end: float, hosts: set[int] | None = None) -> bool:
         """Whether a fault in that time could hold up these hosts, or any."""
@@ -136,7 +138,13 @@ def read_record(paths: list[Path]) -> Record:
                 record.exits.append(entry)
             elif kind == "damage":
                 record.damage.append((entry[0], entry[1]))
-            elif kind in ("host_timeout", "lease", "retention", "link_gbps"):
+            elif kind in (
+                "host_timeout",
+                "lease",
+                "retention",
+                "link_gbps",
+                "is_mixed",
+            ):
                 setattr(record, kind, entry)
             else:
                 raise ValueError(f"{path}: unknown entry {kind}")

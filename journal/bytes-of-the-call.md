@@ -21,19 +21,19 @@
 | **Offer at once, digest meanwhile, and hold the answer** | Chosen. Hashing is faster than sending, so the verdict does not wait for it |
 
 The hold ends after 0.5 s, since a source can be terabytes on a cold disk. Its digests then follow, and a write before they do fails it.
-The sum stays on the sender, in the note that used to be stored once the flows were delivered. So no message or write was added, and a source with a sum needs no note of its mounts.
+The sender stores the sum, in the note that used to be stored once the flows were delivered. A source with a sum needs no note of its mounts.
 
 **Cost.** Every source is read a second time, and hashed. One that does not fit the page cache is read twice from its disk. A call takes as long as its senders need for that, up to 0.5 s more than before. [The figures](../docs/performance/tcp.md#what-060-costs) are of all fixes together.
 
 ## A missed call
 
-The sure way is for every call to wait for its senders. But then no caller could hear of a dead host and reroute it, so that stays the option `await_senders`. By default the sender must show that the file is unchanged.
+Only the sender's machine has the file, so nobody can record its bytes while that daemon is away. Three promises then pull apart: a call that names a dead host is answered in 1.5 s, so that it can be rerouted; a restart or a pause fails no coflow; and only the call's bytes complete.
+Waiting gives up the first, since a dead host and a restarting one look alike. That is the option `await_senders`. Refusing every missed call gives up the second, and a roll-out would fail stages on each host in turn. So by default the sender must show that the file is unchanged.
 
-The steward dates each call in the log, so the date outlasts it. The share has the call's age, and the logical time at which it was sent, because a share can lie in a paused sender's socket.
-A delay of over twice the host timeout is taken for a wild clock, and ignored. Dates [were tried before](bugs/restarted-sender-sends-half-written-source.md), to excuse a file that had a writer, and were no proof of that. Here they only refuse.
+The share has the call's age, by the steward's own steady clock. The log has its date on the logical clock, for later stewards. The time that a share waits in a stream or a socket is [measured with no second clock](bugs/fast-clock-hides-write-after-missed-call.md).
+Dates [were tried before](bugs/restarted-sender-sends-half-written-source.md), to excuse a file that had a writer, and were no proof of that. Here they only refuse.
 
-A sender allows 25 ms for clocks, and the steward answers no call in under 60 ms without its senders' word. So a write after such an answer shows.
-A call that its sender checks is answered sooner. If that sender then loses its sum, a write within the 25 ms passes. Sums in the register would close that, at the price of a message and an entry for every source.
+A sender allows 25 ms for coarse clocks. So **no call is answered in under 60 ms, unless [the log has its sums](bugs/wiped-sender-sends-later-bytes.md).** A write after the answer then shows in one or the other.
 [Links and directories on the path](bugs/missed-call-sends-swapped-directory.md) are dated too.
 A doubt during the call costs only a digest, since the steward then says whether the call still waits.
 
@@ -50,4 +50,9 @@ Only the writer's descriptor is told, so our Python client syncs its files befor
 
 We first guessed that this script left unwritten blocks, as a full thin volume does. That case can be told from a sound file, and [now is](bugs/unwritten-first-block-sends-zeros.md).
 
-**A store through a map, after a missed call.** If its page was dirty already, or is on tmpfs, it may move no time. Once the writer has gone, the file is the one that the same store before the call would have left. Only a call that waits rules it out.
+**A store through a map that was writable during a missed call.** If its page was dirty already, it moves no time. Once the writer has gone, the file is the one that the same store before the call would have left.
+So whatever refuses it refuses every missed call, and only a call that waits rules it out (`bytes/missed_call_sends_store_through_older_map.py`). A map that is made [after the call](bugs/missed-call-sends-mapped-bytes.md) does show.
+
+## The first timing
+
+At 681e08ad, in turn with 0.5.0, `fast` had means of 150.3, 60.5 and 55.3 ms against 511.5, 54.2 and 46.7, and `blocks` 44.6, 51.6 and 52.3 against 42.7, 41.7 and 42.3. [The manual](../docs/performance/tcp.md#what-060-costs) has the later runs.

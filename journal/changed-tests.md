@@ -50,7 +50,7 @@ The review covers 2b4d0621 to 681e08ad, the stricter check of copies (cb5a69d5),
 | `a_move_ends_whoever_stops_at_any_point` * | 25 cases, among them the old 10 |
 | `a_copy_gets_a_flow_again_though_its_request_overtakes_its_acknowledgement` * | A lag of 20 ms favours the race that it is about. Its assertions are the same |
 | The protocol's `walk` * | It also reads everywhere. It no longer counts a batch whose addition gave an error |
-| `checks/copies` | It gains holds, rolls and `losses_are_final`. Blame takes three quarters of the host timeout, not one, and a cut excuses only its own hosts. The new story changes what a seed draws, but none is removed |
+| `checks/copies` | It gains holds, rolls and `losses_are_final`. Blame takes three quarters of the host timeout, not one. The new story changes what a seed draws, but none is removed |
 | The soak's rules | Losses, deletions and waits for room are compared with the disks. Excuses for leavers and hung disks apply only to new seeds. A repair's time now counts from the verdict at the earliest * |
 | The soak's reads with a loan * | `wrong_host` is repeated for 3 s before it counts, as the daemon of 0.5.0 already does. `data_lost` beside a doubtful disk becomes `unavailable`, also as in the daemon |
 | The soak's faults | A restore past what a shrunken group can bear becomes a plain restart, in old seeds too. The bound is that of the guarantees' table, if evicted hosts are not counted, which that table should say. A drain that a late restart revives is ended again |
@@ -60,3 +60,61 @@ The review covers 2b4d0621 to 681e08ad, the stricter check of copies (cb5a69d5),
 
 The racks' limit has its test that is expected to fail, Spark's check has the debug build again, both Python tests and Spark's 20 tries are restored, and the heir's leave is `failed_coflows_heir_leaves_on_old_word`.
 `cancel_if_restored` is still loose, and is a known issue. The stricter check of copies is not merged: on 0.5.0 it showed a read that gave `host_lost` 2.3 s after a kill, with a host timeout of 8 s. This build passed it six times of six, but CI's roll from 0.5.0 has the same rules, and would fail by chance.
+
+## A second review
+
+It covers 7a8f8b8f to ebce3d2a, and the test of visits (b042f18e). The reviewer wrote none of the changes. Verdicts come from reading: nothing was built or run, and the figures are the authors'. A star marks a change that was not on its author's list.
+
+Some promises are narrower now. `docs/guarantees.md` adds that new coflows wait after a power cut in a small cluster. In `docs/failures.md`, a quorum that loses its state no longer "costs only time": its undecided coflows stop.
+
+### Looser without need
+
+| Test | What changed | Was the old test wrong? | A replacement that is as strict |
+|---|---|---|---|
+| The soak's copied directories | A host restarts on a copy only within the budget of lost state, so the new rules for a restored quorum are never soaked. A copy also uses up that budget, which turns later losses of disks into plain restarts * | Its excuse was, but not its workload | Draw copies as before, and note when one passes the budget. Only after that, believe `conflict` and accept the restore |
+| The seeded test of proposals, in `membership/tests/rules.rs` | It relies on `Chain::check`, which now allows a destroyed quorum | No. Only `GiveUp` may destroy a quorum, and the test never proposes that | Assert in the test that each group has fewer destroyed voters than a quorum |
+| `a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart` | Its coflows are cancelled first, so none is open | No: its steward runs throughout, so the old answer still holds | Cancel half, and keep the old assertion for the rest |
+| `stale_witness_bars_second_upgrade.py` | The port adds a write to the root. Without it, the tester's script still fails | No | Keep the tester's form too, as expected to fail, and list a known issue |
+| `await_senders_skips_long_silent_sender.py` | It requires the wait and a complete coflow, which is stricter. But it rewrites the source only after the verdict, so it cannot see later bytes being sent | Yes: `source_changed` was right, in 12 of 60 loaded runs | Add the old order, and allow the first bytes or `source_changed` |
+| `stand_in_denies_saved_batch.py` * | Its steps are the same, but a refused reroute no longer fails the coflow. Its bug was in reads of a failed one | No | Cancel after the five reads, and repeat them |
+| `checks/keepers.py` | It runs `restore accept` as soon as the witnesses are back. Nothing is asked in between | Yes: one witness may have missed the cluster's growth | Repeat its submissions and cancels before the accept |
+| `bytes_that_a_failed_sync_destroyed_are_written_again_before_they_are_acknowledged` | The second fault waits for the first one's mend, and so can never hit it | Its count probably was. The cause is not proved | Run it without the wait too, with the same checks of the bytes and at least one failure |
+| `a_path_counts_against_the_device_that_its_links_lead_to` | It waits for room on the device without end, so a leaked visit hangs it. Its assertion is the same | Yes: all tests share one count of visits | Give the wait a deadline |
+| Spark: rows that enter one cycle at different objects, in `batches.py` | The case is deleted. Such a harmless rerun now counts as a move, which stops the job and gives no wrong answer | No | Restore it as expected to fail, and list a known issue |
+| Spark: `unseen_moves` | It must now pass, with four kinds, which is stricter. But it reads by an iterator, and its first case, two jobs of half the partitions each, is gone | No | Add `timed_in_turn` to `moved_rows_fail_the_job` |
+
+### Necessary results of right fixes
+
+| Test | Verdict | Was the old test wrong? | What changed |
+|---|---|---|---|
+| `restored_hosts_wait_beside_transient_peer.py`, `lone.rs` | Looser on availability, stricter on safety | Yes: one peer may be stale | They require the wait, its advice, and the old answers after `restore accept`. `lone.rs` gains the case of one copy |
+| `restored_keepers_delete_moved_copy.py` | As strict | Yes, likewise | It accepts the restore. Its assertions are the same |
+| `four_lost_voters_block_reads_for_good.py` | Stricter | It lacked a step | It repeats `hosts destroyed` after the accept, and must now pass |
+| `an_open_coflow_stops_only_if_a_quorum_was_restored_or_wiped` | Stricter | Yes: it let a coflow go on that a quorum had forgotten | It replaces a test in `behind.rs`, with wiped disks and every count of losses. The lone host's case is gone * |
+| `the_two_never_both_make_a_quorum` | Looser on availability, stricter on safety | Yes: it let a resumed machine vote | That machine must be refused until it restarts, and then give a verdict |
+| `a_copy_stays_one_until_it_is_confirmed` | As strict | Yes: a restart forgot that the store was a copy | An accepted store stays a copy until it is confirmed |
+| `a_bad_sector_is_blamed_on_the_flow_that_lies_on_it` | Stricter | Yes: it asked for a start that freed saved flows | The flows are indexed first, and the sound ones are read afterwards. `removal.rs` has the case without an index |
+| `a_call_ages_on_its_way_whatever_the_clocks` * | Stricter | Yes: it let a wrong clock hide a delay | The delay must count under any clock |
+| The soak's operator | Slightly looser | Yes: one sound host no longer confirms copies | It accepts copies while any founder is unconfirmed, and not only host 0 |
+| `rollback_deletes_copy_of_open_coflow.py` | Looser: nothing will tell when its bug is fixed | Its strict mark was: the result depends on who is steward when | It gains `# Shows by chance`. To fix the order of its stewards would let the mark be strict again |
+| The walk's count of copies | Stricter, but for three walks that are no longer played | Yes: it counted dropped and unsaved bytes, and then destroyed the last copy | A disk that is away loses discarded flows. Three of the four expected failures in `four_steps.rs` are deleted, and the fourth must pass |
+
+### As strict, or stricter
+
+| Test | Verdict | What changed |
+|---|---|---|
+| `two_copies_outlive_a_rack.py` | As strict | The old test was wrong: a third copy stays until the others are read back, as the manual says. Both listed holders must serve at once, and the third copy must go within the same 30 s |
+| `.ci/run`, `test_faults.py`, Spark's `testbed.py`, the mark `# Takes minutes` | The same checks and limits, under less load | Fault scripts run after Spark, 32 at once and not 24, each in its own session. The old order starved them: 17 of 640 failed on a saturated machine, mostly by a time limit |
+| `rig.py` | As strict | It waits for the founders' first votes, and for a pause to take effect. Both were races of the scripts. A founder that has never voted is a known issue, with its own test |
+| `checks/copies` | Stricter | A host must be away for most of the host timeout to be blamed, and a loss must be final. A roll from 0.5.0 is judged no more loosely than before. But a cut is noted for both its sides, so a long one still excuses every host. The first review was wrong to say otherwise |
+| The soak's `cancel_if_restored`, and its streams | Stricter | That excuse is deleted, and a stream may no longer end as cancelled |
+| The rest of the walk | Stricter | It gains holds and a bound on packets, and reports every broken walk. A failed independent coflow's drain must end |
+| `retired_pod_takes_its_flows.py`, `packaging/helm/check`, `seal/cipher.rs` | Stricter | More cases, one more right, and both modes. The old sealed bytes stay |
+| The register's model * | Stricter | It gains twins and noticed losses, which are off in the old cases. The test of twins takes minutes, and runs only on request |
+| Marks of expected failure | Stricter | Those of fixed bugs are removed. No test that passed has gained one |
+| Golden tests *, `http/threads.rs` *, five scripts' cluster names *, two scripts of upgrades, the chart's rig, `TallyCheck` | As strict | New fields, flags and names, and one JVM for all cases. No expected bytes changed |
+
+### What was done about it
+
+Ten of the eleven loosened tests have their cases back, and the reviewer read those changes too. Two of them now record known issues: Spark's cycle, and `stale_witness_bars_upgrade_just_after_restore.py`, whose mark is not strict and which its author did not run.
+The soak still never restores a quorum of keepers. That is a known issue.

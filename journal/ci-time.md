@@ -41,3 +41,13 @@ A run took 1,555 s, one step after another. Spark's check and its ordeals mostly
 
 `compaction_in_turns_loses_flow` failed once at a load average of 85, with no flow lost and one disk not compacted. It took any deleted segment for the end of a compaction, and looked a second later.
 It now waits, within the same 60 s, for a new segment too. That cause is likely and not proved: 13 further runs under load passed.
+
+## Who got the cores
+
+Linux shares a busy machine out by session, and only then by thread. Spark's harness gave each of its processes a session, while 24 fault scripts shared one. `nice` counts only within a session, too.
+Spark's processes now get only a process group, each fault script gets a session, and the scripts start once Spark has ended. With the whole suite on a saturated machine, 17 of 640 scripts had failed, mostly by a time limit.
+
+`two_copies_outlive_a_rack` failed 7 of 54 runs. It took a copy that was no longer listed for deleted. Since the gate, such a copy stays until the others have been read back, and in the four failures that we looked into, a third host still served the right bytes.
+The test now wants both listed holders to serve at once, and the third copy gone within the same 30 s.
+
+`bytes_that_a_failed_sync_destroyed_are_written_again_before_they_are_acknowledged` once counted one failure of its two. By reading, the second fault can hit the mend that follows the first, whose failures are not counted. It now awaits that mend. The cause is not proved: 3,600 runs on starved cores did not show it again.

@@ -40,5 +40,3 @@ The cost is that hosts on the old branch do not follow by themselves. To let the
 Let every voter of an old generation be put back as a whole machine, and let no datagram of the later voters reach them. Each then has the same bits and gets the same datagrams as after a power cut at the time of the images.
 Its clock can be the same too, if that power cut was long. So a rule that refuses here also refuses after every power cut, until an operator comes, and a wait of any length is beaten by a longer cut. The same holds for founders that are
 installed afresh within the hour behind a cut, beside a first start. They stop at the first call. A VM's generation ID would tell some of these apart, and is not read.
-
-A quorum of whole machines that are cloned to new addresses, beside paused originals, is likewise just a cluster that was renumbered. Here refusing would do, at the price of an operator for every renumbering.

@@ -42,7 +42,7 @@ An empty disk could be told apart, but then each wiped host would count as down 
 
 So for one address the fence is at the peers. Each run of a daemon has a number, and a peer that finds a run alive after another has taken its place gives it no session, and tells it to stop.
 Every quorum has a voter that the second machine caught up from. What is left is a steward that has not met the second machine, and that reaches the first at that address before any such voter does.
-It also takes a group of three, or a second fault, since larger quorums share two voters.
+It also takes a second fault, since larger quorums share two voters, and votes among three [name their mates' boots](bugs/resumed-machine-votes-for-new-steward.md).
 
 ## An empty disk as another machine: built, and not released
 

@@ -47,3 +47,8 @@ The two floods before those, which warmed the machine's memory, took 16 and 96 G
 | Room is promised that a blank holds | Blanks count as held, as unpunched holes do, with the same limits of 1/32 and about 5 s. To count them as free would have needed a way to take them back in the middle of a write. |
 
 A write that a power cut tears is still found only by its CRC-32C, as in a new file.
+
+## Flows that are saved during a backup
+
+`backup_of_reused_segment_has_old_bytes.py` stays failing, and we see no fix. A copier reads each file once, so bytes that are written behind it are not in the backup, while a journal that it reads later lists them. New files have the same gap: a copy that stopped at the end of one lost the same ten flows.
+To write no segment that another process has open would pass that script, and lose the same flows once the copier has moved on to the next file. The host cannot tell when a backup ends, so it cannot hold saves until then. The restored host's `data_lost` is true, and only a snapshot or a stopped daemon avoids it.

@@ -9,6 +9,15 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | The operator's tools | 0.5.0 | 8 | |
 | | The gate for deletions, and leases | 36f8fe7f | 6 | 2 |
 | | Denials, sources and overload. It only read the fixes of disks and of the command | 681e08ad | 6 | 4, and part of a fifth |
-| | The connectors' fixes | 70765175 | It ran no test | |
+| | The connectors' fixes, and those of membership: two testers that were cut off | | They ran no test | |
+| | Membership, tokens and guards | 4b53ac58 | 4 | 3 |
+| | The connectors' fixes | fa416506 | 5 | 4, and a hole in a new guard |
+| | The core, with a record checked against about 80 of the promises. Ordering, scale, times, memory, security and the clients were not checked | c60e8ba7 | 7 | 3 |
+| | The store, the transport and reads | c60e8ba7 | 8 | 2 |
+| | The operator's tools | c60e8ba7 | 6 | 2, and 3 holes in fixes |
+| | Handovers, recorded holds, and read errors at a start | f672fb6f | 3 | 2 |
+| | Restores, clones, joins, guards and the chart | 065d9229 | 8 | All are in new code, or holes in it |
+| | Batches, borrowed flows and sources | 2617c0f3 | 7 | 4, and 2 holes in fixes |
+| | Spark's guard on rows, and the `Exchange`. It only read the fixes to Dask and gevent | eab8243c | 7 | 4, and 3 holes in fixes |
 
-Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences.
+Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences. Some of those were [its own faults](bugs/walk-destroyed-last-copies.md). Once they and the others were mended, it passed all of 172,065.

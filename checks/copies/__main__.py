@@ -100,6 +100,7 @@ def main() -> None:
         machines.isolate()
     recorder = Recorder(args.record)
     recorder.write("host_timeout", HOST_TIMEOUT_S)
+    recorder.write("is_mixed", bool(args.roll_to))
     with tempfile.TemporaryDirectory(prefix="check-") as name:
         data = Path(name).resolve()
         (root := data / "sources").mkdir()

@@ -18,6 +18,7 @@ VARIANTS = [
     "saved_stays_readable: a lone copy is lost in a power cut",
     "saved_stays_readable: a host is blamed long after its return",
     "saved_stays_readable: a held lease lapses",
+    "saved_stays_readable: a host is blamed after half the host timeout",
     "right_partitions: other bytes",
     "failures_have_causes: a batch is refused",
 ]
@@ -82,6 +83,14 @@ def forge(name: str, record: Record) -> None:
                 it for it in record.calls if it.id == read.id and not it.code
             ]
             read.got, read.answer = [], {"code": "released"}
+        case "losses_are_final":
+            lost = {"code": "data_lost", "flow": read.got[0][:2]}
+            record.calls.append(replace(read, got=[], answer=lost, end=read.start - 1))
+        case "a host is blamed after half the host timeout":
+            lose(batched, "cut", "cut host", "host_lost")
+            blamed = next(it for it in record.calls if it.code == "host_lost")
+            record.faults[0].start = blamed.end - record.host_timeout / 2
+            record.faults[0].end = blamed.end + record.host_timeout
         case "failed_keeps_its_flows":
             record.faults.clear()
             for call in cancelled.reads:

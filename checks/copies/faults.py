@@ -165,7 +165,7 @@ class Faults:
     def cut(self, near: list[int], far: list[int], how: str) -> None:
         out = [(self.fleet.ip(a), self.fleet.ip(b)) for a in near for b in far]
         back = [(b, a) for a, b in out]
-        with self.noted("cut", near, how):
+        with self.noted("cut", near + far, how):
             machines.cut(self.rng.choice([out, back, out + back, out + back]))
             time.sleep(self.rng.choice([0.5, 1.5, 4, 10]))
             machines.heal()

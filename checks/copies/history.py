@@ -8,6 +8,8 @@ RACKS = 3
 KEPT = "saved", "lost"
 # The operator's steps that drain a host and move its flows.
 MOVES = "move", "leave"
+# How long hosts may take to notice that a peer is back.
+NOTICE_S = 2
 
 Flow = tuple[int, int]
 
@@ -15,6 +17,7 @@ Flow = tuple[int, int]
 class History:
     def __init__(self, calls: list[Call], record: Record) -> None:
         self.calls, self.record = calls, record
+        self.patience = record.host_timeout * 3 / 4
         self.manifest = next((call.request for call in self.of("submit")), {})
         self.copies = self.manifest.get("copies", 1)
         self.flows: dict[Flow, Json] = {
@@ -66,12 +69,11 @@ class History:
         holds = [call for call in self.of("hold") if call.answer.get("held")]
         if not holds or holds[0].end > unheld:
             return unheld
-        patience = self.record.host_timeout * 3 / 4
         ends = [
-            fault.start if fault.how == "leave" else fault.start + patience
+            fault.start if fault.how == "leave" else fault.start + self.patience
             for fault in self.faults(holds[0].start, inf)
-            if fault.kind == "cut" or holds[0].host in fault.hosts
-            if fault.how == "leave" or fault.end - fault.start > patience
+            if holds[0].host in fault.hosts
+            if fault.how == "leave" or fault.end - fault.start > self.patience
         ]
         return max(unheld, min(ends, default=inf))
 
@@ -106,11 +108,16 @@ class History:
         return is_in_call or self.did("spoil", flow[0], by)
 
     def was_silent(self, host: int | None, since: float, by: float) -> bool:
-        """Whether the host was away for long enough to be replaced. A cut has two sides to blame."""
-        timeout = self.record.host_timeout
+        """Whether a fault had kept the host away for most of the host timeout. A cut has two sides to blame."""
+        if self.record.is_mixed:
+            timeout = self.record.host_timeout
+            faults = self.faults(since - timeout, by)
+            return any(
+                host in it.hosts and it.end - it.start > timeout / 4 for it in faults
+            )
         return any(
-            it.kind == "cut" or (host in it.hosts and it.end - it.start > timeout / 4)
-            for it in self.faults(since - timeout, by)
+            host in it.hosts and min(it.end + NOTICE_S, by) - it.start > self.patience
+            for it in self.faults(since - NOTICE_S, by)
         )
 
     def may_miss_source(self, flow: Flow, by: float) -> bool:

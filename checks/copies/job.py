@@ -195,10 +195,16 @@ class Job:
             self.read(call)
 
     def read(self, call: Call) -> None:
-        """A read with a tag stays at its host. A coflow that has lost a flow is given up."""
+        """A read with a tag stays at its host. A lost flow is asked for once more, and its coflow is given up."""
         call = self.client.settle(call, roam=not call.tag)
         is_for_good = call.answer.get("host") in self.client.gone and call.settled
         if call.code == "data_lost" or is_for_good:
+            for batch, index in (
+                [call.answer["flow"]] if "flow" in call.answer else call.asked[:1]
+            ):
+                self.client.settle(
+                    self.reading(self.any_host(), batch, index, anywhere=True)
+                )
             self.ask("release")
 
     def search(self, hosts: list[int]) -> None:

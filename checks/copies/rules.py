@@ -9,7 +9,7 @@ from pathlib import Path
 from ..coflow import Finding, Findings
 from ..judge import hosts_end_clean, print_findings
 from ..record import Call, Json, Record, read_record
-from .history import KEPT, MOVES, RACKS, History, histories_of
+from .history import KEPT, MOVES, NOTICE_S, RACKS, History, histories_of
 
 # The states that a batch may go through.
 PATHS = [
@@ -21,8 +21,6 @@ PATHS = [
     ["superseded"],
     ["withdrawn"],
 ]
-# How long hosts may take to notice that a peer is back.
-NOTICE_S = 2
 # The calls that change a coflow.
 CHANGES = "submit", "add", "keep_files", "keep_bytes", "withdraw", "reroute", "seal"
 
@@ -93,13 +91,28 @@ def complete_is_whole(history: History) -> Findings:
 
 def is_its_hosts_doing(history: History, read: Call) -> bool:
     """Whether the reading host has moved the flow away, or was itself out of its holders' reach."""
-    faults = history.faults(history.calls[0].start, read.end)
-    own = [it for it in faults if read.host in it.hosts or it.kind == "cut"]
     if read.code == "wrong_host" and read.op == "read" and not read.query:
-        return any(fault.how in MOVES for fault in own)
-    return read.code == "host_lost" and any(
-        fault.end + NOTICE_S > read.start for fault in own
+        faults = history.faults(history.calls[0].start, read.end)
+        has_moved = any(it.how in MOVES and read.host in it.hosts for it in faults)
+        return has_moved and read.answer.get("host") != read.host
+    if history.record.is_mixed and read.code == "host_lost":
+        faults = history.faults(read.start - NOTICE_S, read.end)
+        return any(read.host in it.hosts for it in faults)
+    return read.code == "host_lost" and history.was_silent(
+        read.host, read.start, read.end
     )
+
+
+def losses_are_final(history: History) -> Findings:
+    """No source is put right here, and no destroyed disk returns."""
+    for call in [] if history.record.is_mixed else history.reads:
+        flows = [call.answer["flow"]] if "flow" in call.answer else call.asked
+        if call.code == "data_lost" and len(flows) == 1:
+            later = (
+                it for it in history.of("read", "read_many") if it.start > call.end
+            )
+            if any(got[:2] == flows[0] for it in later for got in it.got):
+                yield call, f"flow {flows[0]} was called lost, and then read"
 
 
 def saved_stays_readable(history: History) -> Findings:
@@ -272,6 +285,7 @@ COFLOW_RULES: list[Callable[[History], Findings]] = [
     one_verdict,
     complete_is_whole,
     saved_stays_readable,
+    losses_are_final,
     failed_keeps_its_flows,
     copies_are_apart,
     copies_are_made_again,

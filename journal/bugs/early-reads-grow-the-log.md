@@ -18,6 +18,6 @@ a reading 20. A coflow of 4,000,000 flows could so have taken 800 MB.
 
 **Cost.** Past that point each write carries up to 15 more readings, and is charged for them. By the budget, a lone reader then gets about 360 flows a second for each Gbps, where it got 510. The 7,000 of readers that ask together stay.
 
-**Left.** The readings themselves, one for each flow that was read, stay until the release, and count in no quota.
+**Left.** The readings themselves, one for each flow that was read, stay until the release. They now have [a limit](early-reads-have-no-limit.md).
 
 **Test.** `readings::reads_one_by_one_share_the_entries_of_a_long_log_and_bind_all_the_same`.

@@ -1,11 +1,11 @@
-# Large sources have new coflows refused as `overloaded`
+# Large coflows had new ones refused as `overloaded`
 
-**Found by** the tester of the fixes to sources.
+**Found by** a tester of the fixes.
 
-**How it showed.** Coflows of 2 GB were submitted at one host, 120 a second, and some were refused. At 30 a second none was. 0.5.0 admitted all.
+**How it showed.** At 120 coflows of 2 GB a second, up to 180 of 600 were refused, though they only waited for their link.
 
-**Cause.** Our [wait for a source's sum](../bytes-of-the-call.md) holds an admission for 0.5 s, which the throttle takes for overload.
+**Cause.** Since [every source is summed](../bytes-of-the-call.md), such an admission takes 0.5 s. The throttle took that for a queue.
 
-**Fix.** None yet. The steward must learn that a sender held the call for a sum, and leave that transit untimed. A shorter hold would fail more sound files.
+**Fix.** A sender that holds a call for 16 MiB or more says so, and that admission is not timed.
 
-**Test.** `load/large_sources_cause_overloaded.py`, expected to fail.
+**Test.** `load/large_sources_cause_overloaded.py`.

@@ -18,4 +18,4 @@ Our first version ended a hold when its host's own parts knew of no lease. But a
 
 **Tests.** `control/holds.rs`, and in `tests/faults/leases`: `hold_holds_nothing_among_25_hosts.py`, `lease_lapses_just_after_hold.py`, `operators_hold_holds_nothing.py`, `lease_lapses_under_read_anywhere.py`, `read_anywhere_holds_no_lease_in_socket.py`, `move_ends_slow_reads_hold.py` and `held_is_said_of_nothing.py`.
 
-**What cannot be mended.** A host that cannot reach the steward for a whole host timeout sends what a dead one sends: nothing. To wait for it is to keep every dead owner's flows until an operator acts, which is what a coflow without a chosen lease already gets.
+**Left.** A hold still ended with a host timeout of its host's silence. We took that for unavoidable, and [were wrong](lease-lapses-under-cut-off-hold.md).

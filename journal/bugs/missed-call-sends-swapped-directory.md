@@ -6,7 +6,8 @@
 
 **Cause.** Only the file was dated, and it was older than the call.
 
-**Fix.** In part. Each link and directory on the path is dated too. That costs a `stat` or two for each, in openings over 25 ms after their call, and a new mode on a directory can fail a sound file.
-A directory that gains or loses an entry after its rename still passes: its times are those of any busy directory. Refusing those would fail most missed calls under a shuffle directory, and has not been tried. `await_senders` rules it out.
+**Fix.** Each link and directory on the path is dated too. That costs a `stat` or two for each, in openings over 25 ms after their call, and a new mode on a directory can fail a sound file.
+At first a directory that had gained an entry after its rename still passed, since its times are those of any busy directory. But a rename also changes the parent, so below a root it is now refused if both have changed since the call.
+That fails a sound file whose sender missed the call, if it lies in a busy directory within a busy directory.
 
-**Test.** `bytes/missed_call_sends_swapped_directory.py`. `bytes/new_entry_hides_swapped_directory.py` is expected to fail.
+**Test.** `bytes/missed_call_sends_swapped_directory.py` and `bytes/new_entry_hides_swapped_directory.py`.

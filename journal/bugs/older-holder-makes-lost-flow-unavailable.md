@@ -1,11 +1,11 @@
-# Beside a holder of 0.5.0, a lost flow is `unavailable`
+# Beside a holder with 0.5.0, a lost flow is `unavailable`
 
-**Found by** the tester of the fixes to denials.
+**Found by** a tester of denials.
 
-**How it showed.** A flow's source and both copies were gone, and the other holder ran 0.5.0. A read gave `unavailable` and blamed a sound disk, where `data_lost` was due.
+**How it showed.** Both copies and the source were gone. A read gave `unavailable`, and blamed the other holder's sound disk.
 
-**Cause.** By reading: the search takes an answer that says nothing of former disks for a doubt, and 0.5.0 never speaks of them.
+**Cause.** 0.5.0 lists its flows without saying whether a disk is away. Its answer is the same for an empty disk, and for an unmounted one that has the flow.
 
-**Fix.** None yet. Taking that silence for a denial could call an intact flow lost.
+**Fix.** None. To take that answer for a no would deny flows that exist. The message now names the release as a possible cause, and the read gives `data_lost` once that holder is upgraded.
 
-**Test.** `denials/older_holder_makes_lost_flow_unavailable.py`, expected to fail.
+**Tests.** `older_holder_makes_lost_flow_unavailable`, which is expected to fail.

@@ -10,4 +10,11 @@
 
 **Cost.** A job that has tasks on a host which goes silent for good waits for Spark's own timeout, a minute or two, where it waited about 6 s. Its kept maps still do not run again. A host that is killed or gives notice costs no more than before.
 
+`clients/spark/study crash silence --workers 4 --cores 1 --rounds 1 --systems auto` ran once for each cell, all four at once on five cores of a busy machine. No map ran again.
+
+| A host, in mid-stage | 0.5.0 | With this release's fixes |
+|---|---|---|
+| Is killed | 48 s | 47 s |
+| Goes silent | 50 s | 101 s |
+
 **Tests.** `clients/spark/ordeals host_freezes_under_barrier receivers_host_freezes host_freezes_beside_one_without_daemon`. `silent_host_is_given_up` now sets `lostAfter`.

@@ -6,7 +6,7 @@
 
 **Cause.** It looked like timing, but was chance. A pickled batch spells an object that its rows share, such as a constant tuple, just once. So `Pickles` summed its numbers once for each batch, and the batches depend on the order of the rows. If two attempts had as many such batches in all, but not in each partition, the same values seemed to have gone elsewhere.
 
-**Fix.** `Pickles` keeps a sum for each object, and adds it at each reference. A cycle's sum depends on where the pickle enters it, so a map with cyclic rows is judged by its counts alone.
+**Fix.** `Pickles` keeps a sum for each object, and adds it at each reference. A cycle's sum depends on where the pickle enters it, so a map with cyclic rows was judged by its counts alone. That could hide a move, so such a map now counts as changed.
 
 **Cost.** A small allocation for each pickled object, not timed.
 

@@ -16,8 +16,8 @@ Simpler evidence would fail jobs whose rows are right:
 
 Counts alone miss SQL's `rand()` over a shuffled input, since its seed gives each partition as many rows as before. So each column has a sum too.
 
-Not fixed: a move that leaves every count as it was and shows in no column, and a user's own partitioner, which cannot safely be asked twice.
+That missed some moves and saw others where there were none, so [a stricter rule](spark-moved-rows-go-unseen.md) replaced it.
 
 **Cost.** A hash for each field of each row that is shuffled: 60 ns of CPU for a row of 12 fields, in a loop on a busy machine. A message and about 400 bytes of the driver's memory for each map, and a question from each executor for each stage and shuffle. A job that used to end with wrong rows now fails.
 
-**Tests.** `clients/spark/ordeals moved_rows_fail_the_job moved_rows_were_cached harmless_reruns_pass frozen_host_is_given_up`. `unseen_moves` is expected to fail.
+**Tests.** `clients/spark/ordeals moved_rows_fail_the_job moved_rows_were_cached harmless_reruns_pass frozen_host_is_given_up`.

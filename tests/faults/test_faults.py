@@ -12,6 +12,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SECONDS = 900
 SCRIPTS = sorted(p for p in HERE.glob("*/*.py") if p.parent.name != "rigs")
+SCRIPTS.sort(key=lambda p: "# Takes minutes" not in p.read_text().splitlines())
 
 
 class Broken(Exception):
@@ -49,6 +50,8 @@ def test_fault(script):
             env=env,
             timeout=SECONDS,
             stdout=subprocess.PIPE,
+            # Linux shares cores out by session, so a script with many threads starves no other.
+            start_new_session=True,
         )
     said = ended.stdout.decode(errors="replace")
     print(said)

@@ -1,7 +1,9 @@
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -9,8 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.Partitioner;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.ShuffledRDD;
 import org.apache.spark.scheduler.SparkListener;
@@ -130,6 +134,50 @@ public final class RddJobs {
       dealt = pairs(spark, 7).partitionBy(new HashPartitioner(MAPS)).repartition(5);
     }
     return sortedLines(dealt.collect());
+  }
+
+  private static final class InTurn extends Partitioner {
+    private final boolean hasState;
+    private int asked;
+
+    InTurn(boolean hasState) {
+      this.hasState = hasState;
+    }
+
+    @Override
+    public int numPartitions() {
+      return 12;
+    }
+
+    @Override
+    public int getPartition(Object key) {
+      return (hasState ? asked++ : ((Boxed) key).number) % numPartitions();
+    }
+  }
+
+  /** Its hash differs in each JVM. */
+  private static final class Boxed implements Serializable {
+    final int number;
+
+    Boxed(int number) {
+      this.number = number;
+    }
+  }
+
+  /** Each attempt of a map has its numbers in another order, and a partitioner deals them. */
+  public static JavaRDD<String> ownPartitioner(JavaSparkContext spark, int rows, boolean hasState) {
+    return spark
+        .parallelize(IntStream.range(0, rows).boxed().toList(), 12)
+        .mapPartitionsToPair(
+            numbers -> {
+              List<Tuple2<Boxed, Double>> pairs = new ArrayList<>();
+              numbers.forEachRemaining(
+                  n -> pairs.add(new Tuple2<>(new Boxed(n), 1 + Math.random() * 1e-14)));
+              Collections.shuffle(pairs);
+              return pairs.iterator();
+            })
+        .partitionBy(new InTurn(hasState))
+        .map(pair -> Integer.toString(pair._1().number));
   }
 
   /** Reads the same map outputs each time it is called. */

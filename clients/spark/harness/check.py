@@ -230,10 +230,12 @@ def check_units(spark: install.Spark) -> None:
         ["javac", "-proc:none", "-cp", path, "-d", classes, *sources], check=True
     )
     subprocess.run(["java", "-cp", path, "tagflow.spark.AddressCheck"], check=True)
-    for case in batches.cases():
-        subprocess.run(
-            ["java", "-cp", path, "tagflow.spark.TallyCheck", *case], check=True
-        )
+    small_heap = ["java", "-Xmx128m", "-XX:+UseG1GC"]
+    subprocess.run([*small_heap, "-cp", path, "tagflow.spark.ObjectCheck"], check=True)
+    cases = [word for case in batches.cases() for word in case]
+    subprocess.run(
+        ["java", "-cp", path, "tagflow.spark.TallyCheck", *cases], check=True
+    )
 
 
 def check(

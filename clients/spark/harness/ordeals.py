@@ -546,6 +546,7 @@ CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {
     workers_are_cut_apart: 0.05,
     workers_stay_cut_apart: 1,
     reader_is_cut_off: 1,
+    upkeep.holder_is_cut_off_from_sender: 1,
     freezes.executor_pauses_with_daemon_cut_off: 1,
 }
 
@@ -556,6 +557,9 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     shaken.random_faults: 5,
     reruns.moved_rows_fail_the_job: 4,
     reruns.harmless_reruns_pass: 4,
+    reruns.unseen_moves: 4,
+    reruns.other_values_pass: 4,
+    reruns.actions_overlap: 4,
     freezes.receivers_host_freezes: 4,
     freezes.executor_pauses_with_daemon_cut_off: 4,
     upkeep.copies_expire: 4,
@@ -600,7 +604,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     upkeep.drivers_daemon_is_away: 4,
     upkeep.file_is_missing_for_a_while: 4,
     reruns.moved_rows_were_cached: 4,
-    reruns.unseen_moves: 4,
+    reruns.rows_alike_move_unseen: 4,
     unchecked_files_are_synced: 2,
 }
 
@@ -618,6 +622,11 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     outliving.both_copies_are_lost: 4,
     outliving.hosts_are_decommissioned: 5,
     outliving.spare_copies_make_room: 4,
+    upkeep.holder_is_cut_off_from_sender: 4,
+    readers.corrupt_map_waits_for_its_copy: 4,
+    reruns.split_shuffle_loses_rows: 4,
+    reruns.sorted_lists_stop_job: 4,
+    reruns.long_tuple_exhausts_heap: 4,
 }
 EVERY_ORDEAL = EXTRA_ORDEALS | ORDEALS
 

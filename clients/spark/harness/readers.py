@@ -8,7 +8,7 @@ import time
 from harness import halves
 from harness.halves import DECOMMISSIONING, ELASTIC
 from harness.kept import ALWAYS
-from harness.ordeal import Ordeal, counted, no_task_failed
+from harness.ordeal import ExpectedFailure, Ordeal, counted, no_task_failed
 from harness.outliving import MAPS, ROWS
 from harness.testbed import Testbed, await_true, require
 
@@ -87,6 +87,21 @@ def neighbour_is_given_back(ordeal: Ordeal) -> None:
     halves.await_executors(bed, 1)
     (gate / "open").touch()
     no_task_failed(counted(app.finish(), ROWS))
+
+
+def corrupt_map_waits_for_its_copy(ordeal: Ordeal) -> None:
+    """Its holder's daemon is dead, but not the host. Stock shuffle would not wait."""
+    seconds = 60
+    brief = {"spark.network.timeout": f"{seconds}s"}
+    bed, app = ordeal.bed, halves.application(ordeal, ALWAYS | brief)
+    halves.first_half(app, "keyed")
+    app.await_kept(MAPS)
+    bed.daemon("kill", 3)
+    file = next(bed.scratch(1).glob("*/*/*/*/shuffle_*.data"))
+    file.write_bytes(bytes(file.stat().st_size))
+    outcome = counted(app.run(("second_half",)), ROWS)
+    require(outcome.seconds > seconds, "it is expected to wait")
+    raise ExpectedFailure(f"the job passed, but took {outcome.seconds:.0f} s")
 
 
 def kept_index_is_damaged(ordeal: Ordeal) -> None:

@@ -7,7 +7,7 @@ from harness.application import Application, Outcome
 from harness.kept import NEVER
 from harness.ordeal import ExpectedFailure, Ordeal, counted
 from harness.outliving import ROWS
-from harness.testbed import Testbed, require
+from harness.testbed import Testbed, await_true, require
 
 SETTINGS = NEVER | {"spark.shuffle.io.maxRetries": "0"}
 
@@ -41,7 +41,7 @@ def moved_rows_fail_the_job(ordeal: Ordeal) -> None:
     """Stock shuffle would lose some rows, and give others twice."""
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
     halves.stopped_for_its_rows(in_mid_stage(bed, app, False))
-    for kind in "salted", "salted_sql", "in_turn":
+    for kind in "salted", "salted_sql", "in_turn", "timed_in_turn":
         halves.stopped_for_its_rows(between_halves(bed, app, kind))
         counted(app.run(("both_halves",)), ROWS)
 
@@ -70,11 +70,69 @@ def moved_rows_were_cached(ordeal: Ordeal) -> None:
     counted(app.run(("both_halves",)), ROWS)
 
 
+def in_mid_iteration(ordeal: Ordeal, kinds: list[str]) -> Application:
+    app = halves.application(ordeal, SETTINGS)
+    halves.passed(app.run(("begin_iterators", ROWS, *kinds)))
+    lose_executors(ordeal.bed, app, 1, 2)
+    return app
+
+
+def iterator_is_stopped(app: Application, number: int) -> None:
+    outcome = app.run(("end_iterator", number))
+    require(outcome.error, f"iterator {number} gave {outcome.first}")
+    require("Tagflow stopped this job" in outcome.log, outcome.error[:1000])
+
+
 def unseen_moves(ordeal: Ordeal) -> None:
-    """Each partition gets as many rows as before, and a time of day hides where their values went."""
-    outcome = between_halves(
-        ordeal.bed, halves.application(ordeal, SETTINGS), "timed_in_turn"
-    )
-    if "twice" in outcome.first:
-        raise ExpectedFailure(f"the job gave {outcome.first}")
-    halves.stopped_for_its_rows(outcome)
+    """Each partition gets as many rows as before."""
+    kinds = ["timed_in_turn", "text_in_turn", "own_in_turn", "salted_lists"]
+    app = in_mid_iteration(ordeal, kinds)
+    for number in range(len(kinds)):
+        iterator_is_stopped(app, number)
+
+
+def rows_alike_move_unseen(ordeal: Ordeal) -> None:
+    """A map's rows are the same to seven digits, and their last digits differ in each attempt."""
+    outcome = in_mid_iteration(ordeal, ["alike_in_turn"]).run(("end_iterator", 0))
+    require("twice" in outcome.first, "it is expected to give some rows twice")
+    raise ExpectedFailure(f"the job gave {outcome.first}")
+
+
+def split_shuffle_loses_rows(ordeal: Ordeal) -> None:
+    """No row changes its partition, but a filter on its changed value sends it to the other branch."""
+    outcome = in_mid_iteration(ordeal, ["split_flags"]).run(("end_iterator", 0))
+    require("twice" in outcome.first, "it is expected to give some rows twice")
+    raise ExpectedFailure(f"the job gave {outcome.first}")
+
+
+def sorted_lists_stop_job(ordeal: Ordeal) -> None:
+    """Only the order within each list differs, so stock shuffle gives the right rows."""
+    iterator_is_stopped(in_mid_iteration(ordeal, ["sorted_lists"]), 0)
+    raise ExpectedFailure("the job was stopped")
+
+
+def long_tuple_exhausts_heap(ordeal: Ordeal) -> None:
+    """Stock shuffle takes this row of 60 MB."""
+    app = halves.application(ordeal, SETTINGS | {"spark.executor.memory": "1g"})
+    app.start(("long_tuple", 30_000_000))
+    await_true("a full heap", lambda: "OutOfMemoryError" in app.log())
+    raise ExpectedFailure("hashing the row filled an executor's heap")
+
+
+def other_values_pass(ordeal: Ordeal) -> None:
+    """No row goes to another partition."""
+    kinds = ["other_flags", "first_flags", "keyed_lists", "own_keyed"]
+    app = in_mid_iteration(ordeal, kinds)
+    for number in range(len(kinds)):
+        outcome = counted(app.run(("end_iterator", number)), ROWS)
+        require(outcome.events.maps, "no map ran again")
+
+
+def actions_overlap(ordeal: Ordeal) -> None:
+    """Two iterators are under way as rows move. Neither `first` nor a third lets one go on."""
+    app = in_mid_iteration(ordeal, ["salted", "salted"])
+    halves.passed(app.run(("peek", 0)))
+    iterator_is_stopped(app, 0)
+    app.run(("iterate_again", 0))
+    iterator_is_stopped(app, 1)
+    counted(app.run(("iterate_again", 0)), ROWS)

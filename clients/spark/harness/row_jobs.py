@@ -7,10 +7,12 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from fractions import Fraction
+from itertools import chain, islice
 from pathlib import Path
 from typing import Any
 
-from pyspark import BarrierTaskContext, TaskContext
+from pyspark import RDD, BarrierTaskContext, TaskContext
+from pyspark.serializers import UTF8Deserializer
 from pyspark.sql import Row
 from pyspark.sql import functions as f
 from pyspark.streaming import StreamingContext
@@ -84,6 +86,7 @@ def by_key(numbers: Any) -> Any:
 
 class RowJobs(Jobs):
     _found: list[int]
+    _begun: list[tuple[Any, Iterator[int]]]
 
     def _shuffled(self, kind: str, rows: int, padding: int) -> Any:
         numbers = self.spark.sparkContext.range(rows, numSlices=WIDTH)
@@ -111,8 +114,82 @@ class RowJobs(Jobs):
             "timed_in_turn": lambda: in_turn(
                 numbers.map(lambda n: (n, time.time()))
             ).keys(),
+            "text_in_turn": lambda: in_turn(numbers.map(str)).map(int),
+            "alike_in_turn": lambda: in_turn(
+                numbers.map(lambda n: 2.0**44 + n + random.SystemRandom().random() / 2)
+            ).map(lambda number: int(number - 2.0**44)),
+            "own_in_turn": lambda: self._own_partitioner(rows, True),
+            "own_keyed": lambda: self._own_partitioner(rows, False),
+            "salted_lists": lambda: self._lists(mixed, f.floor(f.rand(1) * 99)),
+            "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
+            "split_flags": lambda: self._split_flags(rows, now),
+            "sorted_lists": lambda: self._sorted_lists(rows),
+            "other_flags": lambda: self._other_flags(rows),
+            "first_flags": lambda: self._first_flags(rows, now).rdd.keys(),
         }
         return kinds[kind]()
+
+    def _own_partitioner(self, rows: int, has_state: bool) -> Any:
+        context: Any = self.spark.sparkContext
+        texts = context._jvm.RddJobs.ownPartitioner(context._jsc, rows, has_state)
+        return RDD(texts, context, UTF8Deserializer()).map(int)
+
+    def _lists(self, numbers: Any, key: Any) -> Any:
+        """Each attempt of a map has a row for each key."""
+        lists = numbers.groupBy(key).agg(f.collect_list("id"))
+        return lists.rdd.values().flatMap(list)
+
+    def _other_flags(self, rows: int) -> Any:
+        """Each of five executors flags another fifth of the numbers."""
+        flag = f.udf(lambda n: (n + int(Path.cwd().name)) % 5 == 0, "boolean")
+        numbers = self.spark.range(0, rows, 1, WIDTH).withColumn("flag", flag("id"))
+        return numbers.repartition(WIDTH, -f.col("id")).rdd.keys()
+
+    def _first_flags(self, rows: int, now: Any) -> Any:
+        """Either of a number's two rows may come first."""
+        twice = self.spark.range(0, 2 * rows, 1, WIDTH)
+        pairs = twice.selectExpr("id div 2 as n", "id % 2 = 0 as flag")
+        mixed = pairs.repartition(WIDTH, -f.col("n")).withColumn("now", now)
+        return mixed.sortWithinPartitions(f.hash("now")).dropDuplicates(["n"])
+
+    def _split_flags(self, rows: int, now: Any) -> Any:
+        """Both branches read one shuffle."""
+        first = self._first_flags(rows, now)
+        some, rest = (
+            first.where(it).selectExpr("string(n)") for it in ("flag", "!flag")
+        )
+        return some.union(rest).rdd.keys().map(int)
+
+    def _sorted_lists(self, rows: int) -> Any:
+        groups = self.spark.range(0, rows, 1, WIDTH).groupBy(f.hash("id") % 999)
+        lists = groups.agg(f.collect_list("id"), f.count("id").alias("n"))
+        return lists.orderBy("n").rdd.values().flatMap(list)
+
+    def long_tuple(self, items: int) -> list[str]:
+        one = self.spark.sparkContext.range(1, numSlices=1)
+        pair = one.map(lambda n: (n, tuple(bytes(items)))).partitionBy(2)
+        return [str(pair.values().map(len).sum())]
+
+    def begin_iterators(self, rows: int, *kinds: str) -> list[str]:
+        """Takes half of the rows of each kind. A kind that is named twice has one shuffle."""
+        self.spark.conf.set("spark.sql.shuffle.partitions", str(WIDTH))
+        self.spark.conf.set("spark.sql.adaptive.coalescePartitions.enabled", "false")
+        shuffles = {kind: self._shuffled(kind, rows, 0) for kind in kinds}
+        self._begun = []
+        for kind in kinds:
+            rest = shuffles[kind].toLocalIterator()
+            taken = list(islice(rest, rows // 2))
+            self._begun.append((shuffles[kind], chain(taken, rest)))
+        return []
+
+    def peek(self, number: int) -> list[str]:
+        return [str(self._begun[number][0].first())]
+
+    def end_iterator(self, number: int) -> list[str]:
+        return each_once(list(self._begun[number][1]))
+
+    def iterate_again(self, number: int) -> list[str]:
+        return each_once(list(self._begun[number][0].toLocalIterator()))
 
     def first_half(
         self, rows: int, kind: str = "salted", padding: int = 0

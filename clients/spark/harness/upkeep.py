@@ -5,7 +5,7 @@ import re
 import signal
 import time
 
-from harness import halves
+from harness import halves, network
 from harness.halves import DECOMMISSIONING, ELASTIC
 from harness.kept import ALWAYS
 from harness.ordeal import Ordeal, counted
@@ -124,6 +124,24 @@ def drivers_daemon_is_away(ordeal: Ordeal) -> None:
         time.sleep(20)
         bed.daemon("restart", 0)
     no_map_ran_again(app.finish())
+
+
+def holder_is_cut_off_from_sender(ordeal: Ordeal) -> None:
+    """Every other daemon hears both, so neither is silent."""
+    bed = ordeal.bed
+    bed.start_tagflow(1, "--set", "limits.host_timeout_ms=6000")
+    app = halves.application(ordeal, ALWAYS, None)
+    for host in bed.workers:
+        bed.command(host, "drain")
+    counted(app.run(("reread", ROWS)), ROWS)
+    outputs = "*/*/*/*/shuffle_0_*.data"
+    sender = next(n for n in bed.workers if any(bed.scratch(n).glob(outputs)))
+    ends = bed.hosts[sender], bed.hosts[sender % 3 + 1]
+    for near, far in ends, ends[::-1]:
+        network.drop_datagrams(near, f"ip saddr {far.address}")
+    for host in sorted(bed.workers, key=sender.__eq__):
+        bed.command(host, "drain", "--cancel")
+    await_true("the map to be kept", app.maps_kept)
 
 
 def file_is_missing_for_a_while(ordeal: Ordeal) -> None:

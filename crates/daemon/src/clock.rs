@@ -2,14 +2,30 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 /// Time since the first call.
 pub fn now() -> Nanos {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
     START.elapsed().as_nanos() as Nanos
+}
+
+/// The time, and another clock's at the same moment. A stall between the two readings has them taken again.
+pub fn now_with<T>(other: impl Fn() -> T) -> (Nanos, T) {
+    loop {
+        let (before, reading, after) = (now(), other(), now());
+        if after - before < MILLISECOND {
+            return (after, reading);
+        }
+    }
+}
+
+/// The wall clock that dates files and datagrams, past any library that shifts this process's.
+pub fn kernel_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default()
 }
 
 /// A clock for deadlines, which a pause of the process does not use up. It moves by a second at most
@@ -50,8 +66,10 @@ impl WallClock {
             self.offset_ms = text.trim().parse().unwrap_or(0);
             self.next_read = now + 100 * MILLISECOND;
         }
-        let real = SystemTime::now().duration_since(UNIX_EPOCH);
+        let (read_at, real) = now_with(|| SystemTime::now().duration_since(UNIX_EPOCH));
+        let real = (real.unwrap_or_default().as_nanos() as u64)
+            .saturating_sub(read_at.saturating_sub(now));
         let offset = self.offset_ms.saturating_mul(MILLISECOND as i64);
-        (real.unwrap_or_default().as_nanos() as u64).saturating_add_signed(offset)
+        real.saturating_add_signed(offset)
     }
 }

@@ -76,6 +76,10 @@ impl Ticket {
         self.salt == coflow.salt && self.host != coflow.host
     }
 
+    pub fn may_be_loan_to(self, borrower: HostId) -> bool {
+        [borrower, HostId::MAX].contains(&self.host)
+    }
+
     pub fn derives_from(self, coflow: Self) -> bool {
         self.is_copy_of(coflow) || self.is_loan_of(coflow)
     }

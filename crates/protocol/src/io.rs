@@ -29,6 +29,13 @@ pub fn is_retry(datagram: &[u8]) -> bool {
     }
 }
 
+/// For an unsealed datagram that has waited in this host's socket, as during a pause. Calls are dated by it.
+pub fn add_wait(datagram: &mut [u8], waited: Nanos) {
+    if datagram.first() == Some(&kind::CONTROL) {
+        crate::control::add_wait(datagram, waited);
+    }
+}
+
 /// Work for the driver. Disk operations take effect in the order given.
 #[derive(Debug)]
 pub enum Output {

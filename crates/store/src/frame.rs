@@ -149,13 +149,15 @@ pub fn seal(
     &buffer[..header.frame_bytes()]
 }
 
-/// Reads a file's frames in large steps, for recovery.
+/// Reads a file's frames in large steps, for recovery. Nothing tells a bad sector from an error that will
+/// pass, and a frame that is not found is soon freed. So a read that fails is the whole reading's failure.
 pub struct Scanner<'a> {
     file: &'a dyn File,
     pool: &'a Pool,
     window: Buffer,
     start: u64,
     filled: usize,
+    skips_bad_sectors: bool,
 }
 
 impl<'a> Scanner<'a> {
@@ -166,7 +168,19 @@ impl<'a> Scanner<'a> {
             window: pool.take(BLOCK, false),
             start: 0,
             filled: 0,
+            skips_bad_sectors: false,
         }
+    }
+
+    /// If `skips`, a bad sector costs only the frames that lie on it. That is for a reading that frees
+    /// nothing, or for a disk that an operator has given up.
+    pub fn skipping_bad_sectors(mut self, skips: bool) -> Self {
+        self.skips_bad_sectors = skips;
+        self
+    }
+
+    pub fn size(&self) -> io::Result<u64> {
+        self.file.size()
     }
 
     /// The header at `offset`, if a sound one is there.
@@ -181,7 +195,7 @@ impl<'a> Scanner<'a> {
         Ok(&self.window[..self.filled])
     }
 
-    /// The `length` bytes at `offset`, or fewer where the file ends or has a bad sector.
+    /// The `length` bytes at `offset`, or fewer where the file ends or a bad sector is skipped.
     pub fn bytes(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
         if offset < self.start || offset + length as u64 > self.start + self.filled as u64 {
             let left = self.file.size()?.saturating_sub(offset) as usize;
@@ -197,9 +211,7 @@ impl<'a> Scanner<'a> {
         Ok(&rest[..length.min(rest.len())])
     }
 
-    /// A bad sector costs the frames that lie on it, not its neighbours or the whole host. What is
-    /// lost to it is soon freed, so an error counts for one only if it stays while the rest of the
-    /// file can be read.
+    /// An error in bytes that are `wanted` but not `needed` does not count.
     fn read(&mut self, offset: u64, wanted: usize, needed: usize) -> io::Result<usize> {
         let (file, window) = (self.file, &mut self.window);
         let mut read = |offset, bytes: usize| file.read_at(&mut window[..bytes], offset);
@@ -210,7 +222,7 @@ impl<'a> Scanner<'a> {
         let last_block = file.size()?.saturating_sub(1) / BLOCK as u64 * BLOCK as u64;
         read(0, BLOCK).or_else(|_| read(last_block, BLOCK))?;
         match read(offset, needed) {
-            Err(error) if is_bad_sector(&error) => Ok(0),
+            Err(error) if self.skips_bad_sectors && is_bad_sector(&error) => Ok(0),
             other => other,
         }
     }

@@ -19,11 +19,11 @@ leaveSeconds: 3600
 resources:
   requests:
     cpu: 500m
-    memory: 1Gi
+    memory: 1280Mi
 
 # These hosts vote, and each has a volume that outlives its pod.
 stable:
-  replicas: 6
+  replicas: 9
   # They run on the nodes that have this label, with any value. Transient hosts run on the others.
   nodeLabel: tagflow-stable
   tolerations: []

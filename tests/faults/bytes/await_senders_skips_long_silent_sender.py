@@ -3,9 +3,10 @@
 "The 60 s count from then, however long the host has been dead." docs/sources.md: "Leave the named bytes alone until the answer."
 
 A sender has been paused for just over the host timeout, and wakes 14 s into the adding of a batch, under `await_senders`, that
-names an open file. The owner leaves the file alone until the answer, and then reuses it.
-Expected: the call waits, and the coflow has the bytes of the call, or fails. Came: it is answered after half the call timeout, and the
-coflow completes with the later bytes. With --control the pause begins just before the call.
+names an open file. The file stays open until the verdict, so only a digest from its call lets it be sent. It is then reused.
+Expected: the call waits, and the coflow completes with the bytes of the call. Came: it is answered after half the call timeout, with
+no digest. With --control the pause begins just before the call.
+With --race the file is reused straight after the answer, so the coflow may also fail.
 """
 
 import os
@@ -16,6 +17,8 @@ import time
 from addressed import Site
 from pool import limits
 from rig import finish
+
+RACES = "--race" in sys.argv
 
 with Site(6) as c:
     c.found(limits(host_timeout_ms=20_000))
@@ -33,11 +36,16 @@ with Site(6) as c:
         status, body = c.call(0, "PUT", url + "/batches/0", {"flows": [flow]})
         took = time.time() - began
         assert status == 200, body
-        spill.write(later)
-    c.call(0, "POST", url + "/seal")
-    outcome = c.outcome(0, url, 30)
+        if RACES:
+            spill.write(later)
+            spill.close()
+        c.call(0, "POST", url + "/seal")
+        outcome = c.outcome(0, url, 30)
+        if not RACES:
+            spill.write(later)
     got = c.check(1, url, named)
 finish(
-    got == "ok",
+    took > 13
+    and ((outcome, got) == ("complete", "ok") or (RACES and got == "source_changed")),
     f"the call took {took:.1f} s, the coflow is {outcome}, and the read gives: {got}",
 )

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A bystander whose clock is 5 s fast makes a paused sender complete a coflow with a half-rewritten file.
 
 Promise (docs/sources.md): "A coflow completes only with the bytes that its files had during their call". The proof

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A file on tmpfs is submitted while its sender is paused. After the answer a program changes it through a map, which
 moves no time. The coflow should fail, and completes with the later bytes. It needs root."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A sender that missed the call sends another directory's file, if that directory got an entry after its rename.
 
 Promise (docs/sources.md): "A coflow completes only with the bytes that its files had during their call".

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """A file is rewritten within milliseconds of its call, and before it is sent. Its sender then loses its disk, and with
 that the file's sum. The coflow should fail, and completes with the later bytes."""
 

@@ -2,7 +2,8 @@
 """docs/kubernetes.md: "A pod that stops for good leaves first", and any other keeps its host.
 
 Each pod's hook asks a stand-in for the API server, on this script's own loopback. It is run as in an upgrade, and then with
-a node that an autoscaler is deleting and a StatefulSet that has shrunk. The flows must outlive those pods. It needs jq and openssl.
+nodes that are tainted, labelled as stable, deleted and no longer selected, and a StatefulSet that has shrunk. Its first calls then fail.
+The flows must outlive those pods. It needs jq and openssl.
 """
 
 import http.server
@@ -16,18 +17,31 @@ from rigs.field import run
 
 ACCOUNT = "/run/secrets/kubernetes.io/serviceaccount"
 NODE, SET = {"metadata": {}, "spec": {}}, {"spec": {"replicas": 4}}
+LABELS = {name: {"pool": "spot"} for name in "bcd"}
+SELECTOR = {}
 OBJECTS = {
+    **{
+        f"/api/v1/nodes/node-of-transient-{name}": {"metadata": {"labels": labels}}
+        for name, labels in LABELS.items()
+    },
+    "/apis/apps/v1/namespaces/default/daemonsets/t-transient": {
+        "spec": {"template": {"spec": {"nodeSelector": SELECTOR}}}
+    },
     "/api/v1/nodes/node-of-transient-a": NODE,
     "/apis/apps/v1/namespaces/default/statefulsets/t-stable": SET,
 }
-GOING = "transient-a", "stable-3"
+OUTAGE = []
+GOING = *(f"transient-{name}" for name in "abcd"), "stable-3"
 
 
 class Api(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        body = json.dumps(OBJECTS[self.path]).encode()
+        if OUTAGE:
+            return OUTAGE.pop()(self)
+        body = json.dumps(OBJECTS.get(self.path, {})).encode()
+        status = 200 if self.path in OBJECTS else 404
         self.send_response(
-            200 if self.headers["Authorization"] == "Bearer pod" else 401
+            status if self.headers["Authorization"] == "Bearer pod" else 401
         )
         self.send_header("Content-Length", len(body))
         self.end_headers()
@@ -47,7 +61,9 @@ with Chart() as c:
     c.install("stable-1", "stable-2", *GOING)
     flows = [c.send(FIRST, pod) for pod in GOING]
     hook = lambda pod: c.exec(pod, "sh", "/run/tagflow-config/stop")
-    assert [hook(pod) for pod in GOING] == ["", ""]
+    assert {hook(pod) for pod in GOING} == {""}
+    LABELS["b"]["tagflow-stable"] = ""
+    del OBJECTS["/api/v1/nodes/node-of-transient-c"]
     NODE["spec"]["taints"] = [
         {"key": "other"},
         {"key": "ToBeDeletedByClusterAutoscaler"},
@@ -56,6 +72,11 @@ with Chart() as c:
     assert hook("stable-2") == ""
     assert set(c.standings(FIRST).values()) == {"active"}
     for pod in GOING:
+        if pod == "transient-d":
+            SELECTOR["pool"] = "spot"
+            assert hook(pod) == ""
+            SELECTOR["pool"] = "other"
+        OUTAGE += [lambda _: None, lambda it: it.send_error(503)]
         hook(pod)
         c.kill(pod)
     read = lambda url: c.call(FIRST, "GET", url + "/flows/0/0?anywhere=true")[1]

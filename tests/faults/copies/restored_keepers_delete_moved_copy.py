@@ -4,7 +4,7 @@ docs/failures.md: where no keeper remembers, "receivers keep the bytes" until an
 
 Hosts 0-5 only keep records (they are drained), host 6 is stable too, and host 7 is transient. Complete coflows are on
 host 7, and their sources are gone. Hosts 0-5 are backed up. Host 7 runs `drain --move --wait`, and host 6 takes its flows.
-Hosts 0-5 are then restored from their backups, and host 6 confirms them. Nobody runs `restore accept`.
+Hosts 0-5 are then restored from their backups, and host 6 confirms them after `restore accept`.
 
 Expected: host 6, which never stopped, keeps the only copy of each flow. Came: where it is not itself a keeper, the restored
 record does not list its copy, so it is told to delete it. The coflow is complete and unreleased, and gives `data_lost`.
@@ -58,6 +58,7 @@ with Site(7) as c:
         )
     for host in KEEPERS:
         c.start(host)
+    c.restore("accept", HEIR)
     assert c.settled()
     time.sleep(10)
     gone = before - held()

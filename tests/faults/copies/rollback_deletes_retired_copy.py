@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # Upgrades from 2b4d0621
-# Expected to fail
 """F32, docs/upgrades.md, "Roll back": "Saved flows, verdicts and unfinished coflows stay".
 
 An open coflow with two copies has saved a flow on both hosts. Its receiver dies and is rerouted, the source is gone, and

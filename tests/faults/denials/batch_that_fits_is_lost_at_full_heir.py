@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If one saved batch does not fit on a new receiver, the small ones that do fit are called `lost` too, and later ones fail.
 
 Promise (batches.md): "A receiver runs out of room" fails "Its unfinished batches, largest first, until the rest fit".

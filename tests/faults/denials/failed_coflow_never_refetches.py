@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A saved batch of a failed coflow is never fetched again, although its source is unchanged and its sender runs.
 
 Promise (guarantees.md, P3): "A receiver that has lost a flow fetches it again, even after the verdict."

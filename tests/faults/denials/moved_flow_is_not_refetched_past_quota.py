@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/storage.md: bytes that are lost after the verdict get their room "before they are fetched again, even past the
 quota". docs/failures.md: "An unchanged source is enough to repair a flow".
 

@@ -19,7 +19,7 @@ from pool import until
 from rig import BINARY, Cluster, finish
 
 STABLE, SECONDS, RATE = (*map(int, sys.argv[1:]), *(12, 20, 100)[len(sys.argv) - 1 :])
-NAME = "churn-%d" % os.getpid()
+NAME = "churn-%s" % os.urandom(4).hex()
 
 
 def lab(*words):

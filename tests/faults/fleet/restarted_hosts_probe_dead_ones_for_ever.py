@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 """operating.md: a host needs no CPU while it is idle. That must hold beside dead hosts, or each host's cost at rest grows with the fleet.
 
 Some of 60 hosts die, and the others restart in turn, as in an upgrade. No coflow exists. Three host timeouts later, the

@@ -6,6 +6,7 @@ another's is emptied, and each must be mended from the other copy."""
 
 import os
 import shutil
+import time
 
 from holders import Stage, racked
 from pool import until
@@ -16,6 +17,12 @@ ALL = list(range(6))
 
 def is_safe(lots):
     return all(len({it % 3 for it in hosts if it in c.daemons}) == 2 for hosts in lots)
+
+
+def serving_holders(stage):
+    """An unwanted copy is no longer listed, but stays until the others have been read back."""
+    pairs = zip(stage.holders(), stage.readable(), strict=True)
+    return [set(listed) & set(serving) for listed, serving in pairs]
 
 
 with racked(6, 3) as c:
@@ -44,8 +51,12 @@ with racked(6, 3) as c:
     shutil.rmtree(c.home(2) + "/data")
     c.start(2)
     until(lambda: not c.call(2, "GET", "/v1/host")[1]["handovers_left"], 30)
+    end = time.time() + 30
     until(lambda: all(len(lot) == 2 for it in stages for lot in it.holders()), 30)
-    steps["disk refilled"] = all(is_safe(it.readable()) for it in stages)
+    steps["disk refilled"] = all(is_safe(serving_holders(it)) for it in stages)
+    steps["third copies gone"] = until(
+        lambda: all(is_safe(it.readable()) for it in stages), end - time.time()
+    )
 
     for stage in stages:
         c.call(1, "DELETE", stage.url)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A batch for a dead host fails after 3 s, and not after the host timeout, if that host has a saved and a dropped batch.
 
 Promise (lost-hosts.md): "A submission or a batch that names a dead host is admitted within 1.5 s... The 60 s count from

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Mechanism: a device that stops answering
 """docs/copies.md: with two copies a flow "outlives any one host", and a read anywhere "goes on from another" holder.
 Even "if every holder is silent or cut off, the read waits for the host timeout and gives `host_lost`".

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Once a host has kept anything, a stand-in with other bytes fails any batch that it receives, though nobody has read.
 
 Promise (lost-hosts.md): a saved flow from the old sender "is replaced" by the stand-in's other bytes, unless "a reader

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """After a sender's restart, one batch with a late source keeps all its other batches from being saved.
 
 Promise (batches.md): "In an independent coflow, each batch is saved, fails or is withdrawn on its own", and a keep

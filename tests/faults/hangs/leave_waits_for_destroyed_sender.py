@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A sender whose source has changed can never leave, if the flow's receiver, which also sent, has been destroyed.
 
 Promise (copies.md, Moving flows off a host): the move "waits until a live holder has read back each flow that this

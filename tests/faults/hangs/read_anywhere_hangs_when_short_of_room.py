@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read with `anywhere` stops for good, now and then, if its flows do not all fit on the reading host.
 
 Promise (copies.md, Reading anywhere): "If they do not all fit, those that have been read make way. ... With too little

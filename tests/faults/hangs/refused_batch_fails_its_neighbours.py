@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A batch that a host refuses for its quota takes along the small batches that are added at the same time.
 
 Promise (batches.md, "What fails"): "A host refuses a batch, for room, a quota or a drain" fails "That batch".

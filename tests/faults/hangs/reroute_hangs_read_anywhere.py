@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read with `anywhere` hangs for good if its host is rerouted to one that the read already borrows from.
 
 Promise (copies.md): "With `anywhere=true` ... a read works on any host." batches.md: a saved batch's flows "can be read".

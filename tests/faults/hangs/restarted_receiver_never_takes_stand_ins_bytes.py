@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A receiver that is down while a sender is rerouted never takes the stand-in's bytes. Its independent batch stalls, and then fails.
 
 Promise (lost-hosts.md): a saved flow from the old sender "is replaced" if the stand-in has other bytes, unless a

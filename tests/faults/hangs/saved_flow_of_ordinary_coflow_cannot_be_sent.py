@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A saved flow of an open or failed ordinary coflow is `source_missing` on every host but its receiver.
 
 Promise (batches.md): `tagflow:flow/ID/BATCH/INDEX` "names any saved flow wherever a manifest or a reroute has a path.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After a second restart, a batch of handed-over bytes fails at once, and does not wait for its call to be repeated.
 
 Promise (batches.md): "If the daemon restarts before it has saved a call's bytes, the batch fails unless the call is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An undeclared batch takes the room that an earlier, declared batch had reserved, and that one fails.
 
 Promise (api.md): "Declared bytes are reserved on each receiver at admission. Other bytes ask for room before they are

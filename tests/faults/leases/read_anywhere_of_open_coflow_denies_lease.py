@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/leases.md: `Tagflow-Lease` "says what the lease's end would do".
 
-A saved batch of an open coflow with the default lease is read at a third host. The header must be `fails`. It is `none`,
-since a loan counts as decided, so a client takes no hold and a stalled read does not renew.
+A saved batch of an open coflow with the default lease is read at a third host. The header must be `fails`. With `none`,
+a client takes no hold and a stalled read does not renew.
 """
 
 from rig import Cluster, finish

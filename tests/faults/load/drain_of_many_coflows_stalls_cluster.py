@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 # Needs a quiet machine
 """`drain --move` of a host with 50,000 live coflows stalls the other hosts, and passes the control budget.
 

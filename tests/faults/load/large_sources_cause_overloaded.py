@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 # Needs a quiet machine
 """Large coflows that wait for their link have new coflows refused as `overloaded`.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """A stage that sends many saved flows from a host that does not hold them fails with `source_missing`.
 

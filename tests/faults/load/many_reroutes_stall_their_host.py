@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Small reroutes of a wide coflow stop its steward's host for tens of seconds.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """With 50,000 live coflows of two copies, one host's death stops the whole cluster for about a minute.
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A host starts to drain after an `Exchange` has chosen it, and before the first map names it. The shuffle should use
-other hosts. The host refuses that batch, which fails the coflow. `--control` drains no host."""
+other hosts. The host would refuse that batch, which fails the coflow. `--control` drains no host."""
 
 import sys
 

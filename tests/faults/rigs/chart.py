@@ -48,18 +48,17 @@ class Chart(Field):
         self.root, self.nodes, self.settings = ROOT, {}, {}
         values |= {"image": "tagflow", "roots": [ROOT], "config": config + OPERATOR}
         values["link"] = {"gbps": 1, "realtime": False}
+        write("/run/values", json.dumps(values))
+        self.render()
+
+    def render(self, *options):
         line = [
             os.environ.get("HELM", "helm"),
             "template",
             "t",
             "packaging/helm/tagflow",
         ]
-        line += [
-            "--namespace",
-            "default",
-            "-f",
-            write("/run/values", json.dumps(values)),
-        ]
+        line += ["--namespace", "default", "-f", "/run/values", *options]
         pages = subprocess.check_output(line, text=True).split("\n---")
         self.kinds = {
             it[1]: it.string

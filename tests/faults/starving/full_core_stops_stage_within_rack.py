@@ -16,7 +16,7 @@ from rig import BINARY, MIB, Cluster, finish
 
 GBPS = 0.2
 coflows = 3 if "--control" in sys.argv else 30
-NAME = "rack%d" % os.getpid()
+NAME = "rack%s" % os.urandom(4).hex()
 
 
 def command(verb, *more):

@@ -17,7 +17,7 @@ from rig import BINARY, MIB, finish
 sys.path.insert(0, "clients/python/src")
 from tagflow import Client, Flow
 
-ENV = dict(os.environ, TAGFLOW_CLUSTER="busy-rack-%d" % os.getpid())
+ENV = dict(os.environ, TAGFLOW_CLUSTER="busy-rack-%s" % os.urandom(4).hex())
 SIZE = 200 * MIB
 
 

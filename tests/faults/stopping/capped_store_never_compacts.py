@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 # Mechanism: the store's files
 """ "Released space is freed within about 5 s, and live flows hold at most about twice their size".
 

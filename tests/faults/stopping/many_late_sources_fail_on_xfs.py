@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A sender that awaits very many late sources fails sound ones on XFS.
 
 Promise (docs/sources.md): only a sender that misses the call needs proof against a failed writeback.

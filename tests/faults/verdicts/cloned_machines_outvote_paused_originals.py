@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of block_clones_outvote_paused_originals.py in which the whole machines are cloned."""
 
 import runpy

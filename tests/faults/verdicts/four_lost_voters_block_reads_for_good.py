@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Four of six stable hosts are lost with their keys. No command makes the survivors' flows readable again.
 
 Promise: failures.md, "More keepers lose state than the table allows: This costs only time while any keeper of the coflow
 remembers it". membership.md admits that an old key is "the only way back".
 
 Steps: host 1 has a complete coflow's flow from host 0, and both keep its record. Hosts 2 to 5 are destroyed. The operator
-tries `hosts remove`, `hosts destroyed` for all and for each, a shorter host list, `restore accept` and restarts.
+tries `hosts remove`, `hosts destroyed` for all and for each, a shorter host list, `restore accept` and restarts, and
+`hosts destroyed` again.
 Expected: the status and the flow can be read. Came: both stay `unavailable`, and so does a new coflow.
 With --control three hosts are lost.
 """
@@ -42,6 +42,7 @@ with Site(6) as c:
             c.stop(host)
             c.restore("accept", host)
             c.start(host)
+        c.command(0, "hosts", "destroyed", *LOST, "--wait", seconds=90)
         is_back(20)
     got = (
         c.outcome(0, url, 0),

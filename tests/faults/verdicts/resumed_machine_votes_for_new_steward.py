@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Two machines with one key and one address both vote.
 
 Promise: P2, one verdict. membership.md says to restart a frozen machine: "Otherwise each peer that met the other refuses

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 # Mechanism: the store's files
 """ "Disks may leave and return in any order ... One that was only missing loses nothing, even if the disks
 took turns", and "compaction changes no live flow".

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 # Mechanism: the store's files
 """With no fault, releasing some coflows during a compaction has holes punched in other coflows' saved flows.
 

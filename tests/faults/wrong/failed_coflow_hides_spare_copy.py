@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 # Mechanism: the store's files
 """The saved flows of a failed coflow can be read until its release, and disks that take turns lose nothing.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 # Mechanism: fault switches
 """After a release and the retention time "the ID answers `expired`, and cannot be used again", whatever the clocks say.
 

@@ -6,6 +6,7 @@
 Under 0.3.0 one receiver punches a hole before a complete flow, and another compacts some. The sources are cleaned up. Once their
 `handovers_left` is 0 after the upgrade, both lose their journals, and the flows must still be read. With `--at-once` they lose them in the stop for
 the upgrade. Then no read may give other bytes, and the flows must all be there when a directory with the old journal is listed.
+With `--for-good` too, it never is.
 """
 
 import glob
@@ -80,7 +81,7 @@ with Cluster(4) as c:
         for path in glob.glob(c.home(host) + "/data/*journal-*"):
             shutil.move(path, found)
         c.start(host)
-    if "--at-once" in sys.argv:
+    if sys.argv[1:] == ["--at-once"]:
         answers = [(read(kept, n, host), data) for n, host, data in flows]
         codes = {it["code"] for it, data in answers if it != data}
         assert codes == {"data_lost"}, codes

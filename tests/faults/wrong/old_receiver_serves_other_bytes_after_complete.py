@@ -20,7 +20,7 @@ from rig import BINARY, finish, new_id
 
 CONTROL, CUT = "--control" in sys.argv, "--cut" in sys.argv
 OLD, NEW = b"A" * 4096, b"B" * 4096
-ENV = dict(os.environ, TAGFLOW_CLUSTER="old-receiver-%d" % os.getpid())
+ENV = dict(os.environ, TAGFLOW_CLUSTER="old-receiver-%s" % os.urandom(4).hex())
 
 
 def cluster(*words):

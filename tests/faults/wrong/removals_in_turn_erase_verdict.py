@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 """P2, P5 and guarantees.md: "More keepers losing state costs time only, while any keeper of the coflow remembers it, up or down."
 
 Seven of 20 hosts are lost for good, among them five keepers of a complete coflow. Its sixth keeper, its sender and its

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 """Machines that still run are replaced, and no coflow gets two verdicts, nor any ID two coflows.
 
 In each story the operator, on the near side, adds machines and removes old ones, which never hear of it. A host that

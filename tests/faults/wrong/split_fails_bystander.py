@@ -11,7 +11,7 @@ import time
 
 from rig import BINARY, Cluster, finish
 
-NAME, DATA = "split-%d" % os.getpid(), b"d" * 100_000
+NAME, DATA = "split-%s" % os.urandom(4).hex(), b"d" * 100_000
 TIMEOUT_S = 60 if "--defaults" in sys.argv else 15
 ADMITTER = 5 if "--control" in sys.argv else 0
 

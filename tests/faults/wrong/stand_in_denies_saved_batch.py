@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A reroute to a draining host fails an independent coflow. Every host must still read its saved batch with anywhere."""
+"""A draining host refuses an independent coflow's reroute. Every host must still read its saved batch with anywhere,
+and also after the coflow has failed."""
 
 import os
 
@@ -22,5 +23,7 @@ with Site(3) as c:
     c.command(4, "drain")
     s.call("PUT", "/reroutes/0", {"receivers": [{"from": 3, "to": 4}]})
     reads = [s.call("GET", "/flows/0/0?anywhere=true", host=host) for host in range(5)]
+    assert s.call("POST", "/cancel")["state"] == "failed"
+    reads += [s.call("GET", "/flows/0/0?anywhere=true", host=it) for it in range(5)]
     got = ["ok" if it == data else it for it in reads]
-finish(got == ["ok"] * 5, f"the hosts give {got}")
+finish(got == ["ok"] * 10, f"the hosts give {got}")

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Takes minutes
 # Upgrades from b0b15fdf
 """docs/upgrades.md: the upgrade loses no verdict and admits no ID twice, beside dead hosts and through kills.
 

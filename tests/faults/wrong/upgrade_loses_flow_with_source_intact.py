@@ -6,6 +6,7 @@ remedy, and not as `data_lost`. The old disk must then serve, and from then on t
 
 import os
 import shutil
+import sys
 import time
 
 from old_disks import Upgraded
@@ -37,6 +38,8 @@ with Upgraded(6) as c:
         c.start(host)
     time.sleep(3)
     refusal = c.call(1, "GET", url + "/flows/0/0")[1]
+    if "--for-good" in sys.argv:
+        finish(refusal == DATA, f"an empty disk gives {refusal}")
     restart_on(disk + ".old")
     returned = c.check(1, url, DATA)
     while c.call(1, "GET", "/v1/host")[1]["handovers_left"]:

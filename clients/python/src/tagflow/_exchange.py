@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from . import _lost
+from . import _lost, _trial
 from ._client import Client
 from ._deadline import Deadline
 from ._errors import (
@@ -290,13 +290,6 @@ class Exchange:
     def _send(self, files: MapFiles, deadline: Deadline) -> Written:
         """A call that raises may still take effect, and then the files are needed."""
         spool, sizes = self._find_spool(deadline), files.sizes
-        # A draining host goes on with a coflow that it has, and fails any other that names it.
-        if (
-            spool.host not in self.hosts
-            and self._client.host(timeout=deadline.left)["draining"]
-        ):
-            message = f"host {spool.host} is draining, so write the map on another"
-            raise DrainingError(Problem(DrainingError.code, message, spool.host))
         sender = Sender(spool.host, files.data, index=files.index, bytes=sum(sizes))
         try:
             self._add(files.map, sender, sizes, deadline)
@@ -323,24 +316,27 @@ class Exchange:
     def _add(
         self, map: int, sender: Sender, sizes: list[int], deadline: Deadline
     ) -> None:
-        """Gives the partitions of hosts that have left the cluster to the others."""
+        """Gives the partitions of hosts that have left the cluster, or would refuse them for a drain, to the others."""
+        client = self._client
         while True:
             hosts = list(self.hosts)
-            receivers = [Receiver(*pair) for pair in zip(hosts, sizes, strict=True)]
-            shuffles = [Shuffle([sender], receivers)]
-            try:
-                self._client.add(
-                    self.coflow, map, shuffles=shuffles, timeout=deadline.left
-                )
-                return
-            except BadManifestError:
-                active = self._client.hosts(timeout=deadline.left).keys() | {
-                    sender.host
-                }
-                if active >= set(hosts):
-                    raise
-            rest = itertools.cycle(sorted(active & set(hosts)) or [sender.host])
-            self.hosts[:] = [it if it in active else next(rest) for it in hosts]
+            named = {*hosts, sender.host}
+            draining = _trial.draining_stranger(client, self.coflow, named, deadline)
+            if draining == sender.host:
+                message = f"host {draining} is draining, so write the map on another"
+                raise DrainingError(Problem(DrainingError.code, message, draining))
+            if (able := named - {draining}) == named:
+                receivers = [Receiver(*it) for it in zip(hosts, sizes, strict=True)]
+                batch = [Shuffle([sender], receivers)]
+                try:
+                    client.add(self.coflow, map, shuffles=batch, timeout=deadline.left)
+                    return _trial.members(self.coflow).update(named)
+                except BadManifestError:
+                    able = client.hosts(timeout=deadline.left).keys() | {sender.host}
+                    if able >= named:
+                        raise
+            rest = itertools.cycle(sorted(able & set(hosts)) or [sender.host])
+            self.hosts[:] = [it if it in able else next(rest) for it in hosts]
 
     def _read(
         self, partition: int, allocate: Callable[[int], B], timeout: float

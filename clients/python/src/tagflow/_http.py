@@ -256,7 +256,9 @@ def _is_applications(error: BaseException) -> bool:
     frame, _ = list(traceback.walk_tb(error.__traceback__))[-1]
     package = frame.f_globals.get("__name__", "").partition(".")[0]
     is_ours = frame.f_globals.get("__package__") == __package__
-    return not is_ours and package not in sys.stdlib_module_names
+    # A library such as gevent may have replaced the sockets.
+    providers = {it.__module__.partition(".")[0] for it in socket.socket.__mro__}
+    return not (is_ours or package in providers or package in sys.stdlib_module_names)
 
 
 def refusal(body: bytes, status: int | None = None) -> TagflowError:

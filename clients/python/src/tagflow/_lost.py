@@ -11,16 +11,16 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from . import _trial
 from ._client import Client
 from ._deadline import Deadline
-from ._errors import RefusedError
 from ._files import MapFiles
 from ._refusals import ConflictError, DecidedError, SourceForbiddenError
 from ._relay import relayed
 from ._spool import Spool, publish
-from ._types import Flow, Move, Source, Status
+from ._types import Move, Source, Status
 
-_NO_HOST = _NO_BATCH = 2**32 - 1
+_NO_HOST = 2**32 - 1
 # How many hosts are asked to relay one map.
 _MOST_RELAYS = 8
 # For a host to hear of a release, and free what it had reserved.
@@ -98,16 +98,8 @@ def _stand_ins(
 def _has_room(
     client: Client, coflow: str, host: int, size: int, deadline: Deadline
 ) -> bool:
-    """A refused reroute fails its coflow, so this asks with a submission, whose source never comes."""
-    trial = client.new_id(timeout=deadline.left)
-    flow = Flow(
-        host, host, f"tagflow:flow/{coflow}/{_NO_BATCH}/0", bytes=size, late=True
-    )
-    try:
-        client.submit(trial, [flow], lease_ms=10_000, timeout=deadline.left)
-    except RefusedError:
+    if _trial.refusal(client, coflow, [host], size, deadline):
         return False
-    client.release(trial, timeout=deadline.left)
     time.sleep(_FREEING_SECONDS)
     return True
 

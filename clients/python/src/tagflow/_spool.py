@@ -1,16 +1,19 @@
 """The files that maps write. They are the flows' sources, so they go only once the coflow is released."""
 
 import errno
+import fcntl
 import hashlib
 import math
 import os
 import secrets
 import shutil
+import stat
+import tempfile
 import threading
 import time
 import uuid
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from ._client import Client
@@ -47,6 +50,7 @@ class Spool:
         """Makes it. It is deleted after the release, as are any that dead processes have left."""
         directory = self._parent / f"tagflow.{coflow}.{self._daemon}"
         directory.mkdir(_UNLISTED, exist_ok=True)
+        _check_own(directory)
         if (os.getpid(), directory) not in _swept:
             for found in self._parent.glob(f"tagflow.*.{self._daemon}"):
                 thread = threading.Thread(
@@ -55,6 +59,14 @@ class Spool:
                 if _swept.setdefault((os.getpid(), found), thread) is thread:
                     thread.start()
         return directory
+
+    def pin(self, coflow: str, until: ExitStack) -> None:
+        """Keeps every process from sweeping the coflow's directory, even if the coflow is released."""
+        is_there = False
+        while not is_there:
+            directory = self.directory(coflow)
+            with suppress(FileNotFoundError):
+                is_there = until.enter_context(_locked(directory, fcntl.LOCK_SH))
 
     def rewrites(self, coflow: str) -> Path:
         """The directory for maps that are written again. All of this host's processes get the same."""
@@ -76,6 +88,20 @@ class Spool:
         """Deletes a released coflow's files on this machine."""
         for directory in self._parent.glob(f"tagflow.{coflow}.*"):
             shutil.rmtree(directory, ignore_errors=True)
+
+
+def _check_own(directory: Path) -> None:
+    """Whoever may write the root can make the name first."""
+    # One that has just been swept is made again.
+    with suppress(FileNotFoundError):
+        found, own = directory.lstat(), os.geteuid()
+        if found.st_uid != own:
+            # NFS can give this process's files another owner.
+            with tempfile.TemporaryFile(dir=directory.parent) as file:
+                own = os.fstat(file.fileno()).st_uid
+        if found.st_uid != own or not stat.S_ISDIR(found.st_mode):
+            cause = "another user has made this shuffle's directory"
+            raise PermissionError(errno.EACCES, cause, str(directory))
 
 
 def publish(directory: Path, entries: Mapping[str, Path | None]) -> bool:
@@ -103,8 +129,28 @@ def _sweep(client: Client, directory: Path) -> None:
     with suppress(OSError, ValueError, ForbiddenError, NotFoundError):
         while not (_is_due(directory, coflow) and _is_released(client, coflow)):
             time.sleep(_PAUSE_SECONDS)
-        shutil.rmtree(directory)
+        while not _delete_unless_pinned(directory):
+            time.sleep(_PAUSE_SECONDS)
     del _swept[os.getpid(), directory]
+
+
+def _delete_unless_pinned(directory: Path) -> bool:
+    with suppress(BlockingIOError), _locked(directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        shutil.rmtree(directory)
+        return True
+    return False
+
+
+@contextmanager
+def _locked(directory: Path, how: int) -> Iterator[bool]:
+    """Gives whether the directory still exists."""
+    with ExitStack() as held:
+        descriptor = os.open(directory, os.O_RDONLY)
+        held.callback(os.close, descriptor)
+        fcntl.flock(descriptor, how)
+        # A forked child may keep the descriptor open.
+        held.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
+        yield os.fstat(descriptor).st_nlink > 0
 
 
 def _is_due(directory: Path, coflow: str) -> bool:

@@ -2,12 +2,15 @@ package tagflow.spark;
 
 import java.util.HexFormat;
 
-/** Takes whether rows moved, then two attempts: partitions parted by ";", and batches by ",". */
+/** Each case is whether rows moved, then two attempts: partitions parted by ";", batches by ",". */
 final class TallyCheck {
   public static void main(String[] args) {
-    boolean moved = tally(args[1]).showsMovedRows(tally(args[2]));
-    if (moved != Boolean.parseBoolean(args[0])) {
-      throw new AssertionError(moved ? "other batches passed for a move" : "a move went unseen");
+    for (int at = 0; at < args.length; at += 3) {
+      boolean moved = !tally(args[at + 1]).hasRowsOf(tally(args[at + 2]));
+      if (moved != Boolean.parseBoolean(args[at])) {
+        String fault = moved ? "other batches passed for a move" : "a move went unseen";
+        throw new AssertionError("case " + at / 3 + ": " + fault);
+      }
     }
   }
 
@@ -16,9 +19,7 @@ final class TallyCheck {
     String[] partitions = attempt.split(";");
     for (int partition = 0; partition < partitions.length; partition++) {
       for (String batch : partitions[partition].split(",")) {
-        if (!tally.addPickled(partition, HexFormat.of().parseHex(batch))) {
-          throw new AssertionError("cannot count the rows of " + batch);
-        }
+        tally.add(partition, Pickles.summarize(HexFormat.of().parseHex(batch)));
       }
     }
     return tally;

@@ -26,7 +26,7 @@ const LONGEST_PAUSE: Nanos = 30 * SECOND;
 const SEEDS_AT_ONCE: usize = 16;
 
 pub const AS_COPY: &str = "this host runs on copies of its directories or a damaged journal, so it does not \
-    vote. Start a host whose disks are sound. If there is none, and no later state is to be expected, run \
+    vote. Start the voters whose disks are sound. If most were restored, and no later state is to be expected, run \
     `tagflow restore accept` here";
 
 /// What the host's other threads know of its cluster.
@@ -41,6 +41,7 @@ pub struct View {
     pub may_found_again: Option<String>,
     /// An operator has accepted this host's state, and the root has yet to record that.
     pub is_accepting: bool,
+    pub may_give_up: bool,
 }
 
 pub struct Belonging {
@@ -103,8 +104,11 @@ impl Node {
             self.peers
                 .edit(|it| it.take_in(&[HostEntry::of(host, &machine)], true));
         }
-        if self.environment.view.read().unwrap().is_accepting != self.plane.is_accepting() {
-            self.environment.view.write().unwrap().is_accepting = self.plane.is_accepting();
+        let words = (self.plane.is_accepting(), self.plane.may_give_up());
+        let of = |view: &View| (view.is_accepting, view.may_give_up);
+        if of(&self.environment.view.read().unwrap()) != words {
+            let view = &mut *self.environment.view.write().unwrap();
+            (view.is_accepting, view.may_give_up) = words;
         }
         if chain.epoch() > 1 && self.belonging.grant.take().is_some() {
             self.stop_founding();

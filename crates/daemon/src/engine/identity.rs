@@ -14,7 +14,8 @@ use tagflow_protocol::control::membership::{Chain, Machine, Seat, lacks_hosts};
 
 use super::calling;
 use crate::config::{
-    Config, HostEntry, HostList, Join, PrivateKey, PrivateKeys, files, founder, resolve_seeds,
+    Config, HostEntry, HostList, Join, JoinToken, PrivateKey, PrivateKeys, files, founder,
+    resolve_seeds,
 };
 use crate::ops::host_ranges;
 use crate::ops::rekey::BOTH_KEYS_FILE;
@@ -24,6 +25,8 @@ use crate::seal::gate::{Answer, Knock, Purpose, Visit};
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const MOST_KNOCKS: usize = 128;
+/// So many seeds are asked at once to [`confirm`] an answer, while none has answered.
+const MOST_CONFIRMERS: usize = 8;
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -100,6 +103,7 @@ impl Identity {
     /// The same, after joining if the machine has yet to. That waits while a seed answers.
     pub fn load_or_join(config: &Config) -> Result<Self> {
         if let Some(identity) = Self::load(config)? {
+            identity.note_own_key(config)?;
             return Ok(identity);
         }
         let (join, key_file) = (config.join.as_ref(), &config.key_file);
@@ -125,6 +129,30 @@ impl Identity {
         })?;
         files::replace(&contacts_file(key_file), &list, |_| files::PRIVATE)?;
         Self::load(config)?.context("the seed's answer lacks this host")
+    }
+
+    /// A host that has joined knows its line among its contacts by its key, so that line follows a new one.
+    pub fn note_own_key(&self, config: &Config) -> Result<()> {
+        let (path, new) = (
+            contacts_file(&config.key_file),
+            HostEntry::of(self.host, &self.machine).key,
+        );
+        match self.list.get(self.host) {
+            Some(old) if config.join.is_some() && old.key != new => {
+                let lines = self.list.entries().iter();
+                let lines = lines.map(|&it| {
+                    if it.host == self.host {
+                        HostEntry { key: new, ..it }
+                    } else {
+                        it
+                    }
+                });
+                files::replace(&path, &HostList::from_iter(lines).to_string(), |_| {
+                    files::PRIVATE
+                })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The first epoch for a disk that has no chain, if this host may found its cluster.
@@ -271,7 +299,14 @@ fn ask_for_number(
             visits.push(visit);
         }
         match await_answer(&socket, &mut visits, LONGEST_PAUSE)? {
-            Some((_, Answer::Member(list))) => return Ok(list),
+            Some((at, Answer::Member(list))) => {
+                let first = seeds[(turn + at) % seeds.len()];
+                let others = Vec::from_iter(seeds.iter().copied().filter(|&it| it != first));
+                let confirmed = confirm(&socket, &token, machine, list.parse()?, others, patience);
+                return confirmed
+                    .map(|it| it.to_string())
+                    .with_context(|| format!("the seed {first} has admitted this machine"));
+            }
             Some((_, Answer::Refused(why))) => bail!("the cluster refuses this machine: {why}"),
             Some((at, Answer::Wait)) => {
                 (turn, width) = (turn + at, 1);
@@ -294,6 +329,56 @@ fn ask_for_number(
         token.id(),
         machine.address
     )
+}
+
+/// A removed host still knows enough to answer as a seed. So of the hosts that one seed has named, only those
+/// count that a second names too, unless no other answers.
+fn confirm(
+    socket: &UdpSocket,
+    token: &JoinToken,
+    machine: &Machine,
+    list: HostList,
+    mut seeds: Vec<SocketAddr>,
+    patience: Duration,
+) -> Result<HostList> {
+    let own = list
+        .entries()
+        .iter()
+        .find(|it| machine.key == it.key.into());
+    let host = own.context("its answer lacks this host")?.host;
+    let knock = Knock::new(machine, Purpose::Find { host, joined: None });
+    let (began, mut pause, mut is_doubted) = (Instant::now(), FIRST_PAUSE, false);
+    let (mut visits, mut width) = (Vec::new(), 1);
+    seeds.retain(|&seed| seed != machine.address);
+    while is_doubted || (!seeds.is_empty() && pause <= LONGEST_PAUSE) {
+        ensure!(
+            !is_doubted || began.elapsed() < patience,
+            "the other seeds do not confirm that. Take any host that has been removed out of join.seeds"
+        );
+        seeds.sort_by_cached_key(|_| random());
+        for seed in seeds.iter().take(width) {
+            let visit = Visit::new(token, &knock).context("the rack's name is too long")?;
+            let _ = socket.send_to(&visit.datagram, seed);
+            visits.push(visit);
+        }
+        visits.drain(..visits.len().saturating_sub(4 * MOST_CONFIRMERS));
+        let end = Instant::now() + pause;
+        while let Some((_, answer)) = await_answer(socket, &mut visits, end - Instant::now())? {
+            is_doubted = true;
+            if let Answer::Member(second) = answer {
+                let second = second.parse::<HostList>().unwrap_or_default();
+                let is_named =
+                    |it: &HostEntry| second.get(it.host).is_some_and(|too| too.key == it.key);
+                let both = HostList::from_iter(list.entries().iter().copied().filter(is_named));
+                if both.get(host).is_some() && both.entries().len() > 1 {
+                    return Ok(both);
+                }
+            }
+        }
+        pause = 2 * pause.min(LONGEST_PAUSE);
+        width = if is_doubted { 2 } else { MOST_CONFIRMERS };
+    }
+    Ok(list)
 }
 
 fn await_answer(

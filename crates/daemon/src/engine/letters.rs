@@ -17,7 +17,8 @@ impl Node {
         match mail {
             Mail::Request(id, request, caller, _parsed) => {
                 self.calls.insert(id, (request.coflow, caller));
-                self.plane.handle_request(now, id, request);
+                // It may have come since `now`, and no call may be dated before its files.
+                self.plane.handle_request(crate::clock::now(), id, request);
             }
             Mail::Abandon(id) => {
                 if self.calls.remove(&id).is_some() {

@@ -3,12 +3,13 @@
 //!
 //! **The file never names a move that the store has yet to sync,** or a power cut would pass for a restore.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tagflow_protocol::control::Plane;
 use tagflow_protocol::control::membership::Progress;
-use tagflow_protocol::{MILLISECOND, Nanos};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 use tagflow_store::Store;
 
 use super::belonging::spawn;
@@ -18,11 +19,12 @@ const NAME: &str = "witness";
 const LOOK_PERIOD: Nanos = 100 * MILLISECOND;
 
 pub struct Witness {
+    host: HostId,
     /// A thread that writes them has a clone.
     paths: Arc<[PathBuf]>,
     /// What the files said at the start.
     pub found: Option<Progress>,
-    /// One was written since the machine booted, so the machine as a whole has not gone back.
+    /// One was written in its place since the machine booted, so the machine is no clone and has not gone back.
     pub is_of_this_boot: bool,
     written: Option<Progress>,
     /// What is to be written once the store has synced so many changes.
@@ -32,7 +34,7 @@ pub struct Witness {
 
 impl Witness {
     /// There is one file beside the socket, and one in each of the service's directories that is apart from the store's.
-    pub fn read(config: &Config) -> Self {
+    pub fn read(config: &Config, host: HostId) -> Self {
         let mut states = state_directories();
         states.retain(|state| {
             !config
@@ -43,12 +45,13 @@ impl Witness {
         });
         let beside_socket = config.api.socket.with_added_extension(NAME);
         let paths = Arc::from_iter(states.iter().map(|it| it.join(NAME)).chain([beside_socket]));
-        let read = |path| parse(&std::fs::read_to_string(path).ok()?);
+        let read = |path: &PathBuf| parse(&place(path, host), &std::fs::read_to_string(path).ok()?);
         let all = Vec::from_iter(paths.iter().filter_map(read));
         let later = |a: Progress, b| if a.is_behind(b) { b } else { a };
         Self {
             found: all.iter().map(|it| it.0).reduce(later),
             is_of_this_boot: all.iter().any(|it| it.1),
+            host,
             paths,
             written: None,
             unsynced: None,
@@ -79,8 +82,8 @@ impl Witness {
         let is_due = |it: &mut (_, u64)| is_idle && store.stats().changes_synced >= it.1;
         if let Some((synced, _)) = self.unsynced.take_if(is_due) {
             self.written = Some(synced);
-            let paths = self.paths.clone();
-            spawn(move || write(&paths, synced));
+            let (paths, host) = (self.paths.clone(), self.host);
+            spawn(move || write(&paths, host, synced));
         }
         let is_done = progress.is_some() && progress == self.written;
         self.look_at = (!is_done).then_some(now + LOOK_PERIOD);
@@ -89,14 +92,15 @@ impl Witness {
 
 fn write(
     paths: &[PathBuf],
+    host: HostId,
     Progress {
         cluster,
         restored_ms,
         moves,
     }: Progress,
 ) {
-    let text = format!("{cluster} {restored_ms} {moves} {}\n", boot());
     for path in paths {
+        let text = format!("{cluster} {restored_ms} {moves} {}\n", place(path, host));
         // The socket's directory may have yet to be made.
         let _ = path.parent().map(std::fs::create_dir_all);
         if let Err(error) = files::replace(path, &text, |_| files::PRIVATE) {
@@ -106,7 +110,7 @@ fn write(
 }
 
 /// Also says whether it is of this boot.
-fn parse(text: &str) -> Option<(Progress, bool)> {
+fn parse(place: &str, text: &str) -> Option<(Progress, bool)> {
     let mut words = text.split_whitespace();
     let mut number = || words.next()?.parse().ok();
     let progress = Progress {
@@ -114,10 +118,20 @@ fn parse(text: &str) -> Option<(Progress, bool)> {
         restored_ms: number()?,
         moves: number()?,
     };
-    Some((progress, words.next()? == boot()))
+    Some((progress, words.next()? == place))
 }
 
-fn boot() -> String {
+/// Names the boot, the host and the file's directory, since containers share kernels and take turns on nodes.
+fn place(path: &Path, host: HostId) -> String {
     let name = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
-    name.unwrap_or_default().trim().into()
+    let directory = path
+        .with_file_name(".")
+        .metadata()
+        .map_or((0, 0), |it| (it.dev(), it.ino()));
+    format!(
+        "{}/{host}/{}/{}",
+        name.unwrap_or_default().trim(),
+        directory.0,
+        directory.1
+    )
 }

@@ -9,6 +9,7 @@ use utoipa::IntoParams;
 use super::auth::{Author, Known};
 use super::coflows::{Answer, answer, answer_parsed};
 use super::connections::Connection;
+use super::crowds::Kind;
 use super::extract::{Path, Query, require_version_7};
 use super::host::long_answer;
 use super::lease::announce;
@@ -60,6 +61,7 @@ pub async fn add(
     let convert = move |batch| addition(number, attempt, batch, (key, user));
     let _announced = announce(&app, id, &caller, &body);
     let (call, parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
+    let _turn = app.crowds.turn(id, &caller, Kind::Batch).await?;
     answer_parsed(&app, id, &caller, call, parsed).await
 }
 

@@ -24,6 +24,8 @@ use crate::config::Tenant;
 const STRANGERS: usize = 2_048;
 /// They go first while they hold over one in this many. They need some, to show a token at all.
 const LOBBY_SHARE: usize = 16;
+/// After a refusal for overload, so many of a connection's next calls are likely to be refused too.
+const CALLS_AFTER_REFUSAL: usize = 3;
 
 /// Which of the threads serves a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,7 @@ pub enum ApiThread {
     Raised,
     Ordinary,
     Own,
+    Refused,
 }
 
 pub struct Connections {
@@ -70,6 +73,8 @@ struct Place {
     bulk_calls: AtomicUsize,
     long_calls: AtomicUsize,
     calls_apart: AtomicUsize,
+    /// What is left of [`CALLS_AFTER_REFUSAL`].
+    doubtful_calls: AtomicUsize,
 }
 
 impl Connections {
@@ -130,6 +135,7 @@ impl Connections {
             bulk_calls: AtomicUsize::new(0),
             long_calls: AtomicUsize::new(0),
             calls_apart: AtomicUsize::new(0),
+            doubtful_calls: AtomicUsize::new(0),
         };
         Some((Connection(Arc::new(place)), closed))
     }
@@ -266,9 +272,18 @@ impl Connection {
         })
     }
 
+    pub fn note_answer(&self, is_overloaded: bool) {
+        let left = match is_overloaded {
+            true => CALLS_AFTER_REFUSAL,
+            false => self.0.doubtful_calls.load(Relaxed).saturating_sub(1),
+        };
+        self.0.doubtful_calls.store(left, Relaxed);
+    }
+
     /// The thread that its calls ask for.
     pub fn seat(&self) -> ApiThread {
         match [&self.0.calls_apart, &self.0.long_calls].map(|calls| calls.load(Relaxed)) {
+            [0, 0] if self.0.doubtful_calls.load(Relaxed) > 0 => ApiThread::Refused,
             [0, 0] => ApiThread::Raised,
             [0, _] => ApiThread::Ordinary,
             _ => ApiThread::Own,

@@ -1,11 +1,14 @@
 //! The calls that hold a coflow's lease for a client that may be too busy to renew it.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tagflow_api::CoflowId;
 use tagflow_protocol::request::{Call, Response};
+use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::auth::Known;
@@ -17,6 +20,9 @@ use super::process::Process;
 use super::shares::Client;
 use super::{App, Refusal};
 use crate::config::Tenant;
+
+/// It outlasts a change of steward, and keeps a reader that needs no keepers from waiting long for them.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -46,13 +52,10 @@ pub async fn hold(
     let (holders, pid) = (app.holders.clone(), connection.origin().pid());
     // It covers the time until the stored hold runs.
     let _meanwhile = app.engine.request(request(coflow, &caller, Call::Hold));
-    match app
-        .engine
-        .request(request(coflow, &caller, Call::Renew))
-        .await
-    {
-        Response::Renewed => {}
-        Response::Status(status) if !status.released => {}
+    let renewal = app.engine.request(request(coflow, &caller, Call::Renew));
+    match timeout(PATIENCE, renewal).await {
+        Ok(Response::Renewed) => {}
+        Ok(Response::Status(status)) if !status.released => {}
         _ => return Ok(Json(HoldTaken { held: false })),
     }
     let group = Client::group_of(&caller.tenant);

@@ -19,6 +19,7 @@ use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 use rustix::net::{SocketAddrAny, SocketFlags, acceptfrom_with, sockopt};
 use rustix::process::{Resource, getrlimit};
+use tagflow_api::Code;
 use tagflow_protocol::request::Lapse;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -210,6 +211,7 @@ async fn serve(
             let hold = |body: Body| body.map_err(move |error| (&call, error).1);
             let connection = connection.clone();
             router.call(request).map_ok(move |mut answer| {
+                connection.note_answer(answer.extensions().get() == Some(&Code::Overloaded));
                 if !answer.status().is_success() {
                     // A refused read leaves its client no bytes to take.
                     connection.loosen_hold(Lapse::Never);

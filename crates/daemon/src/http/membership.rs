@@ -1,7 +1,7 @@
 //! The operator's calls about the cluster's hosts and tokens.
 
 use std::sync::LazyLock;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use aws_lc_rs::hmac;
 use axum::Json;
@@ -14,6 +14,7 @@ use tagflow_api::{Code, HostId, Member, Membership, NewToken, Standing, TokenInf
 use tagflow_protocol::CoflowId;
 use tagflow_protocol::control::membership::{self, Change, GroupId, Proposal, Seat, Token};
 use tagflow_protocol::request::{self, Call, Caller, Error, Request};
+use tokio::sync::Mutex;
 use utoipa::IntoParams;
 
 use super::auth::{Monitor, Operator};
@@ -107,9 +108,15 @@ pub async fn remove(
     if destroyed {
         let others = with.split_terminator(',').map(str::parse);
         let all: Result<Vec<HostId>, _> = others.chain([Ok(host)]).collect();
-        let all = all.map_err(|_| Refusal::new(Code::BadRequest, "`with` takes host numbers"))?;
+        let mut all =
+            all.map_err(|_| Refusal::new(Code::BadRequest, "`with` takes host numbers"))?;
+        all.sort_unstable();
+        all.dedup();
         let chain = app.engine.chain();
-        chain.check_destroyed(&all, chain.epoch())?;
+        match app.engine.may_give_up() {
+            true => chain.check_given_up(&all, chain.epoch())?,
+            false => chain.check_destroyed(&all, chain.epoch())?,
+        }
         if !app.engine.is_accepting() && !chain.is_destroyed(host) {
             chain.check_sides(&all)?;
         }
@@ -245,8 +252,7 @@ pub async fn create_token(
     let mut secret = headers
         .get(REPEAT_HEADER)
         .map_or_else(JoinToken::generate, token_of_call);
-    // A machine with that release can join only by a token that is stored whole.
-    if super::fleet::runs(&app, "0.5.0").await {
+    if needs_whole_tokens(&app).await {
         secret = JoinToken::whole(secret.stored);
     }
     let now = SystemTime::now().duration_since(UNIX_EPOCH);
@@ -263,6 +269,17 @@ pub async fn create_token(
     let info = describe(app.engine.chain().token(token.id).unwrap_or(&token));
     let token = secret.to_string();
     Ok(Json(NewToken { token, info }))
+}
+
+/// Whether a host runs 0.5.0, whose machines can join only by a token that is stored whole. A round
+/// of questions waits for each dead host, so its "no" serves all calls of the next minute.
+async fn needs_whole_tokens(app: &App) -> bool {
+    static NONE_AT: Mutex<Option<Instant>> = Mutex::const_new(None);
+    let mut none_at = NONE_AT.lock().await;
+    if none_at.is_none_or(|at| at.elapsed() > Duration::from_secs(60)) {
+        *none_at = (!super::fleet::runs(app, "0.5.0").await).then(Instant::now);
+    }
+    none_at.is_none()
 }
 
 /// Each repeat of a call gets the same, since one that timed out may yet take effect.

@@ -1,8 +1,8 @@
 //! Errors as HTTP responses.
 
-use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use tagflow_api::{Code, Problem};
 use tagflow_protocol::request;
 
@@ -49,7 +49,14 @@ impl IntoResponse for Refusal {
             .map(|ms| [(header::RETRY_AFTER, ms.div_ceil(1_000))]);
         let challenge =
             (problem.code == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (status, retry, challenge, Json(problem)).into_response()
+        (
+            status,
+            retry,
+            challenge,
+            Extension(problem.code),
+            Json(problem),
+        )
+            .into_response()
     }
 }
 

@@ -5,6 +5,7 @@
 //! | `api`, [raised](crate::priority) | Every connection at first, and between calls |
 //! | The server's own, an ordinary one | Reads and long bodies, and clients that have spent their ration |
 //! | `read` | One long read. One thread cannot copy to sockets as fast as a disk reads |
+//! | `refused`, raised too | Connections that have just had `overloaded`, in rounds. A call costs several times less among many |
 
 use std::cell::RefCell;
 use std::future::{pending, poll_fn};
@@ -25,7 +26,7 @@ use super::shares::{Client, Group};
 use crate::clock;
 use crate::priority::{Raised, Ration};
 
-/// The percent of a core that the raised thread may use, and of that one tenant and one process.
+/// The percent of a core that the raised threads may use, and of that one tenant and one process.
 const THREAD_PERCENT: u64 = 50;
 const TENANT_PERCENT: u64 = 25;
 const PROCESS_PERCENT: u64 = 15;
@@ -33,9 +34,11 @@ const PROCESS_PERCENT: u64 = 15;
 const SAVED: Nanos = 100 * MILLISECOND;
 /// A connection that is always ready takes this many steps before other sockets are looked at.
 const STEPS_PER_LOOK: u32 = 4;
+/// Between two rounds of the `refused` thread.
+const REST: Duration = Duration::from_millis(50);
 
 thread_local! {
-    /// Only the `api` thread has one, and when it is next to be raised again.
+    /// Only a raised thread has one, and when it is next to be raised again.
     static RAISED: RefCell<Option<(Raised, Option<Nanos>)>> = const { RefCell::new(None) };
 }
 
@@ -45,30 +48,37 @@ pub struct Threads {
     pub pool: Pool,
     raised: Handle,
     ordinary: Handle,
+    refused: Handle,
     /// Of the clients that have used the raised thread lately.
     rations: Mutex<FxHashMap<Group, Ration>>,
 }
 
 impl Threads {
-    /// Starts the `api` thread, for the life of the process. The caller's runtime is the ordinary one.
+    /// Starts the `api` and `refused` threads, for the life of the process. The caller's runtime is the ordinary one.
     pub fn start(realtime: bool) -> io::Result<Arc<Self>> {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .event_interval(STEPS_PER_LOOK)
             .build()?;
+        let rounds = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(|| thread::sleep(REST))
+            .build()?;
         let threads = Self {
+            refused: rounds.handle().clone(),
             pool: Pool::new(Handle::current()),
             raised: runtime.handle().clone(),
             ordinary: Handle::current(),
             rations: Mutex::default(),
         };
-        thread::Builder::new().name("api".into()).spawn(move || {
-            RAISED.set(Some((
-                Raised::begin(realtime, ration(THREAD_PERCENT)),
-                None,
-            )));
-            runtime.block_on(pending::<()>());
-        })?;
+        let shared = ration(THREAD_PERCENT);
+        for (name, runtime) in [("api", runtime), ("refused", rounds)] {
+            let ration = shared.clone();
+            thread::Builder::new().name(name.into()).spawn(move || {
+                RAISED.set(Some((Raised::begin(realtime, ration), None)));
+                runtime.block_on(pending::<()>());
+            })?;
+        }
         Ok(Arc::new(threads))
     }
 
@@ -82,6 +92,7 @@ impl Threads {
         let runtime = match seat {
             ApiThread::Raised => &self.raised,
             ApiThread::Ordinary | ApiThread::Own => &self.ordinary,
+            ApiThread::Refused => &self.refused,
         };
         let runtime = runtime.clone();
         let mut stay: Serving = Box::pin(async move {
@@ -117,8 +128,8 @@ impl Threads {
         let (client, now) = (connection.client(), clock::now());
         if seat == ApiThread::Raised {
             self.charge(client, now, now - start);
-            check_ration(now);
         }
+        check_ration(now);
         let wanted = match connection.seat() {
             ApiThread::Raised if !self.has_ration(client, seat, now) => ApiThread::Ordinary,
             wanted => wanted,
@@ -137,7 +148,7 @@ impl Threads {
         let mut own = groups.iter().filter_map(|group| rations.get(group));
         own.all(|ration| match seat {
             ApiThread::Raised => !ration.is_spent(now),
-            ApiThread::Ordinary | ApiThread::Own => ration.restored_at() <= now,
+            _ => ration.restored_at() <= now,
         })
     }
 
@@ -167,10 +178,6 @@ fn own_thread(runtime: Handle) -> io::Result<mpsc::Sender<Serving>> {
     let run = move || work.recv().map(|work| runtime.block_on(work));
     thread::Builder::new().name("read".into()).spawn(run)?;
     Ok(sender)
-}
-
-pub fn is_raised_thread() -> bool {
-    RAISED.with_borrow(Option::is_some)
 }
 
 /// Every task that may run on the raised thread goes through this, or through [`Threads::serve`].
@@ -230,6 +237,7 @@ mod tests {
         match thread::current().name() {
             Some("api") => ApiThread::Raised,
             Some("read") => ApiThread::Own,
+            Some("refused") => ApiThread::Refused,
             _ => ApiThread::Ordinary,
         }
     }
@@ -249,6 +257,22 @@ mod tests {
             while seat() != ApiThread::Raised {
                 yield_now().await;
             }
+        };
+        served(&threads, ("a", 1), visit).await;
+    }
+
+    #[tokio::test]
+    async fn a_refused_connection_is_served_in_rounds_for_a_few_calls() {
+        let threads = Threads::start(false).unwrap();
+        let visit = async |connection: Connection| {
+            for is_overloaded in [true, false, false] {
+                connection.note_answer(is_overloaded);
+                yield_now().await;
+                assert_eq!(seat(), ApiThread::Refused);
+            }
+            connection.note_answer(false);
+            yield_now().await;
+            assert_ne!(seat(), ApiThread::Refused);
         };
         served(&threads, ("a", 1), visit).await;
     }

@@ -6,7 +6,7 @@
 //! | 4 | [`WIRE_VERSION`] |
 //! | 5 | [`Kind`] in the low four bits, and in the high four a burst's stripe or a message's [mark](super::way) |
 //! | 6-9 | the destination's number for the session |
-//! | 10-13 | the datagram's number in the session, which is the nonce. In a handshake, the high half of the source's number |
+//! | 10-13 | the datagram's number in the session. In a handshake, the high half of the source's number |
 //!
 //! The first five bytes keep their meaning in every version.
 

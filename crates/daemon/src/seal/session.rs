@@ -41,7 +41,7 @@ pub struct Session {
     sealing: Cipher,
     opening: Cipher,
     /// Datagrams sealed so far, and the most that the key may seal.
-    sealed: AtomicU64,
+    pub(super) sealed: AtomicU64,
     limit: u64,
     pub(super) begun_at: Nanos,
     /// When it was last taken to seal with, to within a second.
@@ -60,7 +60,6 @@ impl Session {
         agreed: Agreed,
         way: Arc<Latch<Way>>,
     ) -> Self {
-        let key = |bytes: [u8; 32]| Cipher::new(bytes.first_chunk().expect("it is longer"));
         Self {
             host: settings.host,
             peer: peer.host,
@@ -71,8 +70,8 @@ impl Session {
             version: agreed.version,
             run: agreed.run,
             branch: agreed.branch,
-            sealing: key(agreed.sealing),
-            opening: key(agreed.opening),
+            sealing: Cipher::new(agreed.mode, &agreed.sealing),
+            opening: Cipher::new(agreed.mode, &agreed.opening),
             sealed: AtomicU64::new(0),
             // The header has four bytes for a datagram's number.
             limit: (2 * settings.rotate_datagrams).min(1 << 32),
@@ -92,7 +91,7 @@ impl Session {
         self.datagrams_sealed() >= self.limit / 2 || now >= self.begun_at + ROTATE_AGE
     }
 
-    /// Takes `count` unused nonces, unless the key is worn out.
+    /// Takes `count` unused numbers, unless the key is worn out.
     fn reserve(&self, count: usize) -> Option<u64> {
         let first = self.sealed.fetch_add(count as u64, Relaxed);
         (first + count as u64 <= self.limit).then_some(first)

@@ -3,6 +3,7 @@
 use std::iter::from_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use proptest::prelude::*;
 use tagflow_protocol::control::membership::{Chain, Change, Entry, Proposal, Token};
@@ -367,6 +368,35 @@ fn a_host_that_restarts_in_the_same_state_uses_other_keys() {
     let (first, second) = (sealed(), sealed());
     assert_eq!(first[..HEADER_BYTES], second[..HEADER_BYTES]);
     assert_ne!(first[HEADER_BYTES..][..13], second[HEADER_BYTES..][..13]);
+}
+
+#[test]
+fn a_host_that_resumes_from_a_snapshot_of_its_memory_repeats_no_key_stream() {
+    let mut pair = Pair::new(1 << 20);
+    assert!(pair.say(0, b"before"));
+    let session = pair.hosts[0].session(pair.now, 1).unwrap();
+    let snapshot = session.datagrams_sealed();
+    let streams = [b'a', b'b'].map(|last| {
+        session.sealed.store(snapshot, Relaxed);
+        let datagram = session.seal(Kind::Message, 0, &[&[0; 16][..], &[last]].concat());
+        datagram.unwrap()[HEADER_BYTES..][..16].to_vec()
+    });
+    assert_ne!(streams[0], streams[1]);
+}
+
+#[test]
+#[should_panic(expected = "the peer must wait")] // Expected to fail
+fn a_strangers_flood_delays_no_session() {
+    let mut pair = Pair::new(1 << 20);
+    let mut stranger = boot(0, 7, 1 << 20);
+    stranger.reload(key(5).into(), [5, 6]);
+    stranger.greet(0, 1);
+    let (_, hello) = stranger.poll().unwrap();
+    let header = envelope::Header::decode(&hello).unwrap();
+    for _ in 0..5_000 {
+        pair.hosts[1].handle(0, Signal::Handshake(header, hello.clone()));
+    }
+    assert!(pair.say(0, b"hello"), "the peer must wait");
 }
 
 #[test]

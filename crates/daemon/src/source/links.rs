@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use super::mounts;
 use super::quiet::changed_ns;
 use crate::user_ids;
 
@@ -21,20 +22,27 @@ pub fn resolve(path: &Path, follow: impl Fn(&Path, &Metadata) -> bool) -> PathBu
     resolve_in_steps(path, follow, drop)
 }
 
-/// The latest time at which a link or directory on the way to a file shows that it may have got its name.
-/// That moves its own change time and its parent's. A new entry in a directory hides its rename.
-pub(super) fn last_redirected(file: &Path) -> u64 {
+/// The latest time at which a link, directory or mount on the way to a file may have got its name. A rename moves its own change
+/// time and its parent's, and so does a new entry in each. Outside the roots, where `is_clients` is false and only an
+/// operator moves directories, one whose last change was to its entries is taken to have stayed.
+pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -> u64 {
     let named_at = |path: &Path| {
         let meta = path.symlink_metadata().ok()?;
         let is_moved = (meta.ctime(), meta.ctime_nsec()) != (meta.mtime(), meta.mtime_nsec());
-        let shows = meta.is_symlink() || (meta.is_dir() && is_moved);
-        let parent = path.parent().filter(|_| shows)?.symlink_metadata().ok()?;
+        // What is bound here is renamed in another parent.
+        if is_moved && meta.is_dir() && path.parent().is_some() && mounts::is_point(path) {
+            return Some(changed_ns(&meta));
+        }
+        let counts = |parent: &&Path| {
+            meta.is_symlink() || (meta.is_dir() && (is_moved || is_clients(parent)))
+        };
+        let parent = path.parent().filter(counts)?.symlink_metadata().ok()?;
         Some(changed_ns(&meta).min(changed_ns(&parent)))
     };
     let latest = Cell::new(0);
     let note = |path: &Path| {
         let times = path.ancestors().filter_map(named_at);
-        latest.set(times.fold(latest.get(), u64::max));
+        latest.set(times.fold(latest.get().max(mounts::last_change(path)), u64::max));
     };
     note(&resolve(file, |link, _| {
         note(link);

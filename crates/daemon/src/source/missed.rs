@@ -2,25 +2,36 @@
 //! `journal/bytes-of-the-call.md` has the reasons.
 
 use std::path::Path;
-use std::time::Duration;
+use std::sync::Mutex;
 
-use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::io::History;
 use tagflow_protocol::request::Code;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::pinned::Pinned;
-use super::{Fault, links, unusable};
+use super::{Fault, Roots, links, unusable};
 use crate::clock;
 
-/// How far two hosts' logical clocks may be apart. The steward answers no call so soon without its sender.
+/// How far two hosts' logical clocks may be apart. The steward answers no call so soon, unless the log has its sums.
 const DATE_SLACK: Nanos = 25 * MILLISECOND;
 /// A writeback that fails within this time of a call is like one that fails before it.
 const MOST_UNWATCHED: Nanos = SECOND;
-/// The same between two looks for a late source.
+/// The same for a stop in the looking for late sources.
 const MOST_UNSOUGHT: Nanos = 3 * SECOND;
 /// The kernel writes a file out after half a minute, so by this age that has succeeded or failed.
 const WRITTEN_OUT: Nanos = 600 * SECOND;
+
+/// Since when late sources have been looked for with no stop, however long a round of them takes. The opener's threads
+/// call it several times a second while any is awaited.
+pub(super) fn looking_since() -> Nanos {
+    static SPAN: Mutex<(Nanos, Nanos)> = Mutex::new((0, 0));
+    let (since, until) = &mut *SPAN.lock().unwrap();
+    let now = clock::now();
+    if now - std::mem::replace(until, now) > MOST_UNSOUGHT {
+        *since = now;
+    }
+    *since
+}
 
 /// One that an earlier release took has no date, and left no sums. It needs neither proof, so that its coflow resumes.
 pub(super) struct Call {
@@ -40,11 +51,10 @@ pub(super) struct Call {
 impl Call {
     /// A late source was last known to be missing at `absent_at`.
     pub fn new(history: History, absent_at: Option<Nanos>) -> Self {
-        let now = clock::now();
-        let wall = Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default();
+        let (now, wall) = clock::now_with(clock::kernel_time);
         let age = history.called_at.map(|at| (now as i64 - at).max(0) as u64);
         let is_overdue = match absent_at {
-            Some(at) => now - at > MOST_UNSOUGHT,
+            Some(at) => at < looking_since(),
             None => age > Some(MOST_UNWATCHED),
         };
         Self {
@@ -67,11 +77,21 @@ impl Call {
         }
     }
 
-    /// Succeeds unless a link or directory on the way to this file shows that it was put there since.
-    pub fn check_way(&self, file: &Pinned) -> Result<(), Fault> {
-        let cause = "is behind a link or directory that has changed since its call, and its sender had \
+    /// Succeeds unless the file can have been mapped and stored to since, with no time moved.
+    pub fn check_unmapped(&self, file: &Pinned) -> Result<(), Fault> {
+        let cause = "is on tmpfs, where a memory map may have changed it unseen since its call, and its sender had \
                      yet to read it; submit it with `await_senders`, or declare its `crc32c`";
-        let look = || links::last_redirected(Path::new(&*file.path));
+        match file.may_hide_map {
+            true => Err(unusable(Code::SourceChanged, &file.path, cause)),
+            false => Ok(()),
+        }
+    }
+
+    /// Succeeds unless a link, directory or mount on the way to this file may have been put there since.
+    pub fn check_way(&self, file: &Pinned, roots: &Roots) -> Result<(), Fault> {
+        let cause = "is behind a link, directory or mount that has changed since its call, and its sender had \
+                     yet to read it; submit it with `await_senders`, or declare its `crc32c`";
+        let look = || links::last_redirected(Path::new(&*file.path), |it| roots.contain(it));
         match *file.redirected_ns.get_or_init(look) > self.at + DATE_SLACK {
             true => Err(unusable(Code::SourceChanged, &file.path, cause)),
             false => Ok(()),

@@ -6,13 +6,15 @@
 //! The kernel does not say when it was made, so the daemon notes when it first sees each. That
 //! record outlasts the daemon and its data disks.
 
+mod points;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{LazyLock, Mutex, OnceLock};
+use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -20,6 +22,10 @@ use rustix::fs::{major, minor};
 use rustix::io::retry_on_intr;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
+use tagflow_protocol::Nanos;
+
+use self::points::MountPoints;
+use crate::clock;
 
 const DIRECTORIES: [&str; 3] = ["/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/btrfs"];
 const MOUNTINFO: &str = "/proc/self/mountinfo";
@@ -50,12 +56,15 @@ struct Table {
     /// The failures that each has counted, if any, and when that count was first seen.
     #[serde(default)]
     failures: BTreeMap<Mount, (u64, SystemTime)>,
+    #[serde(default = "MountPoints::as_of_boot")]
+    points: MountPoints,
 }
 
 impl Table {
     /// For the first daemon of a boot, which takes the mounts that it finds for the boot's own.
     fn as_of_boot() -> Self {
         Self {
+            points: MountPoints::as_of_boot(),
             boot: BOOT.clone(),
             seen_at: present().map(|mount| (mount, Duration::ZERO)).collect(),
             failures: BTreeMap::new(),
@@ -63,6 +72,8 @@ impl Table {
     }
 
     fn refresh(&mut self) {
+        self.points
+            .refresh(clock::kernel_time().as_nanos() as Nanos);
         let dated = |mount| {
             (
                 mount,
@@ -119,12 +130,26 @@ pub(super) fn age(mount: Option<Mount>) -> Duration {
 
 /// The same for the newest of all.
 pub(super) fn least_age() -> Duration {
+    let newest = current().seen_at.values().copied().max();
+    uptime().saturating_sub(newest.unwrap_or_default())
+}
+
+/// When something was last seen to be mounted or unmounted along a path with no links, on the clock that dates files.
+pub(super) fn last_change(path: &Path) -> Nanos {
+    current().points.last_change(path)
+}
+
+pub(super) fn is_point(path: &Path) -> bool {
+    current().points.has(path)
+}
+
+fn current() -> MutexGuard<'static, Table> {
     let mut table = TABLE.lock().unwrap();
     let at_once = Some(&Timespec::default());
     if CHANGES.get().map(|it| await_change(it, at_once)) != Some(Ok(0)) {
         table.refresh();
     }
-    uptime().saturating_sub(table.seen_at.values().copied().max().unwrap_or_default())
+    table
 }
 
 /// Gives 1 if the mounts have changed since this descriptor last said so.

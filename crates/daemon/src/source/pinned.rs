@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
-use rustix::fs::makedev;
+use rustix::fs::{OFlags, StatVfsMountFlags, fcntl_setfl, makedev};
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::io::{Assurance, FileState};
 use tagflow_protocol::request::{Code, Error};
@@ -46,6 +46,15 @@ enum Medium {
     Other,
 }
 
+impl Medium {
+    /// So that the daemon's reads do not set [`Pinned::may_hide_map`]. It may do that only to its own user's files.
+    fn spare_access_time(&self, file: &File) {
+        if *self == Self::Memory {
+            let _ = fcntl_setfl(file, OFlags::NOATIME);
+        }
+    }
+}
+
 /// A file's device, number and time of birth. Its caller's right to read it was checked, and holds
 /// for no other file that takes its name or its number.
 pub(super) type Identity = (u64, u64, Option<SystemTime>);
@@ -77,6 +86,8 @@ pub(super) struct Pinned {
     shows_writers: bool,
     /// It has no guard, and can have a writer that no lease shows.
     pub hides_writers: bool,
+    /// It is on tmpfs, where a map moves only the access time, and that only if it is not the latest.
+    pub may_hide_map: bool,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
@@ -90,7 +101,8 @@ impl Pinned {
     /// With `guarded`, also tries to show that the file gets no writer from now on.
     pub fn open(roots: &Roots, path: &str, guarded: bool) -> Result<(File, Arc<Self>), Fault> {
         let file = roots.open(path, Wait::AsNeeded)?;
-        let kind = retry_on_intr(|| rustix::fs::fstatfs(&file)).map_or(0, |it| it.f_type as u32);
+        let about = retry_on_intr(|| rustix::fs::fstatfs(&file));
+        let (kind, flags) = about.map_or((0, 0), |it| (it.f_type as u32, it.f_flags as u64));
         let disk = DISKS.contains(&kind);
         let medium = match kind {
             TMPFS => Medium::Memory,
@@ -102,6 +114,7 @@ impl Pinned {
             }
             _ => Medium::Other,
         };
+        medium.spare_access_time(&file);
         // Elsewhere a lease may miss writers: those on other hosts, or that map an overlay's file.
         let is_local = disk || kind == TMPFS;
         let shows_writers = !NEEDS_SERVERS_LEASE.contains(&kind);
@@ -129,6 +142,8 @@ impl Pinned {
             ),
             _ => (None, false),
         };
+        let is_unread = flags & StatVfsMountFlags::NOATIME.bits() == 0
+            && (meta.atime(), meta.atime_nsec()) <= (meta.ctime(), meta.ctime_nsec());
         let pinned = Self {
             path: path.into(),
             length: meta.len(),
@@ -140,6 +155,7 @@ impl Pinned {
             was_old: is_old(&meta),
             medium,
             hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
+            may_hide_map: kind == TMPFS && meta.len() > 0 && !is_unread,
             guard,
             is_on_local_disk: disk,
             may_lack_sign: disk && !is_counted,
@@ -155,7 +171,7 @@ impl Pinned {
 
     /// Opens whatever has the file's name now.
     pub fn reopen(&self, roots: &Roots, wait: Wait) -> Result<File, Fault> {
-        roots.open(&self.path, wait)
+        (roots.open(&self.path, wait)).inspect(|file| self.medium.spare_access_time(file))
     }
 
     /// Whether the name is seen to have this file still, with its old times. It opens nothing, and

@@ -11,7 +11,7 @@ use super::roots::io_fault;
 use super::{Fault, Roots, Wait, error};
 
 /// Succeeds if the file has this length and digest, or has gone. It may wait for a disk.
-pub fn check_kept(roots: &Roots, path: &str, saved: (u64, Option<Digest>)) -> Result<(), Error> {
+pub fn check_kept(roots: &Roots, path: &str, saved: (u64, Digest)) -> Result<(), Error> {
     match has(roots, path, saved) {
         Ok(true) | Err(Fault::Absent(_)) => Ok(()),
         Ok(false) => {
@@ -23,7 +23,7 @@ pub fn check_kept(roots: &Roots, path: &str, saved: (u64, Option<Digest>)) -> Re
     }
 }
 
-fn has(roots: &Roots, path: &str, (length, digest): (u64, Option<Digest>)) -> Result<bool, Fault> {
+fn has(roots: &Roots, path: &str, (length, digest): (u64, Digest)) -> Result<bool, Fault> {
     let (file, fault) = (roots.open(path, Wait::AsNeeded)?, |it| io_fault(path, it));
     if file.metadata().map_err(fault)?.len() != length {
         return Ok(false);
@@ -34,5 +34,5 @@ fn has(roots: &Roots, path: &str, (length, digest): (u64, Option<Digest>)) -> Re
         file.read_exact_at(step, at).map_err(fault)?;
         partial.add(length, at, step);
     }
-    Ok(partial.finish(length) == digest)
+    Ok(partial.finish(length) == Some(digest))
 }

@@ -8,8 +8,8 @@ use nix::unistd::Gid;
 use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, getxattr, openat};
 use rustix::io::{Errno, Result};
 
-use super::Wait;
 use super::users::groups_of;
+use super::{Wait, nfs4};
 use crate::user_ids;
 
 const READ: u32 = 4;
@@ -70,6 +70,9 @@ impl Rights {
         let (mut at, mut names) = (openat(CWD, start, flags, Mode::empty())?, below.iter());
         loop {
             let stat = fstat(&at)?;
+            if uid != Some(stat.st_uid) && nfs4::may_deny(at.as_fd(), needed(&stat) == SEARCH)? {
+                return Ok(false);
+            }
             let acl = read_acl(at.as_fd())?;
             let mut failure = None;
             let ask = |wanted: &[Gid]| {

@@ -13,6 +13,7 @@ use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::{Errno, retry_on_intr};
 use tagflow_protocol::request::Code;
 
+use super::hard_links::may_be_planted;
 use super::late::Looks;
 use super::links::{Resolved, is_operators, resolve, resolve_all};
 use super::private::Private;
@@ -203,6 +204,10 @@ impl Roots {
         roots.find_map(|root| Some((root, root.below(path)?)))
     }
 
+    pub(super) fn contain(&self, path: &Path) -> bool {
+        self.find(path).is_some()
+    }
+
     /// Opens a regular file.
     pub(super) fn open(&self, path: &str, wait: Wait) -> Result<File, Fault> {
         let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);
@@ -286,6 +291,16 @@ impl Roots {
         let is_private = || self.private.has(&file, &meta);
         if wait == Wait::AsNeeded && is_private().map_err(|cause| io_fault(path, cause))? {
             return Err(forbidden("is one of the daemon's own files"));
+        }
+        // Nothing but the name then says that the file is the tenant's.
+        if wait == Wait::AsNeeded
+            && self.rights == Rights::Daemon
+            && root.descent.is_some()
+            && may_be_planted(&file, &meta).map_err(|cause| io_fault(path, cause))?
+        {
+            return Err(forbidden(
+                "may be a hard link that another user has made: set fs.protected_hardlinks",
+            ));
         }
         Ok(file)
     }

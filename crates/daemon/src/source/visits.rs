@@ -83,12 +83,11 @@ fn a_path_counts_against_the_device_that_its_links_lead_to() {
     symlink("/dev/shm/none/there", dir.path().join("link")).unwrap();
     for name in ["link", "link/below"] {
         // Another test may have filled the device for a while.
-        let visit = loop {
-            match Visit::along(&dir.path().join(name)) {
-                Ok(visit) => break visit,
-                Err(_) => std::thread::sleep(std::time::Duration::from_millis(10)),
-            }
-        };
+        let tries = (0..6_000).find_map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            Visit::along(&dir.path().join(name)).ok()
+        });
+        let visit = tries.expect("the device stays full");
         assert_eq!(visit.0, Path::new("/dev/shm").metadata().unwrap().dev());
     }
 }

@@ -167,14 +167,24 @@ impl Plane {
         self.control.cx.acceptance().is_some()
     }
 
+    /// Whether an operator may declare a quorum destroyed here.
+    pub fn may_give_up(&self) -> bool {
+        self.control.cx.may_give_up()
+    }
+
     /// Gives it, before any other event, the last [`Self::progress`] that the machine remembers apart from the
-    /// host's disks. With none, they may be clones of a machine that is only paused.
+    /// host's disks.
     pub fn handle_witness(&mut self, witnessed: Option<Progress>) {
         let cx = &mut self.control.cx;
-        if witnessed.is_none_or(|it| it.cluster != cx.chain().cluster()) && cx.is_away_from_seat() {
-            cx.set_bare(true);
-        }
         witnessed.into_iter().for_each(|it| cx.note_witness(it));
+    }
+
+    /// Nothing shows that this machine has run the host since it booted. If it has a new address, it may be
+    /// the clone of one that is only paused.
+    pub fn handle_new_machine(&mut self) {
+        if self.control.cx.is_away_from_seat() {
+            self.control.cx.set_bare(true);
+        }
     }
 
     /// How far the groups have moved, unless the chain is in doubt.

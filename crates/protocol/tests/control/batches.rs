@@ -439,3 +439,49 @@ fn an_heir_reads_its_batch_back_before_the_former_copy_goes() {
         assert_eq!(cluster.stored_bytes(7), FLOW_BYTES);
     }
 }
+
+#[test]
+fn a_refused_first_batch_fails_no_other() {
+    let (mut cluster, id) = opened(4);
+    cluster.capacities.insert(2, 5 * FLOW_BYTES / 2);
+    cluster.report_space(2);
+    for (number, senders) in [(0, 3), (1, 3), (2, 1)] {
+        cluster.start(0, id, add(number, &vec![1; senders], &[2]));
+    }
+    cluster.sleep(SECOND);
+    let full = Some(Code::NoSpace);
+    assert_eq!(events(&mut cluster, id), [(0, full), (1, full), (2, None)]);
+}
+
+#[test]
+fn each_batch_gives_a_dead_host_the_whole_timeout() {
+    let (mut cluster, id) = opened(8);
+    cluster.kill(6);
+    cluster.ok(0, id, add(0, &[3], &[6]));
+    cluster.sleep(50 * SECOND);
+    cluster.ok(0, id, add(1, &[3], &[6]));
+    cluster.sleep(40 * SECOND);
+    cluster.boot(6);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(
+        events(&mut cluster, id),
+        [(0, Some(Code::HostLost)), (1, None)]
+    );
+}
+
+#[test]
+fn so_does_a_reroute_to_a_dead_host_that_has_a_dropped_batch() {
+    let (mut cluster, id) = saved_only_on_host_6();
+    cluster.ok(0, id, add(1, &[2], &[6]));
+    cluster.sleep(SECOND);
+    cluster.kill(6);
+    cluster.ok(0, id, Call::Withdraw { number: 1 });
+    cluster.sleep(70 * SECOND);
+    cluster.kill(7);
+    cluster.ok(0, id, add(2, &[2], &[7]));
+    cluster.sleep(50 * SECOND);
+    cluster.ok(0, id, reroute(0, &[], &[(7, 6)]));
+    cluster.sleep(40 * SECOND);
+    cluster.boot(6);
+    assert_eq!(verdict(&mut cluster, id), Ok(2));
+}

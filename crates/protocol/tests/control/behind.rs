@@ -9,7 +9,7 @@ use crate::membership::{await_handovers, change_list};
 use crate::moves::{admit, ask, isolate};
 use crate::restored::issue;
 
-fn declare(cluster: &mut Cluster, at: HostId, hosts: &[HostId]) -> bool {
+pub fn declare(cluster: &mut Cluster, at: HostId, hosts: &[HostId]) -> bool {
     let call = |host| Call::Propose(Proposal::Change(Change::Destroyed(host)));
     let calls = Vec::from_iter(
         hosts
@@ -137,24 +137,6 @@ fn a_founder_that_died_in_the_first_write_can_be_declared_after_a_power_cut() {
         (0..3).for_each(|host| cluster.boot(host));
         cluster.sleep(5 * SECOND);
         assert!(declare(&mut cluster, 0, &[3]), "{steps}");
-    }
-}
-
-#[test]
-fn an_open_coflow_takes_no_more_only_if_every_keeper_was_restored() {
-    for (size, restored) in [(1, 1), (3, 2), (3, 3), (6, 5), (6, 6)] {
-        let mut cluster = Cluster::new(size);
-        let id = cluster.id();
-        cluster.ok(0, id, open());
-        cluster.sleep(SECOND);
-        cluster.copies = (1..restored).collect();
-        (0..size).for_each(|host| cluster.boot(host));
-        cluster.on(0, |host, now| host.handle_restore_accepted(now));
-        cluster.sleep(10 * SECOND);
-        cluster.copies.clear();
-        (0..size).for_each(|host| cluster.boot(host));
-        let is_refused = ask(&mut cluster, 0, &[id], Call::Seal) == [Err(Code::Conflict)];
-        assert_eq!(is_refused, restored == size, "{restored} of {size}");
     }
 }
 

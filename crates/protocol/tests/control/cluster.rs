@@ -44,6 +44,8 @@ impl From<(HostId, Packet)> for Input {
 pub struct Disk {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub flows: BTreeMap<FlowKey, StoredFlow>,
+    /// Those on a second disk, which is not mounted.
+    pub away: BTreeMap<FlowKey, StoredFlow>,
     pub names: BTreeMap<Ticket, CoflowId>,
 }
 
@@ -614,6 +616,7 @@ impl Cluster {
             }
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
+                disk.away.retain(|key, _| key.ticket != ticket);
                 disk.names.remove(&ticket);
                 self.after_sync(host, Input::Freed);
             }

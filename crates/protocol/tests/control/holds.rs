@@ -1,10 +1,11 @@
 //! A hold keeps the lease from its start to its end, whatever part its host has in the coflow.
 
 use tagflow_protocol::request::{Call, Code, Response};
-use tagflow_protocol::{MILLISECOND, SECOND};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
 use crate::lapses::{LEASE, complete};
+use crate::membership::change_list;
 use crate::reroutes::cut_off;
 
 #[test]
@@ -81,6 +82,7 @@ fn a_renewal_succeeds_only_for_a_reader_of_a_coflow_that_is_there() {
     }
 }
 
+/// The cut comes before any other host has heard of the hold.
 #[test]
 #[should_panic(expected = "it has lapsed")] // Expected to fail
 fn a_hold_outlasts_a_cut_of_over_a_host_timeout() {
@@ -89,4 +91,127 @@ fn a_hold_outlasts_a_cut_of_over_a_host_timeout() {
     cut_off(&mut cluster, 5);
     cluster.sleep(120 * SECOND);
     assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "it has lapsed");
+}
+
+/// As `PUT .../holds` takes one.
+fn confirmed_hold(cluster: &mut Cluster, host: HostId, id: CoflowId) -> u64 {
+    let hold = cluster.start(host, id, Call::Hold);
+    let renewed = cluster.call(host, id, Call::Renew);
+    assert!(matches!(renewed, Response::Renewed | Response::Status(_)));
+    hold
+}
+
+#[test]
+fn a_confirmed_hold_outlasts_its_hosts_eviction_and_its_steward() {
+    for (hosts, host) in [(12, 0), (12, 2), (12, 5), (30, 0), (30, 2), (30, 5)] {
+        let case = format!("host {host} of {hosts}");
+        let (mut cluster, id) = complete(hosts, 0, &[2, 3]);
+        let hold = confirmed_hold(&mut cluster, host, id);
+        (cluster.network.cuts).extend((0..hosts).flat_map(|it| [(host, it), (it, host)]));
+        if host != 0 {
+            cluster.boot(0);
+        }
+        cluster.sleep(900 * SECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep(60 * SECOND);
+        assert_eq!(cluster.stored_bytes(3), FLOW_BYTES, "{case}");
+        cluster.on(host, |host, _| host.abandon_request(hold));
+        cluster.sleep(150 * SECOND);
+        assert_eq!(cluster.stored_bytes(3), 0, "{case}");
+    }
+}
+
+#[test]
+fn a_receiver_soon_records_a_read_under_a_long_lease() {
+    let mut cluster = Cluster::new(12);
+    let id = cluster.id();
+    let submit = Call::Submit {
+        whole: Some(shuffle(&[1], &[2, 3])),
+        estimate: None,
+        lease_ms: Some(600_000),
+    };
+    cluster.ok(0, id, submit);
+    cluster.ok(0, id, Call::Wait);
+    cluster.start(2, id, Call::Hold);
+    cluster.sleep(6 * SECOND);
+    cut_off(&mut cluster, 2);
+    cluster.sleep(1_000 * SECOND);
+    assert_eq!(cluster.stored_bytes(3), FLOW_BYTES);
+}
+
+#[test]
+fn a_dead_hosts_hold_ends_when_the_host_restarts_or_is_removed() {
+    let ends: [fn(&mut Cluster); 2] = [
+        |cluster| cluster.boot(11),
+        |cluster| change_list(cluster, 0..11),
+    ];
+    for end in ends {
+        let (mut cluster, id) = complete(12, 0, &[2]);
+        confirmed_hold(&mut cluster, 11, id);
+        cluster.kill(11);
+        cluster.sleep(200 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+        end(&mut cluster);
+        cluster.sleep(100 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), 0);
+    }
+}
+
+#[test]
+fn a_host_that_dies_after_its_hold_has_ended_keeps_no_lease() {
+    for host in [2, 5] {
+        let (mut cluster, id) = complete(12, 0, &[2, 3]);
+        let hold = confirmed_hold(&mut cluster, host, id);
+        cluster.on(host, |host, _| host.abandon_request(hold));
+        cluster.sleep(2 * SECOND);
+        cluster.kill(host);
+        cluster.sleep(100 * SECOND);
+        assert_eq!(cluster.stored_bytes(3), 0, "host {host}");
+    }
+}
+
+#[test]
+fn the_end_of_one_hold_does_not_end_the_next() {
+    for gap_ms in (0..1_200).step_by(20) {
+        let (mut cluster, id) = complete(12, 0, &[2]);
+        cluster.network.delay = 20 * MILLISECOND;
+        let hold = confirmed_hold(&mut cluster, 5, id);
+        cluster.on(5, |host, _| host.abandon_request(hold));
+        cluster.sleep(gap_ms * MILLISECOND);
+        confirmed_hold(&mut cluster, 5, id);
+        cut_off(&mut cluster, 5);
+        cluster.sleep(120 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "{gap_ms} ms");
+    }
+}
+
+#[test]
+fn a_restarted_host_has_a_whole_lease_to_take_up_its_holds() {
+    for down_ms in (7_000..11_000).step_by(250) {
+        let (mut cluster, id) = complete(12, 0, &[2]);
+        confirmed_hold(&mut cluster, 5, id);
+        cluster.kill(5);
+        cluster.sleep(down_ms * MILLISECOND);
+        cluster.boot(5);
+        cluster.sleep(LEASE);
+        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "{down_ms} ms");
+    }
+}
+
+#[test]
+fn a_hold_that_a_restart_has_ended_leaves_the_record() {
+    for host in [0, 2, 5] {
+        for (up, left) in [(20, FLOW_BYTES), (120, 0)] {
+            let (mut cluster, id) = complete(30, 0, &[2, 3]);
+            confirmed_hold(&mut cluster, host, id);
+            cluster.boot(host);
+            for _ in 0..up {
+                cluster.ok(1, id, Call::Status);
+                cluster.sleep(SECOND);
+            }
+            cluster.kill(host);
+            cluster.sleep(300 * SECOND);
+            assert_eq!(cluster.stored_bytes(3), left, "host {host}, up for {up} s");
+        }
+    }
 }

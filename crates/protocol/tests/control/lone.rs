@@ -79,13 +79,13 @@ fn copies_with_an_old_chain_deny_no_coflow_even_beside_an_empty_disk() {
 }
 
 #[test]
-fn copies_vote_once_one_host_is_an_original_or_has_been_accepted() {
-    for copies in [2, 3] {
+fn copies_vote_once_most_hosts_are_originals_or_one_has_been_accepted() {
+    for copies in 1..=3 {
         let mut cluster = brisk(3);
         let ids = complete(&mut cluster, 3);
         cluster.copies = (0..copies).collect();
         (0..3).for_each(|host| cluster.boot(host));
-        if copies == 3 {
+        if copies > 1 {
             let error = cluster.refusal(0, ids[0], Call::Status);
             assert!(error.code == Code::Unavailable && error.message.contains("restore accept"));
             cluster.on(2, |host, now| host.handle_restore_accepted(now));

@@ -281,8 +281,27 @@ fn coflows_that_wait_for_a_silent_host_are_no_flood() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_slow_disk_of_an_idle_cluster_is_no_overload() {
     let (admitted, _) = offer(&mut Cluster::new(3), 3 * SECOND / 5, false);
-    assert_eq!(admitted, 1_000, "a known issue");
+    assert_eq!(admitted, 1_000);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn nor_is_a_slow_disk_under_hundreds_of_coflows() {
+    let mut cluster = Cluster::new(3);
+    cluster.queued.insert("data-1".into(), 3 * SECOND / 5);
+    let admitted = taken(&mut cluster, &shuffle(&[1], &[2]), 500, SECOND / 500);
+    assert_eq!(admitted, 500, "a known issue");
+}
+
+#[test]
+fn a_limit_ends_once_its_refusals_are_seen_to_shorten_no_delay() {
+    let mut cluster = Cluster::new(3);
+    offer(&mut cluster, SECOND / 25, true);
+    offer(&mut cluster, 3 * SECOND / 5, false);
+    assert_eq!(offer(&mut cluster, 3 * SECOND / 5, false).0, 1_000);
+    // A queue is still seen for what it is.
+    let (admitted, longest) = offer(&mut cluster, SECOND / 25, true);
+    assert!(admitted >= 240 && longest < SECOND, "{admitted}, {longest}");
 }

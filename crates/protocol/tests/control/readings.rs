@@ -292,3 +292,39 @@ fn a_look_gives_only_what_a_locate_would_give_at_once() {
     cluster.sleep(SECOND);
     assert_eq!(look(&mut cluster), [Sight::Unsaved; 2]);
 }
+
+#[test]
+fn early_reads_stop_at_their_tenants_portion_of_the_keepers_memory() {
+    const FLOWS: u32 = 500;
+    let limits = control::Config {
+        max_host_flows: 1_000,
+        ..control::Config::default()
+    };
+    let mut cluster = Cluster::with(6, limits);
+    let mut refusals = Vec::new();
+    for host in 0..4 {
+        let (id, batch) = (cluster.id(), shuffle(&[host], &[host; FLOWS as usize]));
+        cluster.ok(host, id, open());
+        cluster.ok(host, id, Call::Add { number: 0, batch });
+        refusals.extend((0..FLOWS).find_map(|index| {
+            match cluster.call(host, id, locate(0, index)) {
+                Response::Error(error) => Some((host, id, index, error.code)),
+                _ => None,
+            }
+        }));
+    }
+    // The first takes the whole portion, and the others get only what a small coflow may.
+    let served = Vec::from_iter(refusals.iter().map(|it| it.2));
+    assert!(
+        matches!(served[..], [300..FLOWS, 1..10, 1..10, 1..10]),
+        "{served:?}"
+    );
+    for (host, id, index, code) in refusals {
+        assert_eq!(code, Code::Overloaded);
+        cluster.ok(host, id, Call::Seal);
+        completes(&mut cluster, id);
+        cluster.sleep(SECOND);
+        let found = cluster.call(host, id, locate(0, index));
+        assert!(matches!(found, Response::Located { .. }), "{found:?}");
+    }
+}

@@ -47,10 +47,61 @@ fn the_two_never_both_make_a_quorum() {
         for answers in cancelled.into_iter().zip(sealed) {
             match answers {
                 (Ok(Some(Verdict::Failed(_))), Err(Code::Unavailable)) if is_recorded => {}
-                (Err(Code::Unavailable), Ok(Some(Verdict::Complete))) if !is_recorded => {}
+                (Err(Code::Unavailable), Err(Code::Unavailable)) if !is_recorded => {}
                 other => panic!("{other:?}"),
             }
         }
+        if !is_recorded {
+            cluster.elsewhere.clear();
+            cluster.network.cuts.clear();
+            cluster.boot(2);
+            await_handovers(&mut cluster);
+            isolate(&mut cluster, &[1]);
+            assert!(
+                ask(&mut cluster, 2, &ids, Call::Cancel)
+                    .iter()
+                    .all(|it| matches!(it, Ok(Some(_))))
+            );
+        }
+    }
+}
+
+#[test]
+fn nor_do_two_at_one_address_whoever_restarts_in_between() {
+    for (steward, restarts) in (0..4).flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::new(3);
+        cluster.join(3, false);
+        cluster.boot(3);
+        cluster.sleep(SECOND);
+        let ids = admit(&mut cluster, steward);
+        cluster.sleep(SECOND);
+        let frozen = [2, 3].map(|it| (it, cluster.hosts.remove(&it).unwrap()));
+        let disk = cluster.disks[&2].clone();
+        cluster.boot(2);
+        cluster.sleep(10 * SECOND);
+        if restarts {
+            cluster.boot(0);
+            cluster.sleep(10 * SECOND);
+        }
+        isolate(&mut cluster, &[0]);
+        let id = cluster.id();
+        cluster.ok(1, id, open());
+        let ids = [&ids[..], &[id]].concat();
+        assert!(
+            ask(&mut cluster, 1, &ids, Call::Cancel)
+                .iter()
+                .all(Result::is_ok)
+        );
+        cluster.kill(2);
+        cluster.network.cuts.clear();
+        isolate(&mut cluster, &[1]);
+        cluster.hosts.extend(frozen);
+        cluster.disks.insert(2, disk);
+        ask(&mut cluster, 3, &ids, open());
+        assert_eq!(
+            ask(&mut cluster, 3, &ids, Call::Seal),
+            vec![Err(Code::Unavailable); 9]
+        );
     }
 }
 
@@ -58,6 +109,7 @@ fn the_two_never_both_make_a_quorum() {
 fn a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart() {
     let mut cluster = Cluster::new(3);
     let ids = admit(&mut cluster, 0);
+    let cancelled = ask(&mut cluster, 0, &ids[..4], Call::Cancel);
     for host in [1, 2] {
         supplant(&mut cluster, host);
     }
@@ -74,7 +126,11 @@ fn a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart() {
     }
     await_handovers(&mut cluster);
     cluster.kill(0);
-    assert_eq!(ask(&mut cluster, 1, &ids, Call::Status), vec![Ok(None); 8]);
+    assert_eq!(ask(&mut cluster, 1, &ids[..4], Call::Status), cancelled);
+    assert_eq!(
+        ask(&mut cluster, 1, &ids[4..], Call::Status),
+        vec![Ok(None); 4]
+    );
 }
 
 #[test]

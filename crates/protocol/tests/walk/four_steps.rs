@@ -12,33 +12,12 @@ fn a_former_receiver_of_an_open_coflow_waits_for_its_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the last copy")] // Expected to fail
-fn a_former_copy_outlives_a_stand_in_whose_disk_was_away() {
-    let steps = [Unmount(Receiver), Reroute, Unmount(Heir), Destroy(Heir)];
-    assert_eq!(play(Complete, &steps), Some(Ok(())));
-}
-
-#[test]
-#[should_panic(expected = "gives Cancelled")] // Expected to fail
-fn a_failed_coflows_copy_on_a_missing_disk_is_not_denied() {
-    let steps = [
-        Drain(Receiver),
-        Undrain(Receiver),
-        Unmount(Heir),
-        Wipe(Receiver),
-    ];
-    assert_eq!(play(Failed, &steps), Some(Ok(())));
-}
-
-#[test]
-#[should_panic(expected = "gives SourceMissing")] // Expected to fail
-fn a_flow_that_has_moved_twice_is_found_after_a_reroute() {
-    let steps = [Reinstall(Receiver), Leave(Heir), Reroute, Wipe(Receiver)];
+fn a_lot_that_a_reroute_has_emptied_is_not_handed_over() {
+    let steps = [Leave(Receiver), Unmount(Heir), Leave(Heir), Reroute];
     assert_eq!(play(Open, &steps), Some(Ok(())));
 }
 
 #[test]
-#[should_panic(expected = "a drain never ends")] // Expected to fail
 fn a_drain_ends_though_its_heir_left_with_a_missing_disk() {
     let steps = [
         Drain(Receiver),
@@ -47,4 +26,16 @@ fn a_drain_ends_though_its_heir_left_with_a_missing_disk() {
         Undrain(Receiver),
     ];
     assert_eq!(play(Failed, &steps), Some(Ok(())));
+}
+
+#[test]
+fn a_host_with_a_short_copy_of_a_failed_coflow_takes_a_full_one() {
+    let steps = [Drain(Receiver), Leave(Heir), Wipe(Heir), Cut(Receiver)];
+    assert_eq!(play(Failed, &steps), Some(Ok(())));
+}
+
+#[test]
+fn a_source_that_is_not_needed_hides_no_refusal() {
+    let steps = [Reinstall(Receiver), Drain(Receiver), Wipe(Heir), Add];
+    assert_eq!(play(Open, &steps), Some(Ok(())));
 }

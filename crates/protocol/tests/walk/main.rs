@@ -13,6 +13,7 @@ mod known_issues;
 #[path = "../control/network.rs"]
 mod network;
 mod promises;
+mod refetches;
 mod stories;
 mod world;
 
@@ -24,11 +25,6 @@ use world::{STARTS, STEPS, Start, Step};
 
 type Walk = (Start, Vec<Step>);
 
-fn is_within(short: &[Step], long: &[Step]) -> bool {
-    let mut long = long.iter();
-    short.iter().all(|step| long.any(|it| it == step))
-}
-
 /// Each walk that makes sense, with the promise that it breaks.
 fn play_all(walks: Vec<Walk>) -> Vec<(Walk, Result<(), String>)> {
     let (walks, ends) = (Mutex::new(walks.into_iter()), Mutex::new(Vec::new()));
@@ -39,6 +35,10 @@ fn play_all(walks: Vec<Walk>) -> Vec<(Walk, Result<(), String>)> {
                 while let Some(walk) = next() {
                     let end = std::panic::catch_unwind(|| play(walk.0, &walk.1));
                     let end = end.unwrap_or(Some(Err("a panic".into())));
+                    if let Some(Err(promise)) = &end {
+                        let steps = Vec::from_iter(walk.1.iter().map(|it| format!("{it:?}")));
+                        println!("  '{:?} {}': {promise}", walk.0, steps.join(" "));
+                    }
                     ends.lock().unwrap().extend(end.map(|it| (walk, it)));
                 }
             });
@@ -69,7 +69,7 @@ fn every_short_walk_keeps_the_promises() {
     }
     let depth = std::env::var("WALK_STEPS").map_or(3, |it| it.parse().unwrap());
     let mut walks: Vec<Walk> = STARTS.map(|it| (it, Vec::new())).into();
-    let mut broken: Vec<Walk> = Vec::new();
+    let mut broken = 0;
     for length in 1..=depth {
         let longer = walks.drain(..).flat_map(|(start, steps)| {
             let next = STEPS.into_iter().filter(|it| it.may_follow(start, &steps));
@@ -77,19 +77,8 @@ fn every_short_walk_keeps_the_promises() {
         });
         let ends = play_all(longer.collect());
         println!("{} walks of {length} steps", ends.len());
-        for (walk, end) in ends {
-            match end {
-                Ok(()) => walks.push(walk),
-                Err(_)
-                    if broken
-                        .iter()
-                        .any(|it| it.0 == walk.0 && is_within(&it.1, &walk.1)) => {}
-                Err(promise) => {
-                    println!("  {walk:?}: {promise}");
-                    broken.push(walk);
-                }
-            }
-        }
+        broken += ends.iter().filter(|it| it.1.is_err()).count();
+        walks.extend(ends.into_iter().filter(|it| it.1.is_ok()).map(|it| it.0));
     }
-    assert_eq!(broken.len(), 0);
+    assert_eq!(broken, 0);
 }

@@ -1,5 +1,6 @@
 //! What must hold at the end of every walk.
 
+use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::*;
 
@@ -7,7 +8,7 @@ use crate::world::*;
 
 /// `None` if some step makes no sense, and otherwise the promise that is broken, if any.
 pub fn play(start: Start, steps: &[Step]) -> Option<Result<(), String>> {
-    let mut world = World::new(start);
+    let mut world = World::new(start, steps);
     steps.iter().try_for_each(|&step| world.take(step))?;
     Some(world.check_end(start, steps))
 }
@@ -119,11 +120,23 @@ impl World {
         // These are the waits that docs/copies.md allows.
         let must_stay = match verdict {
             Some(Verdict::Complete) => false,
-            None if start == Start::OpenTwoCopies => true,
-            _ => start == Start::Independent || steps.contains(&Step::Reroute),
+            None if matches!(start, Start::OpenTwoCopies | Start::Independent) => true,
+            _ => steps.contains(&Step::Reroute),
         };
         if is_stuck && spares.count() > 1 && !must_stay {
             return Err("a drain never ends".into());
+        }
+        if let Some((host, request)) = self.hold {
+            self.c.on(host, |it, _| it.abandon_request(request));
+            // A hold whose host has died lasts until that is removed.
+            if steps[0] == Step::Hold(Who::Receiver) && !self.c.hosts.contains_key(&R) {
+                self.c.list = (0..3).collect();
+                self.c.propose(Change::Leave(R));
+            }
+            self.c.sleep(150 * SECOND);
+            if self.saved.iter().any(|&it| !self.holders_of(it).is_empty()) {
+                return Err("a copy outlives the lease".into());
+            }
         }
         Ok(())
     }

@@ -1,13 +1,14 @@
 //! Walks that are longer than the default, or need a step of their own.
 
-use tagflow_protocol::request::{Call, HolderState, Verdict};
+use tagflow_protocol::request::{Call, Code, HolderState, Response, Verdict};
 use tagflow_protocol::*;
 
+use crate::cluster::{FLOW_BYTES, locate, shuffle};
 use crate::promises::play;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
 pub fn after(start: Start, steps: &[Step]) -> World {
-    let mut world = World::new(start);
+    let mut world = World::new(start, steps);
     steps.iter().for_each(|&step| world.take(step).unwrap());
     world
 }
@@ -130,4 +131,87 @@ fn a_late_disk_fails_no_ordinary_coflow() {
     w.c.on(R, |it, now| it.handle_found(now, found));
     w.take(Seal).unwrap();
     assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+}
+
+#[test]
+fn a_refused_reroute_leaves_an_independent_coflow_open() {
+    for (is_member, is_drained) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut w = after(Independent, &[]);
+        let host = if is_member { S } else { 6 };
+        let room = if is_drained { 1 << 30 } else { FLOW_BYTES / 2 };
+        w.c.capacities.insert(host, room);
+        w.c.report_space(host);
+        w.set_moving(host, is_drained);
+        assert!(!is_drained || w.may_stop(host));
+        assert!(w.call(reroute(0, R, host)));
+        for _ in 0..2 {
+            w.c.sleep(20 * SECOND);
+            let code = if is_drained {
+                Code::Draining
+            } else {
+                Code::NoSpace
+            };
+            assert_eq!(w.c.refusal(host, w.id, locate(0, 0)).code, code);
+            assert_eq!(w.c.stored_bytes(host), 0);
+            assert_eq!(w.unmoved(host), is_drained.then_some(0));
+            w.c.boot(host);
+        }
+        assert!(w.call(reroute(1, host, STAND_IN)));
+        completes(w);
+    }
+}
+
+#[test]
+fn a_host_leaves_a_failed_independent_coflow() {
+    let mut w = after(Independent, &[]);
+    let (number, batch) = (1, shuffle(&[0, 1], &[R]));
+    w.c.hung.insert(1);
+    w.c.start(0, w.id, Call::Add { number, batch });
+    w.c.sleep(SECOND);
+    assert_eq!(w.c.disks[&R].flows.len(), 3);
+    w.take(Cancel).unwrap();
+    w.take(Leave(Receiver)).unwrap();
+    assert_eq!((w.find(Receiver), w.check_copies()), (None, Ok(())));
+    let heir = w.find(Heir).unwrap();
+    assert!(matches!(
+        w.c.call(heir, w.id, locate(0, 0)),
+        Response::Located(_)
+    ));
+    assert_eq!(w.c.refusal(heir, w.id, locate(1, 0)).code, Code::Cancelled);
+    w.c.replace(heir);
+    assert_eq!(w.c.refusal(heir, w.id, locate(0, 0)).code, Code::DataLost);
+}
+
+#[test]
+fn a_failed_coflows_former_receiver_leaves_only_if_its_successor_has_the_flows() {
+    for start in [Open, Independent] {
+        let w = after(start, &[Reroute, Cancel, Leave(Receiver)]);
+        assert_eq!((w.find(Receiver), w.check_copies()), (None, Ok(())));
+        let w = after(start, &[Reroute, Cancel, Flip(Heir), Leave(Receiver)]);
+        assert_eq!(w.check_copies(), Ok(()));
+    }
+}
+
+#[test]
+fn a_copy_whose_host_restarts_as_it_is_retired_is_asked_again() {
+    for pause in (0..8).map(|it| it * 100 * MILLISECOND) {
+        let mut w = after(OpenTwoCopies, &[]);
+        let (second, flow) = (w.find(Heir).unwrap(), *w.saved.first().unwrap());
+        w.c.record_times
+            .extend((0..3).map(|it| (it, 300 * MILLISECOND)));
+        let stand_in = if second == STAND_IN { 6 } else { STAND_IN };
+        w.c.start(STEWARD, w.id, reroute(0, R, stand_in));
+        w.c.sleep(pause);
+        w.c.capacities.insert(second, FLOW_BYTES / 2);
+        w.c.replace(second);
+        w.c.sleep(10 * SECOND);
+        w.take(Seal).unwrap();
+        w.c.sleep(60 * SECOND);
+        w.c.files.insert(format!("data-{S}"), None);
+        w.holders_of(flow)
+            .into_iter()
+            .for_each(|it| w.c.replace(it));
+        let denial = w.c.refusal(stand_in, w.id, locate(0, 0));
+        assert_eq!(denial.code, Code::DataLost, "{pause}");
+    }
 }

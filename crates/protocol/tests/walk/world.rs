@@ -1,9 +1,8 @@
 //! One coflow, and the steps that can befall it. `S` and `R` each send a flow to `R`. Hosts 0 to 2 only keep records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tagflow_protocol::control::membership::{Change, Groups};
-use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::request::{Call, Response};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::*;
@@ -15,6 +14,8 @@ pub const S: HostId = 3;
 pub const R: HostId = 4;
 pub const STAND_IN: HostId = 5;
 pub const STEWARD: HostId = 8;
+/// A walk takes under a tenth of these, unless hosts answer each other without end.
+const MOST_PACKETS: usize = 300_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Start {
@@ -41,6 +42,8 @@ pub enum Who {
     Receiver,
     /// Any other holder.
     Heir,
+    /// A host with no part in the coflow.
+    Outsider,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +62,8 @@ pub enum Step {
     NewSteward,
     /// From then on, a flow takes 5 s to read back.
     SlowReads,
+    /// The coflow has a short lease, which a client holds there. If that host fails, the client goes on at another.
+    Hold(Who),
     /// For 10 s, and then until the end.
     Cut(Who),
     /// It restarts without the disk that has its flows, until the end.
@@ -71,11 +76,11 @@ pub enum Step {
 }
 
 #[rustfmt::skip]
-pub const STEPS: [Step; 23] = [
+pub const STEPS: [Step; 25] = [
     Drain(Receiver), Undrain(Receiver), Leave(Sender), Leave(Receiver), Leave(Heir), SwitchOff(Receiver),
     Reinstall(Receiver), Add, Seal, Cancel, Step::Reroute, NewSteward, SlowReads, Cut(Receiver), Cut(Heir),
     Unmount(Receiver), Unmount(Heir), Destroy(Receiver), Destroy(Heir), Wipe(Receiver), Wipe(Heir),
-    Flip(Receiver), Flip(Heir),
+    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider),
 ];
 
 impl Step {
@@ -87,28 +92,48 @@ impl Step {
                 Add => is_open && !steps.contains(&Seal),
                 Seal | Cancel => is_open,
                 Step::Reroute => start != Failed && !steps.contains(&Cancel),
-                SlowReads => steps.is_empty(),
+                SlowReads | Hold(_) => steps.is_empty(),
                 _ => true,
             }
     }
 }
 
+pub fn reroute(number: u32, from: HostId, to: HostId) -> Call {
+    let flow = None;
+    let reroute = Reroute {
+        receivers: vec![Move { from, to, flow }],
+        ..Reroute::default()
+    };
+    Call::Reroute { number, reroute }
+}
+
 pub struct World {
     pub c: Cluster,
     pub id: CoflowId,
+    ticket: Ticket,
     /// Each flow that some disk has had.
     pub saved: BTreeSet<FlowId>,
     cut: BTreeSet<HostId>,
-    unmounted: BTreeMap<HostId, BTreeMap<FlowKey, StoredFlow>>,
+    unmounted: BTreeSet<HostId>,
     /// The hosts that have said that they may stop.
     drained: BTreeSet<HostId>,
     last: Option<Step>,
     has_added: bool,
+    /// The host of the hold, and its request.
+    pub hold: Option<(HostId, u64)>,
+    is_sealed: bool,
+    /// Whether the reroute has succeeded, if there has been one.
+    rerouted: Option<bool>,
 }
 
 impl World {
-    pub fn new(start: Start) -> Self {
+    pub fn new(start: Start, steps: &[Step]) -> Self {
         let mut c = Cluster::with_groups(STEWARD + 1, Groups::few(2));
+        let mut allowed = 0..MOST_PACKETS;
+        c.forger = Some(Box::new(move |_| {
+            allowed.next().expect("the hosts come to rest");
+            None
+        }));
         let stable = false;
         c.propose_all((S..=STEWARD).map(|host| Change::SetStable { host, stable }));
         c.sleep(SECOND);
@@ -119,7 +144,12 @@ impl World {
         c.caller.is_independent = start == Independent;
         c.caller.spare_copies = u8::from(start >= TwoCopies);
         let (id, number, batch) = (c.id(), 0, shuffle(&[S, R], &[R]));
-        c.ok(STEWARD, id, open());
+        let submit = Call::Submit {
+            whole: None,
+            estimate: None,
+            lease_ms: matches!(steps, [Hold(_), ..]).then_some(5_000),
+        };
+        c.ok(STEWARD, id, submit);
         c.ok(STEWARD, id, Call::Add { number, batch });
         c.sleep(3 * SECOND);
         match start {
@@ -131,14 +161,18 @@ impl World {
             Open | Independent | OpenTwoCopies => {}
         }
         let mut world = Self {
+            ticket: *c.disks[&R].names.keys().next().unwrap(),
             c,
             id,
             saved: BTreeSet::new(),
             cut: BTreeSet::new(),
-            unmounted: BTreeMap::new(),
+            unmounted: BTreeSet::new(),
             drained: BTreeSet::new(),
             last: None,
             has_added: false,
+            hold: None,
+            is_sealed: false,
+            rerouted: None,
         };
         if matches!(start, Independent | TwoCopies) {
             world.lose_source(S);
@@ -153,12 +187,9 @@ impl World {
     }
 
     fn flows_on(&self, host: HostId) -> BTreeSet<FlowId> {
-        let disks = self
-            .unmounted
-            .get(&host)
-            .into_iter()
-            .chain([&self.c.disks[&host].flows]);
-        disks.flatten().map(|it| it.0.with_copy(0).flow).collect()
+        let disk = &self.c.disks[&host];
+        let keys = disk.flows.keys().chain(disk.away.keys());
+        keys.map(|it| it.with_copy(0).flow).collect()
     }
 
     fn note_saved(&mut self) {
@@ -182,6 +213,7 @@ impl World {
         let host = match who {
             Sender => S,
             Receiver => R,
+            Outsider => 0,
             Heir => self.c.hosts.keys().copied().find(is_heir)?,
         };
         (self.c.hosts.contains_key(&host) && !self.cut.contains(&host)).then_some(host)
@@ -216,7 +248,7 @@ impl World {
         self.drained.contains(&host)
     }
 
-    fn call(&mut self, call: Call) -> bool {
+    pub fn call(&mut self, call: Call) -> bool {
         let response = self.c.call(0, self.id, call);
         self.c.sleep(SECOND / 2);
         !matches!(response, Response::Error(_))
@@ -252,30 +284,27 @@ impl World {
                     shuffle(&[0], &[R]).groups[0].senders[0].source.clone();
                 self.has_added = self.call(Call::Add { number, batch })
             }
-            Seal => _ = self.call(Call::Seal),
+            Seal => self.is_sealed = self.call(Call::Seal),
             Cancel => _ = self.call(Call::Cancel),
-            Step::Reroute => {
-                let (from, to, flow, number) = (R, STAND_IN, None, 0);
-                let reroute = Reroute {
-                    receivers: vec![Move { from, to, flow }],
-                    ..Reroute::default()
-                };
-                self.call(Call::Reroute { number, reroute });
-            }
+            Step::Reroute => self.rerouted = Some(self.call(reroute(0, R, STAND_IN))),
             NewSteward => self.c.kill(STEWARD),
             SlowReads => self.c.reread_time = 5 * SECOND,
+            Hold(who) => self.hold_at(self.find(who)?),
             Cut(who) => {
                 let host = self.find(who)?;
                 self.cut.insert(host);
                 let others = (0..=STEWARD).filter(|&it| it != host);
                 (self.c.network.cuts).extend(others.flat_map(|it| [(it, host), (host, it)]));
+                self.move_hold_off(host);
                 self.c.sleep(10 * SECOND);
             }
             Unmount(who) => {
                 let host = self.find(who)?;
-                let flows = std::mem::take(&mut self.c.disks.get_mut(&host)?.flows);
-                (!flows.is_empty()).then_some(())?;
-                self.unmounted.entry(host).or_default().extend(flows);
+                let disk = self.c.disks.get_mut(&host)?;
+                (!disk.flows.is_empty()).then_some(())?;
+                disk.away.append(&mut disk.flows);
+                self.unmounted.insert(host);
+                self.move_hold_off(host);
                 self.c.boot(host);
                 let doubt = |_| Some(("/disk".into(), "is not mounted".into()));
                 self.c
@@ -286,11 +315,17 @@ impl World {
             Destroy(who) | Wipe(who) | Flip(who) => {
                 let host = self.find(who)?;
                 let flows = self.flows_on(host);
-                // A copy on an unmounted disk stays there even if it has been given up since.
-                let counts = |it: &HostId| {
-                    *it != host
-                        && (!self.unmounted.contains_key(it) || matches!(last, Some(Unmount(_))))
-                };
+                // A former copy stays on an unmounted disk even if it has been given up since.
+                let may_be_given_up = self.is_sealed
+                    && self.rerouted == Some(true)
+                    && self.unmounted.contains(&R)
+                    && last != Some(Unmount(Receiver));
+                // A reroute that fails its coflow leaves bytes on the stand-in that were never saved.
+                let has_no_copy = |it| self.c.disks[&it].names.keys().eq([&self.ticket]);
+                let is_unsaved =
+                    |it| it == STAND_IN && self.rerouted == Some(false) && has_no_copy(it);
+                let counts =
+                    |&it: &HostId| it != host && !(it == R && may_be_given_up) && !is_unsaved(it);
                 let is_spare = flows
                     .iter()
                     .all(|&it| self.holders_of(it).iter().any(counts));
@@ -311,7 +346,19 @@ impl World {
         Some(())
     }
 
+    fn hold_at(&mut self, host: HostId) {
+        self.hold = Some((host, self.c.start(host, self.id, Call::Hold)));
+    }
+
+    fn move_hold_off(&mut self, host: HostId) {
+        if let Some((_, request)) = self.hold.filter(|it| it.0 == host) {
+            self.c.on(host, |it, _| it.abandon_request(request));
+            self.hold_at(0);
+        }
+    }
+
     fn destroy(&mut self, host: HostId) {
+        self.move_hold_off(host);
         self.c.kill(host);
         self.drained.remove(&host);
         self.unmounted.remove(&host);
@@ -320,8 +367,9 @@ impl World {
     pub fn heal(&mut self) {
         self.cut.clear();
         self.c.network.cuts.clear();
-        for (host, flows) in std::mem::take(&mut self.unmounted) {
-            self.c.disks.entry(host).or_default().flows.extend(flows);
+        for host in std::mem::take(&mut self.unmounted) {
+            let disk = self.c.disks.entry(host).or_default();
+            disk.flows.append(&mut disk.away);
             self.c.boot(host);
         }
     }

@@ -95,9 +95,8 @@ impl Header {
         }
     }
 
-    /// The operator has said that no later state is to be expected.
+    /// The operator has said that no later state is to be expected. It stays a copy until its owner has recorded that.
     pub fn accept(&mut self) {
-        self.is_copy = false;
         for name in self.awaited.clone() {
             self.take(name);
         }

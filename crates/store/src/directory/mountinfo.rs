@@ -101,7 +101,7 @@ impl Mount {
 }
 
 /// Every mount. Lines are parsed one by one, so that another mount's odd name hides none.
-fn table() -> Vec<Mount> {
+pub fn table() -> Vec<Mount> {
     let parse = |line: &str| {
         let info = MountInfo::from_line(line).ok()?;
         let (major, minor) = info.majmin.split_once(':')?;

@@ -100,7 +100,9 @@ impl Found {
 
     /// A crash tears only the last frame. One that follows an unsound frame proves corruption.
     fn look_for_damage(&mut self, file: &dyn File, pool: &Pool) -> io::Result<()> {
-        let (read, mut scanner) = (self.generation, Scanner::new(file, pool));
+        // The walk has read its last frame and what follows that, so these sectors hide no later state.
+        let mut scanner = Scanner::new(file, pool).skipping_bad_sectors(true);
+        let read = self.generation;
         for offset in (0..file.size()?).step_by(BLOCK) {
             let Some(header) = scanner.header(offset)? else {
                 continue;

@@ -19,7 +19,7 @@ const UNBORN: &str = "restore-new";
 /// An operator's word on a host's directories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Restore {
-    /// No later state is to be expected: the store is no copy, and awaits no journal.
+    /// No later state is to be expected: the store awaits no journal, and its owner may confirm it.
     Accepted,
     /// They are [copies](crate::Recovered::is_copy), although they do not show it, as after a snapshot of
     /// their block devices.
@@ -27,7 +27,7 @@ pub enum Restore {
 }
 
 impl Restore {
-    /// Leaves it in a directory, in place of any earlier word. Returns false if that has no store.
+    /// Leaves it in a directory, in place of any earlier acceptance. Returns false if that has no store.
     pub fn leave_in(self, directory: &Path) -> io::Result<bool> {
         let is_stores = |name: String| name.starts_with(FORMAT_PREFIX) || stem_of(&name).is_some();
         if !names(directory).any(is_stores) {
@@ -41,7 +41,7 @@ impl Restore {
         };
         fs::rename(unborn, directory.join(&name))?;
         for earlier in names(directory) {
-            if earlier.starts_with(PREFIX) && earlier != name {
+            if earlier.starts_with(PREFIX) && earlier != name && earlier != MARKED {
                 fs::remove_file(directory.join(earlier))?;
             }
         }

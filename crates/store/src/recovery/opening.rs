@@ -58,13 +58,14 @@ pub fn list(
             kept_from: holds.get(&id).copied(),
             is_opaque: all.contains(&segment::opaque_name(id)),
         };
+        let scanner = |skips| Scanner::new(&*file, pool).skipping_bad_sectors(skips);
         if listed.size > start.into() {
-            listed.tail = scan(&*file, pool, id, layout, start)?;
+            listed.tail = scan(&mut scanner(survey.salvages), id, layout, start)?;
         }
         let end_mark = match listed.tail.end_mark {
             // An earlier copy of a reused file is as long as the later, and only its mark shows it.
             None if layout != Layout::Fresh && start > layout.mark_bytes() => {
-                scan(&*file, pool, id, layout, 0)?.end_mark
+                scan(&mut scanner(true), id, layout, 0)?.end_mark
             }
             found => found,
         };

@@ -110,10 +110,11 @@ pub fn plan<'a>(
         };
         header.is_copy =
             !all.is_empty() && (!all.iter().any(is_original) || surveys.iter().any(has_gone_back));
-        match surveys.iter().filter_map(|survey| survey.restore).max() {
-            Some(Restore::Marked) => header.is_copy = true,
-            Some(Restore::Accepted) => header.accept(),
-            None => {}
+        for word in surveys.iter().flat_map(|survey| &survey.words) {
+            match word {
+                Restore::Marked => header.is_copy = true,
+                Restore::Accepted => header.accept(),
+            }
         }
     }
     Ok(Plan {

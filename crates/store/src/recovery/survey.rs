@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::buffer::Pool;
 use crate::catalog::history::State;
-use crate::disk::{Access, Disk};
+use crate::disk::{Access, BLOCK, Disk};
 use crate::error::{Context, Error};
 use crate::frame::{self, Scanner};
 use crate::journal;
@@ -21,12 +21,14 @@ pub struct Survey {
     /// What messages call it.
     pub directory: String,
     pub is_readable: bool,
+    /// An operator has given up what cannot be read.
+    pub salvages: bool,
     /// Why it cannot be written.
     pub fault: Option<Error>,
     pub files: Vec<String>,
     pub journals: Vec<Found>,
     pub marks: Vec<Mark>,
-    pub restore: Option<Restore>,
+    pub words: Vec<Restore>,
     pub format_3: format_3::Markers,
 }
 
@@ -41,6 +43,7 @@ impl Survey {
     ) -> Result<Self, Error> {
         let mut survey = Self {
             directory: disk.name(),
+            salvages,
             ..Self::default()
         };
         match disk.attach().and_then(|()| sync(disk)) {
@@ -72,7 +75,8 @@ impl Survey {
         self.format_3 = format_3::Markers::among(&self.files);
         for file in &self.files {
             self.marks.extend(Mark::read(disk, file).to("read", file)?);
-            self.restore = (self.restore).max(Restore::read(disk, file).to("read", file)?);
+            self.words
+                .extend(Restore::read(disk, file).to("read", file)?);
         }
         for stem in BTreeSet::from_iter(self.files.iter().filter_map(|it| journal::stem_of(it))) {
             let mut found = replay::find(disk, pool, stem, &self.files)?;
@@ -90,7 +94,13 @@ impl Survey {
     fn leave_out_unreadable(&mut self, disk: &dyn Disk, pool: &Pool) {
         let try_file = |name: &str| {
             let file = disk.open(name, Access::Read)?;
-            Scanner::new(&*file, pool).first_block()?;
+            let mut scanner = Scanner::new(&*file, pool);
+            scanner.first_block()?;
+            if journal::stem_of(name).is_some() {
+                for offset in (0..file.size()?).step_by(BLOCK) {
+                    scanner.header(offset)?;
+                }
+            }
             file.allocated()
         };
         let mut lacks_journal = false;
@@ -106,8 +116,10 @@ impl Survey {
                 _ => true,
             }
         });
-        // A mark would have the store await the journal that is being given up.
-        (self.files).retain(|name| !(lacks_journal && name.starts_with(reached::PREFIX)));
+        // The journal's other file has an older state, and a mark would have the store await it.
+        let is_journals =
+            |name: &str| name.starts_with(reached::PREFIX) || journal::stem_of(name).is_some();
+        (self.files).retain(|name| !(lacks_journal && is_journals(name)));
     }
 
     fn has_segment(&self) -> bool {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use crate::buffer::Pool;
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
+use crate::frame::Scanner;
 use crate::index::SegmentId;
 use crate::segment;
 use crate::segment::reused::Layout;
@@ -39,7 +40,7 @@ impl Listed {
         }
         let name = segment::name(id);
         let file = disk.open(&name, Access::Read).to("open", &name)?;
-        let all = scan(&*file, pool, id, self.layout, 0)?;
+        let all = scan(&mut Scanner::new(&*file, pool), id, self.layout, 0)?;
         let frames = all.frames.iter().chain(all.moved.iter().map(|it| &it.1));
         let entries = frames.flat_map(|frame| &frame.entries);
         let sound_bytes = entries.map(|entry| u64::from(entry.length)).sum();

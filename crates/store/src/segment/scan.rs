@@ -5,8 +5,7 @@
 
 use tagflow_protocol::{CoflowId, Ticket};
 
-use crate::buffer::Pool;
-use crate::disk::{BLOCK, File};
+use crate::disk::BLOCK;
 use crate::error::{Context, Error};
 use crate::frame::{self, Header, Scanner};
 use crate::index::SegmentId;
@@ -35,30 +34,28 @@ pub struct Tail {
 /// A journal says that a frame ends at `start`. A later punch may have put that place inside a void frame,
 /// where no header need lead on. The tail then begins where the void ends.
 pub fn scan(
-    file: &dyn File,
-    pool: &Pool,
+    scanner: &mut Scanner,
     id: SegmentId,
     layout: Layout,
     start: u32,
 ) -> Result<Tail, Error> {
-    let tail = read_frames(file, pool, id, layout, start)?;
+    let tail = read_frames(scanner, id, layout, start)?;
     if tail.unknown_from.is_some()
-        && let Some(end) = end_of_void_around(file, pool, id, layout, start)?
+        && let Some(end) = end_of_void_around(scanner, id, layout, start)?
     {
-        return read_frames(file, pool, id, layout, end);
+        return read_frames(scanner, id, layout, end);
     }
     Ok(tail)
 }
 
 /// Follows the headers from the segment's first, to see whether `place` is inside a void frame.
 fn end_of_void_around(
-    file: &dyn File,
-    pool: &Pool,
+    scanner: &mut Scanner,
     id: SegmentId,
     layout: Layout,
     place: u32,
 ) -> Result<Option<u32>, Error> {
-    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
+    let name = segment::name(id);
     let (mut at, stream) = (layout.mark_bytes(), layout.stream(id));
     while at < place
         && let Some(header) = scanner.header(at.into()).to("read", &name)?
@@ -73,14 +70,13 @@ fn end_of_void_around(
 }
 
 fn read_frames(
-    file: &dyn File,
-    pool: &Pool,
+    scanner: &mut Scanner,
     id: SegmentId,
     layout: Layout,
     mut start: u32,
 ) -> Result<Tail, Error> {
-    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
-    let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
+    let name = segment::name(id);
+    let (size, mut tail) = (scanner.size().to("measure", &name)?, Tail::default());
     start = start.max(layout.mark_bytes());
     while u64::from(start) < size {
         let block = scanner.bytes(start.into(), BLOCK).to("read", &name)?;

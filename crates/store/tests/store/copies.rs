@@ -30,6 +30,13 @@ impl Place {
         self.start(names).found.is_copy
     }
 
+    /// Of a copy. The events of a start come before that of any write.
+    fn is_accepted(&self, name: &str) -> bool {
+        let mut host = self.start(&[name]);
+        host.set("any", Some(b"value"));
+        !host.found.is_copy
+    }
+
     fn say(&self, word: Restore, name: &str) {
         assert!(word.leave_in(&self.0.path().join(name)).unwrap());
     }
@@ -46,7 +53,7 @@ fn restarts_new_owners_renames_and_moves_make_no_copy() {
 }
 
 #[test]
-fn a_copy_stays_one_until_it_is_confirmed_or_accepted() {
+fn a_copy_stays_one_until_it_is_confirmed() {
     let place = Place::new();
     place.start(&["a"]).store.close();
     place.shell("cp -a a b; cp -r a c");
@@ -66,9 +73,16 @@ fn a_copy_stays_one_until_it_is_confirmed_or_accepted() {
     host.store.look_for_acceptance();
     host.wait(|host| !host.found.is_copy);
     host.store.close();
-    assert!(!place.is_copy(&["c"]) && place.is_copy(&["backup"]));
+    assert!(
+        place.is_copy(&["c"]),
+        "its owner has yet to record the acceptance"
+    );
+    assert!(!place.is_accepted("c") && !place.is_accepted("backup"));
     place.say(Restore::Accepted, "backup");
-    assert!(!place.is_copy(&["backup"]) && !place.is_copy(&["a"]));
+    assert!(place.is_accepted("backup") && !place.is_copy(&["a"]));
+    place.say(Restore::Marked, "a");
+    place.say(Restore::Accepted, "a");
+    assert!(place.is_accepted("a") && place.is_copy(&["a"]));
 }
 
 #[test]

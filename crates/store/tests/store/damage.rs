@@ -256,8 +256,11 @@ fn a_bad_sector_is_blamed_on_the_flow_that_lies_on_it() {
     });
     let read = host.store.reader().read(&spans);
     assert!(matches!(read, Err(ReadError::Damaged { key, .. }) if key == flows[1].key));
+    host.set("index", None);
     drop(host);
-    Host::on(&disk, Options::default());
+    let host = Host::on(&disk, Options::default());
+    host.assert_holds(flows[0]);
+    host.assert_holds(flows[2]);
 }
 
 #[test]

@@ -110,6 +110,11 @@ fn nothing_is_acknowledged_in_a_deleted_segment() {
 
 #[test]
 fn bytes_that_a_failed_sync_destroyed_are_written_again_before_they_are_acknowledged() {
+    fail_two_syncs(true);
+    fail_two_syncs(false);
+}
+
+fn fail_two_syncs(awaits_mend: bool) {
     let directory = tempfile::tempdir().unwrap();
     let switches = Switches::install(directory.path()).unwrap();
     let mut host = Host::in_directory(directory.path(), with_switches()).unwrap();
@@ -118,9 +123,15 @@ fn bytes_that_a_failed_sync_destroyed_are_written_again_before_they_are_acknowle
     host.set("index", None);
     switches.fail_next_sync().unwrap();
     host.save(hit);
+    // A mend's own syncs would take the next fault, and are not counted.
+    eventually("it is mended", || {
+        let stats = host.store.stats();
+        !awaits_mend || (stats.failures == 1 && stats.disks[0].fault.is_none())
+    });
     switches.fail_next_sync().unwrap();
     host.set("key", Some(b"value"));
-    assert_eq!(host.store.stats().failures, 2);
+    let failures = host.store.stats().failures;
+    assert!(failures == 2 || (failures == 1 && !awaits_mend));
     drop(host);
 
     let host = Host::in_directory(directory.path(), with_switches()).unwrap();

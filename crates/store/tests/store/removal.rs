@@ -306,6 +306,55 @@ fn a_bad_block_of_a_read_only_disk_hides_no_other_flow_from_a_removal() {
 }
 
 #[test]
+fn a_start_gives_up_an_unreadable_frame_only_on_an_operators_word() {
+    for passes in [true, false] {
+        let disks = disks::<2>();
+        let mut host = open(&disks[..1]);
+        let flows = Vec::from_iter((0..8).map(|n| Flow::new(1, n, 100)));
+        flows.iter().for_each(|&flow| host.save(flow));
+        disks[0].state().dead = true;
+        drop(host);
+        disks[0].state().dead = false;
+        disks[0].state().bad_sector = Some(7 * 4096);
+        let mut host = open(&disks);
+        assert!(host.store.stats().disks[0].fault.is_some());
+        if passes {
+            host.store.close();
+            disks[0].state().bad_sector = None;
+            let host = open(&disks);
+            assert!(flows.iter().all(|&flow| host.serves(flow)));
+        } else {
+            remove(&host, true).unwrap();
+            await_removal(&mut host);
+            host.poll();
+            assert!(flows[..7].iter().all(|&flow| host.serves(flow)));
+        }
+    }
+}
+
+#[test]
+fn a_journal_is_given_up_whole() {
+    let open = |disks: &[MemoryDisk]| Host::on_all(disks, crate::merging()).unwrap();
+    for half in 0..2 {
+        let disks = disks::<2>();
+        for value in [b"old", b"new"] {
+            let mut host = open(&disks[..1]);
+            host.save(Flow::new(1, value[0].into(), 100));
+            host.set("key", Some(value));
+            host.store.close();
+        }
+        let names = Vec::from_iter(disks[0].state().names.keys().cloned());
+        let mut journals = names.into_iter().filter(|it| crate::is_journal(it));
+        disks[0].state().unreadable = Some(journals.nth(half).unwrap().leak());
+        let mut host = open(&disks);
+        remove(&host, true).unwrap();
+        await_removal(&mut host);
+        host.poll();
+        assert_eq!(host.found.records, []);
+    }
+}
+
+#[test]
 fn a_disk_stays_added_however_its_path_was_spelt_at_its_removal() {
     let disks = disks::<2>();
     disks[0].state().name = Some("a/");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tagflow_api::Client;
+use tagflow_api::{Client, Member, Standing};
 
 use crate::client::connect::Connect;
 
@@ -32,7 +32,11 @@ pub fn run(args: Args) -> Result<()> {
 /// Returns its number.
 async fn leave(client: &Client, seconds: Option<u32>) -> Result<tagflow_api::HostId> {
     let info = client.host().await?;
-    if !info.has_left {
+    // No steward excuses a host that is removed, so a repeat only waits for its votes to move.
+    let is_removed = |it: &Member| it.host == info.host && it.standing == Standing::Left;
+    let is_repeat =
+        info.has_left || (info.draining && client.membership().await?.hosts.iter().any(is_removed));
+    if !is_repeat {
         client.set_draining(true).await?;
         if seconds != Some(0) {
             client.move_flows().await?;

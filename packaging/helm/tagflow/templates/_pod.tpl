@@ -4,14 +4,30 @@ app.kubernetes.io/instance: {{ .top.Release.Name }}
 app.kubernetes.io/component: {{ .pool }}
 {{- end }}
 
+{{- define "tagflow.common" -}}
+roots = {{ toJson .Values.roots }}
+[link]
+gbps = {{ .Values.link.gbps }}
+# That leaves room for the headers of IPv6.
+datagram_bytes = {{ sub .Values.link.mtu 48 }}
+realtime = {{ .Values.link.realtime }}
+[api]
+socket = "/run/tagflow/api.sock"
+contained = true
+{{ .Values.config }}
+{{- end }}
+
+{{/* The secret is named by its contents, so no pod ever sees another revision's. */}}
+{{- define "tagflow.config" -}}
+{{ .Release.Name }}-config-{{ print (.Files.Glob "files/*").AsConfig (include "tagflow.common" .) | sha256sum | trunc 10 }}
+{{- end }}
+
 {{/* A pod of either pool. It ends within its list of volumes. */}}
 {{- define "tagflow.pod" -}}
 {{- $values := .top.Values }}
 {{- $name := .top.Release.Name -}}
 metadata:
   labels: {{- include "tagflow.labels" . | nindent 4 }}
-  annotations:
-    checksum/config: {{ include (print .top.Template.BasePath "/config.yaml") .top | sha256sum }}
 spec:
   hostNetwork: true
   dnsPolicy: ClusterFirstWithHostNet
@@ -34,6 +50,7 @@ spec:
         - {name: RACK_FILE, value: {{ $values.rackFile | quote }}}
         {{- if eq .pool "transient" }}
         - {name: KEEP_FREE_PERCENT, value: {{ quote $values.transient.keepFreePercent }}}
+        - {name: STABLE_LABEL, value: {{ quote $values.stable.nodeLabel }}}
         - {name: LEAVE_TAINTS, value: {{ toJson $values.transient.leaveTaints | quote }}}
         {{- end }}
       lifecycle:
@@ -69,7 +86,7 @@ spec:
         {{- end }}
   volumes:
     - {name: socket, hostPath: {path: /run/tagflow, type: DirectoryOrCreate}}
-    - {name: config, secret: {secretName: {{ $name }}-config}}
+    - {name: config, secret: {secretName: {{ include "tagflow.config" .top }}}}
     - name: token
       secret:
         secretName: {{ $name }}-tokens

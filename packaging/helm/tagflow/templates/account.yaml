@@ -1,4 +1,4 @@
-# A pod that is stopping reads its node or its StatefulSet, to see whether it will return.
+# A pod that is stopping reads its node and its set, to see whether it will return.
 {{- $name := .Release.Name }}
 apiVersion: v1
 kind: ServiceAccount
@@ -13,6 +13,7 @@ metadata:
 rules:
   {{- if eq $kind "Role" }}
   - {apiGroups: [apps], resources: [statefulsets], resourceNames: [{{ $name }}-stable], verbs: [get]}
+  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [{{ $name }}-transient], verbs: [get]}
   {{- else }}
   - {apiGroups: [""], resources: [nodes], verbs: [get]}
   {{- end }}

@@ -3,20 +3,25 @@
 apiVersion: v1
 kind: Secret
 metadata:
-  name: {{ .Release.Name }}-config
+  name: {{ include "tagflow.config" . }}
+  # Pods that await their turn in a roll-out still start from the last one.
+  annotations: {helm.sh/resource-policy: keep}
 stringData:
   {{- range list "start" "ready" "stop" }}
   {{ . }}: |
+    {{- if eq . "start" }}
+    found_until={{ if $.Release.IsInstall }}{{ now | dateModify "1h" | unixEpoch }}{{ else }}0{{ end }}
+    {{- end }}
     {{- $.Files.Get (print "files/" .) | nindent 4 }}
   {{- end }}
   common.toml: |
-    roots = {{ toJson .Values.roots }}
-    [link]
-    gbps = {{ .Values.link.gbps }}
-    # That leaves room for the headers of IPv6.
-    datagram_bytes = {{ sub .Values.link.mtu 48 }}
-    realtime = {{ .Values.link.realtime }}
-    [api]
-    socket = "/run/tagflow/api.sock"
-    contained = true
-    {{- .Values.config | nindent 4 }}
+    {{- include "tagflow.common" . | nindent 4 }}
+{{- with lookup "v1" "Secret" .Release.Namespace (print .Release.Name "-config") }}
+---
+# That of 0.5.0, which Helm would delete under its pods.
+apiVersion: v1
+kind: Secret
+metadata:
+  name: {{ .metadata.name }}
+data: {{ toJson .data }}
+{{- end }}

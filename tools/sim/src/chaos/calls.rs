@@ -2,7 +2,7 @@
 
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
-    Call, Caller, Code, Error, HolderState, Holdup, Location, Request, RequestId, Response, Status,
+    Caller, Code, Error, HolderState, Holdup, Location, Request, RequestId, Response, Status,
     Verdict,
 };
 use tagflow_protocol::{CoflowId, FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
@@ -309,8 +309,6 @@ impl Chaos<'_> {
             self.reply_to_hold(world, id, &response);
             return self.reply_to_stream(world, id, response);
         };
-        let coflow = (call.job as Coflow, self.jobs[call.job].id);
-        let response = self.cancel_if_restored(world, call.host, coflow, response);
         if call.ask == Ask::Reroute
             && let Err(answer) = self.note_reroute(world.now, call.job, &response)
         {
@@ -359,36 +357,6 @@ impl Chaos<'_> {
         } else if call.ask != Ask::Renew {
             self.jobs[call.job].unanswered -= 1;
             self.advance(world, call.job);
-        }
-    }
-
-    /// A coflow takes no more changes if its only records are on copied directories. Its owner then cancels
-    /// it, and repeats the call.
-    pub(super) fn cancel_if_restored(
-        &mut self,
-        world: &mut World,
-        host: HostId,
-        (coflow, id): (Coflow, CoflowId),
-        response: Response,
-    ) -> Response {
-        match response {
-            Response::Error(error)
-                if self.operator.copies
-                    && error.code == Code::Conflict
-                    && error.message.contains("has been restored") =>
-            {
-                self.recorder
-                    .record(world.now, Event::Cancelling { coflow });
-                self.calls_made += 1;
-                let request = Request {
-                    coflow: id,
-                    caller: Caller::default(),
-                    call: Call::Cancel,
-                };
-                world.input(host, Input::Request(self.calls_made, Box::new(request)));
-                Response::Error(Error::new(Code::Unavailable, error.message))
-            }
-            other => other,
         }
     }
 

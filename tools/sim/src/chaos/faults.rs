@@ -40,7 +40,12 @@ impl Chaos<'_> {
                     self.operator.behind.insert(host);
                 }
                 world.node_mut(host).is_founder &= disk != Disk::Empty;
-                let is_copied = host > 0 && self.operator.copies && self.rng.bool();
+                let is_copied = host > 0
+                    && self.operator.copies
+                    && self.rng.bool()
+                    && (disk != Disk::Intact || !self.operator.destroys)
+                    && self.operator.can_spare_state(world, host);
+                self.operator.behind.extend(is_copied.then_some(host));
                 let node = world.node_mut(host);
                 node.is_copy = (node.is_copy || is_copied) && disk != Disk::Empty;
                 world.boot(host);

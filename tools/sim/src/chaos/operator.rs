@@ -60,7 +60,7 @@ pub struct Operator {
     /// Hosts that jobs name may lose their votes too, so groups can shrink to one voter.
     shrinks: bool,
     /// One spare is to be destroyed, or has been.
-    destroys: bool,
+    pub destroys: bool,
     has_destroyed: bool,
     /// How many hosts that jobs name are to leave, and those that have been asked to.
     pub leavers: usize,
@@ -335,9 +335,17 @@ impl Chaos<'_> {
         self.start_repeating(world);
     }
 
-    /// Host 0 is always stable and no copy, so the others need an operator only if it is not confirmed.
+    /// Few hosts are copies, so they need an operator only if sound ones are not confirmed, as in a new cluster.
     pub(super) fn accept_copies(&mut self, world: &mut World) {
-        let is_waiting = world.node(0).running().is_some_and(|it| !it.is_confirmed());
+        let founders = self
+            .operator
+            .list
+            .iter()
+            .copied()
+            .filter(|&it| it == 0 || world.node(it).is_founder);
+        let is_waiting = founders
+            .filter_map(|it| world.node(it).running())
+            .any(|it| !it.is_confirmed());
         for host in self.operator.list.clone() {
             if is_waiting && world.node(host).running().is_some_and(|it| it.is_copy()) {
                 self.trace(world, host, format_args!("has its restore accepted"));

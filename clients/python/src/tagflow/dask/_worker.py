@@ -9,7 +9,7 @@ import shutil
 import threading
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -112,6 +112,8 @@ class Run(DataFrameShuffleRun):
         self._place = {part: place for place, part in enumerate(spec.host_for)}
         self._opening = threading.Lock()
         self._opened: Exchange | None = None
+        # An operator or the lease may release the coflow while readers still need its files.
+        self._pin: ExitStack | None = None
         # For the maps that cannot be written under the daemon's root.
         self._scratch = scratch
         self._maps: dict[int, MapFiles] = {}
@@ -159,7 +161,14 @@ class Run(DataFrameShuffleRun):
     def _save(self, map: int, pieces: Pieces) -> MapFiles:
         if not self._has_failed:
             with self._or_fall_back():
-                return self._open()._save(map, pieces, Deadline())
+                shuffle = self._open()
+                with self._opening:
+                    self.raise_if_closed()
+                    if not self._pin:
+                        pin = ExitStack()
+                        shuffle._find_spool(Deadline()).pin(shuffle.coflow, pin)
+                        self._pin = pin
+                return shuffle._save(map, pieces, Deadline())
         self._scratch.mkdir(0o700, exist_ok=True)
         return MapFiles(self._scratch, map, pieces, len(self._place))
 
@@ -243,6 +252,8 @@ class Run(DataFrameShuffleRun):
     async def close(self) -> None:
         def release() -> None:
             with self._opening, suppress(TagflowError, TimeoutError):
+                if self._pin:
+                    self._pin.close()
                 if self._opened:
                     # Should this fail, another worker's release or the lease ends the coflow.
                     self._opened.release(timeout=_PATIENCE_SECONDS)

@@ -6,24 +6,36 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
-/** On the driver: whether a shuffle's maps have dealt their rows another way when they ran again. */
+/**
+ * On the driver: whether a shuffle's maps have changed it when they ran again.
+ *
+ * <p>A later attempt is a change unless it is shown to stand for the one before: it gave each
+ * partition the same rows, or its input is the same and its plan {@link Columns#pinsRows pins them}.
+ */
 final class Attempts {
   private record Rerun(long before, long after, long nextTask) {}
 
   private final Map<Integer, Long> lastByIndex = new HashMap<>();
   private final Map<Long, Tally> tallies = new HashMap<>();
-  private final Set<Long> forfeited = new HashSet<>();
   private final List<Rerun> unjudged = new ArrayList<>();
+
+  /** Those of the shuffles that its maps read. */
+  private final Set<Attempts> inputs = new HashSet<>();
+
   private long changedAt;
 
   synchronized void noteTally(long map, Tally tally) {
     tallies.put(map, tally);
   }
 
-  /** Stock shuffle would still have this output. So its successor must be proved the same. */
-  synchronized void noteForfeited(long map) {
-    forfeited.add(map);
+  synchronized void noteInput(Attempts input) {
+    inputs.add(input);
+  }
+
+  synchronized long inputsChangedAt() {
+    return inputs.stream().mapToLong(Attempts::changedAt).max().orElse(0);
   }
 
   synchronized void noteListed(int index, long map, long nextTask) {
@@ -34,21 +46,25 @@ final class Attempts {
   }
 
   /** It takes the thread that hears of tallies, which by now has those that a reader may need. */
-  synchronized void judge() {
+  synchronized void judge(BooleanSupplier pinsRows) {
     for (var each = unjudged.iterator(); each.hasNext(); ) {
       Rerun rerun = each.next();
-      Tally before = tallies.get(rerun.before);
-      Tally after = tallies.get(rerun.after);
-      boolean areKnown = before != null && after != null;
-      if (forfeited.contains(rerun.before)
-          ? !areKnown || !before.showsSameRows(after)
-          : areKnown && before.showsMovedRows(after)) {
-        noteChange(rerun.nextTask);
-      }
-      if (before == null || after != null) {
+      if (tallies.containsKey(rerun.after)) {
         each.remove();
+        if (!isRepeat(rerun, pinsRows)) {
+          noteChange(rerun.nextTask);
+        }
       }
     }
+  }
+
+  private boolean isRepeat(Rerun rerun, BooleanSupplier pinsRows) {
+    Tally before = tallies.get(rerun.before);
+    Tally after = tallies.get(rerun.after);
+    if (before == null || !after.hasCountsOf(before)) {
+      return false;
+    }
+    return after.hasRowsOf(before) || rerun.before >= inputsChangedAt() && pinsRows.getAsBoolean();
   }
 
   synchronized void noteChange(long nextTask) {

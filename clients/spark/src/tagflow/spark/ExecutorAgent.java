@@ -72,8 +72,8 @@ final class ExecutorAgent implements ExecutorPlugin {
     Failure failure;
     final Map<Pack, Set<String>> packed = new HashMap<>();
 
-    /** By shuffle, the epoch of Spark's tracker in which the stage was last admitted to it. */
-    final Map<Integer, Long> admitted = new HashMap<>();
+    /** The epoch of Spark's tracker in which each request was last granted. */
+    final Map<Admit, Long> admitted = new HashMap<>();
   }
 
   /** Where one read's batches go, and the hosts that it must leave out. */
@@ -263,18 +263,18 @@ final class ExecutorAgent implements ExecutorPlugin {
   }
 
   /** One task asks for all, and again only once the executor may have other map statuses. */
-  void awaitAdmission(TaskContext task, int shuffle) {
-    var request = new Admit(StageAttempt.of(task), task.numPartitions(), shuffle);
+  void awaitAdmission(TaskContext task, int shuffle, boolean isWhole) {
+    var request = new Admit(StageAttempt.of(task), shuffle, isWhole);
     var admitted = stages.computeIfAbsent(request.stage(), a -> new Membership()).admitted;
     Long epoch = SparkEnv.get().mapOutputTracker().epoch();
     while (true) {
       synchronized (admitted) {
         try {
-          Object answer = epoch.equals(admitted.get(shuffle)) ? true : ask(request);
+          Object answer = epoch.equals(admitted.get(request)) ? true : ask(request);
           if (answer instanceof Declined declined) {
             throw new TaskKilledException(declined.reason());
           } else if (answer != null) {
-            admitted.put(shuffle, epoch);
+            admitted.put(request, epoch);
             return;
           }
         } catch (Unserved e) {

@@ -1,5 +1,7 @@
 package tagflow.spark;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 
 /** The few private fields of Spark's that have no accessor. */
@@ -23,7 +25,19 @@ final class Fields {
     }
   }
 
-  private static IllegalStateException unknownSpark(Exception cause) {
+  /** A closure, what it has captured, and the same for each closure among that but Java's. */
+  static Stream<Object> captured(Object closure) {
+    if (closure == null
+        || !closure.getClass().isSynthetic()
+        || closure.getClass().getModule().isNamed()) {
+      return Stream.ofNullable(closure);
+    }
+    var fields = Arrays.stream(closure.getClass().getDeclaredFields());
+    var inner = fields.flatMap(field -> captured(get(closure, field.getName())));
+    return Stream.concat(Stream.of(closure), inner);
+  }
+
+  static IllegalStateException unknownSpark(Exception cause) {
     return new IllegalStateException("Tagflow does not support this version of Spark", cause);
   }
 }

@@ -3,6 +3,7 @@ package tagflow.spark;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.util.function.Supplier;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
@@ -12,7 +13,6 @@ import org.apache.spark.io.CompressionCodec$;
 import org.apache.spark.io.LZ4CompressionCodec;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.shuffle.ShuffleWriter;
-import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import scala.Option;
 import scala.Product2;
 import scala.collection.AbstractIterator;
@@ -28,24 +28,49 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
   private final Partitioner partitioner;
   private final int shuffle;
   private final long map;
+  private final Digests digests;
+  private final Tally tally = new Tally();
 
-  /** Null if the rows cannot be counted. */
-  private Tally tally;
+  /** The record that the writer has taken, until it asks for its partition. */
+  private Product2<K, V> taken;
 
+  /** Each task has its own copy of the dependency. */
   MapWriter(
-      ShuffleWriter<K, V> writer, ShuffleDependency<?, ?, ?> of, long map, ExecutorAgent agent) {
-    this.writer = writer;
+      Supplier<ShuffleWriter<K, V>> sparks,
+      ShuffleDependency<?, ?, ?> of,
+      long map,
+      ExecutorAgent agent) {
     this.map = map;
     this.agent = agent;
     partitioner = of.partitioner();
     shuffle = of.shuffleId();
-    // It is asked twice for each row, which would upset a user's own that has state.
-    boolean isSparks = partitioner.getClass().getName().startsWith("org.apache.spark.");
-    tally = isSparks && partitioner.numPartitions() > 1 ? new Tally() : null;
+    digests = new Digests(of.serializer().newInstance());
+    Fields.set(of, "partitioner", new Overheard());
+    writer = sparks.get();
+  }
+
+  /** A user's partitioner may have state, so it is asked only once for each record. */
+  @SuppressWarnings("serial")
+  private final class Overheard extends Partitioner {
+    @Override
+    public int numPartitions() {
+      return partitioner.numPartitions();
+    }
+
+    @Override
+    public int getPartition(Object key) {
+      int partition = partitioner.getPartition(key);
+      if (taken != null) {
+        note(partition, taken);
+        taken = null;
+      }
+      return partition;
+    }
   }
 
   @Override
   public void write(Iterator<Product2<K, V>> records) throws IOException {
+    boolean hasChoice = partitioner.numPartitions() > 1;
     writer.write(
         new AbstractIterator<>() {
           @Override
@@ -56,26 +81,26 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
           @Override
           public Product2<K, V> next() {
             Product2<K, V> record = records.next();
-            if (tally != null) {
-              note(partitioner.getPartition(record._1()), record._2());
+            if (taken != null) {
+              throw Fields.unknownSpark(null);
+            } else if (hasChoice) {
+              taken = record;
+            } else {
+              note(0, record);
             }
             return record;
           }
         });
     sync();
-    if (tally != null) {
-      // The driver has this before any question from a task that reads the output.
-      agent.tell(new Tallied(shuffle, map, tally));
-    }
+    // The driver has this before any question from a task that reads the output.
+    agent.tell(new Tallied(shuffle, map, tally));
   }
 
-  private void note(int partition, Object value) {
-    if (value instanceof UnsafeRow row) {
-      tally.add(partition, row);
-    } else if (value instanceof byte[] batch && partitioner instanceof PythonPartitioner) {
-      tally = tally.addPickled(partition, batch) ? tally : null;
+  private void note(int partition, Product2<K, V> record) {
+    if (record._2() instanceof byte[] batch && partitioner instanceof PythonPartitioner) {
+      tally.add(partition, Pickles.summarize(batch));
     } else {
-      tally.addObject(partition, value);
+      tally.add(partition, digests.summarize(record._1(), record._2()));
     }
   }
 

@@ -100,9 +100,6 @@ final class Outputs extends StatusBase {
   final Readers readers = new Readers();
   final Caches caches = new Caches();
 
-  /** Those of the shuffles that its maps read. */
-  private final Set<Attempts> inputs = new HashSet<>();
-
   private long inputsChangedAt;
 
   private final Consumer<Deposit> release;
@@ -141,22 +138,17 @@ final class Outputs extends StatusBase {
     dropOutdated(status.mapId());
   }
 
-  synchronized void noteInput(Attempts input) {
-    inputs.add(input);
-  }
-
   /**
    * No output is listed beside one that was made from another version of its input. Spark finds
    * them missing at the end of the stage, and runs them again.
    */
   private void dropOutdated(long newest) {
-    long changedAt = inputs.stream().mapToLong(Attempts::changedAt).max().orElse(0);
+    long changedAt = attempts.inputsChangedAt();
     if (changedAt > inputsChangedAt || newest < changedAt) {
       inputsChangedAt = changedAt;
       MapStatus[] maps = withMapStatuses(MapStatus[]::clone);
       for (int index = 0; index < maps.length; index++) {
         if (maps[index] != null && maps[index].mapId() < changedAt) {
-          attempts.noteForfeited(maps[index].mapId());
           drop(index, maps[index]);
         }
       }
@@ -311,9 +303,6 @@ final class Outputs extends StatusBase {
     for (Output output : holding.outputs) {
       output.holding = null;
       if (output.isSpared && isListed(output)) {
-        if (deposit.copies() > 1) {
-          attempts.noteForfeited(output.status.mapId());
-        }
         drop(output.index, output.status);
       } else {
         enqueue(output);

@@ -8,7 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
-import org.apache.spark.rdd.RDD;
+import org.apache.spark.scheduler.ResultStage;
 import scala.collection.JavaConverters;
 import tagflow.spark.Messages.Admit;
 import tagflow.spark.Messages.Declined;
@@ -91,25 +91,25 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
     if (stage == null || !(get(request.shuffle()) instanceof Outputs input)) {
       return true;
     }
-    input.attempts.judge();
+    input.attempts.judge(() -> TagflowShuffleManager.pinsRows(request.shuffle()));
+    if (stage.output() != null && get(stage.output()) instanceof Outputs output) {
+      output.attempts.noteInput(input.attempts);
+    }
     long changedAt = input.attempts.changedAt();
-    if (changedAt > 0) {
-      RDD<?> rdd = stage.rdd();
-      if (rdd == null) {
-        return stage.hasEnded() ? new Declined(Messages.ENDED) : null;
-      } else if (input.caches.clear(rdd, request.shuffle(), changedAt)) {
-        // Other tasks have gone on reading the old rows from there.
-        Declined refusal = Readers.stop(request, stage, "some were cached");
-        input.attempts.noteChange(Scheduler.nextTask());
-        return refusal;
-      }
+    var definition = stage.definition();
+    if (request.isWhole() || definition == null && changedAt == 0 && stage.hasEnded()) {
+      return true;
+    } else if (definition == null) {
+      return stage.hasEnded() ? new Declined(Messages.ENDED) : null;
+    } else if (changedAt > 0 && input.caches.clear(definition.rdd(), request.shuffle(), changedAt)) {
+      // Other tasks have gone on reading the old rows from there.
+      Declined refusal = Readers.stop(request, stage, "some were cached");
+      input.attempts.noteChange(Scheduler.nextTask());
+      return refusal;
     }
-    if (stage.output() == null) {
-      return input.readers.admit(request, stage, changedAt);
-    } else if (get(stage.output()) instanceof Outputs output) {
-      output.noteInput(input.attempts);
-    }
-    return true;
+    return definition instanceof ResultStage job
+        ? input.readers.admit(request, stage, job, changedAt)
+        : true;
   }
 
   void forgetEndedReaders() {

@@ -1,7 +1,6 @@
 package tagflow.spark;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
@@ -10,7 +9,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.apache.spark.SparkContext;
-import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
@@ -58,15 +56,9 @@ final class Stage {
   }
 
   /** Null if its job has ended, and at times otherwise, since this reads another thread's table. */
-  RDD<?> rdd() {
+  org.apache.spark.scheduler.Stage definition() {
     var stage = scheduler.dagScheduler().stageIdToStage().get(attempt.stage());
-    return stage.isEmpty() ? null : stage.get().rdd();
-  }
-
-  BitSet partitions() {
-    var partitions = new BitSet();
-    Arrays.stream(tasks.tasks()).forEach(task -> partitions.set(task.partitionId()));
-    return partitions;
+    return stage.isEmpty() ? null : stage.get();
   }
 
   /** Unlike {@link #runningTasks}, with those whose results the driver is still fetching. */

@@ -1,20 +1,22 @@
 //! What sources ask of the engine about the saved flows that they name. A stage may name one flow very many
 //! times, so sources with the same rights share each question that is in progress, its loan, and each hold.
 
+use std::convert::Infallible;
 use std::hash::Hash;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tagflow_api::{CoflowId, FlowRange};
+use tagflow_api::CoflowId;
 use tagflow_protocol::FlowId;
 use tagflow_protocol::request::{Call, Caller, Code, Response};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::http::read::loan::Loan;
+use super::loans::{Loans, SharedLoan};
+use super::savings::Savings;
 use crate::http::{App, lease};
 
 /// Sources may take this fraction of the host's calls, so that clients are never locked out.
@@ -24,6 +26,8 @@ const TURN: Duration = Duration::from_secs(5);
 /// The least time between two looks for a batch that is yet to be added: by one inquiry, and by all.
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
 const LOOK_GAP: Duration = Duration::from_millis(5);
+/// How long what has been heard of a coflow is kept for further sources, at least.
+const LINGER: Duration = Duration::from_secs(30);
 
 /// A tenant, a key, and the coflow that they read.
 type Reader = (String, [u8; 16], CoflowId);
@@ -31,23 +35,40 @@ type Reader = (String, [u8; 16], CoflowId);
 /// Holds a coflow's lease until the last clone is dropped.
 pub type Hold = Arc<JoinSet<()>>;
 
+/// Where a tenant's sources take turns once they are short of room. It has the time when one last got its flows.
+pub type Line = tokio::sync::Mutex<Instant>;
+
 pub struct Inquiries {
     calls: Semaphore,
     looks: Semaphore,
     holds: InUse<Reader, JoinSet<()>>,
-    flows: InUse<(Reader, FlowId, bool), Inquiry>,
+    coflows: InUse<Reader, Named>,
+    flows: InUse<(Reader, FlowId, Question), Inquiry>,
+    lines: InUse<String, Line>,
 }
 
-/// Finds one flow. What it has borrowed is deleted when this is dropped.
-pub struct Inquiry {
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Question {
+    /// Waits until the flow is saved, and holds no lease and no room. Gives [`Response::Fetching`] if it is elsewhere.
+    Saved { is_late: bool },
+    /// Brings such a flow here, which may take long.
+    Fetch,
+}
+
+/// A coflow that sources name.
+struct Named {
     id: CoflowId,
-    flow: FlowId,
     caller: Caller,
-    is_late: bool,
-    loan: Loan,
-    pub began: Instant,
-    saved: OnceCell<Response>,
-    fetched: OnceCell<Response>,
+    savings: Savings,
+    lingers: std::sync::Once,
+    loans: Loans,
+}
+
+/// One question about one flow. What it has borrowed may be deleted once this is dropped.
+pub struct Inquiry {
+    coflow: Arc<Named>,
+    began: Instant,
+    answer: OnceCell<(Response, Option<SharedLoan>)>,
 }
 
 impl Inquiries {
@@ -56,7 +77,9 @@ impl Inquiries {
             calls: Semaphore::new((max_calls / CALLS_DIVISOR).clamp(1, Semaphore::MAX_PERMITS)),
             looks: Semaphore::new(1),
             holds: InUse(Mutex::default()),
+            coflows: InUse(Mutex::default()),
             flows: InUse(Mutex::default()),
+            lines: InUse(Mutex::default()),
         }
     }
 
@@ -68,60 +91,137 @@ impl Inquiries {
         self.holds.share(reader(id, caller), |_| true, start)
     }
 
-    /// One that has its answer is not joined, since the flow may have been replaced or released since.
-    pub fn join(&self, id: CoflowId, flow: FlowId, caller: &Caller, is_late: bool) -> Arc<Inquiry> {
-        let is_open = |it: &Inquiry| match it.saved.get() {
-            Some(Response::Fetching) => !it.fetched.initialized(),
-            answer => answer.is_none(),
-        };
-        let FlowId { batch, index } = flow;
-        let range = FlowRange::single(tagflow_api::FlowId { batch, index });
-        let start = || Inquiry {
+    pub fn line(&self, caller: &Caller) -> Arc<Line> {
+        (self.lines).share(
+            caller.tenant.clone(),
+            |_| true,
+            || Line::new(Instant::now()),
+        )
+    }
+
+    fn named(&self, id: CoflowId, caller: &Caller) -> Arc<Named> {
+        let name = || Named {
             id,
-            flow,
             caller: Caller {
-                loan: Some(Loan::next_number()),
+                waits_idly: true,
                 ..caller.clone()
             },
-            is_late,
-            loan: Loan::new([range].into(), false),
+            savings: Savings::default(),
+            lingers: std::sync::Once::new(),
+            loans: Loans::default(),
+        };
+        self.coflows.share(reader(id, caller), |_| true, name)
+    }
+
+    /// Ends once the steward says that the flow is saved, or never will be.
+    pub async fn settled(&self, app: &App, caller: &Caller, (id, flow): (CoflowId, FlowId)) {
+        let coflow = self.named(id, caller);
+        tokio::select! {
+            () = coflow.savings.settled(flow) => {}
+            _ = self.follow(app, &coflow) => {}
+        }
+    }
+
+    async fn follow(&self, app: &App, coflow: &Arc<Named>) -> Infallible {
+        coflow.lingers.call_once(|| {
+            let coflow = coflow.clone();
+            tokio::spawn(async move {
+                sleep(LINGER).await;
+                drop(coflow);
+            });
+        });
+        let ask = |call| self.ask(app, coflow.id, &coflow.caller, call);
+        coflow.savings.follow(ask).await
+    }
+
+    pub async fn inquire(
+        &self,
+        app: &App,
+        caller: &Caller,
+        (id, flow): (CoflowId, FlowId),
+        question: Question,
+    ) -> (Response, Arc<Inquiry>) {
+        let start = || Inquiry {
+            coflow: self.named(id, caller),
             began: Instant::now(),
-            saved: OnceCell::new(),
-            fetched: OnceCell::new(),
+            answer: OnceCell::new(),
         };
-        self.flows
-            .share((reader(id, caller), flow, is_late), is_open, start)
-    }
-
-    /// Waits until the flow is saved, and holds no lease. Gives [`Response::Fetching`] if it is elsewhere.
-    pub async fn saved<'a>(&self, app: &App, inquiry: &'a Inquiry) -> &'a Response {
-        let ask = async || match self.locate_once_added(app, inquiry).await {
-            Response::Error(error) if error.code == Code::WrongHost => {
-                inquiry.loan.open(app, inquiry.id, &inquiry.caller(true));
-                self.locate(app, inquiry, true).await
+        let began = Instant::now();
+        loop {
+            // One that has its answer is not joined, since the flow may have been replaced or released since.
+            let is_open = |it: &Inquiry| !it.answer.initialized();
+            let inquiry = (self.flows).share((reader(id, caller), flow, question), is_open, start);
+            let coflow = &inquiry.coflow;
+            let ask = async || match question {
+                Question::Saved { is_late } => {
+                    (Box::pin(self.saved(app, coflow, flow, is_late)).await, None)
+                }
+                Question::Fetch => Box::pin(self.fetch(app, coflow, flow)).await,
+            };
+            match inquiry.answer.get_or_init(ask).await.0.clone() {
+                // A refusal of an earlier question may be out of date.
+                Response::Error(_) if inquiry.began < began => {}
+                answer => return (answer, inquiry),
             }
-            answer => answer,
-        };
-        inquiry.saved.get_or_init(|| Box::pin(ask())).await
+        }
     }
 
-    pub async fn fetched<'a>(&self, app: &App, inquiry: &'a Inquiry) -> &'a Response {
-        let ask = || Box::pin(self.locate(app, inquiry, false));
-        inquiry.fetched.get_or_init(ask).await
+    async fn saved(&self, app: &App, coflow: &Arc<Named>, flow: FlowId, is_late: bool) -> Response {
+        let ask = async {
+            match self.locate_once_added(app, coflow, flow, is_late).await {
+                Response::Error(error) if error.code == Code::WrongHost => {}
+                answer => return answer,
+            }
+            match Box::pin(self.follow(app, coflow)).await {}
+        };
+        tokio::select! {
+            biased;
+            () = coflow.savings.settled(flow) => Response::Fetching,
+            answer = ask => answer,
+        }
+    }
+
+    async fn fetch(
+        &self,
+        app: &App,
+        coflow: &Named,
+        flow: FlowId,
+    ) -> (Response, Option<SharedLoan>) {
+        let loan = coflow
+            .loans
+            .join(app, coflow.id, &coflow.caller, flow)
+            .await;
+        let caller = Caller {
+            waits_idly: false,
+            loan: Some(loan.number()),
+            ..coflow.caller.clone()
+        };
+        (
+            self.ask(app, coflow.id, &caller, Call::Locate { flow })
+                .await,
+            Some(loan),
+        )
     }
 
     /// A late source may name a batch that its coflow has yet to get.
-    async fn locate_once_added(&self, app: &App, inquiry: &Inquiry) -> Response {
-        let mut may_come = inquiry.is_late;
+    async fn locate_once_added(
+        &self,
+        app: &App,
+        coflow: &Named,
+        flow: FlowId,
+        is_late: bool,
+    ) -> Response {
+        let ask = |call| self.ask(app, coflow.id, &coflow.caller, call);
+        let mut may_come = is_late;
         loop {
-            match self.locate(app, inquiry, true).await {
+            match ask(Call::Locate { flow }).await {
                 Response::Error(error) if error.code == Code::NotFound && may_come => {}
                 answer => return answer,
             }
             let turn = self.looks.acquire().await;
             sleep(LOOK_GAP).await;
             drop(turn);
-            may_come = match self.ask(app, inquiry, true, Call::Status).await {
+            may_come = match ask(Call::Status).await {
                 Response::Status(status) => !status.sealed && status.verdict.is_none(),
                 refusal => return refusal,
             };
@@ -129,17 +229,10 @@ impl Inquiries {
         }
     }
 
-    async fn locate(&self, app: &App, inquiry: &Inquiry, waits_idly: bool) -> Response {
-        let flow = inquiry.flow;
-        self.ask(app, inquiry, waits_idly, Call::Locate { flow })
-            .await
-    }
-
-    async fn ask(&self, app: &App, inquiry: &Inquiry, waits_idly: bool, call: Call) -> Response {
-        let caller = inquiry.caller(waits_idly);
+    async fn ask(&self, app: &App, id: CoflowId, caller: &Caller, call: Call) -> Response {
         loop {
             let _turn = self.calls.acquire().await;
-            let request = lease::request(inquiry.id, &caller, call.clone());
+            let request = lease::request(id, caller, call.clone());
             let mut call = pin!(app.engine.request(request));
             loop {
                 match timeout(TURN, &mut call).await {
@@ -148,15 +241,6 @@ impl Inquiries {
                     Err(_) => {}
                 }
             }
-        }
-    }
-}
-
-impl Inquiry {
-    fn caller(&self, waits_idly: bool) -> Caller {
-        Caller {
-            waits_idly,
-            ..self.caller.clone()
         }
     }
 }

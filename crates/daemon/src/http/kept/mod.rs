@@ -2,14 +2,18 @@
 //! and is answered once that is saved. So they have a flow's room, rights, checks and end.
 
 mod bodies;
+mod gathering;
 mod inquiries;
+mod loans;
 mod opening;
+mod savings;
 
 use axum::Json;
 use axum::extract::State;
 use tagflow_api::{self as api, Code, CoflowId, FLOW_PREFIX, Files, Kept};
-use tagflow_protocol::request::{Call, Caller, Response};
+use tagflow_protocol::request::{Call, Caller, Error, Location, Response};
 use tagflow_protocol::{Digest, FlowId};
+use tagflow_store::Span;
 
 use self::bodies::Owner;
 pub use self::bodies::{BYTES_PREFIX, Bodies};
@@ -20,9 +24,10 @@ use super::connections::Connection;
 use super::extract::{Path, Query, require_version_7};
 use super::lease::announce;
 use super::read::Octets;
+use super::read::loan::Loan;
 use super::upload::Upload;
 use super::{App, Refusal};
-use crate::engine::Parsed;
+use crate::engine::{Engine, Parsed};
 use crate::source::check_kept;
 
 /// Have this host take over files, so that they may be deleted
@@ -55,13 +60,34 @@ pub async fn keep_files(
     let roots = app.engine.roots_of(&caller.tenant, user);
     let (kept, saved) = save(&app, caller, (id, number, paths.len()), (call, parsed)).await?;
     // A repeat is answered from the first call's batch, and its caller is about to delete these files.
+    let engine = app.engine.clone();
     let compare = move || {
         let mut files = paths.iter().zip(saved).filter(|it| it.0.starts_with('/'));
-        files.try_for_each(|(path, saved)| check_kept(&roots, path, saved))
+        files.try_for_each(|(path, saved)| {
+            check_kept(&roots, path, (saved.length, digest_of(&engine, saved)?))
+        })
     };
     let compared = app.threads.pool.run(connection.client().tenant(), compare);
     compared.await.map_err(|_| Refusal::stopping())??;
     Ok(kept)
+}
+
+/// After a crash, only the store may know it.
+fn digest_of(engine: &Engine, Location { key, digest, .. }: Location) -> Result<Digest, Error> {
+    let (offset, length) = (0, 0);
+    digest.map_or_else(
+        || {
+            Ok(engine
+                .read(&[Span {
+                    key,
+                    offset,
+                    length,
+                }])?
+                .1[0]
+                .digest)
+        },
+        Ok,
+    )
 }
 
 /// Have this host take over bytes that are in no file
@@ -111,25 +137,43 @@ pub async fn keep_bytes(
     Ok(save(&app, caller, (id, number, 1), (call, None)).await?.0)
 }
 
-/// Also gives each flow's length and digest.
+/// Also gives where each flow is.
 async fn save(
     app: &App,
     mut caller: Caller,
     (id, batch, flows): (CoflowId, u32, usize),
     (call, parsed): (Call, Parsed),
-) -> Result<(Json<Kept>, Vec<(u64, Option<Digest>)>), Refusal> {
+) -> Result<(Json<Kept>, Vec<Location>), Refusal> {
     require_version_7(id)?;
     caller.is_independent = true;
     app.call_parsed(id, &caller, call, parsed).await?;
     // An independent batch's flow is located only once the whole batch is saved. By the time of a repeated
     // call, any of them may have been lost, and be on its way again.
     let mut saved = Vec::with_capacity(flows);
+    let all = api::FlowRange {
+        batch,
+        index: 0,
+        count: flows as u32,
+        stride: 1,
+    };
+    let loan = Loan::new([all].into(), true);
     for index in 0..flows as u32 {
         let flow = FlowId { batch, index };
-        let Response::Located(found) = app.call(id, &caller, Call::Locate { flow }).await? else {
+        let mut answer = app.call(id, &caller, Call::Locate { flow }).await;
+        // The flow has been rerouted or moved, and the call can be repeated at no other host.
+        if answer
+            .as_ref()
+            .is_err_and(|it| it.0.code == Code::WrongHost)
+        {
+            caller.loan.get_or_insert_with(Loan::next_number);
+            loan.open(app, id, &caller);
+            answer = app.call(id, &caller, Call::Locate { flow }).await;
+        }
+        let Response::Located(found) = answer? else {
             return Err(Refusal::stopping());
         };
-        saved.push((found.length, found.digest));
+        loan.spend(app, id, &caller, &[api::FlowId { batch, index }]);
+        saved.push(found);
     }
     let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));
     let kept = Kept {

@@ -78,7 +78,7 @@ impl Token {
     }
 
     /// A steward on 0.5.0 gives it no epoch.
-    fn restore(&self) -> Option<Restore> {
+    pub(in crate::control) fn restore(&self) -> Option<Restore> {
         let date = self.secret.strip_prefix(RESTORED)?.first_chunk()?;
         Some(Restore {
             at_ms: u64::from_le_bytes(*date),

@@ -35,6 +35,9 @@ pub enum Proposal {
     /// What a reload under 0.5.0 asks for a host whose line is gone. It is refused.
     #[n(3)]
     Unlist(#[n(0)] HostId),
+    /// Declares a host destroyed, even if some group has then lost a quorum.
+    #[n(4)]
+    GiveUp(#[n(0)] HostId),
 }
 
 impl Proposal {
@@ -86,6 +89,10 @@ impl Chain {
                 })));
             }
             Proposal::Change(change) => change,
+            Proposal::GiveUp(host) => {
+                self.check_given_up(&[host], seen)?;
+                return Ok((!self.is_destroyed(host)).then_some(Change::Destroyed(host)));
+            }
             Proposal::Unlist(host) => {
                 return Err(conflict(format!(
                     "a reload removes no host. Run `tagflow hosts remove {host}`"
@@ -204,11 +211,30 @@ impl Chain {
 
     /// Refuses to declare these hosts destroyed if a group would then have lost a whole quorum.
     pub fn check_destroyed(&self, hosts: &[HostId], seen: Epoch) -> Result<(), Error> {
+        self.check_given_up(hosts, seen)?;
+        (self.voters_beside(hosts))
+            .try_for_each(|(group, voters)| self.check_quorum_left(group, voters, hosts))
+    }
+
+    fn voters_beside(&self, hosts: &[HostId]) -> impl Iterator<Item = (GroupId, &[HostId])> {
+        let groups = hosts.iter().flat_map(|&host| self.groups_of(host));
+        groups.filter_map(|group| Some((group, &self.voters(group)?.hosts[..])))
+    }
+
+    /// The same if a group would have no voter left.
+    pub fn check_given_up(&self, hosts: &[HostId], seen: Epoch) -> Result<(), Error> {
         for &host in hosts {
             self.check_not_last(host, self.known_seat(host, seen)?)?;
-            for group in self.groups_of(host) {
-                let voters = self.voters(group).map_or(&[][..], |voters| &voters.hosts);
-                self.check_quorum_left(group, voters, hosts)?;
+        }
+        for (group, voters) in self.voters_beside(hosts) {
+            if voters
+                .iter()
+                .all(|it| self.is_destroyed(*it) || hosts.contains(it))
+            {
+                return Err(conflict(format!(
+                    "hosts {voters:?} are all the voters of {group}. Start one of them again, if need be \
+                     with an empty disk and `tagflow restore accept`"
+                )));
             }
         }
         let Some(list) = self.forebears() else {
@@ -230,7 +256,7 @@ impl Chain {
         let is_lost = |host| self.is_destroyed(host) || hosts.contains(&host);
         match self.voters(GroupId::ROOT) {
             Some(voters) if voters.could_go_on_alone(is_lost) => Err(conflict(format!(
-                "hosts {hosts:?} are the leading half of those that keep the membership, and could go on by \
+                "hosts {hosts:?} are most or the leading half of those that keep the membership, and could go on by \
                  themselves if they are only cut off. Make sure that they never run again. Then run \
                  `tagflow restore accept` and `tagflow reload` on one of the other half, and repeat this there"
             ))),
@@ -251,7 +277,8 @@ impl Chain {
         }
         Err(conflict(format!(
             "hosts {lost:?} are a quorum of {group}, and may hold its only copies of a verdict. \
-             Start one of them again, if need be with an empty disk and `tagflow restore accept`"
+             Start one of them again. If none can ever run, give that up: run `tagflow restore accept` \
+             and `tagflow reload` on a remaining voter, and repeat this there"
         )))
     }
 

@@ -471,7 +471,7 @@ impl Chain {
         };
         let is_lost = |Voters { hosts, .. }: &Voters| {
             let destroyed = hosts.iter().filter(|&&host| self.is_destroyed(host));
-            destroyed.count() >= Keepers::quorum_of(hosts.len()).min(hosts.len())
+            destroyed.count() == hosts.len()
         };
         let checks = [
             (keys.len() == self.seats.len(), "two seats have one key"),
@@ -491,7 +491,10 @@ impl Chain {
                 self.seats().any(|(_, it)| it.may_vote() && !it.has_left()),
                 "every stable host has left",
             ),
-            (!self.groups.iter().any(is_lost), "a quorum is destroyed"),
+            (
+                !self.groups.iter().any(is_lost),
+                "a whole group is destroyed",
+            ),
             (self.index == self.make_index(), "the index is out of date"),
         ];
         match checks.into_iter().find(|(holds, _)| !holds) {

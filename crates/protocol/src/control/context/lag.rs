@@ -4,10 +4,16 @@
 //! run a generation that has long ended. So **a host that has any sign of a later move neither votes nor
 //! helps another to catch up,** until its chain has that move, or a later restore.
 
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+
 use super::{Context, Timer};
-use crate::HostId;
 use crate::control::chain::{GroupId, Progress, Restore, Token};
 use crate::control::disk::{self, Found, Key};
+use crate::control::packed::Packed;
+use crate::io::Boot;
+use crate::{HostId, Nanos, SECOND, codec};
 
 pub const WHILE_BEHIND: &str = "this host's disk is from before its cluster's votes last moved, so it votes on \
     nothing until it has heard from the present voters. Start them. If it knows none, give it a `[join]` section \
@@ -16,6 +22,9 @@ pub const WHILE_BEHIND: &str = "this host's disk is from before its cluster's vo
 /// No more voters than this may all lose their state at once.
 const FEW_VOTERS: usize = 4;
 
+/// For so long after an operator has accepted this host, a quorum can be declared destroyed at it.
+const TIME_TO_GIVE_UP: Nanos = 600 * SECOND;
+
 #[derive(Default)]
 pub struct Lag {
     /// What this machine remembers apart from the host's disks.
@@ -23,9 +32,14 @@ pub struct Lag {
     /// A voter that has called and that the chain lacks, and the last restore that both knew of.
     caller: Option<(HostId, Restore)>,
     is_behind: bool,
-    acceptance: Option<Acceptance>,
+    pub acceptance: Option<Acceptance>,
+    pub accepted_at: Option<Nanos>,
+    /// The disk was empty or has gone back, and the keeper may have yet to learn of groups that this concerns.
+    pub has_lost_state: bool,
     /// This disk has had a [young](Context::is_young) boot, so it has missed no move.
     pub was_young: bool,
+    /// The peers that are no copies and have had its chain, by the root's generation.
+    pub seconders: BTreeSet<(u32, HostId)>,
     /// How often it has asked its peers to confirm it.
     pub rounds_asked: u64,
     /// The root has answered in this boot.
@@ -33,15 +47,34 @@ pub struct Lag {
 }
 
 /// An operator's word that the chain is to go on from here, until the root has recorded that.
-struct Acceptance {
+#[derive(Clone, Encode, Decode)]
+pub struct Acceptance {
+    #[n(0)]
     record: Token,
     /// The chain's last restore before it.
+    #[n(1)]
     follows_ms: u64,
 }
 
+/// The [envelope](disk::Stored) under [`Key::Chain`]. It has one more field, since 0.5.0 refuses a new key.
+#[derive(Encode, Decode)]
+pub struct StoredChain {
+    #[n(0)]
+    pub snapshot: Packed,
+    #[n(2)]
+    pub acceptance: Option<Acceptance>,
+}
+
 impl Lag {
-    pub fn new(found: &Found) -> Self {
+    /// An acceptance in a backup accepts no later restore.
+    pub fn new(found: &Found, boot: &Boot) -> Self {
+        let stored = found
+            .value(Key::Chain)
+            .and_then(codec::decode::<StoredChain>);
         Self {
+            acceptance: stored
+                .and_then(|it| it.acceptance)
+                .filter(|_| !boot.is_copy),
             was_young: found
                 .value(Key::Unconfirmed)
                 .and_then(disk::since_ms)
@@ -61,6 +94,17 @@ impl Context {
         self.lag.acceptance.as_ref().map(|it| &it.record)
     }
 
+    /// Whether an operator may give up, at this host, what only a lost quorum knew.
+    pub fn may_give_up(&self) -> bool {
+        self.acceptance().is_some()
+            || (self.lag.accepted_at).is_some_and(|at| self.now < at + TIME_TO_GIVE_UP)
+    }
+
+    /// With a current chain, the keeper has noted a loss in all of its groups.
+    pub fn review_loss(&mut self) {
+        self.lag.has_lost_state &= self.is_copy || self.is_behind() || !self.lag.has_heard_root;
+    }
+
     /// Whether its registers may be the last that are left, although their groups have moved. It then takes
     /// word of a move only from a voter, since one with no vote may have outlasted all that had the copy.
     pub fn heeds_only_voters(&self) -> bool {
@@ -74,7 +118,13 @@ impl Context {
     }
 
     pub fn note_witness(&mut self, witnessed: Progress) {
-        self.lag.witnessed = Some(witnessed);
+        // The disks may have gone back again, to before the acceptance was recorded.
+        (self.lag.acceptance).take_if(|it| {
+            it.record
+                .restore()
+                .is_some_and(|own| own.at_ms <= witnessed.restored_ms)
+        });
+        self.lag.witnessed = self.acceptance().is_none().then_some(witnessed);
         self.review_lag();
     }
 
@@ -104,10 +154,13 @@ impl Context {
         (lag.caller).take_if(|(voter, branch)| {
             chain.has_used(*voter) || *branch != chain.branch().last_restore
         });
+        // The root goes on without this host, as after a restore under 0.5.0, which records none.
+        lag.witnessed.take_if(|_| lag.has_heard_root);
         let lacks_move = (lag.witnessed).is_some_and(|it| chain.progress().is_behind(it));
         let is_behind = lacks_move || lag.caller.is_some();
         let was_behind = std::mem::replace(&mut lag.is_behind, is_behind);
         if is_behind && !was_behind {
+            lag.has_lost_state = true;
             self.hasten_timer(Timer::Restored, self.now);
         }
         was_behind && !is_behind

@@ -1,9 +1,11 @@
 //! The context's other side: what comes in from the driver, and what goes out to it.
 
+use super::turns::Chore;
 use super::{Context, Timer};
 use crate::control::config::{Config, Stats};
 use crate::control::link;
 use crate::control::message::Message;
+use crate::control::shares::date::CallDate;
 use crate::io::{ENVELOPE_BYTES, Output};
 use crate::{HostId, Nanos, earlier};
 
@@ -15,6 +17,7 @@ pub trait Pump {
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]);
     fn handle_link_timeout(&mut self);
     fn poll_timer(&mut self) -> Option<Timer>;
+    fn poll_chore(&mut self) -> Option<Chore>;
     /// Whether some group may have moved since the last call.
     fn poll_moved(&mut self) -> bool;
     /// The next message from one of this host's roles to another.
@@ -26,6 +29,15 @@ pub trait Pump {
     fn next_deadline(&self) -> Option<Nanos>;
     /// The figures that no role holds.
     fn stats(&self) -> Stats;
+}
+
+impl Context {
+    /// When a call was made, by the date in the message that is being handled. That may be before this process began.
+    pub fn called_at(&self, date: CallDate) -> i64 {
+        let own = self.clock_reading();
+        let readings = (own, self.clock.tellers.unwrap_or(own));
+        self.now as i64 - date.age(readings, 2 * self.config.host_timeout) as i64
+    }
 }
 
 impl Pump for Context {
@@ -60,16 +72,23 @@ impl Pump for Context {
         self.timers.pop_due(self.now)
     }
 
+    fn poll_chore(&mut self) -> Option<Chore> {
+        self.turns.chores.pop_due(self.now, &mut self.rng)
+    }
+
     fn poll_moved(&mut self) -> bool {
         std::mem::take(&mut self.has_moved)
     }
 
     fn poll_local(&mut self) -> Option<Message> {
+        self.clock.tellers = None;
         self.local.pop_front()
     }
 
     fn poll_link_event(&mut self) -> Option<link::Event> {
-        self.link.poll_event()
+        let event = self.link.poll_event()?;
+        self.clock.tellers = Some(self.clock.last_heard);
+        Some(event)
     }
 
     #[inline]
@@ -98,7 +117,8 @@ impl Pump for Context {
 
     #[inline]
     fn next_deadline(&self) -> Option<Nanos> {
-        earlier(self.timers.earliest(), self.link.next_deadline())
+        let own = earlier(self.timers.earliest(), self.turns.chores.deadline());
+        earlier(own, self.link.next_deadline())
     }
 
     fn stats(&self) -> Stats {

@@ -13,7 +13,7 @@ use crate::HostId;
 use crate::control::chain::GroupId;
 use crate::control::disk::{self, Found, Key};
 use crate::control::message::membership::{Head, Message, RootCopy, ToSteward, ToVoter};
-use crate::control::register::{Slot, Version};
+use crate::control::register::{Bonds, Slot, Version};
 
 /// Tells the root's disk tokens from those of keepers and members.
 const TOKEN_MARK: u64 = 1 << 61;
@@ -91,7 +91,7 @@ pub fn skip_first_write(cx: &mut Context) {
 }
 
 /// Takes a request that the keeper has admitted. The head of a write must follow the chain.
-pub fn vote(cx: &mut Context, from: HostId, request: ToVoter) {
+pub fn vote(cx: &mut Context, from: HostId, request: ToVoter, bonds: Option<Bonds>) {
     let (ballot, boot) = (request.ballot(), cx.root.boot);
     let memory = cx.memory(GroupId::ROOT, boot, cx.is_sure_of_root());
     let slot = &mut cx.root.slot;
@@ -101,9 +101,14 @@ pub fn vote(cx: &mut Context, from: HostId, request: ToVoter) {
             poll,
             slot: slot.clone(),
             memory,
+            bonds,
         }),
         ToVoter::Accept { version, head } => {
-            (slot.accept(version, head)).map(|()| ToSteward::Accepted { version, memory })
+            (slot.accept(version, head)).map(|()| ToSteward::Accepted {
+                version,
+                memory,
+                bonds,
+            })
         }
         ToVoter::CaughtUp { boot: named, .. } => {
             if named == boot {

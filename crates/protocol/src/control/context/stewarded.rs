@@ -12,6 +12,8 @@ pub struct Holding {
     pub coflows: u64,
     /// Compressed, as the steward and each keeper hold them.
     pub manifest_bytes: u64,
+    /// The memory of what was read before the verdict.
+    pub reading_bytes: u64,
 }
 
 impl Sum for Holding {
@@ -19,6 +21,7 @@ impl Sum for Holding {
         all.fold(Self::default(), |sum, one| Self {
             coflows: sum.coflows + one.coflows,
             manifest_bytes: sum.manifest_bytes + one.manifest_bytes,
+            reading_bytes: sum.reading_bytes + one.reading_bytes,
         })
     }
 }
@@ -26,8 +29,8 @@ impl Sum for Holding {
 #[derive(Default)]
 pub struct Stewarded {
     held: BTreeMap<String, Holding>,
-    /// The bytes of the compressed manifests that this host keeps.
-    kept: BTreeMap<Payer, u64>,
+    /// The same as a keeper.
+    kept: BTreeMap<Payer, Holding>,
     pub decided: BTreeMap<String, Decided>,
 }
 
@@ -40,16 +43,19 @@ impl Stewarded {
         self.held.get(tenant).copied().unwrap_or_default()
     }
 
-    /// What this host keeps of the tenant's manifests, and of all.
-    pub fn kept(&self, tenant: &str) -> (u64, u64) {
-        let own = self.kept.get(&Payer::of(tenant)).copied();
-        (own.unwrap_or(0), self.kept.values().sum())
+    /// The tenant's and everyone's, as steward and as keeper.
+    pub fn in_each_role(&self, tenant: &str) -> [(Holding, Holding); 2] {
+        let kept = self.kept.get(&Payer::of(tenant)).copied();
+        [
+            (self.of(tenant), self.total()),
+            (kept.unwrap_or_default(), self.kept.values().copied().sum()),
+        ]
     }
 
-    pub fn set_kept(&mut self, payer: Payer, bytes: u64) {
-        match bytes {
+    pub fn set_kept(&mut self, payer: Payer, kept: Holding) {
+        match kept.coflows {
             0 => self.kept.remove(&payer),
-            _ => self.kept.insert(payer, bytes),
+            _ => self.kept.insert(payer, kept),
         };
     }
 
@@ -58,6 +64,7 @@ impl Stewarded {
         let sum = self.held.entry(tenant.into()).or_default();
         sum.coflows = sum.coflows + new.coflows - old.coflows;
         sum.manifest_bytes = sum.manifest_bytes + new.manifest_bytes - old.manifest_bytes;
+        sum.reading_bytes = sum.reading_bytes + new.reading_bytes - old.reading_bytes;
         if sum.coflows == 0 {
             self.held.remove(tenant);
         }

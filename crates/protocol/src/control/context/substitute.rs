@@ -11,7 +11,7 @@ use crate::control::chain::GroupId;
 use crate::control::disk::Key;
 use crate::control::register::{Memory, Substitute};
 
-pub const WHILE_BARE: &str = "this machine has a host's key, but neither its address nor its disk. It votes \
+pub const WHILE_BARE: &str = "this machine has a host's key, but a new address, and may be a second machine. It votes \
     only together with all other voters, until its groups have moved. If most voters are new in this way, they \
     wait: make sure that the old machines never run again, and run `tagflow restore accept` on each new one";
 

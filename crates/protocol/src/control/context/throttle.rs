@@ -3,7 +3,8 @@
 //! Overload shows in no one queue, since every thread of every host waits its turn. But a new coflow's
 //! *transit* passes through all of them: `steward/transit.rs` says when that ends. Once transits take too
 //! long, or many are under way and none ends, a tenant may have only as many under way as ended in the target
-//! time. By Little's law they then take about so long, and where the delay is no queue the limit grows.
+//! time. By Little's law they then take about so long. A delay that transits also have with few under way is no
+//! queue of theirs, and refusals would not shorten it. So the target rises above it, and the limit grows.
 //! `journal/overload.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,6 +16,10 @@ use crate::{CoflowId, MILLISECOND, Nanos};
 /// How long a transit may take, beyond its waits in the queues of slow links.
 const TARGET: Nanos = 250 * MILLISECOND;
 const LINK_QUEUES: u64 = 8;
+/// The target rises to at most so many times itself: many hosts with a few transits each may share one queue.
+const MOST_TARGETS: u64 = 5;
+/// It follows the mean time of so many sparse transits.
+const SPARSE_TIMES: usize = 8;
 /// So many may always be under way, and in proportion fewer while each takes over twice the target.
 const LEAST_TRANSITS: u64 = 8;
 /// So many quick transits begin a limit by their age, without waiting for one to end.
@@ -55,6 +60,9 @@ pub struct Throttle(BTreeMap<Payer, Tenant>);
 struct Tenant {
     /// For each kind of [`Work`], the transits that count as under way, oldest first.
     transits: [BTreeSet<(Nanos, CoflowId)>; 3],
+    /// Those that began with few under way, and the times of the last such.
+    sparse: BTreeSet<CoflowId>,
+    sparse_times: VecDeque<Nanos>,
     limit: Option<Limit>,
 }
 
@@ -80,6 +88,9 @@ fn least_transits(target: Nanos, took: Nanos) -> usize {
 impl Throttle {
     pub fn begin(&mut self, passage: Passage) {
         let tenant = self.0.entry(passage.payer).or_default();
+        if tenant.under_way() < LEAST_TRANSITS as usize {
+            tenant.sparse.insert(passage.id);
+        }
         tenant.transits[passage.work as usize].insert((passage.began, passage.id));
     }
 
@@ -87,8 +98,19 @@ impl Throttle {
     pub fn end(&mut self, now: Nanos, pace: &Pace, passage: Passage, is_timed: bool) {
         let tenant = self.0.entry(passage.payer).or_default();
         let counted = tenant.transits[passage.work as usize].remove(&(passage.began, passage.id));
+        let was_sparse = tenant.sparse.remove(&passage.id);
         if is_timed {
-            let (target, took) = (target(pace), now - passage.began);
+            let took = now - passage.began;
+            if was_sparse && counted {
+                tenant.sparse_times.push_front(took);
+                tenant.sparse_times.truncate(SPARSE_TIMES);
+            } else if took > MOST_TARGETS * target(pace)
+                || tenant.sparse_times.iter().all(|it| took > it + it / 4)
+            {
+                // It takes longer among many, so there is a queue.
+                tenant.sparse_times.clear();
+            }
+            let target = tenant.target(pace);
             if took <= target {
                 // Those that it has left far behind wait for something else than the CPU.
                 let overtaken = passage.began.saturating_sub(2 * target);
@@ -108,23 +130,29 @@ impl Throttle {
                 (limit.took, limit.stalled_at) = (took, now + STALLED * target);
             }
         }
-        if tenant.under_way() == 0 && tenant.limit.is_none() {
-            self.0.remove(&passage.payer);
+        if tenant.under_way() == 0 {
+            tenant.sparse_times.clear();
+            if tenant.limit.is_none() {
+                self.0.remove(&passage.payer);
+            }
         }
     }
 
     /// The oldest of a flood of quick transits, if it is overdue.
     pub fn overdue(&self, now: Nanos, pace: &Pace, payer: Payer) -> Option<CoflowId> {
-        let quick = &self.0.get(&payer)?.transits[Work::Quick as usize];
+        let tenant = self.0.get(&payer)?;
+        let quick = &tenant.transits[Work::Quick as usize];
         let &(began, id) = quick.first()?;
-        (quick.len() >= FLOOD && now - began > 2 * target(pace)).then_some(id)
+        (quick.len() >= FLOOD && now - began > tenant.target(pace).max(2 * target(pace)))
+            .then_some(id)
     }
 
     /// It `is_flooded` if a transit is [overdue](Self::overdue), and no fault explains that.
     pub fn refuses(&mut self, now: Nanos, pace: &Pace, payer: Payer, is_flooded: bool) -> bool {
-        let (Some(tenant), target) = (self.0.get_mut(&payer), target(pace)) else {
+        let Some(tenant) = self.0.get_mut(&payer) else {
             return false;
         };
+        let target = tenant.target(pace);
         if is_flooded {
             tenant.begin_limit(now, target, 2 * target);
         }
@@ -150,6 +178,11 @@ fn drop_before(transits: &mut BTreeSet<(Nanos, CoflowId)>, time: Nanos) -> usize
 }
 
 impl Tenant {
+    fn target(&self, pace: &Pace) -> Nanos {
+        let delay = self.sparse_times.iter().sum::<Nanos>() / self.sparse_times.len().max(1) as u64;
+        (delay + delay / 2).clamp(target(pace), MOST_TARGETS * target(pace))
+    }
+
     fn under_way(&self) -> usize {
         self.transits.iter().map(BTreeSet::len).sum()
     }

@@ -1,8 +1,16 @@
-//! When each of a host's stewards may next write readings or call the roll, so that all of them
+//! When each of a host's stewards may next write readings, call the roll or reroute, so that all of them
 //! keep to one budget for each.
 
+mod chores;
+
+use std::collections::BTreeMap;
+
+pub use self::chores::Chore;
+use self::chores::Chores;
+use super::Context;
 use crate::control::link::Pace;
-use crate::{Nanos, SECOND};
+use crate::control::record::payer::Payer;
+use crate::{CoflowId, Nanos, SECOND};
 
 /// Readings take one part in so many of the link. Short writes need not queue while they keep to less.
 const LINK_PER_WRITES: u64 = 150;
@@ -18,6 +26,13 @@ const LINK_PER_ROLL_CALLS: u64 = 400;
 const QUESTION_BYTES: u64 = 200;
 /// To ask so many costs no more than the two writes of a lapse.
 const FREE_QUESTIONS: usize = 16;
+/// While a host is silent, each tick looks at so many of its coflows that nobody waits for.
+const IDLE_PER_TICK: usize = 512;
+/// A reroute deals its whole coflow again. Each expanded byte of that counts for several times its CPU time.
+const TIME_PER_REROUTED_BYTE: Nanos = 100;
+const REROUTE_BURST: Nanos = 4 * SECOND;
+/// A coflow with no more costs about as much as any call.
+const FREE_REROUTED_BYTES: u64 = 64 << 10;
 
 /// How many readings a turn is for: a tenth of a second's worth, or enough to be worth a write.
 pub fn most_readings(pace: &Pace) -> usize {
@@ -42,9 +57,70 @@ pub struct Turns {
     short_paid_at: Nanos,
     receipts_paid_at: Nanos,
     roll_calls_paid_at: Nanos,
+    reroutes_paid_at: BTreeMap<Payer, Nanos>,
+    pub(super) chores: Chores,
+    /// The last idle coflow that a tick has looked at, and about how much longer than a tick it takes to see all.
+    last_idle: Option<CoflowId>,
+    idle_lag: Nanos,
+}
+
+impl Context {
+    /// Takes the idle coflows that have a silent host, in order, and keeps those whose turn it is at this tick.
+    pub fn choose_idle(&mut self, idle: &mut Vec<CoflowId>) {
+        let turns = &mut self.turns;
+        turns.idle_lag = (idle.len() / IDLE_PER_TICK) as u64 * self.link.patience() / 2;
+        let seen = idle.partition_point(|&id| Some(id) <= turns.last_idle);
+        idle.rotate_left(seen);
+        idle.truncate(IDLE_PER_TICK);
+        turns.last_idle = idle.last().copied().filter(|_| turns.idle_lag > 0);
+    }
+
+    pub fn idle_lag(&self) -> Nanos {
+        self.turns.idle_lag
+    }
+
+    pub fn has_queued(&self, chore: Chore) -> bool {
+        self.turns.chores.has(chore)
+    }
+
+    pub fn may_begin_chore(&self) -> bool {
+        self.turns.chores.is_free(self.now)
+    }
+
+    pub fn charge_chore(&mut self) {
+        self.turns.chores.charge(self.now, self.link.pace());
+    }
+
+    pub fn queue_chore(&mut self, chore: Chore) {
+        self.turns.chores.push(chore);
+    }
+
+    /// Returns whether the chore is to begin now. If not, it is queued.
+    pub fn begin_chore(&mut self, chore: Chore) -> bool {
+        let begins = self.may_begin_chore();
+        match begins {
+            true => self.charge_chore(),
+            false => self.queue_chore(chore),
+        }
+        begins
+    }
 }
 
 impl Turns {
+    /// Charges for a reroute of a coflow whose manifests expand to so many bytes, unless it is to be refused.
+    pub fn take_reroute(&mut self, now: Nanos, payer: Payer, bytes: u64) -> bool {
+        if bytes <= FREE_REROUTED_BYTES {
+            return true;
+        }
+        self.reroutes_paid_at.retain(|_, at| *at > now);
+        let paid_at = self.reroutes_paid_at.entry(payer).or_insert(now);
+        let may_start = *paid_at <= now + REROUTE_BURST;
+        if may_start {
+            *paid_at += bytes * TIME_PER_REROUTED_BYTE;
+        }
+        may_start
+    }
+
     /// Charges for a roll call, unless it must wait. Those that wait try again about once a second.
     pub fn take_roll_call(&mut self, now: Nanos, pace: &Pace, hosts: usize) -> bool {
         let bytes = QUESTION_BYTES * hosts.saturating_sub(FREE_QUESTIONS) as u64;

@@ -105,6 +105,16 @@ pub struct StoredLists {
 pub struct StoredSlot {
     #[n(0)]
     pub slot: Slot<Value>,
+    /// The keeper has caught up on it since the boot of this name found that state was lost.
+    #[n(1)]
+    pub mended_loss: Option<u32>,
+}
+
+impl From<Slot<Value>> for StoredSlot {
+    fn from(slot: Slot<Value>) -> Self {
+        let mended_loss = None;
+        Self { slot, mended_loss }
+    }
 }
 
 /// The value under [`Key::Charge`].

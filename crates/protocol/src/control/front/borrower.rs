@@ -136,6 +136,7 @@ impl Control {
             profile: loan.profile,
             needs_share,
             priority: loan.caller.priority,
+            takes_unproven: Some(true),
             flows,
         };
         loan.is_calling = true;
@@ -163,14 +164,21 @@ impl Control {
         let Some((brief, share)) = share else { return };
         loan.profile = Some(brief.profile);
         let order = loan.flows.iter().copied().filter(|_| loan.in_order);
-        let borrowed = Borrowed::new(number, order.collect());
+        let borrowed = Borrowed::new(number, order.collect(), loan.caller.waits_idly);
         if let Err(error) = self
             .members
             .borrow(&mut self.cx, net, borrowed, *brief, share)
         {
             return self.on_loan_refused(net, number, &error);
         }
-        let (id, caller) = (loan.id, loan.caller.clone());
+        // A source's loan is idle, and its readers are not.
+        let (id, caller) = (
+            loan.id,
+            Caller {
+                waits_idly: false,
+                ..loan.caller.clone()
+            },
+        );
         for (request, flow) in std::mem::take(&mut loan.parked) {
             self.read(net, request, id, caller.clone(), flow);
         }

@@ -3,13 +3,16 @@
 //! **From a hold's start to its end, the steward has heard of it within the last renewal period, or this
 //! host is trying to tell it.** The steward adds that period to the lease. None of this depends on this host
 //! having a part in the coflow, or on being asked in a roll call.
+//!
+//! If the lease could delete flows, a renewal also puts the hold in the coflow's record. The lease then
+//! outlasts any silence of this host, so the host must also report the hold's end.
 
 use std::collections::BTreeMap;
 
 use super::Origin;
 use crate::control::Control;
 use crate::control::context::{Clients, Timer};
-use crate::control::message::Op;
+use crate::control::message::{HoldNews, Op};
 use crate::control::record::renewal_period;
 use crate::request::{Caller, Code, RequestId, Response};
 use crate::{CoflowId, Nanos, SECOND};
@@ -18,6 +21,9 @@ use crate::{CoflowId, Nanos, SECOND};
 const LOOKS_PER_HOST_TIMEOUT: u64 = 4;
 /// Between renewals, a member's hold looks so often for a verdict or release that may make it needless.
 const REVIEW: Nanos = 5 * SECOND;
+/// A receiver's hold is recorded within this time of its start, and any hold's end within as long. So
+/// a stream of short reads causes few writes.
+const UNTOLD: Nanos = 5 * SECOND;
 
 /// The coflow, and the request that began the hold.
 pub type HoldId = (CoflowId, RequestId);
@@ -35,6 +41,32 @@ struct Hold {
     /// An end before this time needs no further renewal.
     covered_until: Nanos,
     renewal_due: Nanos,
+    is_renewing: bool,
+    /// Requests that get the answer to that renewal.
+    askers: Vec<RequestId>,
+    /// Set once the coflow's record may have it.
+    number: Option<u64>,
+    is_recorded: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Holding,
+    /// It has ended, and needs no renewal, but a new request may still take it up.
+    Spent,
+    /// The steward is being told of its end.
+    Ending,
+}
+
+/// What the steward judges.
+fn rights_of(caller: &Caller) -> Caller {
+    Caller {
+        tenant: caller.tenant.clone(),
+        key: caller.key,
+        operator: caller.operator,
+        ..Caller::default()
+    }
 }
 
 impl Holds {
@@ -44,7 +76,20 @@ impl Holds {
 
     /// Those who hold the lease, or have done so without the steward knowing.
     pub fn callers(&self, id: CoflowId) -> impl Iterator<Item = &Caller> {
-        self.of(id).map(|(_, hold)| &hold.caller)
+        let holding = self.of(id).filter(|it| it.1.stage == Stage::Holding);
+        holding.map(|(_, hold)| &hold.caller)
+    }
+
+    fn shared_by(&self, id: CoflowId, caller: &Caller) -> Option<(&HoldId, &Hold)> {
+        (self.of(id)).find(|(_, hold)| hold.caller == *caller && hold.stage != Stage::Ending)
+    }
+
+    pub fn news_of(&self, key: HoldId) -> Option<HoldNews> {
+        let hold = self.all.get(&key)?;
+        Some(HoldNews {
+            number: hold.number?,
+            has_ended: hold.stage == Stage::Ending,
+        })
     }
 }
 
@@ -52,26 +97,45 @@ impl Control {
     pub(super) fn start_hold(&mut self, request: RequestId, id: CoflowId, caller: Caller) {
         let covered_until = self.members.note_hold(&mut self.cx, &caller, id);
         let covered_until = covered_until.filter(|_| !self.members.know_of_no_lease(id));
-        let caller = Caller {
-            tenant: caller.tenant,
-            key: caller.key,
-            operator: caller.operator,
-            ..Caller::default()
-        };
+        let (caller, now) = (rights_of(&caller), self.cx.now());
         let holds = &mut self.front.holds;
-        let shared = holds.of(id).find(|(_, hold)| hold.caller == caller);
+        let shared = holds.shared_by(id, &caller);
         let key = shared.map_or((id, request), |(&key, _)| key);
-        let covered_until = covered_until.unwrap_or(self.cx.now());
+        let covered_until = covered_until.unwrap_or(now);
+        let renewal_due = match self.members.know_that_lease_keeps_flows(id) {
+            true => covered_until,
+            false => covered_until.min(now + UNTOLD),
+        };
         let hold = holds.all.entry(key).or_insert(Hold {
             caller,
             requests: Vec::new(),
             covered_until,
-            renewal_due: covered_until,
+            renewal_due,
+            is_renewing: false,
+            askers: Vec::new(),
+            number: None,
+            is_recorded: false,
+            stage: Stage::Holding,
         });
         hold.requests.push(request);
+        hold.stage = Stage::Holding;
         holds.by_request.insert(request, key);
         if key.1 == request {
-            self.await_renewal(key, covered_until);
+            self.await_renewal(key, renewal_due);
+        }
+    }
+
+    /// The caller's hold, if a long silence of this host could still have flows deleted under it.
+    pub(super) fn unrecorded_hold(&self, id: CoflowId, caller: &Caller) -> Option<HoldId> {
+        let (&key, hold) = self.front.holds.shared_by(id, &rights_of(caller))?;
+        (!hold.is_recorded && !self.members.know_that_lease_keeps_flows(id)).then_some(key)
+    }
+
+    pub(super) fn record_hold(&mut self, key: HoldId, asker: RequestId) {
+        if let Some(hold) = self.front.holds.all.get_mut(&key) {
+            hold.askers.push(asker);
+            hold.renewal_due = self.cx.now();
+            self.renew_hold(key);
         }
     }
 
@@ -90,28 +154,54 @@ impl Control {
         {
             hold.requests.retain(|&it| it != request);
             if hold.requests.is_empty() && self.cx.now() < hold.covered_until {
-                self.drop_hold(key);
+                self.spend_hold(key);
             }
+        }
+    }
+
+    fn spend_hold(&mut self, key: HoldId) {
+        match self.front.holds.all.get_mut(&key) {
+            Some(hold) if hold.number.is_some() => {
+                hold.stage = Stage::Spent;
+                let due = hold.renewal_due.min(self.cx.now() + UNTOLD);
+                self.cx.set_timer(Timer::Hold(key), due);
+            }
+            _ => self.drop_hold(key),
         }
     }
 
     fn drop_hold(&mut self, key: HoldId) {
         self.cx.set_timer(Timer::Hold(key), None);
         let hold = self.front.holds.all.remove(&key);
-        for request in hold.into_iter().flat_map(|it| it.requests) {
+        for request in hold
+            .into_iter()
+            .flat_map(|it| [it.requests, it.askers].concat())
+        {
             self.front.holds.by_request.remove(&request);
             self.cx.reply(request, Response::NothingToHold);
         }
     }
 
     pub(in crate::control) fn renew_hold(&mut self, key: HoldId) {
-        let Some(hold) = self.front.holds.all.get(&key) else {
+        let hold = self.front.holds.all.get_mut(&key);
+        let Some(hold) = hold.filter(|it| !it.is_renewing) else {
             return;
         };
-        if self.cx.now() < hold.renewal_due && self.members.know_of_a_lease(key.0) {
-            return self.await_renewal(key, hold.renewal_due);
+        if hold.stage != Stage::Holding {
+            // So its end renews nothing.
+            (hold.stage, hold.caller.waits_idly) = (Stage::Ending, true);
+        } else if self.cx.now() < hold.renewal_due && self.members.know_of_a_lease(key.0) {
+            let due = hold.renewal_due;
+            return self.await_renewal(key, due);
+        } else if !self.members.know_that_lease_keeps_flows(key.0) {
+            hold.number.get_or_insert(HoldNews::number(
+                self.cx.link().boot(),
+                self.front.last_call,
+            ));
         }
-        self.start_call(key.0, hold.caller.clone(), Op::Renew, Origin::Hold(key));
+        hold.is_renewing = true;
+        let caller = hold.caller.clone();
+        self.start_call(key.0, caller, Op::Renew, Origin::Hold(key));
     }
 
     pub(super) fn on_hold_renewed(&mut self, key: HoldId, response: Response) {
@@ -120,8 +210,14 @@ impl Control {
         };
         let (now, patience) = (self.cx.now(), self.cx.link().patience());
         let has_ended = hold.requests.is_empty();
+        let is_heard = matches!(response, Response::Status(_));
+        hold.is_renewing = false;
+        hold.is_recorded |= is_heard;
+        for asker in hold.askers.drain(..) {
+            self.cx.reply(asker, response.clone());
+        }
         let pause = match response {
-            Response::Status(status) if has_ended || status.released => None,
+            Response::Status(status) if hold.stage == Stage::Ending || status.released => None,
             Response::Status(status) => match status.lease_ms.map(renewal_period) {
                 Some(0) => None,
                 Some(period) => {
@@ -140,7 +236,10 @@ impl Control {
         match pause {
             Some(pause) => {
                 hold.renewal_due = now + pause;
-                self.await_renewal(key, now + pause);
+                match has_ended && is_heard {
+                    true => self.spend_hold(key),
+                    false => self.await_renewal(key, now + pause),
+                }
             }
             None => self.drop_hold(key),
         }

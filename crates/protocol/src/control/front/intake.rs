@@ -48,6 +48,9 @@ impl Control {
             }
             Call::Spend(flows) => return self.spend_loan(&caller, flows),
             Call::Hold => return self.start_hold(request, id, caller),
+            Call::Renew if let Some(hold) = self.unrecorded_hold(id, &caller) => {
+                return self.record_hold(hold, request);
+            }
             Call::Renew if self.members.renew_here(&mut self.cx, &caller, id) => {
                 return self.cx.reply(request, Response::Renewed);
             }

@@ -94,6 +94,10 @@ impl Control {
             again: call.hops > 1,
             caller: call.caller.clone(),
             op: call.op.clone(),
+            hold: match call.origin {
+                Origin::Hold(key) => self.front.holds.news_of(key),
+                _ => None,
+            },
             cut: call.cut.take(),
             waits_until: match call.origin {
                 Origin::Waiter(_, until) => until,
@@ -176,6 +180,7 @@ impl Control {
                 again: false,
                 caller: caller.clone(),
                 op,
+                hold: None,
                 waits_until: 0,
                 cut: None,
             };

@@ -10,7 +10,6 @@ use smallvec::SmallVec;
 use super::quota::Charge;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key, StoredSlot};
-use crate::control::message::Origin;
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};
 use crate::{CoflowId, Nanos, Ticket};
@@ -43,8 +42,8 @@ pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
     pub past: Past,
-    /// `None` once it has accepted a write, or if nothing suggests that its disk has gone back.
-    pub origin: Option<Origin>,
+    /// The [loss](super::loss) since which it has known its past or accepted a write, in this boot or an earlier one.
+    pub mended_loss: Option<u32>,
     /// The ticket that it holds, and the host's running time when it got that.
     pub since: Option<(Ticket, u64)>,
     /// What it is counted as, once it is kept.
@@ -66,7 +65,7 @@ impl RegisterCopy {
             slot,
             log,
             past: Past::Doubtful,
-            origin: None,
+            mended_loss: None,
             since: None,
             charge: None,
             watched: None,
@@ -111,7 +110,7 @@ impl RegisterCopy {
     pub fn load(
         cx: &Context,
         id: CoflowId,
-        slot: Slot<Value>,
+        StoredSlot { slot, mended_loss }: StoredSlot,
         batches: &mut StoredBatches,
     ) -> Option<Self> {
         let tip = slot.accepted.as_ref().map(|held| Tip::of(&held.1));
@@ -123,6 +122,7 @@ impl RegisterCopy {
             chain = before;
         }
         let mut copy = Self::new(slot, entries.into_iter().rev().collect());
+        copy.mended_loss = mended_loss;
         copy.since = (copy.value()).map(|it| (it.ticket, cx.running.since_ms(Key::Slot(id))));
         Some(copy)
     }
@@ -161,9 +161,9 @@ impl RegisterCopy {
     }
 
     pub fn store_slot(&self, cx: &mut Context, id: CoflowId, token: Option<u64>) {
-        let slot = self.slot.clone();
+        let (slot, mended_loss) = (self.slot.clone(), self.mended_loss);
         let since_ms = self.since.map_or(0, |since| since.1);
-        let value = disk::encode_since(&StoredSlot { slot }, since_ms);
+        let value = disk::encode_since(&StoredSlot { slot, mended_loss }, since_ms);
         cx.persist(Key::Slot(id), Some(value), token);
     }
 

@@ -157,6 +157,7 @@ impl Keeper {
         if !self.promise_next(cx, group, ballot) {
             return;
         }
+        let bonds = self.bonds(cx, group);
         let (holdings, tenure) = (self.holdings(cx, group), &self.tenures[&group]);
         let sealed = Sealed {
             poll,
@@ -165,6 +166,8 @@ impl Keeper {
             memory: cx.memory(group, self.boot.name, tenure.knows_next),
             view: self.boot.view(cx, &tenure.voters().hosts),
             holdings,
+            bonds,
+            remembered: self.remembered_since_loss(group),
             // With a copy it has taken no more pieces, whoever has answered since.
             is_partial: tenure.stored.is_partial || self.estate(cx, group) == Some(Estate::Partial),
             mark: Mark::default(),
@@ -325,6 +328,7 @@ impl Keeper {
         }
         let tenure = self.tenures.get_mut(&group).expect("it was looked at");
         (tenure.stored.has_copy, tenure.stored.is_partial) = (true, inventory.is_partial);
+        tenure.stored.loss = None;
         self.store_tenure(cx, group);
         true
     }
@@ -339,6 +343,7 @@ impl Keeper {
         let vote = ToMover::Accepted(
             version.write,
             cx.memory(group, self.boot.name, tenure.knows_next),
+            self.bonds(cx, group),
         );
         self.store_tenure(cx, group);
         self.tell_mover(cx, group, version.ballot, vote);

@@ -10,7 +10,7 @@ use super::returned::lacks_witness;
 use crate::control::chain::GroupId;
 use crate::control::context::Context;
 use crate::control::message::Message;
-use crate::control::register;
+use crate::control::register::{self, Bonds};
 use crate::{CoflowId, HostId, Nanos};
 
 /// Issued IDs that a keeper holds in mind while it has need to. An older one is like a client's own.
@@ -134,6 +134,17 @@ impl Keeper {
         self.has_recalled(group) || (cx.is_young() && is_first())
     }
 
+    /// What its votes in a group of three say of its mates. Until it has recalled, they may not know this boot.
+    pub fn bonds(&mut self, cx: &mut Context, group: GroupId) -> Option<Bonds> {
+        let mut voters = <[HostId; 3]>::try_from(&self.office(group)?.voters().hosts[..]).ok()?;
+        voters.sort_unstable_by_key(|&host| host != cx.host());
+        let ([own, mates @ ..], is_known) = (voters, self.would_know_of_seal(cx, group));
+        Some(mates.map(|mate| {
+            let boot = self.boot.of(cx, mate).filter(|_| is_known);
+            register::view([(own, Some(self.boot.name)), (mate, boot)].into_iter())
+        }))
+    }
+
     /// This boot has turned out to be [young](Context::is_young).
     pub fn on_young(&mut self, cx: &mut Context) {
         for id in self.boot.issued_order.clone() {
@@ -172,10 +183,13 @@ impl Keeper {
         if number >> 32 == u64::from(self.boot.name) {
             cx.greetings.on_heard(from);
         }
-        if let Some(peer) = self.boot.peers.get_mut(&from)
-            && matches!(*peer, PeerBoot::Asked { number: asked, .. } if asked == number)
-        {
-            *peer = PeerBoot::Known(boot);
+        match self.boot.peers.get(&from) {
+            Some(&PeerBoot::Asked { number: asked, .. }) if asked == number => {
+                self.boot.peers.insert(from, PeerBoot::Known(boot));
+            }
+            Some(&PeerBoot::Known(known)) if known != boot => self.boot.ask(cx, from),
+            None if self.boot.name == FOUNDING && boot != FOUNDING => self.boot.ask(cx, from),
+            _ => {}
         }
     }
 
@@ -183,6 +197,7 @@ impl Keeper {
         if let Some(copy) = self.copies.get_mut(id) {
             copy.past = Past::Known;
             self.follow(cx, id);
+            self.review_loss(cx, cx.group_of(id));
         }
     }
 

@@ -18,6 +18,7 @@ mod handover;
 mod inheritance;
 mod last_page;
 mod last_records;
+mod loss;
 mod memory;
 mod quota;
 mod recall;
@@ -120,9 +121,7 @@ impl Keeper {
                         keeper.tenures.insert(group, Tenure::new(cx, stored));
                     }
                 }
-                Key::Slot(id) => {
-                    slots.push((id, disk::decode(&bytes).map(|it: StoredSlot| it.slot)))
-                }
+                Key::Slot(id) => slots.push((id, disk::decode::<StoredSlot>(&bytes))),
                 Key::Batch(id, chain) => {
                     batches.extend(disk::decode(&bytes).map(|b| ((id, chain), b)))
                 }
@@ -142,14 +141,12 @@ impl Keeper {
         for (id, chain) in batches.into_keys() {
             cx.erase(Key::Batch(id, chain));
         }
+        cx.lag.has_lost_state = keeper.starts_with_loss(cx);
         keeper.on_epoch(cx);
         if founding {
             for group in Vec::from_iter(keeper.groups()) {
                 keeper.become_sure(cx, group);
             }
-        }
-        if cx.is_copy {
-            keeper.doubt_registers(cx);
         }
         Self::ask_to_confirm(cx);
         keeper.check_stewards(cx, |_| true);
@@ -329,6 +326,7 @@ impl Keeper {
             self.usage.replace_live(cx, copy.charge, None);
             cx.rewatch(copy.watched.map(|term| term.host), None, Watch::Close);
             cx.set_timer(Timer::Keeper(id), None);
+            self.review_loss(cx, cx.group_of(id));
         }
     }
 
@@ -344,16 +342,21 @@ impl Keeper {
     /// Counts the copy as what it now is.
     fn recount(&mut self, cx: &mut Context, id: CoflowId) {
         let office = self.office(cx.group_of(id));
+        let loss = office.and_then(|it| it.stored.loss);
         let (is_voter, is_new) = (office.is_some(), self.is_sure_if_unseen(cx, id));
         let Some(copy) = self.copies.get_mut(id) else {
             return;
         };
         copy.review_past(is_new);
+        if copy.past == Past::Known {
+            copy.mended_loss = loss;
+        }
         let charge = match copy.value() {
             Some(record) => Charge {
                 live: true,
                 unsure: is_voter && copy.past != Past::Known,
                 bytes: copy.log.bytes(),
+                reading_bytes: copy.log.reading_bytes(),
                 ..Charge::record(Payer::of(&record.tenant))
             },
             None => Charge::record(copy.charge.map(|old| old.payer).unwrap_or_default()),

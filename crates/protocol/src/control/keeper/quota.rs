@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::control::config::Config;
+use crate::control::context::stewarded::Holding;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::Full;
 use crate::control::record::payer::Payer;
@@ -23,6 +24,7 @@ pub struct Charge {
     pub unsure: bool,
     /// The size of the coflow's compressed manifests.
     pub bytes: u64,
+    pub reading_bytes: u64,
     pub is_released: bool,
     /// At least [`RECORD_BYTES`].
     pub record_bytes: u32,
@@ -36,6 +38,7 @@ impl Charge {
             live: false,
             unsure: false,
             bytes: 0,
+            reading_bytes: 0,
             is_released: false,
             record_bytes: RECORD_BYTES as u32,
         }
@@ -58,6 +61,7 @@ pub struct Counts {
     pub live: usize,
     pub unsure: usize,
     pub bytes: u64,
+    reading_bytes: u64,
 }
 
 #[derive(Default)]
@@ -80,6 +84,8 @@ impl Usage {
                 counts.unreleased =
                     (counts.unreleased).strict_add_signed(step * isize::from(!charge.is_released));
                 counts.bytes = (counts.bytes).strict_add_signed(step as i64 * charge.bytes as i64);
+                counts.reading_bytes = (counts.reading_bytes)
+                    .strict_add_signed(step as i64 * charge.reading_bytes as i64);
                 counts.live = counts
                     .live
                     .strict_add_signed(step * isize::from(charge.live));
@@ -96,8 +102,13 @@ impl Usage {
     pub fn replace_live(&mut self, cx: &mut Context, old: Option<Charge>, new: Option<Charge>) {
         self.replace(old, new);
         for Charge { payer, .. } in [old, new].into_iter().flatten().filter(|_| old != new) {
-            let bytes = self.payers.get(&payer).map_or(0, |own| own.bytes);
-            cx.stewarded_mut().set_kept(payer, bytes);
+            let own = self.payers.get(&payer).copied().unwrap_or_default();
+            let kept = Holding {
+                coflows: own.live as u64,
+                manifest_bytes: own.bytes,
+                reading_bytes: own.reading_bytes,
+            };
+            cx.stewarded_mut().set_kept(payer, kept);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::Keeper;
 use super::copy::{Past, RegisterCopy};
+use crate::control::context::turns::Chore;
 use crate::control::context::{Context, Timer};
 use crate::control::link::Watch;
 use crate::control::message::{Message, ToSteward};
@@ -73,10 +74,18 @@ impl Keeper {
             if copy
                 .watched
                 .is_some_and(|term| cx.link().is_suspect(term.host))
+                && !cx.has_queued(Chore::Takeover(id))
             {
                 let at = cx.now() + cx.link().patience() / 2 + takeover_delay(cx, id);
                 cx.hasten_timer(Timer::Keeper(id), at);
             }
+        }
+    }
+
+    /// Its turn has come.
+    pub fn hasten_takeover(&self, cx: &mut Context, id: CoflowId) {
+        if (self.copies.get(id)).is_some_and(|copy| is_leaderless(cx, copy)) {
+            cx.hasten_timer(Timer::Keeper(id), cx.now());
         }
     }
 
@@ -89,6 +98,12 @@ impl Keeper {
         cx.set_timer(Timer::Keeper(id), at);
         match copy.watched {
             Some(_) if is_leaderless(cx, copy) => {
+                // A keeper that may have forgotten something gets it back from the new term.
+                let can_wait = copy.past == Past::Known
+                    && (copy.value()).is_some_and(|it| it.verdict.is_some() && !it.released);
+                if can_wait && !cx.begin_chore(Chore::Takeover(id)) {
+                    return false;
+                }
                 // In case the attempt comes to nothing.
                 let patience = cx.link().patience();
                 let again = cx.now() + cx.rng().u64(2 * patience..6 * patience);

@@ -30,6 +30,9 @@ pub struct StoredTenure {
     /// The copy is [partial](crate::control::message::groups::Inventory::is_partial).
     #[n(4)]
     pub is_partial: bool,
+    /// The boot that found a [loss](super::loss), until the keeper has caught up in the group.
+    #[n(5)]
+    pub loss: Option<u32>,
 }
 
 /// A host has one for each group that it votes in, has voted in, or has been asked to take.
@@ -159,6 +162,7 @@ impl Keeper {
         if holders.contains(&(cx.host(), self.boot.name)) {
             self.become_sure(cx, group);
         }
+        self.review_loss(cx, group);
         if is_new {
             if self.office(group).is_some_and(|it| !it.recall.is_whole()) {
                 self.recall_soon(cx);
@@ -176,6 +180,7 @@ impl Keeper {
             voters: voters.clone(),
             has_copy: false,
             is_partial: false,
+            loss: old.as_ref().and_then(|it| it.stored.loss),
             next: Slot::default(),
         };
         let tenure = Tenure::new(cx, stored);
@@ -183,6 +188,12 @@ impl Keeper {
         self.tenures.insert(group, tenure);
         self.note_tenure(cx, group);
         self.changed.insert(group);
+        if is_voter && voters.hosts.len() == 3 && voters.generation > 0 {
+            // Its bonds need the present boots, and a host that was no mate may have restarted unseen.
+            for &mate in &voters.hosts {
+                cx.send(mate, Message::WhichBoot(0));
+            }
+        }
         if is_voter && voters.inherits {
             self.inheritance.on_tenure(group);
             cx.hasten_timer(Timer::Inheritance, cx.now());

@@ -6,7 +6,7 @@ use super::copy::{LogChange, Past, RegisterCopy};
 use super::fence::{Fence, Request};
 use super::quota::Charge;
 use crate::control::context::Context;
-use crate::control::message::{Message, Origin, Prepare, Promise, ToKeeper, ToSteward};
+use crate::control::message::{Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Tip, Value};
 use crate::control::register::{Ballot, Slot, Version};
@@ -153,12 +153,14 @@ impl Keeper {
         if ballot != promised {
             copy.store(cx, id, None, self.next_token());
         }
+        let bonds = self.bonds(cx, cx.group_of(id));
         let tenure = &self.tenures[&cx.group_of(id)];
         // A blank keeper that has recalled has either never had the register, or has dropped its release.
         let is_cleared =
             copy.slot.blank && copy.slot.accepted.is_none() && tenure.recall.is_whole();
         let promise = Promise {
             poll,
+            bonds,
             slot: copy.slot.clone(),
             entries: (copy.log.tip() != have).then(|| copy.log.since(0)),
             memory: cx.memory(
@@ -170,7 +172,7 @@ impl Keeper {
             full: self.usage.check(cx.config(), payer),
             age: age_of(cx, id),
             marked: self.archive.floor_for(cx, id).is_some(),
-            origin: copy.origin,
+            has_lost_state: copy.may_have_lost_votes(tenure.stored.loss).then_some(true),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
         ToSteward::Promise(ballot, promise)
@@ -210,7 +212,9 @@ impl Keeper {
         if let Err(promised) = copy.slot.accept(version, value) {
             return ToSteward::Refused { ballot, promised };
         }
-        (copy.bidders, copy.origin) = (None, None);
+        copy.bidders = None;
+        // The term has counted the keepers that had lost state, and its value says what came of that.
+        copy.mended_loss = self.tenures[&cx.group_of(id)].stored.loss;
         if !repeat {
             let keep = base.len;
             let log = newer.then_some(LogChange { keep, entries });
@@ -221,7 +225,12 @@ impl Keeper {
             "a keeper holds what it votes for, or later"
         );
         let memory = cx.memory(cx.group_of(id), self.boot.name, copy.past == Past::Known);
-        ToSteward::Accepted { version, memory }
+        let bonds = self.bonds(cx, cx.group_of(id));
+        ToSteward::Accepted {
+            version,
+            memory,
+            bonds,
+        }
     }
 
     /// Takes in a peer's copy, as a piece of a recall, a seal or a move's copy.
@@ -257,9 +266,6 @@ impl Keeper {
     ) {
         let (before, newer) = (copy.slot.clone(), slot.version() > copy.slot.version());
         copy.slot.merge(slot);
-        if before.accepted.is_none() {
-            copy.origin.get_or_insert(Origin::Passed);
-        }
         copy.slot.blank |= before.blank && stays_blank;
         // Even a bare promise is a trace, as a write that this keeper accepted may be on its way to the peer.
         copy.past = match copy.past {

@@ -242,3 +242,20 @@ fn a_detour_that_leads_nowhere_is_left_though_strain_puts_off_every_tick() {
     }
     assert_eq!(links[1].backlog, 0);
 }
+
+#[test]
+#[should_panic(expected = "the relay can read it")] // Expected to fail
+fn a_relay_cannot_read_what_it_passes_on() {
+    use crate::control::link::clock::Clock;
+    use crate::{MILLISECOND, SECOND};
+    let mut link = Link::new(0, 0, 1 << 30, 1_200, 60 * SECOND);
+    link.set_hosts(0, [0, 1, 2].into());
+    link.send(0, 1, b"secret");
+    for now in (0..2_000).map(|ms| ms * MILLISECOND) {
+        link.handle_timeout(now);
+        while let Some((to, bytes)) = link.poll_transmit(now, &Clock::new(0, 0)) {
+            let has_it = bytes.windows(6).any(|it| it == b"secret");
+            assert!(to == 1 || !has_it, "the relay can read it");
+        }
+    }
+}

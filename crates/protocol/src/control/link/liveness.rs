@@ -142,6 +142,15 @@ impl Link {
         (self.peers.get(&host)).is_none_or(|peer| peer.moved_at <= since)
     }
 
+    pub fn boot(&self) -> u32 {
+        u32::from_le_bytes(self.boot)
+    }
+
+    /// The one in which the peer was last heard.
+    pub fn boot_of(&self, host: HostId) -> Option<u32> {
+        self.peers.get(&host)?.boot.map(u32::from_le_bytes)
+    }
+
     /// By when a peer that does not answer will be doubtful.
     pub fn doubt_time(&self) -> Nanos {
         self.timeout(2)

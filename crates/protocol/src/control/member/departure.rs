@@ -8,10 +8,30 @@ use super::ledger::draining;
 use super::room::Room;
 use crate::Ticket;
 use crate::control::context::Context;
+use crate::control::context::turns::Chore;
 use crate::control::message::{Brief, Share};
 use crate::request::Error;
+use crate::transport::Port;
 
 impl Members {
+    /// Tells the stewards that this host leaves. Each then starts a move, so they hear in turn.
+    pub fn depart_from_all(&mut self, cx: &mut Context, net: &mut Port) {
+        for ticket in Vec::from_iter(self.members.keys().copied()) {
+            match cx.may_begin_chore() {
+                true => self.depart(cx, net, ticket),
+                false => cx.queue_chore(Chore::Departure(ticket)),
+            }
+        }
+    }
+
+    pub fn depart(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        let member = self.members.get(&ticket).filter(|_| cx.is_moving);
+        if member.is_some_and(|it| it.needs_host(cx) || it.holds_flows()) {
+            cx.charge_chore();
+            self.with(cx, net, ticket, |member, cx, _, _| member.report_now(cx));
+        }
+    }
+
     /// Whether any coflow needs this host. The one that last did is looked at first.
     pub fn any_needs_host(&mut self, cx: &Context) -> bool {
         let last = self.needy.and_then(|it| self.members.get(&it));
@@ -39,12 +59,9 @@ impl Members {
                 true
             }
             // It fails an independent coflow's new batches one by one.
-            None if brief.fates.is_some() => !share
-                .parts
-                .iter()
-                .any(|it| it.change.is_some() && it.flows_in() > 0),
+            _ if brief.fates.is_some() => true,
             None => flows == 0,
-            Some(_) if !cx.may_stop || brief.fates.is_some() => true,
+            Some(_) if !cx.may_stop => true,
             Some(member) if member.term().is_some() => !member.gains_flows(share),
             Some(member) => member.room.promise.is_none_or(|it| flows <= it.flows),
         };

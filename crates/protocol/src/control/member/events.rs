@@ -2,7 +2,7 @@
 
 use super::Members;
 use super::coflow::Member;
-use crate::control::context::{Context, Flows, Timer};
+use crate::control::context::{Context, Flows};
 use crate::io::{Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::Error;
 use crate::transport::{Event, Notice, Port, Question};
@@ -178,7 +178,7 @@ impl Members {
             return;
         }
         if member.is_none() {
-            cx.hasten_timer(Timer::Inquiry, cx.now() + cx.config().host_timeout);
+            self.on_orphan(cx, ticket);
         }
         self.all.stored.entry(ticket).or_default().push(found);
     }

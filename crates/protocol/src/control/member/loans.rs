@@ -1,9 +1,12 @@
 //! The members that hold flows for one read. See [`crate::control::front::borrower`].
 
+use std::collections::BTreeSet;
+
 use super::room::Room;
 use super::{Borrowed, Members};
 use crate::control::context::Context;
 use crate::control::message::{Brief, Share};
+use crate::control::shares::Receives;
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{FlowId, Run, Ticket};
@@ -16,9 +19,19 @@ impl Members {
         net: &mut Port,
         loan: Borrowed,
         brief: Brief,
-        share: Share,
+        mut share: Share,
     ) -> Result<(), Error> {
         let ticket = brief.profile.ticket;
+        if let Some(member) = self.members.get(&ticket) {
+            // After a reroute, a lot's part can have both new flows and some that the loan has taken on.
+            for part in &mut share.parts {
+                let batch = part.batch;
+                let flows = part.incoming().map(|index| FlowId { batch, index });
+                let new = BTreeSet::from_iter(flows.filter(|it| !member.incoming.contains_key(it)));
+                part.receives = Run::cover(new).iter().map(Receives::of).collect();
+            }
+            share.parts.retain(|it| !it.receives.is_empty());
+        }
         let demand = Room::default().with(share.parts.iter(), |_| false);
         match self.all.ledger.admit(cx, &brief.tenant, None, demand) {
             Err(error) if error.code != Code::Draining && !self.members.contains_key(&ticket) => {

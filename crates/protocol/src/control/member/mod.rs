@@ -235,7 +235,7 @@ impl Members {
         over: impl Fn(&Context, Ballot) -> bool,
     ) {
         let adrift =
-            |cx: &Context, member: &Member| member.term().is_some_and(|term| over(cx, term));
+            |cx: &Context, member: &Member| member.tie.leader().is_some_and(|term| over(cx, term));
         self.each(cx, net, adrift, |member, cx| member.lose_steward(cx));
     }
 
@@ -265,6 +265,13 @@ impl Members {
         }
     }
 
+    /// Its turn to ask for a steward has come, if it still has none.
+    pub fn hasten_rejoin(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
+        self.with(cx, net, ticket, |member, cx, _, _| {
+            member.tie.postpone(cx.now())
+        });
+    }
+
     /// Returns the coflow's ID if this host should ask for its share again.
     pub fn on_timer(
         &mut self,
@@ -288,7 +295,7 @@ impl Members {
         may_borrow: bool,
     ) -> Option<Standing> {
         let receives = |it: &&Member| it.incoming.contains_key(&flow) && it.is_seen_by(caller);
-        let must_borrow = |it: &Member| may_borrow && it.will_never_have(flow);
+        let must_borrow = |it: &Member| it.sends_on(cx, flow, may_borrow);
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())
@@ -309,7 +316,8 @@ impl Members {
             if let Err(error) = record::permit_owner(caller, &member.tenant, &owner_key) {
                 return cx.reply(request, Response::Error(error));
             }
-            let is_on_its_way = member.is_complete() && member.incoming.get(&flow) == Some(&None);
+            let is_saved = member.is_decided() || member.is_saved_batch(flow.batch);
+            let is_on_its_way = is_saved && member.incoming.get(&flow) == Some(&None);
             if caller.waits_idly && (member.loan.is_some() || is_on_its_way) {
                 return cx.reply(request, Response::Fetching);
             }

@@ -100,7 +100,11 @@ impl Members {
             .members
             .get(&ticket)
             .is_some_and(|it| it.holds_flows() || self.all.stored.contains_key(&ticket));
-        if brief.role == Some(Role::Relieved) && holds_flows {
+        // Restored keepers may have forgotten that it was relieved.
+        let is_reinstated = (self.members.get(&ticket)).is_some_and(|it| {
+            it.is_relieved && brief.role.is_none() && it.tie.leader() <= Some(brief.ballot)
+        });
+        if (brief.role == Some(Role::Relieved) && holds_flows) || is_reinstated {
             self.leave_for(cx, net, ticket, &moved_away(cx));
         }
         let repeat = self.check_is_repeat(cx, ticket, (&brief, &share));
@@ -167,7 +171,13 @@ impl Members {
         self.all.readers.refuse_all(cx, ticket, reason);
         self.all.supplies.stop_from(cx, net, ticket);
         self.all.supplies.stop_to(cx, net, ticket);
+        // A member that a start has found does not know its role.
+        let is_unknown = member.term().is_none() && ticket.may_be_loan_to(cx.host());
+        let (id, may_be_loan) = (member.id, member.is_loan() || is_unknown);
         member.leave(cx, &mut self.all, net);
+        if may_be_loan {
+            self.keep_name(cx, id, ticket);
+        }
     }
 }
 

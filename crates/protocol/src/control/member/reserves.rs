@@ -176,6 +176,12 @@ impl Reserves {
         open.map_or_else(Sums::default, |open| open.sums)
     }
 
+    /// How many of a batch's offered bytes its reservation covers.
+    pub fn used_by(&self, batch: u32) -> u128 {
+        let open = self.open.as_ref().filter(|open| !open.are_lapsed);
+        (open.and_then(|open| open.batches.get(&batch))).map_or(0, |it| it.sums().used)
+    }
+
     /// What they would be, if they have lapsed.
     pub fn lapsed(&self) -> Option<Sums> {
         Some(self.open.as_ref().filter(|open| open.are_lapsed)?.sums)

@@ -28,7 +28,11 @@ pub struct Room {
     pub waiting: Sparse<BTreeMap<FlowId, u64>>,
     /// It has had room for bytes that were not declared.
     pub overran: bool,
+    /// It is a copy that has had all its flows.
+    pub was_whole: bool,
     pub waiting_since: Nanos,
+    /// Until then, flows that have made way may still count as offered.
+    pub clear_at: Nanos,
     /// When flows that wait for room will ask again.
     pub retry_at: Option<Nanos>,
     /// When it fails, unless the disk could finish it by then.

@@ -227,13 +227,23 @@ impl SharedFiles {
         }
     }
 
+    /// Whether another source than this one has named the file.
+    pub fn is_shared(&self, path: u64, first: FlowId) -> bool {
+        (self.seen.get(&path)).is_some_and(|seen| seen.sources.iter().any(|&it| it != first))
+    }
+
+    /// Whether the register may have a debt, all of whose checks have begun.
+    pub fn may_be_paid(&self) -> bool {
+        matches!(self.noted, Noted::Yes | Noted::Perhaps)
+            && self.stale.is_empty()
+            && self.due.is_empty()
+    }
+
     /// What the steward must hear now. `has_opened_all` is false while a source is being checked.
     pub fn take_word(&mut self, has_opened_all: bool) -> Option<Debt> {
         match self.noted {
             Noted::Asked(question) if take(&mut self.is_untold) => Some(Debt::Owed(question)),
-            Noted::Yes | Noted::Perhaps
-                if has_opened_all && self.stale.is_empty() && self.due.is_empty() =>
-            {
+            _ if has_opened_all && self.may_be_paid() => {
                 self.noted = Noted::No;
                 Some(Debt::Paid)
             }

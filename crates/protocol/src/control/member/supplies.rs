@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Members;
-use super::coflow::Availability;
+use super::coflow::{Availability, Member};
 use crate::control::context::{Context, Flows, Timer};
 use crate::control::message::{Shortage, Supply, ToSteward};
 use crate::control::record::holdings::cut_off;
@@ -55,6 +55,8 @@ struct Feeding {
     /// When its first order came, and its latest.
     since: Nanos,
     ordered_at: Nanos,
+    /// When a flow last came off offer, or else when it began.
+    moved_at: Nanos,
 }
 
 impl Feeding {
@@ -120,6 +122,7 @@ impl Supplies {
             return false;
         };
         feeding.unseen.extend(feeding.reordered.take(&key.flow));
+        feeding.moved_at = cx.now();
         self.take_off_offer(cx, route, key.flow).is_some()
     }
 
@@ -176,15 +179,21 @@ impl Members {
         // A former steward's order would have the answers sent where nobody waits for them.
         let is_present = |term: Ballot| term.host == steward;
         let holder = (self.members.get(&from)).filter(|it| it.term().is_some_and(is_present));
+        let can_vouch = |it: &Member| {
+            it.is_complete()
+                || (it.goes_by_readings() && order.profile.ticket.is_loan_of(it.ticket))
+        };
         // Its own loan may have ended, and no member would delete what came.
         let is_unwanted =
             order.to == cx.host() && !self.members.contains_key(&order.profile.ticket);
-        if is_unwanted || holder.is_none_or(|it| order.is_complete && !it.is_complete()) {
+        let Some(holder) =
+            holder.filter(|it| !is_unwanted && (can_vouch(it) || !order.is_complete))
+        else {
             return;
-        }
+        };
         // Loans repeat their requests, and so does every holder after the verdict.
-        let asks_once = !order.is_complete
-            && holder.is_some_and(|it| order.profile.ticket.is_copy_of(it.coflow_ticket()));
+        let asks_once =
+            !order.is_complete && order.profile.ticket.is_copy_of(holder.coflow_ticket());
         let (supplies, route) = (&mut self.all.supplies, (order.profile.ticket, from));
         net.open(order.profile);
         if let Some(stake) = order.stake.take() {
@@ -200,6 +209,7 @@ impl Members {
             reordered: BTreeSet::new(),
             since: cx.now(),
             ordered_at: cx.now(),
+            moved_at: cx.now(),
         });
         // The new receivers of moved batches share a route. The others ask again for what is not on offer yet.
         if feeding.order.to != order.to {
@@ -213,8 +223,20 @@ impl Members {
             (feeding.offered.values()).for_each(|&(outgoing, _)| net.send(outgoing));
         }
         (feeding.order, feeding.steward, feeding.ordered_at) = (order, steward, cx.now());
+        let (is_idle, mut stuck) = (
+            feeding.moved_at + 2 * cx.link().patience() <= cx.now(),
+            Vec::new(),
+        );
         for flow in flows.into_iter().flat_map(Run::flows) {
             let offered = feeding.offered.get(&flow).map(|it| it.0);
+            if is_idle
+                && offered.map_or_else(
+                    || holder.is_reading(flow),
+                    |it| net.is_stalled(it.source.token),
+                )
+            {
+                stuck.push(flow);
+            }
             if offered.is_none_or(|it| it.to != feeding.order.to) {
                 misdirected.extend(offered.map(|it| it.key));
                 feeding.waiting.remove(&flow);
@@ -222,6 +244,17 @@ impl Members {
             } else if asks_once {
                 feeding.reordered.insert(flow);
             }
+        }
+        if !stuck.is_empty() {
+            // The disk may hang for good, so the next holder tries too. This one goes on if its read ends.
+            let has_lasted = feeding.moved_at + cx.config().host_timeout <= cx.now();
+            let fault = cx.disk_in_doubt(from).filter(|_| has_lasted);
+            feeding.give_back(
+                cx,
+                holder.id,
+                stuck,
+                fault.map_or(Shortage::Passing, Shortage::Lasting),
+            );
         }
         for key in misdirected {
             net.cancel(key);

@@ -59,6 +59,7 @@ impl Founding {
         Testimony {
             number,
             tip: cx.chain().tip(),
+            has_write: head.map(|_| true),
             is_untouched: voters.is_some() && head.is_none(),
             vouches: voters.is_some_and(|it| self.found_untouched(&it)) && !has_entry,
         }
@@ -75,6 +76,14 @@ impl Founding {
             known.is_untouched |= testimony.is_untouched;
             known.vouches |= testimony.vouches;
         }
+    }
+
+    /// The root's first write waits for a promise from each of its first voters.
+    pub fn shows_loss(&self, cx: &Context, testimony: Testimony) -> bool {
+        self.was_empty
+            && testimony.has_write.is_some()
+            && first_voters(cx).is_some_and(|it| it.hosts.contains(&cx.host()))
+            && cx.root.slot().promised == Default::default()
     }
 
     fn found_untouched(&self, voters: &Keepers) -> bool {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::{Chain, Entry, Epoch, SharedChains, Snapshot, Tip};
 use crate::codec;
+use crate::control::context::lag::StoredChain;
 use crate::control::context::{Context, Epochs, Records};
 use crate::control::disk::{self, Found, Key};
 use crate::control::message::membership::Message;
@@ -74,8 +75,12 @@ impl Replica {
     }
 
     /// The disk has entries up to `last`, which the snapshot replaces.
-    fn store_snapshot(&mut self, cx: &mut Context, last: Epoch) {
-        cx.store(Key::Chain, &self.chains.pack(cx.chain()));
+    pub fn store_snapshot(&mut self, cx: &mut Context, last: Epoch) {
+        let stored = StoredChain {
+            snapshot: self.chains.pack(cx.chain()),
+            acceptance: cx.lag.acceptance.clone(),
+        };
+        cx.persist(Key::Chain, Some(codec::encode(&stored)), None);
         for epoch in self.stored + 1..=last {
             cx.erase(Key::Epoch(epoch));
         }

@@ -165,6 +165,12 @@ impl Membership {
         }
     }
 
+    pub fn store_acceptance(&mut self, cx: &mut Context) {
+        if cx.acceptance().is_some() {
+            self.replica.store_snapshot(cx, cx.chain().epoch());
+        }
+    }
+
     pub fn put_off(&mut self, steward: HostId) {
         self.put_off.insert(steward);
     }
@@ -392,6 +398,11 @@ impl Membership {
             Message::Testimony(testimony) => {
                 if let Some(founding) = &mut self.founding {
                     founding.hear(cx, from, testimony);
+                    if founding.shows_loss(cx, testimony)
+                        && !std::mem::replace(&mut cx.lag.has_lost_state, true)
+                    {
+                        keeper.on_epoch(cx);
+                    }
                 }
                 return self.handle(cx, keeper, from, Message::At(testimony.tip));
             }
@@ -438,7 +449,8 @@ impl Membership {
             self.pull.hear(cx, from, head.base());
             self.early_write = Some((from, request));
         } else if keeper.admits(cx, from, GroupId::ROOT, request.ballot().generation) {
-            root::vote(cx, from, request);
+            let bonds = keeper.bonds(cx, GroupId::ROOT);
+            root::vote(cx, from, request, bonds);
         } else {
             cx.send(from, Message::Beat(cx.chain().tip()).into());
         }
@@ -522,10 +534,16 @@ impl Membership {
     }
 
     /// Answers with the chain, once it shows what came of the proposal.
-    pub fn take_proposal(&mut self, cx: &mut Context, request: RequestId, proposal: Proposal) {
+    pub fn take_proposal(&mut self, cx: &mut Context, request: RequestId, mut proposal: Proposal) {
         // The root may need this declaration before it can record it.
         if let Proposal::Change(Change::Destroyed(host)) = proposal {
-            if let Err(error) = cx.chain().check_destroyed(&[host], cx.chain().epoch()) {
+            if cx.may_give_up() {
+                proposal = Proposal::GiveUp(host);
+            }
+            if let Err(error) = cx
+                .chain()
+                .judge(&proposal, cx.chain().epoch(), cx.wall_ms())
+            {
                 return cx.reply(request, Response::Error(error));
             }
             Movers::declare_destroyed(cx, &[host]);

@@ -95,7 +95,9 @@ impl RootSteward {
                 poll,
                 slot,
                 memory,
+                bonds,
             } if ballot == ours && !term.prepared => {
+                term.proposer.note_bonds(from, bonds);
                 term.proposer.on_promise(from, poll, slot, (memory, 0));
                 if term.proposer.is_prepared() {
                     (term.prepared, term.found) = (true, term.proposer.take_latest());
@@ -105,7 +107,12 @@ impl RootSteward {
                     term.repeat(cx);
                 }
             }
-            ToSteward::Accepted { version, memory } if version.ballot == ours => {
+            ToSteward::Accepted {
+                version,
+                memory,
+                bonds,
+            } if version.ballot == ours => {
+                term.proposer.note_bonds(from, bonds);
                 for (voter, boot) in term.proposer.on_accepted(from, version.write, memory) {
                     tell(cx, voter, ToVoter::CaughtUp { ballot: ours, boot });
                 }

@@ -27,12 +27,34 @@ pub struct Ask {
     pub caller: Caller,
     #[n(4)]
     pub op: Op,
+    #[n(5)]
+    pub hold: Option<HoldNews>,
     /// Until then its client wants no answer but a verdict. Only the front's own host is told.
     #[cbor(skip)]
     pub waits_until: Nanos,
     /// Likewise a whole submission's parts, which spare the steward that work.
     #[cbor(skip)]
     pub cut: Option<Box<Cut>>,
+}
+
+/// What a renewal says of the hold that it is for.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct HoldNews {
+    /// No other hold at that host has it, so news that comes late ends no later one.
+    #[n(0)]
+    pub number: u64,
+    #[n(1)]
+    pub has_ended: bool,
+}
+
+impl HoldNews {
+    pub fn number(boot: u32, call: u64) -> u64 {
+        u64::from(boot) << 32 | u64::from(call as u32)
+    }
+
+    pub fn boot_of(number: u64) -> u32 {
+        (number >> 32) as u32
+    }
 }
 
 /// What the asked host should do if it is not the coflow's steward.
@@ -125,6 +147,9 @@ pub struct Borrowing {
     /// What the reader's tenant gets when it asks for none.
     #[n(4)]
     pub priority: i8,
+    /// It takes a failed coflow's flows from any holder. The release before this one would wait for their proof.
+    #[n(5)]
+    pub takes_unproven: Option<bool>,
 }
 
 /// Saved flows that a receiver would give to readers, though it knows of no verdict.

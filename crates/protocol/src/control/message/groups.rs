@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use crate::control::chain::{Epoch, GroupId, HostList, Voters};
 use crate::control::message::Mark;
 use crate::control::message::membership::RootCopy;
-use crate::control::register::{Ballot, Holdings, Memory, Slot, Version};
+use crate::control::register::{Ballot, Bonds, Holdings, Memory, Slot, Version};
 use crate::{CoflowId, HostId};
 
 /// A generation as its predecessor chose it: the value of a `next` register.
@@ -202,7 +202,7 @@ pub enum ToMover {
         is_partial: bool,
     },
     #[n(3)]
-    Accepted(#[n(0)] u32, #[n(1)] Memory),
+    Accepted(#[n(0)] u32, #[n(1)] Memory, #[n(2)] Option<Bonds>),
     #[n(4)]
     Refused(#[n(0)] Ballot),
 }
@@ -229,6 +229,11 @@ pub struct Sealed {
     /// As in [`Inventory::is_partial`].
     #[n(8)]
     pub is_partial: bool,
+    /// Set if its disk was empty or has gone back: the undecided coflows that it has caught up on since.
+    #[n(9)]
+    pub remembered: Option<BTreeSet<CoflowId>>,
+    #[n(10)]
+    pub bonds: Option<Bonds>,
 }
 
 /// Follows all that a host of the last list has of the groups that were claimed.

@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 
 use crate::control::chain::{Chain, Entry, Epoch, Proposal, Tip};
 use crate::control::packed::Packed;
-use crate::control::register::{Ballot, Memory, Slot, Version};
+use crate::control::register::{Ballot, Bonds, Memory, Slot, Version};
 use crate::request::Error;
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -105,6 +105,8 @@ pub enum ToSteward {
         slot: Slot<Head>,
         #[n(3)]
         memory: Memory,
+        #[n(4)]
+        bonds: Option<Bonds>,
     },
     #[n(1)]
     Accepted {
@@ -112,6 +114,8 @@ pub enum ToSteward {
         version: Version,
         #[n(1)]
         memory: Memory,
+        #[n(2)]
+        bonds: Option<Bonds>,
     },
     #[n(2)]
     Refused {
@@ -176,4 +180,7 @@ pub struct Testimony {
     pub is_untouched: bool,
     #[n(3)]
     pub vouches: bool,
+    /// It has accepted a write of the root.
+    #[n(4)]
+    pub has_write: Option<bool>,
 }

@@ -168,6 +168,9 @@ pub struct Brief {
     /// The steward answers [`ToSteward::Seek`](super::ToSteward::Seek).
     #[n(17)]
     pub seeks: Option<bool>,
+    /// The `decision` is only that of saved batches, and the coflow has no verdict.
+    #[n(18)]
+    pub is_undecided: Option<bool>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.

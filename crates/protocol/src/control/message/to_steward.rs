@@ -7,7 +7,7 @@ use crate::codec;
 use crate::control::record::fates::BatchWord;
 use crate::control::record::sums::{SourceSum, Sums};
 use crate::control::record::{Entry, Tip, Value};
-use crate::control::register::{Ballot, Memory, Slot, Version};
+use crate::control::register::{Ballot, Bonds, Memory, Slot, Version};
 use crate::request::{Error, Holdup, Stock};
 use crate::transport::{Gait, Profile, Stake};
 use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
@@ -23,6 +23,8 @@ pub enum ToSteward {
         version: Version,
         #[n(1)]
         memory: Memory,
+        #[n(2)]
+        bonds: Option<Bonds>,
     },
     /// The keeper's log ends at `have`, which is not the write's base.
     #[n(2)]
@@ -138,7 +140,8 @@ pub struct Supply {
     /// Why none of those had the flows.
     #[cbor(n(8), decode_with = "codec::strict")]
     pub shortage: Option<Shortage>,
-    /// The coflow is complete, so a holder that has yet to hear of that cannot vouch for its flows.
+    /// The coflow is complete, so a holder that has yet to hear of that cannot vouch for its flows. It is also set for
+    /// a loan from an open ordinary coflow, which only a holder that records the loan as a reading may serve.
     #[n(9)]
     pub is_complete: bool,
 }
@@ -259,19 +262,11 @@ pub struct Promise {
     /// It holds no other term's promise or write.
     #[n(8)]
     pub alone: bool,
+    /// Its disk was empty or has gone back, and it has not caught up on this register since.
     #[n(9)]
-    pub origin: Option<Origin>,
-}
-
-/// Where a keeper has a value from, if not from its own last vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(index_only)]
-pub enum Origin {
-    /// From another keeper.
-    #[n(0)]
-    Passed,
-    #[n(1)]
-    Restored,
+    pub has_lost_state: Option<bool>,
+    #[n(10)]
+    pub bonds: Option<Bonds>,
 }
 
 /// Where a member stands. Each report replaces the one before.

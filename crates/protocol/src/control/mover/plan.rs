@@ -34,8 +34,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// `None` unless this host votes in the group, fewer than a quorum of it are destroyed, and those
-    /// could not be going on by themselves.
+    /// `None` unless this host votes in the group, and the destroyed could not be going on by themselves.
     pub fn of(
         cx: &Context,
         keeper: &Keeper,
@@ -49,11 +48,10 @@ impl Plan {
         let old = tenure.voters().clone();
         let is_declared = |host: &HostId| group == GroupId::ROOT && declared.contains(host);
         let mut counted = old.keepers();
-        let quorum = counted.quorum();
         counted
             .hosts
             .retain(|host| !is_declared(host) && !chain.is_destroyed(*host));
-        if old.hosts.len() - counted.hosts.len() >= quorum || !counted.hosts.contains(&cx.host()) {
+        if !counted.hosts.contains(&cx.host()) {
             return None;
         }
         let is_unrecorded = |host: &HostId| is_declared(host) && !chain.is_destroyed(*host);

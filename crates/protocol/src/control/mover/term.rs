@@ -12,7 +12,7 @@ use crate::control::message::groups::{
 };
 use crate::control::message::{Mark, Message};
 use crate::control::register::{Ballot, Census, Fate, Keepers, Version};
-use crate::{HostId, Nanos};
+use crate::{CoflowId, HostId, Nanos};
 
 /// How many times its patience a mover waits for a host that is not needed, or for one that it can
 /// replace. Time in which it is sending that host the copy does not count.
@@ -57,6 +57,8 @@ pub struct Move {
     step: Step,
     /// The ready hosts whose disks were empty, and that the root has not confirmed since.
     emptied: BTreeSet<HostId>,
+    /// The sealed voters that have lost state, and the undecided coflows that each has caught up on.
+    forgetful: BTreeMap<HostId, BTreeSet<CoflowId>>,
     /// Some answer or copy may lack registers from before the upgrade.
     is_partial: bool,
     /// When the step began or last made progress, and when its requests were last sent.
@@ -82,6 +84,7 @@ impl Move {
             since: cx.now(),
             repeated_at: cx.now(),
             emptied: BTreeSet::new(),
+            forgetful: BTreeMap::new(),
             is_partial: false,
             end: None,
         };
@@ -220,7 +223,8 @@ impl Move {
                 holders.insert(from, boot);
                 self.is_partial |= is_partial;
             }
-            (ToMover::Accepted(write, memory), Step::Choose(_, accepted)) => {
+            (ToMover::Accepted(write, memory, bonds), Step::Choose(_, accepted)) => {
+                self.census.next.note_bonds(from, bonds);
                 if write == self.census.next.last_write() {
                     accepted.insert(from);
                 }
@@ -244,7 +248,10 @@ impl Move {
             return;
         }
         self.is_partial |= sealed.is_partial;
+        self.forgetful
+            .extend(sealed.remembered.map(|ids| (from, ids)));
         seal.mark = seal.mark.joined(sealed.mark);
+        self.census.next.note_bonds(from, sealed.bonds);
         let next = (sealed.next, (sealed.memory, sealed.view));
         (self.census).on_sealed(from, sealed.poll, next, sealed.holdings);
     }
@@ -299,7 +306,10 @@ impl Move {
         let remembers = |host: &&HostId| is_ready(host) && !self.emptied.contains(host);
         let all = self.plan.old.keepers();
         let lost = all.hosts.len() - old.hosts.iter().filter(remembers).count();
-        let may_have_ended = *old != all && lost >= all.quorum() && cx.acceptance().is_none();
+        let may_have_ended = self.group == GroupId::ROOT
+            && *old != all
+            && lost >= all.quorum()
+            && cx.acceptance().is_none();
         if may_have_ended || !(self.plan.is_sealed || (can_count && can_install)) {
             return self.end = Some(End::Resigned);
         }
@@ -320,6 +330,20 @@ impl Move {
             return self.propose(cx, found);
         }
         if let Some(inventory) = self.inventory(cx, keeper) {
+            let all = self.plan.old.keepers();
+            let destroyed = all.hosts.len() - self.plan.counted.hosts.len();
+            let has_gone_back = |id: &CoflowId| {
+                let unsure = self.forgetful.values().filter(|it| !it.contains(id));
+                destroyed + unsure.count() >= all.quorum()
+            };
+            keeper.mark_gone_back(
+                cx,
+                inventory
+                    .registers
+                    .iter()
+                    .map(|it| it.id)
+                    .filter(has_gone_back),
+            );
             return match keeper.take_copy(cx, self.group, inventory) {
                 true => self.begin(cx, Step::Install(BTreeMap::new())),
                 false => self.end = Some(End::Resigned),

@@ -196,10 +196,15 @@ impl Holdings {
         }
     }
 
-    pub fn reinstate(&mut self, retired: LotCopy, moved: u32) {
-        for copy in self.copies.iter_mut().filter(|it| **it == retired) {
-            (copy.moved, copy.is_whole) = (moved, true);
+    /// Makes it a whole copy of this lot, unless its host holds that already.
+    pub fn reinstate(&mut self, retired: LotCopy, lot: HostId, moved: u32) {
+        if self.is_held_by(lot, retired.host) {
+            return;
         }
+        for copy in self.copies.iter_mut().filter(|it| **it == retired) {
+            (copy.lot, copy.moved, copy.is_whole) = (lot, moved, true);
+        }
+        self.copies.sort_by_key(|it| (it.lot, it.micros));
     }
 
     pub fn mark_whole(&mut self, lot: HostId, host: HostId) {

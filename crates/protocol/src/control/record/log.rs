@@ -256,6 +256,14 @@ impl Entry {
         if self.is_note() { 0 } else { self.body.len() }
     }
 
+    /// What it counts for in the limit on readings.
+    fn reading_bytes(&self) -> u64 {
+        match self.is_readings() {
+            true => self.body.len() as u64 + ENTRY_BYTES,
+            false => 0,
+        }
+    }
+
     /// `None` for a note, or if it cannot be decoded.
     pub fn expanded_bytes(&self) -> Option<u64> {
         let batch = self.unpack().map(|batch| batch.expanded_bytes());
@@ -264,6 +272,9 @@ impl Entry {
     }
 }
 
+/// About the memory of an entry, beside its body.
+const ENTRY_BYTES: u64 = 200;
+
 /// A coflow's batches, reroutes and notes, in the order that they were added, and then its pages of sums.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
@@ -271,6 +282,7 @@ pub struct Log {
     /// Positions by key. Most logs have one entry, so the first is left out.
     later: Sparse<BTreeMap<u64, u32>>,
     bytes: usize,
+    reading_bytes: u64,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
 }
@@ -354,6 +366,10 @@ impl Log {
         self.bytes as u64
     }
 
+    pub fn reading_bytes(&self) -> u64 {
+        self.reading_bytes
+    }
+
     /// What the entries expand to. Each is unpacked once, and only if this is asked.
     pub fn expanded_bytes(&mut self) -> u64 {
         let (counted, sum) = self.expanded;
@@ -373,6 +389,7 @@ impl Log {
             self.later.edit(|all| all.insert(entry.key, position));
         }
         self.bytes += entry.manifest_bytes();
+        self.reading_bytes += entry.reading_bytes();
         self.entries.push((self.tip().after(&entry), entry));
     }
 
@@ -381,6 +398,7 @@ impl Log {
         let (tip, entry) = self.entries.pop()?;
         self.later.edit(|all| all.remove(&entry.key));
         self.bytes -= entry.manifest_bytes();
+        self.reading_bytes -= entry.reading_bytes();
         self.expanded = (0, 0);
         Some(tip)
     }

@@ -15,6 +15,7 @@ pub(super) mod payer;
 pub(super) mod receipt;
 pub(super) mod sums;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -36,7 +37,7 @@ use crate::{HostId, MILLISECOND, Nanos, Ticket};
 pub type Value = Option<SharedRecord>;
 
 /// One more than the highest tag in [`Record`].
-const RECORD_FIELDS: usize = 30;
+const RECORD_FIELDS: usize = 31;
 
 /// A record as hosts pass it on and store it. Every host writes back the fields of a later release,
 /// so they outlast keepers and stewards that do not know them. Cloning is cheap, and a change copies.
@@ -166,6 +167,9 @@ pub struct Record {
     /// Set if it was undecided in the backups that all of its keepers went back to.
     #[n(29)]
     pub is_restored: Option<bool>,
+    /// The holds on a lease that could delete flows, by host and number. Some may have ended.
+    #[n(30)]
+    pub holds: Option<BTreeSet<(HostId, u64)>>,
     #[cbor(skip)]
     pub later: LaterFields,
 }
@@ -232,6 +236,15 @@ impl Record {
         }
     }
 
+    pub fn hosts_with_holds(&self) -> impl Iterator<Item = HostId> {
+        self.holds.iter().flatten().map(|it| it.0)
+    }
+
+    pub fn is_held_at(&self, host: HostId) -> bool {
+        let its = (host, 0)..=(host, u64::MAX);
+        (self.holds.as_ref()).is_some_and(|all| all.range(its).next().is_some())
+    }
+
     /// Whether it takes back nothing that a client may have been told of `earlier`.
     pub fn builds_on(&self, earlier: &Self) -> bool {
         let gains_sums = earlier.sums == SourceSums::Unknown && self.sums != earlier.sums;
@@ -271,7 +284,7 @@ impl Record {
             sealed: self.sealed,
             verdict: self.verdict.clone(),
             released: self.released,
-            flows: self.flows - dropped.flows,
+            flows: self.flows.saturating_sub(dropped.flows),
             flows_saved: self.saved.flows,
             bytes: self.bytes.map(|all| all.saturating_sub(dropped.bytes)),
             bytes_saved: self.saved.bytes,

@@ -8,6 +8,7 @@
 //! 3. A [`Census`] that is complete has every value that its generation has chosen or ever will.
 //! 4. A blank is never taken for proof that a register is unused, nor outvoted by a stale value.
 //! 5. A [`Substitute`] counts only together with all other voters.
+//! 6. Two voters of three count together only if they share a [bond](Bonds).
 //!
 //! This module knows nothing of coflows, disks or messages, so the model checks run it as it is.
 
@@ -21,7 +22,7 @@ use minicbor::{Decode, Encode};
 
 pub use self::census::{Census, Fate, Holding, Holdings};
 pub use self::proposer::Proposer;
-pub use self::recall::{Recall, view};
+pub use self::recall::{Bonds, Recall, view};
 use crate::HostId;
 
 /// Names one steward's term. The nonce is random, so a host that forgot its past cannot use a

@@ -4,7 +4,7 @@
 //! forgets while the term still counts it. `journal/restored-keepers.md` has the races that each
 //! rule here closes.
 
-use super::{Ballot, Keepers, Memory, Slot, Substitute, Version};
+use super::{Ballot, Bonds, Keepers, Memory, Slot, Substitute, Version};
 use crate::HostId;
 use crate::sparse::Sparse;
 
@@ -30,6 +30,14 @@ pub(super) struct Vote {
     pub accepted: u32,
     pub sure: bool,
     pub substitute: Option<Substitute>,
+    pub bonds: Option<Bonds>,
+}
+
+impl Vote {
+    fn is_estranged_from(&self, other: &Self) -> bool {
+        (self.bonds.zip(other.bonds))
+            .is_some_and(|(own, other)| !own.iter().any(|it| other.contains(it)))
+    }
 }
 
 /// A keeper that has said that it is unsure.
@@ -94,6 +102,13 @@ impl<V> Proposer<V> {
         self.poll += 1;
         for promised in self.votes.iter_mut().flat_map(|vote| &mut vote.promised) {
             promised.informed = false;
+        }
+    }
+
+    /// Call it before each vote is counted. Voters of 0.5.0, and of groups of other sizes, name none.
+    pub fn note_bonds(&mut self, from: HostId, bonds: Option<Bonds>) {
+        if let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == from) {
+            vote.bonds = bonds;
         }
     }
 
@@ -285,6 +300,7 @@ impl<V> Proposer<V> {
         if let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == host) {
             *vote = Vote {
                 host,
+                bonds: vote.bonds,
                 ..Vote::default()
             };
         }
@@ -307,10 +323,14 @@ impl<V> Proposer<V> {
         self.count(|vote| vote.promised.is_some_and(&counts))
     }
 
-    /// It leaves out substitutes.
+    /// It leaves out substitutes, and one of two that share no bond.
     fn count(&self, counts: impl Fn(&Vote) -> bool) -> usize {
         let named = self.votes.iter().filter(|vote| vote.substitute.is_none());
-        named.filter(|vote| counts(vote)).count()
+        let mut counted = named.filter(|vote| counts(vote));
+        match (counted.clone().count(), counted.next(), counted.next()) {
+            (2, Some(one), Some(other)) if one.is_estranged_from(other) => 1,
+            (count, ..) => count,
+        }
     }
 
     /// Whether this holds of every keeper, and the machines that bare ones stand for are no quorum.

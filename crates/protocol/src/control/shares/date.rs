@@ -1,8 +1,16 @@
 //! When a call was made. A sender that has missed it sends only files that are older.
+//!
+//! An age that is too high can fail a sound file, and one that is too low can pass a wrong one. So every doubt raises it.
 
 use minicbor::{Decode, Encode};
 
 use crate::{MILLISECOND, Nanos};
+
+/// A call takes this long, unless the log has the sums of all its sources. So any other file that is written after the
+/// answer has a later time than the call, in spite of coarse clocks.
+pub const LEAST_DATED_CALL: Nanos = 60 * MILLISECOND;
+/// A reading that is further behind an earlier one says nothing of the time between them.
+const MOST_LAG_MS: i32 = 25;
 
 /// All readings are those of the logical clock, which hosts agree on unless a wall clock is wild.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -19,21 +27,35 @@ impl CallDate {
         Self { told_at, age_ms }
     }
 
-    /// A share that seems to have taken over `most_delay` is from a wild clock.
-    pub fn age(self, now: u32, most_delay: Nanos) -> Nanos {
-        let delay = u64::from(since(self.told_at, now)) * MILLISECOND;
-        u64::from(self.age_ms) * MILLISECOND + if delay <= most_delay { delay } else { 0 }
+    pub fn of_age(age: Nanos, told_at: u32) -> Self {
+        let age_ms = (age / MILLISECOND).try_into().unwrap_or(u32::MAX);
+        Self { told_at, age_ms }
+    }
+
+    /// Its teller's clock shows how long it has waited in a stream or a socket, whatever this host's reads. Only this
+    /// host's `own` can show a delay in the network, and one of over `most_delay` is taken for a wild clock.
+    pub fn age(self, (own, tellers): (u32, u32), most_delay: Nanos) -> Nanos {
+        let [own, tellers] =
+            [own, tellers].map(|it| u64::from(since(self.told_at, it)) * MILLISECOND);
+        u64::from(self.age_ms) * MILLISECOND + tellers.max(if own <= most_delay { own } else { 0 })
     }
 }
 
 fn since(then: u32, now: u32) -> u32 {
-    (now.wrapping_sub(then) as i32).max(0) as u32
+    match now.wrapping_sub(then) as i32 {
+        ms if ms < -MOST_LAG_MS => u32::MAX,
+        ms => ms.max(0) as u32,
+    }
 }
 
 #[cfg(test)]
 #[test]
-fn a_call_ages_on_its_way_unless_a_clock_is_wild() {
+fn a_call_ages_on_its_way_whatever_the_clocks() {
     let date = CallDate::new(u32::MAX - 4, 5);
-    let age_ms = |now| date.age(now, 1_000 * MILLISECOND) / MILLISECOND;
-    assert_eq!([5, 705, 0, 3_600_000].map(age_ms), [10, 710, 10, 10]);
+    let age_ms = |readings| date.age(readings, 1_000 * MILLISECOND) / MILLISECOND;
+    assert_eq!([(5, 5), (705, 5), (0, 5)].map(age_ms), [10, 710, 10]);
+    let wild = [(3_600_000, 705), (u32::MAX - 3_600_000, 705)];
+    assert_eq!(wild.map(age_ms), [710, 710]);
+    let from_the_future = CallDate::new(5_000, 5);
+    assert!(from_the_future.age((5, 5), 0) > 3_600_000 * MILLISECOND);
 }

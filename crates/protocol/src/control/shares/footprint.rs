@@ -18,6 +18,9 @@ const MEMBERS_BYTES: u64 = 640 << 20;
 const SOURCES_BYTES: u64 = 512 << 20;
 /// For the compressed manifests that it is steward of, and again for those that it keeps.
 const LOGS_BYTES: u64 = 96 << 20;
+/// Likewise for readings, for each of [`Config::max_host_flows`]. By default, one tenant's portion has
+/// room for all those of the largest coflow.
+const READING_BYTES: u64 = 100;
 /// The count of coflows bounds logs up to this size, so large ones never shut them out.
 pub const SMALL_LOG_BYTES: u64 = 1 << 10;
 
@@ -32,6 +35,10 @@ impl Config {
 
     pub(in crate::control) fn logs_bytes(&self) -> u64 {
         self.in_step_with_flows(LOGS_BYTES)
+    }
+
+    pub(in crate::control) fn readings_bytes(&self) -> u64 {
+        self.max_host_flows.saturating_mul(READING_BYTES)
     }
 
     /// An operator who raises the limit on flows has allowed that much more memory.

@@ -152,6 +152,16 @@ pub struct Receives {
 }
 
 impl Receives {
+    /// With no declared size.
+    pub fn of(run: &Run) -> Self {
+        Self {
+            first: run.first.index,
+            stride: run.stride,
+            count: run.count,
+            bytes: None,
+        }
+    }
+
     pub fn indexes(self) -> impl Iterator<Item = u32> {
         (0..self.count).map(move |n| self.nth(n))
     }

@@ -58,7 +58,7 @@ impl Steward {
         let write = *vigil.last_write.get_or_insert_with(|| self.term.touch());
         let lost = crew.silent_for(cx, cx.config().host_timeout);
         if let Some(host) = lost.filter(|_| write <= self.term.chosen.number) {
-            if crew.fail_batches_of(host, &cx.host_lost(host)) {
+            if crew.fail_batches_of(cx, host) {
                 self.vigil = None;
                 self.settle_batches(cx);
             } else {

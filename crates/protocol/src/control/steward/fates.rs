@@ -50,7 +50,7 @@ impl Steward {
                 Ruling::Lose(cause) => self.note(|_| Entry::pack_lost(batch, &cause)),
                 Ruling::Save { sums, read } => {
                     if !read.is_empty() {
-                        self.write_readings(read);
+                        self.write_readings(cx, read);
                     }
                     self.note(|_| Entry::pack_saved(batch, &sums));
                     self.drop_rivals(batch);

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use super::Steward;
 use super::calls::Hold;
 use super::crew::Crew;
-use super::roll_call::{RollCall, is_gone, time_for_unasked};
+use super::holds::Review;
+use super::roll_call::{RollCall, has_hold, is_gone, time_for_unasked};
 use super::term::Term;
 use crate::control::context::Context;
 use crate::control::record::{Record, renewal_period};
@@ -36,6 +37,7 @@ pub struct Lease {
     held_up: bool,
     /// It outlasts a renewal, or its answers would pass for those of the next.
     roll_call: Option<Box<RollCall>>,
+    pub review: Option<Box<Review>>,
 }
 
 /// How long the steward lets a lease of `ms` run. A receiver may stop with a read that it has yet to tell of.
@@ -61,12 +63,27 @@ impl Lease {
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, term: &Term, peer: HostId) {
+        // A daemon takes up its stored holds only after it has begun to answer.
+        if has_hold(term, peer) {
+            self.renew(cx.now());
+        }
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.on_reset(cx, term, peer);
         }
     }
 
     pub fn close(&mut self, cx: &mut Context) {
+        self.end_roll_call(cx);
+        self.end_review(cx);
+    }
+
+    pub fn end_review(&mut self, cx: &mut Context) {
+        if let Some(mut review) = self.review.take() {
+            review.watch(cx, Default::default());
+        }
+    }
+
+    fn end_roll_call(&mut self, cx: &mut Context) {
         if let Some(mut roll_call) = self.roll_call.take() {
             roll_call.give_up(cx, |_| true);
         }
@@ -90,13 +107,13 @@ impl Lease {
         {
             let slack = slack(cx, stretch);
             if !counts {
-                self.close(cx);
+                self.end_roll_call(cx);
             } else if took > slack.max(self.excused) || !term.hears_quorum(cx) {
-                self.close(cx);
+                self.end_roll_call(cx);
                 (self.began, self.looked_at) = (now, now);
                 self.excused = self.excused.max(2 * took);
             } else if roll_call.is_recent(now, slack) && crew.is_closing() {
-                self.close(cx);
+                self.end_roll_call(cx);
                 return true;
             } else {
                 roll_call.repeat(cx, term, crew, took);
@@ -167,6 +184,7 @@ fn is_prompt(cx: &mut Context, term: &Term, slack: Nanos) -> bool {
 impl Steward {
     /// Receivers that wait for the outcome of a roll call go on waiting if it is a release.
     pub(super) fn review_lease(&mut self, cx: &mut Context) {
+        self.review_holds(cx);
         self.end_if_abandoned(cx);
         let is_released = self.term.value.as_ref().is_some_and(|it| it.released);
         let is_closing =
@@ -218,7 +236,8 @@ impl Steward {
     }
 
     pub(super) fn next_look_at_lease(&self, cx: &Context) -> Option<Nanos> {
-        Some(self.lease.next_look(cx, self.lease_length(cx)?))
+        let look = self.lease.next_look(cx, self.lease_length(cx)?);
+        Some((self.lease.review.as_ref()).map_or(look, |it| it.due.min(look)))
     }
 
     /// A host has answered the roll call of this term.

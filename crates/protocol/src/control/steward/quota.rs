@@ -50,16 +50,35 @@ pub fn check_memory(
 ) -> Result<(), Error> {
     let (config, host, all) = (cx.config(), cx.host(), cx.stewarded());
     let more = manifest_bytes.saturating_sub(old.manifest_bytes);
-    let is_over = |(own, total): (u64, u64)| {
+    let is_over = |(own, total): (Holding, Holding)| {
+        let (own, total) = (own.manifest_bytes, total.manifest_bytes);
         own + more > config.assured_portion(config.logs_bytes(), total - own)
     };
-    let stewarded = (all.of(tenant).manifest_bytes, all.total().manifest_bytes);
-    if manifest_bytes <= SMALL_LOG_BYTES || !(is_over(stewarded) || is_over(all.kept(tenant))) {
+    if manifest_bytes <= SMALL_LOG_BYTES || !all.in_each_role(tenant).into_iter().any(is_over) {
         return Ok(());
     }
     let message = format!(
         "host {host} has no memory for more manifests of tenant {tenant:?} until some coflows are released; \
          limits.max_host_flows raises that"
+    );
+    Err(Error::new(Code::Overloaded, message)
+        .at(host)
+        .retry_after(1_000))
+}
+
+/// The same for more readings of a coflow that holds `old`.
+pub fn check_readings(cx: &Context, tenant: &str, old: Holding) -> Result<(), Error> {
+    let (config, host, all) = (cx.config(), cx.host(), cx.stewarded());
+    let is_over = |(own, total): (Holding, Holding)| {
+        let (own, total) = (own.reading_bytes, total.reading_bytes);
+        own >= config.assured_portion(config.readings_bytes(), total - own)
+    };
+    if old.reading_bytes <= SMALL_LOG_BYTES || !all.in_each_role(tenant).into_iter().any(is_over) {
+        return Ok(());
+    }
+    let message = format!(
+        "host {host} has no memory to record more reads of tenant {tenant:?} before the verdict. Wait for that, \
+         release some coflows or raise limits.max_host_flows"
     );
     Err(Error::new(Code::Overloaded, message)
         .at(host)

@@ -5,6 +5,7 @@
 
 use super::Steward;
 use super::calls::Hold;
+use super::quota::check_readings;
 use crate::control::context::turns::{Turn, most_readings};
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::Answer;
@@ -88,10 +89,13 @@ impl Steward {
         };
         let (calls, mut flows) = (self.next_readings(turn.room).0, Vec::new());
         let mut receivers = Vec::new();
+        let refusal = (self.term.value.as_ref())
+            .and_then(|it| check_readings(cx, &it.tenant, self.holding).err());
         self.held.edit(|all| {
             let queued = (all.iter_mut()).filter(|it| matches!(it.hold, Hold::Readings(_)));
             for held in queued.take(calls) {
                 held.hold = match &mut held.hold {
+                    _ if let Some(refusal) = &refusal => Hold::Error(refusal.clone()),
                     Hold::Readings(readings) if crew.has_briefed(held.from, readings.brief) => {
                         flows.append(&mut readings.flows);
                         receivers.push(held.from);
@@ -111,14 +115,14 @@ impl Steward {
         let written = if flows.is_empty() {
             0
         } else {
-            self.write_readings(flows)
+            self.write_readings(cx, flows)
         };
         self.recording.end_turn(cx, written);
         true
     }
 
     /// Returns how many the write carries.
-    pub(super) fn write_readings(&mut self, mut flows: Vec<Reading>) -> usize {
+    pub(super) fn write_readings(&mut self, cx: &mut Context, mut flows: Vec<Reading>) -> usize {
         let unpaged = (self.term.value.as_ref()).map_or(Vec::new(), |it| it.unpaged.clone());
         flows.extend(unpaged);
         let (count, log) = (flows.len(), &mut self.term.log);
@@ -131,6 +135,7 @@ impl Steward {
             record.tip = tip;
             record.unpaged = flows;
         });
+        self.charge_tenant(cx);
         self.recording.write = self.term.latest_write();
         count
     }

@@ -4,7 +4,8 @@ use super::Steward;
 use super::quota::{check_memory, check_quota};
 use super::rights::has_root_rights;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTES};
-use crate::control::context::Context;
+use crate::control::context::{Context, Stewardship};
+use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Record};
 use crate::control::shares::footprint::SMALL_LOG_BYTES;
 use crate::control::shares::{check_none_left, routes};
@@ -57,6 +58,14 @@ impl Steward {
         // A small one passes, as it may be all that can save the coflow.
         if record.is_limited && manifest_bytes - log.bytes() > SMALL_LOG_BYTES {
             check_memory(cx, &record.tenant, self.holding, manifest_bytes)?;
+        }
+        let (now, payer) = (cx.now(), Payer::of(&record.tenant));
+        if !(cx.turns().0).take_reroute(now, payer, log.expanded_bytes()) {
+            let message = format!(
+                "host {} is being sent too many reroutes of large coflows: put many moves in one",
+                cx.host()
+            );
+            return Err((Error::new(Code::Overloaded, message).at(cx.host())).retry_after(200));
         }
         let by_root = has_root_rights(caller, reroute.user);
         routes::check(log, reroute, by_root)?;

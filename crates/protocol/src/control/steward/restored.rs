@@ -1,5 +1,6 @@
-//! An open coflow whose keepers were all restored may have had batches that its record has lost. Its members
-//! may still have their flows, and know those only by number. So **its log takes no more, and it is never sealed.**
+//! Keepers that have lost their state may together have chosen what no other has: a batch, whose flows members
+//! know only by number, or a verdict. So **if they are a quorum, an undecided coflow takes no change and gets no
+//! verdict.** Its saved flows can be read until it is released.
 
 use super::Steward;
 use crate::control::message::Op;
@@ -21,16 +22,20 @@ impl Steward {
     }
 
     pub(super) fn check_not_restored(&self, record: &Record, op: &Op) -> Result<(), Error> {
-        let is_news = match op {
-            Op::Add(entry) | Op::Reroute(entry) => self.term.log.position_like(entry).is_none(),
-            Op::Seal => !record.sealed,
+        let is_allowed = match op {
+            Op::Release | Op::Renew | Op::Locate(..) | Op::Rejoin(..) | Op::Inventory => true,
+            Op::Borrow(_) => record.independent.is_some(),
             _ => false,
         };
-        if is_news && record.verdict.is_none() && record.is_restored == Some(true) {
-            let message = "this coflow's record has been restored, and may lack some of its \
-                           changes. Release it, and submit its flows under a new ID";
+        if !is_allowed && has_gone_back(record) {
+            let message = "most of this coflow's keepers were restored or lost, so its record may lack \
+                           batches or its verdict. Release it, and submit its flows under a new ID";
             return Err(Error::new(Code::Conflict, message));
         }
         Ok(())
     }
+}
+
+pub fn has_gone_back(record: &Record) -> bool {
+    record.verdict.is_none() && record.is_restored == Some(true)
 }

@@ -4,8 +4,10 @@
 //!
 //! A member serves reads without the steward, so its answer must also be recent, and it serves none
 //! by itself while that is so.
+//!
+//! **A host with a recorded hold is waited for until it answers or has left the cluster.**
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::crew::Crew;
 use super::term::Term;
@@ -39,9 +41,17 @@ pub fn time_for_unasked(cx: &Context) -> Nanos {
     }
 }
 
-/// Whether to do without the host's answer.
 pub fn is_gone(cx: &Context, host: HostId) -> bool {
     !cx.chain().is_peer(host) || cx.is_lost(host)
+}
+
+pub fn has_hold(term: &Term, host: HostId) -> bool {
+    term.value.as_ref().is_some_and(|it| it.is_held_at(host))
+}
+
+/// Whether to do without the host's answer.
+fn is_excused(cx: &Context, term: &Term, host: HostId) -> bool {
+    is_gone(cx, host) && !(has_hold(term, host) && cx.chain().is_peer(host))
 }
 
 pub struct RollCall {
@@ -77,7 +87,10 @@ impl RollCall {
         };
         let hosts = match asks_all(cx) {
             true => peers(cx).collect(),
-            false => crew.hosts_to_ask(),
+            false => {
+                let holding = term.value.iter().flat_map(|it| it.hosts_with_holds());
+                Vec::from_iter(BTreeSet::from_iter(holding.chain(crew.hosts_to_ask())))
+            }
         };
         (roll_call.begin_round(cx, term, crew, &hosts)).then(|| Box::new(roll_call))
     }
@@ -111,7 +124,7 @@ impl RollCall {
         cx.send(cx.host(), Message::Check(self.id, term.ballot()));
         for &host in hosts {
             // Only one that is gone is left from the last round, and it still has that question.
-            if host != cx.host() && !is_gone(cx, host) {
+            if host != cx.host() && !is_excused(cx, term, host) {
                 self.awaited.insert(host, false);
                 cx.rewatch(None, Some(host), Watch::Loose);
                 cx.send(host, Message::RollCall(self.id, term.ballot()));
@@ -133,7 +146,10 @@ impl RollCall {
         let Some(was_reset) = self.awaited.get_mut(&host) else {
             return;
         };
-        if std::mem::replace(was_reset, true) && self.began + cx.config().host_timeout <= cx.now() {
+        if std::mem::replace(was_reset, true)
+            && self.began + cx.config().host_timeout <= cx.now()
+            && !has_hold(term, host)
+        {
             self.give_up(cx, |it| it == host);
         } else {
             cx.send(host, Message::RollCall(self.id, term.ballot()));
@@ -156,7 +172,8 @@ impl RollCall {
         if (self.write.take_if(|write| *write <= term.chosen.number)).is_some() {
             self.heard_at = cx.now();
         }
-        let is_over = self.write.is_none() && self.awaited.keys().all(|&host| is_gone(cx, host));
+        let is_over =
+            self.write.is_none() && self.awaited.keys().all(|&host| is_excused(cx, term, host));
         (is_over && self.earliest_end() <= cx.now())
             .then(|| self.heard_at.saturating_sub(self.earliest_end()))
     }

@@ -2,14 +2,15 @@
 
 use std::collections::VecDeque;
 
+use super::dispute::is_sound;
 use super::spared::Spared;
 use crate::control::context::Context;
 use crate::control::keeper;
 use crate::control::link::Watch;
-use crate::control::message::{Age, Full, Message, Origin, Prepare, Promise, ToKeeper, ToSteward};
+use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Log, SharedRecord, Tip, Value};
-use crate::control::register::{Ballot, Memory, Proposer, Slot, Version};
+use crate::control::register::{Ballot, Proposer, Slot, Version};
 use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos, earlier};
 
@@ -58,6 +59,8 @@ pub enum Outcome {
     /// Some keepers have this record, and too few are sure of it. This one is blank, and so may have
     /// dropped its release.
     Disputed(SharedRecord, HostId),
+    /// The latest record contradicts itself or its log. The term never writes.
+    Unsound(SharedRecord),
 }
 
 pub struct Term {
@@ -77,9 +80,9 @@ pub struct Term {
     marked: bool,
     /// No keeper that has promised knows of another term.
     pub alone: bool,
-    /// Some keeper has its value from a backup, and some from its own last vote.
-    has_restored_value: bool,
-    has_voted_value: bool,
+    /// A bit for each keeper that has lost state, and has yet to catch up on this register.
+    forgetful: u8,
+    unsound: Value,
     /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
     pub value: Value,
     pub log: Log,
@@ -128,8 +131,8 @@ impl Term {
             old_votes: 0,
             marked: false,
             alone: true,
-            has_restored_value: false,
-            has_voted_value: false,
+            forgetful: 0,
+            unsound: None,
             value: None,
             log,
             dirty: false,
@@ -333,7 +336,12 @@ impl Term {
             ToSteward::Refused { ballot, promised } if ballot == ours => {
                 return Some(Outcome::Deposed(promised));
             }
-            ToSteward::Accepted { version, memory } if version.ballot == ours => {
+            ToSteward::Accepted {
+                version,
+                memory,
+                bonds,
+            } if version.ballot == ours => {
+                self.proposer.note_bonds(from, bonds);
                 for (keeper, boot) in self.proposer.on_accepted(from, version.write, memory) {
                     let generation = ours.generation;
                     cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot, generation });
@@ -390,21 +398,23 @@ impl Term {
 
     /// Whether a later value may have been chosen than any keeper has.
     pub fn may_have_gone_back(&self) -> bool {
-        self.has_restored_value && !self.has_voted_value
+        self.has_quorum_of(|keeper| self.forgetful & self.bit_of(keeper) != 0)
+    }
+
+    fn bit_of(&self, keeper: HostId) -> u8 {
+        1 << self.keepers().take_while(|&it| it != keeper).count()
     }
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
-        if !self.has_keeper(from) {
-            return None;
+        if !self.has_keeper(from) || self.unsound.is_some() {
+            return self.unsound.clone().map(Outcome::Unsound);
         }
         self.full = self.full.max(promise.full);
+        self.proposer.note_bonds(from, promise.bonds);
         self.alone &= promise.alone;
         self.marked |= promise.marked;
-        if promise.slot.accepted.is_some() {
-            self.has_restored_value |= promise.origin == Some(Origin::Restored);
-            // A move has made it sure of what others had voted for.
-            let is_heir = (promise.origin, promise.memory) == (Some(Origin::Passed), Memory::Sure);
-            self.has_voted_value |= promise.origin.is_none() || is_heir;
+        if promise.has_lost_state.is_some() {
+            self.forgetful |= self.bit_of(from);
         }
         self.ahead &= promise.age == Age::Ahead;
         self.old_votes =
@@ -443,7 +453,10 @@ impl Term {
         if let Some(entries) = entries {
             self.log = entries.into_iter().collect();
         }
-        if self.log.tip() != Tip::of(&value) {
+        self.unsound = value.clone().filter(|it| !is_sound(it, &self.log));
+        if self.unsound.is_some() {
+            return self.unsound.clone().map(Outcome::Unsound);
+        } else if self.log.tip() != Tip::of(&value) {
             return Some(Outcome::Deposed(self.ballot()));
         }
         self.prepared = true;

@@ -8,8 +8,9 @@ use super::calls::Hold;
 use super::{NO_CALL, Steward};
 use crate::control::context::Context;
 use crate::control::message::{DigestStage, Digesting, Finding, ToMember};
+use crate::control::shares::date::LEAST_DATED_CALL;
 use crate::sparse::Sparse;
-use crate::{HostId, MILLISECOND, Nanos, SECOND, Ticket};
+use crate::{HostId, Nanos, SECOND, Ticket};
 
 /// The calls that this term took first and has not answered, by their positions in the log.
 #[derive(Default)]
@@ -21,9 +22,6 @@ const SEARCH_GAP: u64 = 3;
 /// A sparse file looks like one whose writeback has failed. It counts as submitted that way only if its
 /// sender has watched it since this far into the call.
 const MOST_UNWATCHED: Nanos = SECOND;
-/// A call that a sender has not checked takes this long, so that a file which is written after the answer
-/// has a later time than the call, in spite of coarse clocks.
-const LEAST_UNCHECKED_CALL: Nanos = 60 * MILLISECOND;
 
 #[derive(Default)]
 struct Call {
@@ -32,6 +30,16 @@ struct Call {
     holders: BTreeMap<HostId, Holder>,
     /// When to see whether they are still alive.
     probe_at: Nanos,
+    /// A length of the log that has all the sums which its senders have told.
+    sums_below: Option<u32>,
+}
+
+/// How far senders' sums have come on their way into the log.
+#[derive(Clone, Copy)]
+pub struct Logged {
+    /// A length of the log that has them all, unless some have yet to be written.
+    pub written_below: Option<u32>,
+    pub chosen_below: u32,
 }
 
 /// A sender holds a call for as long as it says that it is getting on. So a slow source is waited for,
@@ -68,9 +76,20 @@ impl Call {
             self.probe_at = now + cx.link().patience() / 2;
             self.holders.keys().for_each(|&host| cx.probe(host));
         }
-        let is_young = now < self.began + LEAST_UNCHECKED_CALL;
+        let is_young = now < self.young_until();
         (self.holders.iter())
             .any(|(&host, it)| is_young || it.is_expected || !cx.link().is_silent(host))
+    }
+
+    /// Until then, only sums can tell its bytes from those that are written after its answer.
+    fn young_until(&self) -> Nanos {
+        self.began + LEAST_DATED_CALL
+    }
+
+    /// Once it waits for no sender.
+    fn awaits_log(&mut self, now: Nanos, logged: Logged) -> bool {
+        self.sums_below = self.sums_below.or(logged.written_below);
+        now < self.young_until() && self.sums_below.is_none_or(|it| it > logged.chosen_below)
     }
 }
 
@@ -78,6 +97,25 @@ impl Unanswered {
     /// For a call whose senders are about to hear of it.
     pub fn add(&mut self, position: u32, began: Nanos) {
         (self.0).edit(|all| all.entry(position).or_default().began = began);
+    }
+
+    /// The same for a whole submission. Its sums share the write of its admission, which follows its end.
+    pub fn add_draft(&mut self, began: Nanos) {
+        let call = Call {
+            began,
+            sums_below: Some(0),
+            ..Call::default()
+        };
+        self.0.edit(|all| all.insert(0, call));
+    }
+
+    pub fn began(&self, position: u32) -> Option<Nanos> {
+        Some(self.0.get(&position)?.began)
+    }
+
+    /// Until when some call's answer may need its sums in the log.
+    pub fn young_until(&self) -> Nanos {
+        self.0.values().next_back().map_or(0, Call::young_until)
     }
 
     /// For a sender whose share of the call is about to go out.
@@ -112,11 +150,12 @@ impl Unanswered {
         cx: &mut Context,
         position: u32,
         has_checked: impl Fn(HostId) -> bool,
+        logged: Logged,
     ) -> bool {
         self.0.edit(|all| {
-            let waits = all
-                .get_mut(&position)
-                .is_some_and(|call| call.waits(cx, has_checked));
+            let waits = all.get_mut(&position).is_some_and(|call| {
+                call.waits(cx, has_checked) || call.awaits_log(cx.now(), logged)
+            });
             if !waits {
                 all.remove(&position);
             }
@@ -125,10 +164,9 @@ impl Unanswered {
     }
 
     pub fn deadline(&self, now: Nanos) -> Option<Nanos> {
-        let waiting = self.0.values().filter(|call| !call.holders.is_empty());
-        let times = waiting.flat_map(|call| {
+        let times = self.0.values().flat_map(|call| {
             let ends = call.holders.values().map(Holder::until);
-            ends.chain([call.probe_at, call.began + LEAST_UNCHECKED_CALL])
+            ends.chain([call.probe_at, call.young_until()])
         });
         times.filter(|&at| at > now).min()
     }
@@ -188,7 +226,7 @@ impl Steward {
         let DigestStage::Taken(question, sums, _) = word.stage else {
             return;
         };
-        if !crew.has_routed(from, word.routed) {
+        if !crew.has_routed(from, word.routed) || (!in_time && !decided && crew.owes_share(from)) {
             // Its next share is on its way, and starts it again.
             return;
         }

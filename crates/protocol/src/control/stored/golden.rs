@@ -74,6 +74,7 @@ pub fn record() -> SharedRecord {
         debtors: Vec::new(),
         awaits_senders: false,
         is_restored: None,
+        holds: None,
         holdings: None,
         independent: None,
         ticket: TICKET,
@@ -143,6 +144,7 @@ pub fn tenure() -> StoredTenure {
         blank: false,
     };
     StoredTenure {
+        loss: None,
         is_partial: true,
         voters: successor().voters,
         is_stocked: true,
@@ -326,7 +328,7 @@ pub fn records() -> Vec<(&'static str, Key, Vec<u8>)> {
         (
             "slot",
             Key::Slot(ID),
-            encode_since(&StoredSlot { slot }, 104),
+            encode_since(&StoredSlot::from(slot), 104),
         ),
         logged("batch", 39, entry()),
         logged("reroute", 89, Entry::pack_reroute(91, &reroute()).unwrap()),

@@ -79,7 +79,7 @@ pub fn renew(old: Stored) -> Option<(Key, Vec<u8>)> {
         }
         Stored::Slot(id, old, added) => {
             let (slot, (since, _)) = (slot(old)?, added.unzip());
-            (Key::Slot(id), encode_since(&StoredSlot { slot }, since))
+            (Key::Slot(id), encode_since(&StoredSlot::from(slot), since))
         }
         Stored::Final(id, (old, round), since) => {
             let record = record(old)?;
@@ -185,6 +185,7 @@ fn record(old: v3::Record) -> Option<SharedRecord> {
         debtors: Vec::new(),
         awaits_senders: false,
         is_restored: None,
+        holds: None,
         independent: None,
         holdings: None,
         verdict: match old.verdict {

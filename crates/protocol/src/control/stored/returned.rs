@@ -21,7 +21,7 @@ use crate::{CoflowId, Ticket};
 struct Records(Found);
 
 fn encode_slot(slot: Slot<Value>) -> Vec<u8> {
-    disk::encode(&StoredSlot { slot })
+    disk::encode(&StoredSlot::from(slot))
 }
 
 impl Records {
@@ -280,7 +280,7 @@ mod tests {
     #[test]
     fn a_register_returns_without_its_running_time() {
         let key = Key::Slot(ID).to_bytes();
-        let stamped = disk::encode_since(&StoredSlot { slot: slot() }, 86_400_000);
+        let stamped = disk::encode_since(&StoredSlot::from(slot()), 86_400_000);
         let missed = missed_records([].into_iter(), [(&key[..], &stamped[..])].into_iter());
         assert_eq!(missed, [(key, encode_slot(slot()))]);
     }

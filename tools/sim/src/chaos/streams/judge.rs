@@ -243,13 +243,12 @@ impl Chaos<'_> {
                 )
             }
             Some(Verdict::Failed(error)) => {
-                // Only a cancel, the refusal of a reroute, or the loss of a saved batch at the end, fails the whole.
+                // Only the refusal of a reroute, or the loss of a saved batch at the end, fails the whole.
                 let is_lost =
                     stream.phase >= Phase::Sealed && stream.attempts.iter().any(Attempt::is_kept);
                 let is_source = matches!(error.code, Code::SourceMissing | Code::SourceChanged);
                 ensure(
-                    (is_lost || !stream.formers.is_empty() || error.code == Code::Cancelled)
-                        && !is_source,
+                    (is_lost || !stream.formers.is_empty()) && !is_source,
                     &error.message,
                 )?;
                 self.explain(now, number, None, &error)

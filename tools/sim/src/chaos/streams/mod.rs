@@ -353,8 +353,6 @@ impl<'a> Chaos<'a> {
         let Some(call) = self.streams.calls.remove(&id) else {
             return;
         };
-        let names = (coflow(call.stream), self.streams.all[call.stream].id);
-        let response = self.cancel_if_restored(world, call.host, names, response);
         let stream = &mut self.streams.all[call.stream];
         let verdict = match &response {
             Response::Status(status) => Some(&status.verdict),

@@ -5,10 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::repair::refetch_interval;
+use super::repair::{code_of_loss, refetch_interval};
+use super::room::RETRY;
 use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::term;
+use crate::control::member::reserves::Reserves;
 use crate::control::member::resources::Resources;
 use crate::control::message::{Shortage, ToSteward};
 use crate::control::record::fates::{BatchWord, Dropped, Fates};
@@ -16,7 +18,7 @@ use crate::control::shares::{Part, Receives};
 use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::transport::{Offered, Port};
-use crate::{Digest, FlowId, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
+use crate::{Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, Run, Stamp};
 
 #[derive(Default)]
 pub struct Batches {
@@ -66,7 +68,11 @@ struct Batch {
     source_bytes: u64,
     declared_bytes: u64,
     offered_bytes: u64,
+    /// Flows that it lacks may have taken room, or wait for it.
+    is_on_offer: bool,
     fault: Option<Box<Error>>,
+    /// It is saved and has no room, but a disk that is away may have its flows. So the steward hears of no loss.
+    awaits_disk: bool,
     told: Told,
 }
 
@@ -74,6 +80,10 @@ impl Batch {
     /// Whether its offers have come without its part.
     fn is_unknown(&self) -> bool {
         self.state == State::Moving && self.flows == 0 && self.offered_bytes > 0
+    }
+
+    fn is_lost(&self) -> bool {
+        self.state == State::Saved && self.fault.is_some()
     }
 
     fn incoming(&self, batch: u32) -> impl Iterator<Item = FlowId> {
@@ -95,6 +105,10 @@ impl Batches {
         self.all
             .get(&number)
             .is_some_and(|it| it.state == State::Saved)
+    }
+
+    pub fn is_heir(&self, number: u32) -> bool {
+        self.all.get(&number).is_some_and(|it| it.is_heir)
     }
 
     pub fn is_dropped(&self, number: u32) -> bool {
@@ -151,52 +165,73 @@ impl Batches {
     pub fn note_offer(&mut self, Offered { flow, bytes, .. }: Offered) {
         let batch = self.all.entry(flow.batch).or_default();
         batch.offered_bytes = batch.offered_bytes.saturating_add_signed(bytes);
+        batch.is_on_offer |= bytes > 0;
         self.stirred
             .extend(batch.is_unknown().then_some(flow.batch));
     }
 
     pub fn fail(&mut self, number: u32, cause: Error) {
-        self.edit(number).fault.get_or_insert(Box::new(cause));
-    }
-
-    pub fn fail_moving(&mut self, cause: &Error) {
-        let moving = self
-            .all
-            .iter()
-            .filter(|it| it.1.state == State::Moving && it.1.flows > 0);
-        for number in Vec::from_iter(moving.map(|it| *it.0)) {
-            self.fail(number, cause.clone());
+        let batch = self.edit(number);
+        if std::mem::take(&mut batch.awaits_disk) || batch.fault.is_none() {
+            batch.fault = Some(Box::new(cause));
         }
     }
 
-    /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays
-    /// the same one until it is dropped.
-    pub fn fail_largest(&mut self, cause: Error) {
-        let is_unfinished = |it: &Batch| it.lacking > 0 || it.is_unknown();
-        let need = |it: &Batch| {
+    /// Those that have no fate yet, and the saved ones that a reroute has yet to bring here.
+    pub fn newcomers(&self) -> Vec<u32> {
+        let is_new = |it: &Batch| {
+            (it.state == State::Moving && it.flows > 0) || (it.is_heir && it.lacking > 0)
+        };
+        Vec::from_iter(self.all.iter().filter(|it| is_new(it.1)).map(|it| *it.0))
+    }
+
+    /// Why this host does not fetch a saved batch, while its drain lasts.
+    pub fn refusal(&self, cx: &Context, number: u32) -> Option<&Error> {
+        let fault = self.all.get(&number)?.fault.as_deref();
+        fault.filter(|it| it.code == Code::Draining && cx.is_draining())
+    }
+
+    /// How many flows it lacks for that reason.
+    pub fn refused_flows(&self, cx: &Context) -> usize {
+        let refused = self
+            .wanting
+            .iter()
+            .filter(|&&it| self.refusal(cx, it).is_some());
+        refused.map(|it| self.all[it].lacking as usize).sum()
+    }
+
+    /// Fails the unfinished batch that needs the most room, since the others may fit without it. That stays the same
+    /// one until it is dropped or has made way. A saved one comes last, unless it would not fit even alone.
+    /// Given `reserves` that stand, the bytes that those do not cover count first.
+    pub fn fail_largest(
+        &mut self,
+        (cause, doubt): (Error, Option<Error>),
+        reserves: Option<&Reserves>,
+        fits_alone: impl Fn(u64) -> bool,
+    ) -> Option<u32> {
+        let takes_room = |it: &Batch| {
+            let has_made_way = it.is_lost() && !it.is_on_offer;
+            (it.lacking > 0 && !has_made_way) || it.is_unknown()
+        };
+        let need = |number, it: &Batch| {
+            let uncovered = reserves
+                .map(|all| u128::from(it.offered_bytes).saturating_sub(all.used_by(number)));
+            let bytes = it.declared_bytes.max(it.offered_bytes);
             (
-                it.state == State::Moving,
-                it.declared_bytes.max(it.offered_bytes),
+                it.state == State::Moving || !fits_alone(bytes),
+                uncovered,
+                bytes,
             )
         };
-        let largest = self
-            .all
-            .iter()
-            .filter(|it| is_unfinished(it.1))
-            .max_by_key(|it| need(it.1));
-        let failing = match largest {
-            // A saved batch is never dropped, so it makes no room for the other saved ones.
-            Some((_, batch)) if batch.state == State::Saved => Vec::from_iter(
-                self.all
-                    .iter()
-                    .filter(|it| is_unfinished(it.1))
-                    .map(|it| *it.0),
-            ),
-            _ => Vec::from_iter(largest.map(|it| *it.0)),
-        };
-        for number in failing {
-            self.fail(number, cause.clone());
-        }
+        let unfinished = self.all.iter().filter(|it| takes_room(it.1));
+        let (&number, batch) = unfinished.max_by_key(|it| need(*it.0, it.1))?;
+        let may_wait = batch.state == State::Saved && (batch.awaits_disk || !batch.is_lost());
+        let doubt = doubt.filter(|_| may_wait);
+        let awaits_disk = doubt.is_some();
+        self.fail(number, doubt.unwrap_or(cause));
+        let batch = self.edit(number);
+        (batch.is_on_offer, batch.awaits_disk) = (true, awaits_disk);
+        Some(number)
     }
 
     /// For a whole share. Its steward has heard nothing yet.
@@ -215,7 +250,7 @@ impl Batches {
 }
 
 impl Member {
-    pub(super) fn is_saved_batch(&self, number: u32) -> bool {
+    pub fn is_saved_batch(&self, number: u32) -> bool {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
     }
 
@@ -301,11 +336,59 @@ impl Member {
             }
             all.readers.refuse(cx, self.key_of(flow), &dropped.cause);
         }
+        if batch.fault.is_some() && batch.offered_bytes > 0 {
+            self.room.clear_at = cx.now() + RETRY;
+        }
         self.room.reserves.remove(dropped.batch);
         let mut charge = self.room.charge;
         charge.flows -= batch.flows;
         charge.source_bytes -= batch.source_bytes;
         self.set_charge(all, charge);
+    }
+
+    /// The coflow has failed. The whole flows of those batches stay on the disk until its release, and count for nothing.
+    pub(super) fn stop_unsaved_batches(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        failure: &Error,
+    ) {
+        let batches = self.batches.get_or_insert_default();
+        batches.has_dropped = true;
+        let unsaved = batches.all.iter().filter(|it| it.1.state == State::Moving);
+        let flows = Vec::from_iter(
+            unsaved
+                .clone()
+                .flat_map(|(&number, it)| it.incoming(number)),
+        );
+        for (&number, _) in unsaved {
+            self.sources
+                .remove_batch(cx, (net, &mut all.tokens), number);
+        }
+        for flow in flows {
+            self.count(flow, None);
+            if let Some(doubts) = &mut self.content.doubts {
+                doubts.forget(flow);
+                doubts.aside.remove(&flow);
+                doubts.shelf.remove(&flow);
+            }
+            self.incoming.remove(&flow);
+            all.readers.refuse(cx, self.key_of(flow), failure);
+            net.bar(self.key_of(flow), None);
+            net.abandon(self.key_of(flow));
+        }
+        self.room.reserves.give_up();
+        self.sources.complete(cx, (net, &mut all.tokens));
+    }
+
+    /// Whether it fetches a saved batch's lost flows as such. After a failure, that takes a steward that searches.
+    pub(super) fn repairs(&self, batch: u32) -> bool {
+        self.is_saved_batch(batch) && self.repairs_batches()
+    }
+
+    fn repairs_batches(&self) -> bool {
+        !self.is_decided() || (self.failure().is_some() && self.steward_seeks)
     }
 
     /// Deletes every copy of a flow, and takes no more of it.
@@ -334,14 +417,14 @@ impl Member {
             return;
         };
         let mut stirred = std::mem::take(&mut batches.stirred);
-        if self.is_decided() {
+        if !self.repairs_batches() {
             stirred.clear();
         }
         let words = stirred
             .into_iter()
             .filter_map(|number| Some((number, self.next_word(cx, number)?)));
         let words = Vec::from_iter(words);
-        if !words.is_empty() {
+        if !words.is_empty() && !self.is_decided() {
             let message = ToSteward::Batches(self.ticket, (term, self.brief_serial), words);
             cx.tell_steward(term.host, self.id, message);
         }
@@ -360,7 +443,8 @@ impl Member {
         } else if batches.wanting.insert(number) {
             batches.repair_at = Some(cx.now());
         }
-        let outcome = batch.fault.as_deref().cloned().map(Err).or(terms);
+        let fault = batch.fault.as_deref().filter(|_| !batch.awaits_disk);
+        let outcome = fault.cloned().map(Err).or(terms);
         let (told, word) = match outcome {
             Some(Err(cause)) if batch.state == State::Saved => {
                 (Told::Fault, BatchWord::Lost(cause))
@@ -407,13 +491,13 @@ impl Member {
     }
 
     /// Asks for the flows of saved batches that this host lacks, when it is time.
-    pub(super) fn repair_batches(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
-        let is_decided = self.is_decided();
+    pub(super) fn repair_batches(&mut self, cx: &mut Context, all: &mut Resources, net: &Port) {
+        let repairs = self.repairs_batches();
         let Some(batches) = &mut self.batches else {
             return;
         };
         if batches.repair_at.take_if(|at| *at <= cx.now()).is_none()
-            || is_decided
+            || !repairs
             || batches.wanting.is_empty()
         {
             return;
@@ -437,6 +521,15 @@ impl Member {
         };
         batches.repair_at = Some(cx.now() + pause);
         self.fetch_unsaved(cx, flows);
+        let Some(doubt) = self.doubt(cx) else { return };
+        for flow in all.readers.flows(self.ticket) {
+            let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
+            if batch.is_some_and(|it| it.is_lost() && it.awaits_disk)
+                && self.copy_of(flow).is_none()
+            {
+                all.readers.refuse(cx, self.key_of(flow), &doubt);
+            }
+        }
     }
 
     /// Another host is sent only what a reader would be served.
@@ -497,13 +590,54 @@ impl Member {
         }
     }
 
+    pub(super) fn refuse_batches(&mut self, numbers: Vec<u32>, cause: &Error) {
+        let Some(batches) = &mut self.batches else {
+            return;
+        };
+        for number in numbers {
+            batches.fail(number, cause.clone());
+            self.room.reserves.remove(number);
+        }
+    }
+
+    /// A lost batch is never dropped, so it gives up the room of the flows that it lacks until they are next asked for.
+    /// Returns whether there was such a batch.
+    pub(super) fn make_way(&mut self, cx: &Context, net: &mut Port) -> bool {
+        let (ticket, mut any) = (self.ticket, false);
+        let is_in_doubt = self.doubt(cx).is_some();
+        let Some(batches) = &mut self.batches else {
+            return false;
+        };
+        for &number in &batches.wanting {
+            if let Some(batch) = batches
+                .all
+                .get_mut(&number)
+                .filter(|it| it.is_lost() && it.is_on_offer)
+            {
+                if batch.awaits_disk && !is_in_doubt {
+                    // The disk is back or given up, so the batch is judged afresh.
+                    batch.fault = None;
+                    self.room.waiting_since = cx.now();
+                    continue;
+                }
+                (batch.is_on_offer, any) = (false, true);
+                batch
+                    .incoming(number)
+                    .for_each(|flow| net.abandon(FlowKey { ticket, flow }));
+            }
+        }
+        batches.has_dropped |= any;
+        any
+    }
+
     /// Refuses the readers of the saved batches' flows that this host lacks, and has no room for.
     pub(super) fn refuse_roomless(&self, cx: &mut Context, all: &mut Resources, cause: &Error) {
         for flow in all.readers.flows(self.ticket) {
             let batch = self.batches.as_ref().and_then(|it| it.all.get(&flow.batch));
-            let is_lost = batch.is_some_and(|it| it.state == State::Saved && it.fault.is_some());
-            if is_lost && self.copy_of(flow).is_none() {
-                all.readers.refuse(cx, self.key_of(flow), cause);
+            if let Some(batch) = batch.filter(|it| it.is_lost() && self.copy_of(flow).is_none()) {
+                let doubt = batch.fault.as_deref().filter(|_| batch.awaits_disk);
+                all.readers
+                    .refuse(cx, self.key_of(flow), doubt.unwrap_or(cause));
             }
         }
     }
@@ -517,15 +651,9 @@ impl Member {
         let message = format!(
             "host {host} lacks flow {index} of batch {batch}, which was saved, and {cause}"
         );
-        // A silent sender may yet come back with its source.
-        let code = if cause.code == Code::HostLost {
-            cause.code
-        } else {
-            Code::DataLost
-        };
         let error = Error {
             host: cause.host,
-            ..Error::new(code, message)
+            ..Error::new(code_of_loss(cx, cause), message)
         };
         match self.content.aside(flow) {
             Some(aside) => self.try_once_more(cx, flow, aside.copy, error),

@@ -20,6 +20,8 @@ pub struct Borrowed {
     /// The read's flows, if it takes them in order, until the loan is short.
     order: Vec<Run>,
     pub is_short: bool,
+    /// Sources spend no flow, and have their own way to wait for room.
+    pub is_for_sources: bool,
     /// From then on the same flows, from the first that the read has not had, and the place of each.
     line: VecDeque<FlowId>,
     places: FxHashMap<FlowId, u64>,
@@ -29,8 +31,9 @@ pub struct Borrowed {
 }
 
 impl Borrowed {
-    pub fn new(number: u64, order: Vec<Run>) -> Self {
+    pub fn new(number: u64, order: Vec<Run>, is_for_sources: bool) -> Self {
         Self {
+            is_for_sources,
             number,
             order,
             ..Self::default()
@@ -74,7 +77,7 @@ impl Member {
                     .filter_map(|(&flow, it)| it.and(Some(flow))),
             );
         }
-        let has_flows = self.saved > 0;
+        let has_flows = self.saved > 0 && !loan.is_for_sources;
         for flow in unneeded {
             if let Some(copy) = self.count(flow, None) {
                 let key = self.key_of(flow).with_copy(copy.number);

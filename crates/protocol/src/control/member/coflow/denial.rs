@@ -199,7 +199,10 @@ impl Member {
             if has_no_source && self.copy_of(flow).is_none() {
                 self.give_up_on(cx, net, flow);
             }
-            let Some(cause) = cause else { continue };
+            let guide = obstacle.clone().filter(|it| it.code == Code::WrongHost);
+            let Some(cause) = cause.or(guide) else {
+                continue;
+            };
             let error = match obstacle {
                 Some(error) if error.code == Code::WrongHost => error,
                 Some(error) => Error {
@@ -208,8 +211,8 @@ impl Member {
                 },
                 None => cause,
             };
-            let is_open = !self.is_decided() && self.is_saved_batch(flow.batch);
-            if let Some(batches) = self.batches.as_mut().filter(|_| is_lost && is_open) {
+            let is_lost = is_lost && self.repairs(flow.batch);
+            if let Some(batches) = self.batches.as_mut().filter(|_| is_lost) {
                 batches.fail(flow.batch, error.clone());
             }
             self.refuse(cx, all, flow, &error);

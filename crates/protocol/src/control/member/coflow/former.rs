@@ -6,7 +6,7 @@
 
 use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::{Aside, LastRead};
+use crate::control::member::content::{Aside, LastRead, term};
 use crate::control::member::resources::Resources;
 use crate::control::message::Shortage;
 use crate::control::shares::routes::wrong_host;
@@ -100,7 +100,9 @@ impl Member {
             copy, last_read, ..
         }: &Aside,
     ) -> bool {
-        let fits = || copy.fits_stamp() && self.fits_reading(flow, copy);
+        let fits_log =
+            || (self.logged_terms.get(&flow)).is_none_or(|&it| term(flow, copy) == Some(it));
+        let fits = || copy.fits_stamp() && self.fits_reading(flow, copy) && fits_log();
         last_read != LastRead::Damaged && (copy.digest().is_none() || fits())
     }
 
@@ -130,7 +132,7 @@ impl Member {
             self.reread(cx, flow, copy);
             return Availability::Later;
         };
-        let stamp = match self.is_saved_batch(flow.batch) && !self.is_complete() {
+        let stamp = match self.is_saved_batch(flow.batch) {
             true => Stamp::Proven(digest),
             false => Stamp::First(digest),
         };

@@ -51,7 +51,7 @@ impl Member {
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
             (_, Some(batches)) => {
-                self.has_batches_left() || (excuse.is_none() && batches.has_handed_on())
+                self.has_batches_left(cx) || (excuse.is_none() && batches.has_handed_on())
             }
             (_, None) => self.lacks_flows() || is_busy || !is_handed_over,
         }
@@ -60,11 +60,11 @@ impl Member {
     /// An operator may have been told that this host can go, and an independent coflow's sources go before its verdict.
     pub(super) fn takes_no_more(&self, cx: &Context) -> bool {
         // Not `needs_host`: an order withdraws the excuse, but cannot withdraw what the operator was told.
-        cx.may_stop || (self.batches.is_some() && cx.is_draining() && !self.has_batches_left())
+        cx.may_stop || (self.batches.is_some() && cx.is_draining() && !self.has_batches_left(cx))
     }
 
-    fn has_batches_left(&self) -> bool {
-        self.holds_flows()
+    fn has_batches_left(&self, cx: &Context) -> bool {
+        self.incoming.len() > self.batches.as_ref().map_or(0, |it| it.refused_flows(cx))
             || self.sources.is_busy()
             || self.batches.as_ref().is_some_and(|it| it.is_moving())
             || self.owes_former_copies()
@@ -173,13 +173,38 @@ impl Member {
         self.vouchings.edit(|all| *all = vouchings);
     }
 
-    /// Whether the coflow has failed without a flow that some other place may serve.
-    pub fn will_never_have(&self, flow: FlowId) -> bool {
+    /// Whether a reader must turn to the steward, for a flow that some other place may serve. The coflow has
+    /// failed without it, or this host has refused it.
+    pub fn sends_on(&self, cx: &Context, flow: FlowId, may_borrow: bool) -> bool {
+        let is_not_coming =
+            self.failure().is_some() || (self.steward_seeks && self.refusal_of(cx, flow).is_some());
         let may_be_served = self.batches.is_none() || self.is_saved_batch(flow.batch);
-        self.steward_seeks
-            && self.failure().is_some()
+        // A steward of the release before this one does not search. It names a fuller holder to a copy, and lends to an heir.
+        let is_helped = || {
+            let is_heir = self
+                .batches
+                .as_ref()
+                .is_some_and(|it| it.is_heir(flow.batch));
+            (self.copy_of.is_some() || (is_heir && may_borrow))
+                && self.other_copies(flow).next().is_none()
+                && self.doubt(cx).is_none()
+        };
+        is_not_coming
             && may_be_served
             && self.copy_of(flow).is_none()
+            && if self.steward_seeks {
+                may_borrow
+            } else {
+                is_helped()
+            }
+    }
+
+    /// Whether it waits for its disk to read the flow.
+    pub fn is_reading(&self, flow: FlowId) -> bool {
+        let others = self.other_copies(flow).map(|it| it.copy);
+        others
+            .chain(self.copy_of(flow))
+            .any(|it| self.is_being_read(flow, it))
     }
 
     pub fn is_loan(&self) -> bool {
@@ -201,6 +226,9 @@ impl Member {
         flow: FlowId,
         is_loan: bool,
     ) -> Availability {
+        if is_loan && self.goes_by_readings() {
+            return self.availability_as_read(cx, flow);
+        }
         match self.availability(cx, flow) {
             other if !is_loan => other,
             Availability::Now(

@@ -17,6 +17,8 @@ pub struct Lease {
     has_failed: bool,
     /// The steward has said that it deletes no flow.
     pub keeps_flows: bool,
+    /// See [`Brief::is_undecided`](crate::control::message::Brief::is_undecided).
+    pub is_undecided: bool,
     /// It has run out, and the steward may let it lapse without asking again.
     pub is_closing: bool,
 }
@@ -32,6 +34,7 @@ impl Lease {
             owed: false,
             has_failed: false,
             keeps_flows: false,
+            is_undecided: false,
             is_closing: false,
         }
     }
@@ -66,7 +69,7 @@ impl Member {
     pub fn lapse(&self) -> Lapse {
         match self.lease.keeps_flows {
             false => Lapse::MayDelete,
-            true if self.is_decided() => Lapse::Never,
+            true if self.is_decided() && !self.lease.is_undecided => Lapse::Never,
             true => Lapse::Fails,
         }
     }

@@ -43,6 +43,7 @@ use super::resources::Resources;
 use super::room::Room;
 use super::sources::Sources;
 use super::state::{Admission, Orders, Outcome, Past, Tie};
+use crate::control::context::turns::Chore;
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
@@ -55,6 +56,8 @@ use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
 use crate::transport::{Port, Question};
 use crate::{CoflowId, Digest, FlowId, FlowKey, HostId, Nanos, Ticket};
+
+type Unanswered = (HostId, Nanos, BTreeMap<u32, Nanos>);
 
 pub struct Member {
     pub id: CoflowId,
@@ -124,10 +127,12 @@ pub struct Member {
     pub is_stranded: bool,
     given_up: Option<Box<GivenUp>>,
     check_at: Nanos,
+    /// At how many checks in a row a failed coflow's readers have waited, and nothing had come.
+    checks_in_vain: u8,
     /// The bytes stored by the last check.
     stored_bytes: u64,
-    /// The silent receivers that it has flows for, and since when it has seen them so.
-    unanswered: Sparse<Vec<(HostId, Nanos)>>,
+    /// The silent receivers that it has flows for, and since when it has seen them so: in all, and in each independent batch.
+    unanswered: Sparse<Vec<Unanswered>>,
     /// Until then, a stall is no reason to ask for flows.
     stall_excused_until: Nanos,
 }
@@ -182,6 +187,7 @@ impl Member {
             is_stranded: false,
             given_up: None,
             check_at: Nanos::MAX,
+            checks_in_vain: 0,
             stored_bytes: 0,
             unanswered: Sparse::default(),
             stall_excused_until: 0,
@@ -217,6 +223,11 @@ impl Member {
         }
     }
 
+    /// Whether no flow moves any more.
+    fn is_closed(&self) -> bool {
+        self.failure().is_some() && self.batches.is_none()
+    }
+
     /// Whether it has found why the coflow cannot complete, and awaits the verdict.
     pub fn is_doomed(&self) -> bool {
         self.outcome.fault().is_some()
@@ -239,9 +250,22 @@ impl Member {
     }
 
     /// This host lacks room for the coflow, or for one of its independent batches.
-    pub fn fail(&mut self, error: Error) {
+    fn fail(&mut self, cx: &Context, all: &Resources, error: Error) {
+        self.lack_room(cx, all, error, false);
+    }
+
+    /// The same. With `has_reserved`, it lacks room only for bytes that were not declared.
+    fn lack_room(&mut self, cx: &Context, all: &Resources, error: Error, has_reserved: bool) {
+        let (doubt, reserves) = (self.doubt(cx), has_reserved.then_some(&self.room.reserves));
+        let fits_alone = |bytes| all.ledger.check_size(cx, Some(&self.tenant), bytes).is_ok();
         match &mut self.batches {
-            Some(batches) => batches.fail_largest(error),
+            Some(batches) => {
+                let failed = batches.fail_largest((error, doubt), reserves, fits_alone);
+                // No drop will end a saved batch's reservation.
+                if let Some(number) = failed.filter(|&it| batches.is_saved(it)) {
+                    self.room.reserves.remove(number);
+                }
+            }
             None => self.doom(error),
         }
     }
@@ -312,7 +336,8 @@ impl Member {
             self.tie
                 .postpone(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
-        rejoin && !self.is_loan()
+        let can_wait = || self.term().is_some() && self.is_decided() && self.is_idle();
+        rejoin && !self.is_loan() && (!can_wait() || cx.begin_chore(Chore::Rejoin(self.ticket)))
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {

@@ -11,7 +11,7 @@ use crate::control::member::resources::Resources;
 use crate::control::member::state::{Orders, Past, Tie};
 use crate::control::message::{Brief, Decision, Order, Role, Share};
 use crate::control::record::sums::ContentSum;
-use crate::control::shares;
+use crate::control::shares::{self, Part};
 use crate::request::Verdict;
 use crate::transport::{Port, Question};
 
@@ -29,6 +29,7 @@ impl Member {
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
+        self.room.was_whole |= brief.again && matches!(brief.role, Some(Role::Copy(_)));
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
             self.tenant = all.ledger.name(&brief.tenant);
@@ -41,6 +42,7 @@ impl Member {
             self.lease = Lease::new(cx, brief.lease_ms, brief.again);
         }
         (self.lease.keeps_flows, self.lease.is_closing) = (brief.kept, false);
+        self.lease.is_undecided = brief.is_undecided == Some(true);
         let old = std::mem::replace(&mut self.tie, Tie::Led(brief.ballot)).term();
         cx.rewatch(
             old.map(|term| term.host),
@@ -70,10 +72,18 @@ impl Member {
         let refusal = (undecided && !fresh)
             .then(|| self.vet_reroutes(cx, (all, net), &share))
             .flatten();
-        if let Some(error) = refusal {
+        let gains = |part: &&Part| part.flows_in() + part.flows_out() > 0 && !self.has(part);
+        let gained = Vec::from_iter(
+            share
+                .parts
+                .iter()
+                .filter(|it| refusal.is_some() && gains(it))
+                .map(|it| it.batch),
+        );
+        if let Some(error) = refusal.clone().filter(|_| self.batches.is_none()) {
             self.doom(error);
         }
-        let excess = (undecided && unproven)
+        let excess = (undecided && unproven && !(refusal.is_some() && self.batches.is_some()))
             .then(|| self.vet(cx, (all, net), &share, restored))
             .flatten();
         let again = brief.again || brief.replayed || restarted;
@@ -89,8 +99,10 @@ impl Member {
                 self.takes_no_more(cx)
             };
         self.take_on(cx, all, net, share, undecided.then_some(again));
-        if let Some(batches) = self.batches.as_mut().filter(|_| is_closed) {
-            batches.fail_moving(&draining(cx));
+        if let Some(batches) = self.batches.as_ref().filter(|_| is_closed) {
+            self.refuse_batches(batches.newcomers(), &draining(cx));
+        } else if let Some(error) = &refusal {
+            self.refuse_batches(gained, error);
         }
         self.sources.expect(Vec::new());
         self.sources.review_debt(brief.is_in_debt && undecided);
@@ -106,11 +118,13 @@ impl Member {
         }
         self.retell();
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {
-            self.fail(error);
+            self.fail(cx, all, error);
         }
         if let Some(decision) = brief.decision {
             self.doubt_restored(&decision);
             self.learn(cx, all, net, decision);
+            // The verdict may have called off a check of its sources, which a report would wait for.
+            self.report_now(cx);
         }
         self.settle(cx, all, net);
         // A new steward changes nothing between members, unless a request died with the old one.
@@ -178,7 +192,7 @@ impl Member {
                         }
                         self.upto = share.upto;
                     }
-                    Err(error) => self.fail(error),
+                    Err(error) => self.fail(cx, all, error),
                 }
             }
             Order::Fates(mut fates) => {
@@ -192,7 +206,7 @@ impl Member {
                 self.settle(cx, all, net);
                 self.check_room(cx, all, net);
             }
-            Order::Resend(flows, sums, terms) if self.failure().is_none() => {
+            Order::Resend(flows, sums, terms) if !self.is_closed() => {
                 (self.sources).set_recorded(cx, (net, &mut all.tokens), sums, terms);
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
@@ -305,10 +319,15 @@ impl Member {
             // An independent coflow's excuse was only for the batches that it has handed on.
             self.excuse.take_if(|_| self.batches.is_some());
         }
-        if verdict != Verdict::Complete {
-            // What was saved can still be read, but nothing more moves.
-            net.close_and_count(self.ticket);
-            self.sources.close_all(cx, (net, &mut all.tokens));
+        if let Verdict::Failed(failure) = &verdict {
+            // What was saved can still be read, but only saved batches move.
+            if self.batches.is_some() {
+                self.stop_unsaved_batches(cx, all, net, failure);
+                self.report_at = Some(cx.now());
+            } else {
+                net.close_and_count(self.ticket);
+                self.sources.close_all(cx, (net, &mut all.tokens));
+            }
             if self.copy_of.is_some() {
                 self.content.revised = decision.revised;
             } else if self.content.has_fed || !self.content.first_hand {
@@ -333,7 +352,12 @@ impl Member {
         }
         if self.is_complete() {
             let read = self.read.take().map(|read| read.recorded());
-            self.take_proofs(read.unwrap_or_default());
+            let read = read.unwrap_or_default();
+            if self.batches.is_some() {
+                self.logged_terms
+                    .edit(|all| all.extend(read.iter().copied()));
+            }
+            self.take_proofs(read);
         }
         self.settle_former_copies(cx, net);
         let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());

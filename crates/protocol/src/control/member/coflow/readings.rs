@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Member;
+use super::{Availability, Member};
 use crate::control::context::turns::most_readings;
 use crate::control::context::{Context, Timer};
 use crate::control::member::content::term;
@@ -14,8 +14,8 @@ use crate::control::message::Readings;
 use crate::control::record::Reading;
 use crate::control::register::Ballot;
 use crate::io::FlowCopy;
-use crate::request::{Code, Response};
-use crate::{Digest, FlowId};
+use crate::request::{Code, Location, Response};
+use crate::{Digest, FlowId, FlowMeta, Stamp};
 
 #[derive(Default)]
 pub struct Read {
@@ -24,6 +24,8 @@ pub struct Read {
     /// Saved flows whose readers wait for the next call.
     waiting: BTreeSet<FlowId>,
     asked: Option<Readings>,
+    /// The flows that a loan has asked for, until it gets them.
+    borrowed: BTreeSet<FlowId>,
 }
 
 impl Read {
@@ -84,6 +86,39 @@ impl Member {
         }
     }
 
+    /// Whether it is a receiver of an ordinary coflow that has no verdict.
+    pub fn goes_by_readings(&self) -> bool {
+        self.batches.is_none() && self.copy_of.is_none() && !self.is_decided()
+    }
+
+    /// Such a receiver takes a loan for a reader.
+    pub(super) fn availability_as_read(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
+        self.content.has_readers = true;
+        let Some(Location {
+            key,
+            length,
+            digest: Some(digest),
+            ..
+        }) = self.located(flow)
+        else {
+            if self.awaits_stand_in(flow) {
+                self.fetch_at.get_or_insert(cx.now());
+                cx.set_timer(Timer::Member(self.ticket), self.deadline(cx));
+            }
+            return Availability::Later;
+        };
+        let (is_recorded, read) = (self.may_be_read(flow), self.read.get_or_insert_default());
+        if is_recorded {
+            read.borrowed.remove(&flow);
+            let stamp = Stamp::Proven(digest);
+            return Availability::Now(key, FlowMeta { length, stamp });
+        }
+        read.borrowed.insert(flow);
+        read.waiting.insert(flow);
+        cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
+        Availability::Later
+    }
+
     /// A saved flow has readers. Those of one moment share a call.
     pub(super) fn want_recorded(&mut self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
         if self.batches.is_some() {
@@ -113,7 +148,11 @@ impl Member {
         let read = self.read.as_mut().filter(|read| read.asked.is_none())?;
         let mut waiting = std::mem::take(&mut read.waiting);
         let is_wanted = |&flow: &FlowId| {
-            self.located(flow).is_some() && all.readers.wait_for(self.key_of(flow))
+            let is_borrowed = self
+                .read
+                .as_ref()
+                .is_some_and(|it| it.borrowed.contains(&flow));
+            self.located(flow).is_some() && (is_borrowed || all.readers.wait_for(self.key_of(flow)))
         };
         // A flow with no digest yet comes here again once it has been read for one.
         let reading = |flow| Some((flow, term(flow, self.copy_of(flow)?)?));

@@ -2,6 +2,8 @@
 //!
 //! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
+use std::collections::BTreeMap;
+
 use super::Member;
 use crate::control::context::{Context, Flows};
 use crate::control::member::resources::Resources;
@@ -30,7 +32,8 @@ impl Member {
         if resized.is_some()
             && !self.is_decided()
             && !self.is_saved_batch(flow.batch)
-            && !self.disinherit(flow)
+            // Holders may still offer a former sender's bytes. A stand-in checks its own.
+            && !self.is_inherited(flow)
         {
             return self.blame(flow.batch, source_changed(flow, resized));
         }
@@ -48,6 +51,9 @@ impl Member {
         terms: Vec<(FlowId, Digest)>,
     ) {
         for (flow, term) in terms {
+            if self.failure().is_some() && self.repairs(flow.batch) {
+                self.on_saved_flow_lost(cx, flow, &source_changed(flow, None));
+            }
             self.on_answer_for(cx, all, flow, Ok(term));
         }
         self.settle(cx, all, net);
@@ -63,17 +69,16 @@ impl Member {
         flows: Vec<FlowId>,
         cause: &Error,
     ) {
-        // A silent sender may yet come back with its source.
         let (host, is_silent) = (cx.host(), cause.code == Code::HostLost);
-        let code = if is_silent {
-            cause.code
-        } else {
-            Code::DataLost
-        };
+        let code = code_of_loss(cx, cause);
         for flow in flows {
             if self.is_loan() {
                 all.readers.refuse(cx, self.key_of(flow), cause);
-            } else if self.is_saved_batch(flow.batch) && !self.is_decided() {
+            } else if (self.is_complete() || self.is_saved_batch(flow.batch))
+                && !self.incoming.contains_key(&flow)
+            {
+                self.sources.decline(cx, (net, &mut all.tokens), flow);
+            } else if self.repairs(flow.batch) {
                 self.on_saved_flow_lost(cx, flow, cause);
             } else if self.awaits_stand_in(flow) && is_silent {
                 let message = format!(
@@ -84,8 +89,6 @@ impl Member {
                     ..cause.clone()
                 };
                 all.readers.refuse(cx, self.key_of(flow), &error);
-            } else if self.is_complete() && !self.incoming.contains_key(&flow) {
-                self.sources.decline(cx, (net, &mut all.tokens), flow);
             } else if self.is_complete() {
                 let message = format!("host {host} lost its copy of the flow, and {cause}");
                 let mut error = Error::new(code, message);
@@ -138,12 +141,21 @@ impl Member {
         self.fetch(cx, flows);
     }
 
+    pub(super) fn refusal_of(&self, cx: &Context, flow: FlowId) -> Option<&Error> {
+        self.batches.as_ref()?.refusal(cx, flow.batch)
+    }
+
+    pub(super) fn may_fetch(&self, flow: FlowId) -> bool {
+        self.failure().is_none() || (self.repairs(flow.batch) && !self.is_revived(flow))
+    }
+
     fn fetch(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {
-        flows.retain(|&flow| !self.needs_old_disk(flow));
-        if let Some(term) = self
-            .term()
-            .filter(|_| self.failure().is_none() && !flows.is_empty())
-        {
+        flows.retain(|&flow| {
+            !self.needs_old_disk(flow)
+                && self.may_fetch(flow)
+                && self.refusal_of(cx, flow).is_none()
+        });
+        if let Some(term) = self.term().filter(|_| !flows.is_empty()) {
             let terms = self.ask_by_terms(&flows);
             let silent_holder = self.silent_holder;
             let fetch = ToSteward::Fetch(
@@ -193,24 +205,49 @@ impl Member {
             self.fetch_missing(cx, all, net);
         }
         if stalled && self.is_stranded && self.is_decided() {
-            self.refuse_lost(cx, all);
+            self.refuse_lost(cx, all, "too few of the coflow's keepers answer it");
+        }
+        // A sender of the release before this one ignores a failed coflow's requests.
+        let is_in_vain = stalled && self.failure().is_some() && !self.awaited(cx, all).is_empty();
+        self.checks_in_vain = if is_in_vain {
+            self.checks_in_vain.saturating_add(1)
+        } else {
+            0
+        };
+        if self.checks_in_vain > 3 {
+            self.refuse_lost(cx, all, "its sender has not sent it");
         }
         let mut before = self.unanswered.take();
         if self.term().is_some_and(|it| cx.link().is_suspect(it.host)) && !self.is_decided() {
             // The fault may be on this side, so its receivers' time begins again.
             before.clear();
         }
-        if self.failure().is_none() {
+        if !self.is_closed() {
             for receiver in self.sources.awaited() {
                 // It has its whole timeout for this coflow, however long it has been silent.
                 let at = before.binary_search_by_key(&receiver, |it| it.0);
                 let since = at.map_or(cx.now(), |at| before[at].1);
                 let silence = cx.link().direct_silence(receiver);
+                let mut batches = BTreeMap::new();
                 if silence >= cx.link().patience() || net.suspects(receiver) {
-                    self.unanswered.edit(|all| all.push((receiver, since)));
+                    for flow in self
+                        .batches
+                        .iter()
+                        .flat_map(|_| self.sources.offered_to(receiver))
+                    {
+                        let since = at
+                            .ok()
+                            .and_then(|at| before[at].2.get(&flow.batch).copied());
+                        batches.insert(flow.batch, since.unwrap_or(cx.now()));
+                    }
+                    self.unanswered
+                        .edit(|all| all.push((receiver, since, batches.clone())));
                 }
                 if silence.min(cx.now() - since) >= cx.config().host_timeout {
-                    self.lose_receiver(cx, receiver, cx.host_lost(receiver));
+                    batches.retain(|_, since| cx.now() - *since < cx.config().host_timeout);
+                    self.lose_receiver(cx, receiver, cx.host_lost(receiver), |it| {
+                        batches.contains_key(&it)
+                    });
                 } else if net.unheard(receiver) >= cx.config().host_timeout {
                     let message = format!(
                         "host {receiver} answers host {} and gets none of its data: look for a \
@@ -221,7 +258,7 @@ impl Member {
                         message,
                         ..cx.host_lost(receiver)
                     };
-                    self.lose_receiver(cx, receiver, error);
+                    self.lose_receiver(cx, receiver, error, |_| false);
                 } else if receiver != cx.host() && net.suspects(receiver) {
                     // Probing every receiver of every waiting coflow would grow with the backlog.
                     cx.probe(receiver);
@@ -231,11 +268,8 @@ impl Member {
     }
 
     /// Only a steward passes on a request for flows, or says that their sender is lost.
-    fn refuse_lost(&mut self, cx: &mut Context, all: &mut Resources) {
-        let message = format!(
-            "host {} must fetch the flow again, and too few of the coflow's keepers answer it",
-            cx.host()
-        );
+    fn refuse_lost(&mut self, cx: &mut Context, all: &mut Resources, cause: &str) {
+        let message = format!("host {} must fetch the flow again, and {cause}", cx.host());
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
         self.refuse_unheld(cx, all, &error);
     }
@@ -251,11 +285,19 @@ impl Member {
 
     /// After the verdict only the receiver's readers wait, and a detour may still reach them. One
     /// that answers on no path would hear of it only when it is back, and it is no longer true.
-    fn lose_receiver(&mut self, cx: &mut Context, receiver: HostId, error: Error) {
+    fn lose_receiver(
+        &mut self,
+        cx: &mut Context,
+        receiver: HostId,
+        error: Error,
+        is_young: impl Fn(u32) -> bool,
+    ) {
         let (repairs, firsts): (Vec<_>, Vec<_>) = (self.sources.offered_to(receiver).into_iter())
             .partition(|flow| self.is_complete() || self.is_saved_batch(flow.batch));
         for flows in firsts.chunk_by(|a, b| a.batch == b.batch) {
-            self.blame(flows[0].batch, error.clone());
+            if !is_young(flows[0].batch) {
+                self.blame(flows[0].batch, error.clone());
+            }
         }
         if !repairs.is_empty() && !cx.link().is_suspect(receiver) {
             let lost = ToMember::Lost(repairs, error.at(cx.host()));
@@ -266,4 +308,13 @@ impl Member {
 
 pub(super) fn refetch_interval(cx: &Context) -> Nanos {
     4 * cx.link().patience()
+}
+
+/// What a flow's readers are told of its sender's answer. A silent one may come back with its source, until it is removed.
+pub(super) fn code_of_loss(cx: &Context, cause: &Error) -> Code {
+    let seat = cause.host.and_then(|host| cx.chain().seat(host));
+    match cause.code == Code::HostLost && !seat.is_some_and(|it| it.has_left()) {
+        true => Code::HostLost,
+        false => Code::DataLost,
+    }
 }

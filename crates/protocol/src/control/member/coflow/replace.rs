@@ -155,6 +155,8 @@ impl Member {
                 Some(batches) if !batches.is_saved(flow.batch) => {
                     self.refuse(cx, all, flow, &error.clone())
                 }
+                // Its source is being asked, and another place may serve it sooner.
+                Some(_) if self.may_fetch(flow) => self.seek(flow),
                 Some(_) => {
                     let message = format!(
                         "the flow's batch was saved, its copy is lost, and it is not fetched again since {error}"

@@ -14,7 +14,7 @@ use crate::control::shares::{self, Change, Part};
 use crate::io::FlowCopy;
 use crate::request::Error;
 use crate::transport::Port;
-use crate::{FlowId, HostId};
+use crate::{FlowId, HostId, Stamp};
 
 /// The reroutes that a member has acted on.
 #[derive(Default)]
@@ -51,14 +51,16 @@ impl Member {
     /// Whether it has taken this part on before.
     pub fn has(&self, part: &Part) -> bool {
         let batch = part.batch;
-        if self.batches.as_ref().is_some_and(|it| it.is_dropped(batch)) {
+        let has_failed = self.failure().is_some();
+        if (self.batches.as_ref()).is_some_and(|it| has_failed || it.is_dropped(batch)) {
             return true;
         } else if let Some(change) = &part.change {
             return change.position < self.routed();
         }
         let known = |index| self.incoming.contains_key(&FlowId { batch, index });
         (self.rerouted.as_ref()).is_some_and(|rerouted| rerouted.batches.contains(&batch))
-            || part.incoming().next().is_some_and(known)
+            // A copy's lot may have gained flows of the batch since.
+            || (part.incoming().next().is_some_and(known) && (self.copy_of.is_none() || part.incoming().all(known)))
             || self.sources.has(part)
     }
 
@@ -167,6 +169,12 @@ impl Member {
         (self.rerouted.as_ref()).is_some_and(|it| it.inherited.contains_key(&flow))
     }
 
+    /// Whether such bytes may be a former sender's, whoever has sent them. A stand-in's opening is never a first
+    /// one, and a holder passes its copy on as if it were. That holder may be the stand-in itself.
+    pub(super) fn predates_stand_in(&self, flow: FlowId, stamp: Stamp) -> bool {
+        stamp.is_first() && self.is_inherited(flow)
+    }
+
     pub(super) fn has_inherited(&self) -> bool {
         (self.rerouted.as_ref()).is_some_and(|it| !it.inherited.is_empty())
     }
@@ -186,8 +194,12 @@ impl Member {
         copy: FlowCopy,
         sender: Option<HostId>,
     ) -> bool {
-        let is_read = self.content.has_readers || (self.content.restarted && self.has_readings());
+        // Nothing of an independent batch is served before it is saved.
+        let is_hidden = self.batches.is_some() && !self.may_be_read(flow);
+        let is_read = !is_hidden
+            && (self.content.has_readers || (self.content.restarted && self.has_readings()));
         let is_formers = match copy.sender.zip(sender) {
+            _ if self.predates_stand_in(flow, copy.meta.stamp) => true,
             Some((former, sender)) => former != sender,
             // A copy that was found on the disk does not name its sender.
             None => self.is_inherited(flow),

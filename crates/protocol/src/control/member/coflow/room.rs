@@ -21,7 +21,7 @@ use crate::{FlowId, MILLISECOND, Nanos, SECOND};
 
 /// How long offered flows wait for room before their coflow fails, and how often they ask.
 const LONGEST_WAIT: Nanos = 10 * SECOND;
-const RETRY: Nanos = 100 * MILLISECOND;
+pub(super) const RETRY: Nanos = 100 * MILLISECOND;
 
 /// How long after a restart a coflow may wait to hear whose the bytes in its way are.
 const LONGEST_DOUBT: Nanos = 5 * SECOND;
@@ -107,7 +107,7 @@ impl Member {
 
     /// Brings the charge up to date, and finds room for the flows that are offered past it.
     pub fn recharge(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        if self.failure().is_some() {
+        if self.is_closed() {
             self.room.retry_at = None;
             return;
         }
@@ -120,6 +120,7 @@ impl Member {
         let doomed = self.is_doomed();
         if self.is_complete() {
             self.room.reserves.give_up();
+            self.room.was_whole |= self.saved > 0 && !self.lacks_flows() && !self.is_loan();
         } else if doomed {
             self.room.reserves.set_lapsed(true);
         } else if let Some(demand) = self.room.with_lapsed() {
@@ -135,7 +136,8 @@ impl Member {
         let sums = self.room.reserves.sums();
         let (mut charge, uncovered) = (self.room.charge_with(sums), self.room.uncovered(sums));
         charge.written = net.saved_bytes(self.ticket);
-        charge.unsaved = match doomed {
+        let is_over = doomed || self.failure().is_some();
+        charge.unsaved = match is_over {
             true => 0,
             false => self.incoming.len() as u64 - u64::from(self.saved),
         };
@@ -154,11 +156,11 @@ impl Member {
         {
             charge.allowed = charge.allowed.min(uncovered);
         }
-        if doomed || !self.lacks_flows() {
+        if is_over || !self.lacks_flows() {
             charge.forecast = 0;
         }
         let wants_more = uncovered > charge.allowed;
-        if wants_more && !doomed && !self.is_loan() {
+        if wants_more && !is_over && !self.is_loan() {
             let to_come = (self.incoming.len() as u64).saturating_sub(flows);
             charge.forecast =
                 offered.saturating_add(to_come.saturating_mul(offered / flows.max(1)));
@@ -175,7 +177,17 @@ impl Member {
             let some_fit = self.keep_those_that_fit(cx, all, net);
             let may_pass =
                 is_thinned || some_fit || error.retry_after_ms.is_some() || net.reopens();
-            self.wait_for_room(cx, all, error, may_pass);
+            if self.room.retry_at.is_none() {
+                self.room.waiting_since = cx.now();
+            }
+            if self.make_way(cx, net) {
+                self.refuse_roomless(cx, all, &error);
+                self.room.clear_at = cx.now() + RETRY;
+            }
+            match cx.now() < self.room.clear_at {
+                true => self.room.retry_at = Some(self.room.clear_at),
+                false => self.wait_for_room(cx, all, error, may_pass),
+            }
         }
         self.store_promise(cx);
         if self.room.in_doubt {
@@ -186,6 +198,10 @@ impl Member {
         }
         let allowance = match all.ledger.writable() == 0 || self.room.in_doubt {
             true => 0,
+            // No batch may take another's reserved room, so each flow asks as it is offered.
+            false if self.is_independent_and_open() => (offered - uncovered)
+                .saturating_add(self.room.charge.allowed)
+                .min(self.room.charge.bytes()),
             false => self.room.charge.bytes(),
         };
         net.allow(self.ticket, allowance);
@@ -233,9 +249,10 @@ impl Member {
         true
     }
 
-    /// The tenant, if its limits apply. A receiver that fetches a complete coflow again has been within them already.
+    /// The tenant, if its limits apply. A holder that fetches a complete coflow again has been within them already.
     fn limiting_tenant(&self) -> Option<&str> {
-        Some(&*self.tenant).filter(|_| !self.is_complete() || self.copy_of.is_some())
+        let has_had_all = self.copy_of.is_none() || self.room.was_whole;
+        Some(&*self.tenant).filter(|_| !(self.is_complete() && has_had_all))
     }
 
     fn find_room(
@@ -273,9 +290,6 @@ impl Member {
         error: Error,
         may_pass: bool,
     ) {
-        if self.room.retry_at.is_none() {
-            self.room.waiting_since = cx.now();
-        }
         // Another host may have room for a copy that a verdict waits for.
         let longest = match self.copy_of.is_some() && !self.is_decided() {
             true => 2 * cx.link().patience(),
@@ -287,10 +301,15 @@ impl Member {
             self.room.retry_at.get_or_insert(cx.now() + RETRY);
         } else if self.is_complete() {
             // The verdict stands, so the flows go on waiting, and their readers are told why.
-            self.refuse_unheld(cx, all, &no_room_to_repair(cx, &error));
+            let error = match &self.loan {
+                Some(loan) if loan.is_for_sources => error,
+                _ => no_room_to_repair(cx, &error),
+            };
+            self.refuse_unheld(cx, all, &error);
             self.room.retry_at = Some(cx.now() + SECOND);
         } else {
-            self.fail(error.clone());
+            let has_reserved = !self.room.in_doubt && all.ledger.writable() > 0;
+            self.lack_room(cx, all, error.clone(), has_reserved);
             self.refuse_roomless(cx, all, &error);
             // The other batches have waited as long.
             self.room.retry_at = self.batches.is_some().then(|| cx.now() + RETRY);
@@ -314,7 +333,10 @@ impl Member {
 
     pub fn give_up_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         if !self.is_decided() && self.lacks_flows() {
-            self.fail(all.ledger.no_space(cx, self.room.charge.reserved()));
+            let error = all.ledger.no_space(cx, self.room.charge.reserved());
+            self.fail(cx, all, error.clone());
+            self.refuse_roomless(cx, all, &error);
+            self.make_way(cx, net);
             self.recharge(cx, all, net);
         }
     }
@@ -359,7 +381,7 @@ impl Member {
         let needs_none = self.room.charge.reserved() == 0 || self.is_decided();
         match all.ledger.check_quota(cx, &self.tenant, unowned) {
             Err(_) if !needs_none && (more_to_hear || self.is_doomed()) => {}
-            Err(error) if !needs_none => self.fail(error),
+            Err(error) if !needs_none => self.fail(cx, all, error),
             _ => self.room.in_doubt = false,
         }
     }

@@ -54,10 +54,17 @@ impl Member {
     pub(super) fn right_term(&self, flow: FlowId) -> Option<Digest> {
         let known = self.terms.as_ref().and_then(|it| it.known.get(&flow));
         let known = known.or(self.logged_terms.get(&flow));
-        let saved = (self.copy_of(flow)).filter(|_| !self.content.is_unproven(flow));
-        let aside = self.content.aside(flow).filter(|it| !it.unproven);
+        // The log has the terms of each saved batch that may have had two.
+        let has_one_version = self.is_saved_batch(flow.batch);
+        let saved =
+            (self.copy_of(flow)).filter(|_| has_one_version || !self.content.is_unproven(flow));
+        let aside = self
+            .content
+            .aside(flow)
+            .filter(|it| has_one_version || !it.unproven);
         let shelf = self.shelf_of(flow).iter();
-        let shelf = shelf.filter(|it| !it.unproven && !self.is_suspect(flow, it.copy));
+        let shelf =
+            shelf.filter(|it| has_one_version || (!it.unproven && !self.is_suspect(flow, it.copy)));
         let others = aside.iter().chain(shelf).map(|it| it.copy);
         let mut trusted = saved.into_iter().chain(others).filter(FlowCopy::fits_stamp);
         (known.copied().or_else(|| self.proof(flow))).or_else(|| term(flow, trusted.next()?))

@@ -284,9 +284,14 @@ impl Source {
     /// Whether it is open, and its flows are on average small enough to share bundles with other sources'.
     pub fn is_small(&self) -> bool {
         self.opening.as_deref().is_some_and(|Opening { info, .. }| {
-            let bytes = info.lengths.iter().copied().fold(0, u64::saturating_add);
-            info.disk.is_some() && bytes <= self.parts() as u64 * bundle::MOST_FLOW_BYTES
+            info.disk.is_some() && self.bytes() <= self.parts() as u64 * bundle::MOST_FLOW_BYTES
         })
+    }
+
+    /// What its flows come to, if it is open.
+    pub fn bytes(&self) -> u64 {
+        let lengths = self.opening.iter().flat_map(|it| &it.info.lengths);
+        lengths.copied().fold(0, u64::saturating_add)
     }
 
     pub fn is_wanted(&self) -> bool {

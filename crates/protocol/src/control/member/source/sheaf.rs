@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use super::{Fingerprint, Source, extents_of};
+use crate::control::record::sums::SourceSum;
 use crate::control::shares::{Feed, Sends, Targets};
 use crate::manifest::{self, Extent};
 use crate::transport::bundle::MOST_FLOW_BYTES;
@@ -108,6 +109,16 @@ impl Source {
         };
         let parts = (0..self.parts()).filter(|&part| sheaf.terms[part].is_none());
         parts.map(|part| self.key(part).flow).collect()
+    }
+
+    /// Adds the sums of their first openings, where neither the manifest nor [`Self::wide_sum`] speaks for them.
+    pub fn list_narrow_sums(&self, sums: &mut Vec<SourceSum>) {
+        if let Some(sheaf) = &self.sheaf {
+            let terms = sheaf.terms.iter().enumerate();
+            sums.extend(terms.filter_map(|(part, &term)| Some((self.key(part).flow, term?))));
+        } else if self.is_first && self.wide_sum().is_none() && !self.declares_crc() {
+            sums.extend(self.content().map(|sum| (self.first.flow, sum)));
+        }
     }
 
     /// A sheaf's sources, as each would be if it had just been withdrawn.

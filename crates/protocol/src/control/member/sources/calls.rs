@@ -93,6 +93,16 @@ impl Sources {
             let (batch, changes) = (part.batch, part.change.iter());
             changes.flat_map(move |it| it.closing.iter().map(move |&index| FlowId { batch, index }))
         }));
+        // An earlier share may have waited through a jump of the steward's clock.
+        for part in parts {
+            for feed in part.sends.iter().flat_map(|it| &it.feeds) {
+                let (batch, index) = (part.batch, feed.first);
+                let source = own.sources.get_mut(&FlowId { batch, index });
+                if let Some((source, date)) = source.filter(|it| it.call.is_some()).zip(part.date) {
+                    source.history.called_at = Some(cx.called_at(date));
+                }
+            }
+        }
         let mut racing = Vec::new();
         for (&first, source) in &mut own.sources {
             racing.extend(source.races().map(|_| first));

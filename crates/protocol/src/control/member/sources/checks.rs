@@ -77,8 +77,24 @@ impl Sources {
     }
 
     pub fn take_debt(&mut self, is_sound: bool) -> Option<Debt> {
-        let has_opened_all = is_sound && self.is_vouched_for();
+        let has_opened_all =
+            is_sound && self.own.shared.may_be_paid() && self.has_opened_all_shared();
         self.own.made()?.shared.take_word(has_opened_all)
+    }
+
+    /// A late source with files of its own must not hold up the batches beside it.
+    fn has_opened_all_shared(&self) -> bool {
+        let flows_apart = |first: &FlowId| {
+            let source = &self.own.sources[first];
+            let is_own = |path| !self.own.shared.is_shared(path ^ self.salt(*first), *first);
+            (source.fingerprint.is_none() && source.paths().into_iter().all(is_own))
+                .then(|| source.parts() as u32)
+        };
+        self.is_vouched_for()
+            || (self.are_independent
+                && self.own.checking.is_empty()
+                && self.own.absent.iter().map(flows_apart).sum::<Option<u32>>()
+                    == Some(self.own.flows - self.opened()))
     }
 
     pub fn on_debt_noted(&mut self, cx: &Context, net: &mut Port, question: u64) {

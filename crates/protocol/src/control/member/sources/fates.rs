@@ -21,6 +21,7 @@ impl Sources {
         self.with(first, |source| {
             source.close(cx, tokens, net);
             source.fingerprint = Some(Fingerprint { content: Some(sum) });
+            source.recorded = Some(sum);
             (source.again, source.call, source.looked_at) = (true, None, None);
         });
     }

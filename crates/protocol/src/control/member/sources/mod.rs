@@ -8,7 +8,7 @@ mod opening;
 mod sheaves;
 mod summing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::LazyLock;
 
 use super::intake::Intake;
@@ -52,6 +52,9 @@ struct Own {
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
     /// Likewise those that hold their calls for their digests, and until when.
     summing: Sparse<BTreeMap<(u32, FlowId), Nanos>>,
+    /// The bytes of all that have done so.
+    summed_bytes: u64,
+    young_calls: Sparse<VecDeque<summing::YoungCall>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
     absent: Sparse<BTreeSet<FlowId>>,
     witness: Option<Box<Witness>>,

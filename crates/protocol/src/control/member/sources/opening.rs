@@ -33,8 +33,10 @@ impl Sources {
         if let Some(call) = part.call {
             (self.own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
         }
-        let age = (part.date).map(|it| it.age(cx.clock_reading(), 2 * cx.config().host_timeout));
-        let called_at = age.map(|age| cx.now() as i64 - age as i64);
+        if let Some(before) = part.call.and(start) {
+            self.note_young_call(cx, before, part.batch);
+        }
+        let called_at = part.date.map(|it| cx.called_at(it));
         let (ticket, batch) = (self.ticket, part.batch);
         let key = |index| FlowKey {
             ticket,
@@ -170,23 +172,32 @@ impl Sources {
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
         let accept = |source: &mut Source| {
-            let Err(mut error) = result.and_then(|info| source.accept(cx, info, phase)) else {
+            let Err(error) = result.and_then(|info| source.accept(cx, info, phase)) else {
                 return Some(Ok(()));
             };
-            if phase == Phase::Undecided {
-                match error.code {
-                    Code::SourceChanged | Code::BadManifest
-                        if source.check_closed(cx, tokens, net) =>
-                    {
-                        return None;
-                    }
-                    // The source hangs, and its host is sound.
-                    Code::HostLost => error.code = Code::SourceMissing,
-                    _ => {}
-                }
+            if phase == Phase::Undecided
+                && matches!(error.code, Code::SourceChanged | Code::BadManifest)
+                && source.check_closed(cx, tokens, net)
+            {
+                return None;
             }
-            let error = error.at(cx.host());
-            source.refuse(cx, &error);
+            let mut error = error.at(cx.host());
+            // Room to borrow a kept flow may yet come.
+            let code = match error.code {
+                Code::NoSpace | Code::OverQuota => Code::HostLost,
+                code => code,
+            };
+            source.refuse(
+                cx,
+                &Error {
+                    code,
+                    ..error.clone()
+                },
+            );
+            // The source hangs, and its host is sound. A receiver would take this code for a final answer.
+            if phase == Phase::Undecided && error.code == Code::HostLost {
+                error.code = Code::SourceMissing;
+            }
             source.close(cx, tokens, net);
             Some(Err(error))
         };

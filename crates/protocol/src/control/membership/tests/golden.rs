@@ -106,6 +106,7 @@ fn the_chain_keeps_its_bytes() {
         (
             "promise",
             Message::Steward(ToSteward::Promise {
+                bonds: None,
                 ballot,
                 poll,
                 slot,
@@ -114,7 +115,11 @@ fn the_chain_keeps_its_bytes() {
         ),
         (
             "accepted",
-            Message::Steward(ToSteward::Accepted { version, memory }),
+            Message::Steward(ToSteward::Accepted {
+                version,
+                memory,
+                bonds: None,
+            }),
         ),
         (
             "refused",

@@ -218,6 +218,10 @@ fn whatever_is_proposed_and_however_late_every_epoch_is_sound() {
                 "seed {seed}: {proposal:?}"
             );
             assert_eq!(chain.check(), Ok(()), "seed {seed}: {proposal:?}");
+            for voters in chain.groups().all().filter_map(|it| chain.voters(it)) {
+                let destroyed = voters.hosts.iter().filter(|&&it| chain.is_destroyed(it));
+                assert!(destroyed.count() < voters.keepers().quorum());
+            }
             assert!(chain.voters(group).unwrap().generation >= before);
             let left = chain.seats().filter(|(_, seat)| seat.has_left());
             gone.extend(left.map(|(host, seat)| (host, seat.machine.key)));

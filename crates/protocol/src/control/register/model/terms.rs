@@ -26,6 +26,10 @@ struct Rules {
     recall: bool,
     /// Keepers restart, and the second term runs, only once the first has had a write chosen and is over.
     in_turn: bool,
+    /// The machine that a restart has replaced was only frozen, and may be resumed in its successor's place.
+    twins: bool,
+    /// Keepers notice what they forget, and no term goes on that has found a quorum of those.
+    notices: bool,
     /// A part of the protocol to leave out, to show that the search can tell.
     without: Option<Safeguard>,
 }
@@ -41,6 +45,7 @@ enum Safeguard {
     /// Promises whose views differ are asked for again.
     Views,
     Floor,
+    Bonds,
     /// A blank quorum shows no expiry, unless enough of it has forgotten nothing.
     Clearance,
 }
@@ -71,11 +76,15 @@ impl Node {
 struct Term {
     proposer: Proposer<History>,
     writes: Vec<History>,
+    /// The keepers, as bits, that have said that they have lost state.
+    forgetful: u8,
 }
 
 #[derive(Clone)]
 struct State {
     nodes: Vec<Node>,
+    frozen: Option<Box<(usize, Node)>>,
+    has_resumed: bool,
     terms: Vec<Term>,
     /// The longest chosen value, and the round in which a release was chosen.
     chosen: History,
@@ -100,6 +109,7 @@ impl Rules {
             Term {
                 proposer: Proposer::new(ballot, self.voters()),
                 writes: Vec::new(),
+                forgetful: 0,
             }
         };
         let node = |_| Node {
@@ -114,10 +124,21 @@ impl Rules {
         State {
             nodes: (0..self.keepers).map(node).collect(),
             terms: (0..self.terms).map(term).collect(),
+            frozen: None,
+            has_resumed: false,
             chosen: 0,
             released_in: None,
             broken: false,
         }
+    }
+
+    fn bonds(self, node: &Node, k: usize) -> Option<Bonds> {
+        let bond = |mate: usize| {
+            let boot = node.recall.is_whole().then_some(node.boots[mate].into());
+            view([(k as HostId, Some(node.boot)), (mate as HostId, boot)].into_iter())
+        };
+        (self.twins && self.without != Some(Safeguard::Bonds))
+            .then(|| [1, 2].map(|it| bond((k + it) % 3)))
     }
 
     fn prepare(self, state: &mut State, t: usize, k: usize, request: Request) {
@@ -132,6 +153,8 @@ impl Rules {
                 _ => node.memory(),
             };
             let standing = (memory, if viewed { view(boots) } else { 0 });
+            term.forgetful |= u8::from(self.notices && node.boot > 0 && !node.sure) << k;
+            term.proposer.note_bonds(k as HostId, self.bonds(node, k));
             (term.proposer).on_promise(k as HostId, poll, node.slot.clone(), standing);
             let is_hasty = self.without == Some(Safeguard::Clearance) && term.proposer.spent;
             state.broken |= self.blanks && (is_hasty || term.proposer.is_expired());
@@ -140,6 +163,12 @@ impl Rules {
 
     fn is_prepared(self, term: &Term) -> bool {
         match self.without {
+            _ if term
+                .proposer
+                .has_quorum_of(|it| term.forgetful >> it & 1 == 1) =>
+            {
+                false
+            }
             Some(Safeguard::SecondPoll) => term.proposer.is_nearly_prepared(),
             _ => term.proposer.is_prepared(),
         }
@@ -158,12 +187,13 @@ impl Rules {
         });
     }
 
-    fn accept(state: &mut State, t: usize, k: usize, write: u32) {
+    fn accept(self, state: &mut State, t: usize, k: usize, write: u32) {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let (ballot, value) = (term.proposer.ballot, term.writes[write as usize - 1]);
         if node.slot.accept(Version { ballot, write }, value).is_err() {
             return;
         }
+        term.proposer.note_bonds(k as HostId, self.bonds(node, k));
         for (host, boot) in term.proposer.on_accepted(k as HostId, write, node.memory()) {
             let node = &mut state.nodes[host as usize];
             node.sure |= node.boot == boot;
@@ -194,7 +224,7 @@ impl Rules {
                 step(&|next| self.prepare(next, t, k, request));
             }
             for write in 1..=term.writes.len() as u32 {
-                step(&|next| Self::accept(next, t, k, write));
+                step(&|next| self.accept(next, t, k, write));
             }
         }
     }
@@ -202,6 +232,7 @@ impl Rules {
     fn keeper_steps(self, state: &State, k: usize, step: &mut Steps<State>) {
         let node = &state.nodes[k];
         let restart = |next: &mut State, slot: Slot<History>| {
+            next.frozen = self.twins.then(|| Box::new((k, node.clone())));
             next.nodes[k].boot += 1;
             let boots = std::array::from_fn(|k| next.nodes.get(k).map_or(0, |it| it.boot as u8));
             next.nodes[k] = Node {
@@ -215,7 +246,12 @@ impl Rules {
             };
         };
         let restarts: u32 = state.nodes.iter().map(|node| node.boot).sum();
-        let is_time = !self.in_turn || state.chosen > 0;
+        let is_time = (!self.in_turn || state.chosen > 0) && !state.has_resumed;
+        if let Some((_, first)) = state.frozen.as_deref().filter(|it| it.0 == k) {
+            step(&|next| {
+                (next.nodes[k], next.frozen, next.has_resumed) = (first.clone(), None, true)
+            });
+        }
         if self.forgetful >> k & 1 == 1 && restarts < self.restarts && is_time {
             step(&|next| restart(next, Slot::new(None)));
             if self.backups {
@@ -265,12 +301,19 @@ impl Rules {
                 let doubt = doubt.map(|doubt| (doubt.boot, doubt.write));
                 // Promises no longer matter once a term writes.
                 let promise = vote.promised.filter(|_| term.writes.is_empty());
-                Some((promise, vote.accepted, vote.sure, doubt))
+                Some((
+                    promise,
+                    vote.accepted,
+                    vote.sure,
+                    doubt,
+                    vote.bonds,
+                    term.forgetful >> k & 1,
+                ))
             };
             let votes = Vec::from_iter(state.terms.iter().map(vote));
             let part = (
                 self.forgetful >> k & 1,
-                (self.recall && self.forgetful >> k & 1 == 1).then_some(k),
+                (self.twins || self.recall && self.forgetful >> k & 1 == 1).then_some(k),
             );
             hash((part, node, votes))
         };
@@ -285,6 +328,8 @@ impl Rules {
         hash((
             keepers,
             terms,
+            &state.frozen,
+            state.has_resumed,
             state.chosen,
             state.released_in,
             state.broken,
@@ -376,6 +421,22 @@ fn two_that_forget_cannot_vouch_for_each_other() {
     let four = rules(4, 0b11).with(|r| (r.recall, r.in_turn) = (true, true));
     assert!(four.holds());
     assert!(!four.without(Safeguard::Vouching).holds());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn one_of_three_may_be_resumed_after_another_machine_has_run_for_it() {
+    let twins = rules(3, 0b1).with(|r| (r.recall, r.twins) = (true, true));
+    assert!(twins.holds());
+    assert!(!twins.without(Safeguard::Bonds).holds());
+}
+
+#[test]
+fn any_number_may_forget_between_two_terms_if_they_notice() {
+    for keepers in 2..=3 {
+        let all = rules(keepers, (1 << keepers) - 1).with(|r| r.in_turn = true);
+        assert!(!all.holds() && all.with(|r| r.notices = true).holds());
+    }
 }
 
 #[test]

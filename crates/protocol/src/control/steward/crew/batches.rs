@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::dealing::{of_flows, parts_of, sources_of};
 use super::heirs::{Reach, Succession};
+use super::sums::sum_of;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
@@ -45,6 +46,8 @@ pub struct Batches {
 
 #[derive(Default)]
 struct Tally {
+    /// When this term shared it out, if it did. No host's silence before then counts against it.
+    since: Nanos,
     senders: BTreeSet<HostId>,
     /// Each receiver is in one of these.
     awaited: BTreeSet<HostId>,
@@ -52,6 +55,8 @@ struct Tally {
     fault: Option<Error>,
     /// Its receivers have other bytes than a sender's last opening. It fails then, unless they take those.
     fails_at: Option<Nanos>,
+    /// Until then, when those senders are next told to offer them.
+    ask_at: Nanos,
     /// The terms that its saving has put in the log.
     read: BTreeMap<FlowId, Digest>,
 }
@@ -68,10 +73,11 @@ pub enum Ruling {
 
 impl Batches {
     /// Takes a batch that is new, or that a reroute may have changed.
-    pub(super) fn track(&mut self, number: u32, batch: &Batch) {
+    pub(super) fn track(&mut self, number: u32, batch: &Batch, since: Nanos) {
         self.note_shape(number, batch);
         let mut old = self.untrack(number);
         let mut tally = Tally {
+            since: old.since.max(since),
             fault: old.fault,
             read: old.read,
             ..Tally::default()
@@ -142,7 +148,15 @@ impl Batches {
         self.fail(&cause, |it| {
             it.senders.contains(&host) || it.awaited.contains(&host)
         });
+        for (&number, _) in self.moved.iter().filter(|it| it.1.has_heir(host)) {
+            self.losses.insert((number, host), cause.clone());
+            self.due.insert(number);
+        }
         self.refusals.insert(host, cause);
+    }
+
+    pub(super) fn has_loss_on(&self, host: HostId) -> bool {
+        self.losses.keys().any(|it| it.1 == host)
     }
 
     pub(super) fn refusal(&self, host: HostId) -> Option<&Error> {
@@ -236,7 +250,7 @@ impl Crew {
                 && log.settled_at(number).is_none_or(|at| at >= self.shared)
                 && let Some(batch) = Routed::of(log, self.shared, &plans, number)
             {
-                batches.track(number, &batch);
+                batches.track(number, &batch, 0);
             } else if let Some(number) = entry.batch_number()
                 && log.dropped_at(number).is_none_or(|at| at >= self.shared)
                 && let Some(succession) =
@@ -311,7 +325,7 @@ impl Crew {
     }
 
     /// The log must have each ruling before the next is asked for.
-    pub fn next_ruling(&mut self, cx: &Context, log: &Log) -> Option<(u32, Ruling)> {
+    pub fn next_ruling(&mut self, cx: &mut Context, log: &Log) -> Option<(u32, Ruling)> {
         let mut from = 0;
         loop {
             let number = *self.batches.as_ref()?.due.range(from..).next()?;
@@ -322,7 +336,7 @@ impl Crew {
         }
     }
 
-    fn rule_on(&mut self, cx: &Context, log: &Log, number: u32) -> Option<Ruling> {
+    fn rule_on(&mut self, cx: &mut Context, log: &Log, number: u32) -> Option<Ruling> {
         let batches = self.batches.as_mut()?;
         batches.due.remove(&number);
         if log.settled_at(number).is_some() {
@@ -352,7 +366,7 @@ impl Crew {
     }
 
     /// Shows that the receivers of a batch have one version of each source, as a verdict does of a coflow.
-    fn prove(&mut self, cx: &Context, log: &Log, number: u32) -> Option<Ruling> {
+    fn prove(&mut self, cx: &mut Context, log: &Log, number: u32) -> Option<Ruling> {
         let tally = self.batches.as_ref()?.pending.get(&number)?;
         let has_more_to_say = |it: &MemberView| {
             it.owes_check() || it.unnoted.range(FlowId::all_of(number)).next().is_some()
@@ -369,6 +383,10 @@ impl Crew {
         let batches = self.batches.as_mut()?;
         let tally = batches.pending.get_mut(&number)?;
         if let Some((_, noted)) = reopened.iter().find(|(sum, noted)| *sum != noted.sum) {
+            if tally.fails_at.is_none() {
+                // The offers may be on their way.
+                tally.ask_at = cx.now() + cx.link().patience();
+            }
             let fails_at = *tally
                 .fails_at
                 .get_or_insert(cx.now() + cx.config().host_timeout);
@@ -377,6 +395,13 @@ impl Crew {
                 noted.sender
             );
             let cause = Error::new(Code::SourceChanged, message).at(noted.sender);
+            batches.look_at = Some(next_look(cx));
+            if tally.ask_at <= cx.now() {
+                // The pause doubles, since each offer may cost a read of the source.
+                let waited = (cx.now() + cx.config().host_timeout).saturating_sub(fails_at);
+                tally.ask_at = cx.now() + waited.max(cx.link().patience());
+                self.offer_last_openings(cx, log, number, &sums);
+            }
             return (fails_at <= cx.now()).then_some(Ruling::Fail(cause));
         } else if !reopened.is_empty() {
             // Some disk may have another version, and the source may go.
@@ -385,6 +410,36 @@ impl Crew {
         batches.sums.extend(sums.iter().copied());
         let read = tally.read.clone().into_iter().collect();
         Some(Ruling::Save { sums, read })
+    }
+
+    /// Has the sources offered again of which a batch's receivers have other versions than the log. A receiver
+    /// that has restarted may have missed the first offer. It then takes the stand-in's bytes, or fails the batch.
+    fn offer_last_openings(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        number: u32,
+        received: &[SourceSum],
+    ) {
+        let (Some(batches), Some(gathering)) = (&self.batches, &self.gathering) else {
+            return;
+        };
+        let differs = |&flow: &FlowId| {
+            let first = gathering.source_of(flow).0;
+            (self.noted(first)).is_some_and(|it| {
+                sum_of(received, first) != Some(it.sum) && !is_absent(cx, it.sender)
+            })
+        };
+        let wanted = batches.pending[&number].whole.iter().map(|(&host, terms)| {
+            (
+                host,
+                Vec::from_iter(terms.iter().map(|it| it.0).filter(differs)),
+            )
+        });
+        for (host, flows) in Vec::from_iter(wanted.filter(|it| !it.1.is_empty())) {
+            let place = (host, (host, self.ticket()));
+            self.fetch_from_sources(cx, log, None, place, (flows, Vec::new()));
+        }
     }
 
     pub fn batches_deadline(&self) -> Option<Nanos> {
@@ -479,23 +534,26 @@ impl Crew {
         told.or_else(|| self.absent_heirs(cx).find_map(|host| removal_of(cx, host)))
     }
 
-    /// Whether the member's silence holds up a batch or the verdict.
-    pub(super) fn waits_for(&self, cx: &Context, member: &MemberView) -> bool {
+    /// Whether the member's silence holds up the verdict, or a batch of at least this age.
+    pub(super) fn waits_for(&self, cx: &Context, member: &MemberView, age: Nanos) -> bool {
         match &self.batches {
             Some(batches) if !(self.has_told_seal && batches.pending.is_empty()) => batches
                 .pending
                 .values()
-                .any(|tally| is_held_up_by(tally, member)),
+                .any(|tally| tally.since + age <= cx.now() && is_held_up_by(tally, member)),
             _ => !member.is_done() || self.absent_heirs(cx).any(|it| it == member.host),
         }
     }
 
-    /// Fails the batches that a lost host holds up. Returns whether there are any.
-    pub fn fail_batches_of(&mut self, host: HostId, cause: &Error) -> bool {
+    /// Fails the batches that a lost host has held up for the host timeout. Returns whether there are any.
+    pub fn fail_batches_of(&mut self, cx: &Context, host: HostId) -> bool {
         let (Some(at), Some(batches)) = (self.find(host), &mut self.batches) else {
             return false;
         };
-        batches.fail(cause, |tally| is_held_up_by(tally, &self.members[at]))
+        batches.fail(&cx.host_lost(host), |tally| {
+            tally.since + cx.config().host_timeout <= cx.now()
+                && is_held_up_by(tally, &self.members[at])
+        })
     }
 
     /// Whether every member that answers has acted on the drops that it was told of.

@@ -94,7 +94,7 @@ impl Crew {
     ) {
         self.note_sources(number, sizes::fans(number, &batch));
         if let Some(batches) = &mut self.batches {
-            batches.track(number, &batch);
+            batches.track(number, &batch, cx.now());
         }
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
         self.hand_out(cx, record, (Phase::Admitted, date), parts);
@@ -109,7 +109,7 @@ impl Crew {
         cut: Cut,
     ) -> Self {
         let mut crew = Self::new(cx, id, ballot, record, cut.survey);
-        crew.unanswered.add(0, cx.now());
+        crew.unanswered.add_draft(cx.now());
         crew.note_sources(0, cut.fans);
         let date = Some(cx.clock_reading());
         crew.hand_out(cx, record, (Phase::Draft, date), cut.parts);
@@ -124,19 +124,21 @@ impl Crew {
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
-        self.shared += 1;
         self.members
             .reserve_exact(parts.len().saturating_sub(self.members.len()));
+        // A host joins an independent coflow with no part, so that it takes or refuses each batch on its own.
+        for &host in parts.keys() {
+            let Some(batches) = &self.batches else { break };
+            // One that has refused to join is asked afresh, once its earlier batches have been dropped.
+            let is_out = |it: &MemberView| batches.refusal(host).is_some() && it.is_replaced();
+            if self.member(host).is_none_or(is_out) {
+                self.join(cx, record, phase, Sending::First, host, Hand::default());
+            }
+        }
+        self.shared += 1;
         for (host, mut part) in parts {
             self.name_call(cx, record, host, &mut part, position, |_| date);
-            let refusal = self
-                .batches
-                .as_ref()
-                .and_then(|it| it.refusal(host))
-                .cloned();
-            // A host that has refused is asked afresh, once its earlier batches have been dropped.
-            let is_new = |&at: &usize| refusal.is_some() && self.members[at].is_replaced();
-            let Some(at) = self.find(host).filter(|at| !is_new(at)) else {
+            let Some(at) = self.find(host) else {
                 let hand = Hand {
                     parts: vec![part],
                     ..Hand::default()
@@ -145,7 +147,7 @@ impl Crew {
                 continue;
             };
             if let Some(batches) = &mut self.batches {
-                batches.set_refusal(host, refusal);
+                batches.set_refusal(host, batches.refusal(host).cloned());
             }
             let (member, parts) = (&mut self.members[at], vec![part]);
             if member.checked >= member.shared {
@@ -178,6 +180,11 @@ impl Crew {
     /// whole share, so that it cannot act on one and lack what came before.
     pub fn share_reroutes(&mut self, cx: &mut Context, log: &Log, record: &Record) {
         let before = self.shared;
+        let is_unawaited = |it: &&MemberView| {
+            self.batches.is_some() && cx.link().is_suspect(it.host) && !self.waits_for(cx, it, 0)
+        };
+        let unawaited =
+            BTreeSet::from_iter(self.members.iter().filter(is_unawaited).map(|it| it.host));
         while self.shared < record.tip.len && log.get(self.shared).is_reroute() {
             self.shared += 1;
         }
@@ -192,6 +199,9 @@ impl Crew {
                 } else {
                     Sending::First
                 };
+                if let Some(at) = self.find(host).filter(|_| unawaited.contains(&host)) {
+                    self.members[at].awaited_since = cx.now();
+                }
                 self.join(cx, record, Phase::Admitted, sending, host, hand);
             }
         }
@@ -376,7 +386,11 @@ impl Crew {
             awaited_since: member.awaited_since,
             confirmed,
             knows_verdict: record.verdict.is_some(),
-            checked: if again { 0 } else { self.shared - 1 },
+            checked: if again {
+                0
+            } else {
+                self.shared.saturating_sub(1)
+            },
             moved: hand.moved,
             routed: hand.fates.routed,
             is_settled: (self.batches.as_ref()).is_some_and(|it| !it.needs_sender(host)),
@@ -413,6 +427,7 @@ impl Crew {
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
             seeks: Some(true),
+            is_undecided: None,
             role: record.is_relieved(host).then_some(Role::Relieved),
             fates: self.batches.is_some().then(|| Box::new(hand.fates)),
             read,

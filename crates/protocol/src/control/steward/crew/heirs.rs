@@ -107,6 +107,10 @@ impl Succession {
         self.formers.iter().any(|&it| cx.chain().is_member(it))
     }
 
+    pub fn has_heir(&self, host: HostId) -> bool {
+        self.heirs.contains_key(&host)
+    }
+
     pub fn is_owed(&self) -> bool {
         self.heirs.values().any(|it| !it.has_all || it.is_absent)
     }

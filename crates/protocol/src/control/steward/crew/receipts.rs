@@ -1,4 +1,4 @@
-//! Has the log keep the last word of each finished receiver, and the sums of wide sources, for when
+//! Has the log keep the last word of each finished receiver, and the sums that senders tell, for when
 //! their hosts cannot be asked again.
 //!
 //! A term takes a receipt for a report only where it would otherwise blame the host. The sums are then
@@ -21,8 +21,9 @@ const HEAD_ROWS: usize = 4;
 
 #[derive(Default)]
 pub struct Receipts {
-    /// The sums of wide sources that the log lacks.
+    /// The senders' sums that the log lacks, and until when a call may wait for them.
     firsts: Sparse<Vec<SourceSum>>,
+    awaited_until: Nanos,
     /// When to look for members to write of, and for how many rows a turn is booked then.
     next: Option<(Nanos, usize)>,
     /// The length of the log with its last page.
@@ -30,7 +31,8 @@ pub struct Receipts {
 }
 
 impl Receipts {
-    pub fn hear_first(&mut self, cx: &Context, sum: SourceSum) {
+    pub fn hear_first(&mut self, cx: &Context, sum: SourceSum, awaited_until: Nanos) {
+        self.awaited_until = self.awaited_until.max(awaited_until);
         self.firsts.edit(|all| all.push(sum));
         self.look_soon(cx);
     }
@@ -171,10 +173,26 @@ impl Crew {
         }
     }
 
+    /// A length of the log that has all the senders' sums, if there is one yet.
+    pub(super) fn firsts_written_below(&self) -> Option<u32> {
+        let receipts = self.gathering.as_ref().map(|it| &it.receipts);
+        receipts.map_or(Some(0), |it| {
+            it.firsts.is_empty().then_some(it.written_below)
+        })
+    }
+
     /// The next page for the log, if it is time for one. It must go at this position.
     pub fn take_receipts(&mut self, cx: &mut Context, position: u32) -> Option<Vec<Receipt>> {
         let receipts = &mut self.gathering.as_mut()?.receipts;
         let now = cx.now();
+        if now < receipts.awaited_until && !receipts.firsts.is_empty() {
+            // Those that come until a page is chosen share the next.
+            if receipts.written_below > self.shared {
+                return None;
+            }
+            receipts.written_below = position + 1;
+            return Some(vec![Receipt::Firsts(receipts.firsts.take())]);
+        }
         let (_, mut room) = receipts.next.take_if(|next| next.0 <= now)?;
         let rows = self.members.iter().map(MemberView::unwritten_rows);
         let rows = rows.sum::<usize>() + receipts.firsts.len();

@@ -88,6 +88,12 @@ impl Crew {
         (self.reopenings.as_ref()).is_some_and(|it| !it.unwritten.is_empty())
     }
 
+    /// A length of the log that has them all, if there is one yet.
+    pub(super) fn reopenings_written_below(&self) -> Option<u32> {
+        let written = self.reopenings.as_ref().map_or(0, |it| it.written);
+        (!self.has_unwritten_reopenings()).then_some(written)
+    }
+
     /// Whether a sender waits for a write to be chosen.
     pub fn awaits_reopenings(&self) -> bool {
         (self.reopenings.as_ref()).is_some_and(|it| !it.unchosen.is_empty())

@@ -23,7 +23,7 @@ const MOST_DOUBLINGS: u8 = 6;
 pub struct Gathering {
     /// In order.
     fans: Sparse<Vec<Fan>>,
-    /// The sums of wide sources at their first openings.
+    /// See [`Sums::firsts`].
     pub firsts: Sparse<BTreeMap<FlowId, Digest>>,
     /// From a comparison that gave no verdict, until anything that it rested on changes.
     impasse: Option<Box<Impasse>>,
@@ -64,7 +64,7 @@ impl Gathering {
     }
 
     /// The first flow of a flow's source, and how many flows that has.
-    fn source_of(&self, mut flow: FlowId) -> (FlowId, usize) {
+    pub fn source_of(&self, mut flow: FlowId) -> (FlowId, usize) {
         let before = &self.fans[..self.fans.partition_point(|fan| fan.first <= flow)];
         if let Some(fan) = before.last().filter(|fan| fan.first.batch == flow.batch)
             && let at = flow.index - fan.first.index
@@ -148,7 +148,8 @@ impl Crew {
         }
         for (first, sum) in sums.firsts {
             if gathering.firsts.edit(|all| all.insert(first, sum)) != Some(sum) {
-                gathering.receipts.hear_first(cx, (first, sum));
+                let awaited_until = self.unanswered.young_until();
+                (gathering.receipts).hear_first(cx, (first, sum), awaited_until);
                 is_news = true;
             }
         }
@@ -169,6 +170,12 @@ impl Crew {
     /// Whether the log has a sum of its own for the flow's source.
     pub(super) fn is_reopened(&self, flow: FlowId) -> bool {
         (self.gathering.as_ref()).is_some_and(|it| self.noted(it.source_of(flow).0).is_some())
+    }
+
+    /// Whether the flow has a stand-in that has yet to say which bytes it has.
+    pub(super) fn awaits_opening(&self, flow: FlowId) -> bool {
+        let first = self.gathering.as_ref().map(|it| it.source_of(flow).0);
+        first.is_some_and(|first| self.members.iter().any(|it| it.unnoted.contains(&first)))
     }
 
     pub fn comparison_deadline(&self) -> Option<Nanos> {

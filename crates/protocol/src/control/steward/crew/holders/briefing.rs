@@ -26,10 +26,10 @@ impl Crew {
         for at in 0..self.lot(name).map_or(0, |lot| lot.copies.len()) {
             let lot = self.lot(name).expect("it has copies");
             let (view, parts) = (&lot.copies[at], lot.parts.len());
-            let (host, ticket, told) =
-                (view.copy.host, view.copy.ticket(record.ticket), view.parts);
+            let (host, ticket) = (view.copy.host, view.copy.ticket(record.ticket));
+            let (is_new, told) = (view.parts.is_none(), view.parts.unwrap_or(0));
             if view.copy.is_retired()
-                && (told == 0 || (!view.knows_verdict && record.failure().is_some()))
+                && (is_new || (!view.knows_verdict && record.failure().is_some()))
             {
                 self.join_copy(cx, record, name, at);
                 continue;
@@ -42,7 +42,7 @@ impl Crew {
                 // It will serve its flows, so it needs a share with every reading.
                 self.join_copy(cx, record, name, at);
                 self.stop_feeding(cx, record, name, ticket);
-            } else if told == 0 || (may_retry && record.verdict == Some(Verdict::Complete)) {
+            } else if is_new || (may_retry && record.verdict == Some(Verdict::Complete)) {
                 self.join_copy(cx, record, name, at);
             } else if told < parts {
                 let holders = self.holders_mut();
@@ -54,7 +54,7 @@ impl Crew {
             }
             if told < parts && (!is_whole || record.verdict.is_none()) {
                 self.feed_parts(cx, log, record, (name, at), told);
-                fed.extend((told == 0).then_some(host));
+                fed.extend(is_new.then_some(host));
             }
         }
         let has_part = |it: &Holder| it.condition == Condition::Leaving && it.stock == Stock::Some;
@@ -163,6 +163,7 @@ impl Crew {
             label: record.label.clone(),
             key: decision.is_some().then_some(record.key),
             lease_ms: record.lease.shortest_ms(),
+            is_undecided: (decision.is_some() && record.verdict.is_none()).then_some(true),
             kept: decision.is_some() && record.lease.keeps_flows(),
             decision,
             again: true,
@@ -200,7 +201,7 @@ impl Crew {
                 .map(part_of)
                 .collect();
             stake_out(&mut share.parts, &mut None);
-            view.parts = usize::MAX;
+            view.parts = Some(usize::MAX);
         }
         // With the true size, a host that has no room refuses before any byte moves.
         if let Some(mut bytes) = bytes.filter(|_| record.verdict.is_some() && !copy.is_retired()) {
@@ -261,6 +262,9 @@ impl Crew {
             if view.copy.is_retired() || !self.is_outdated(record, view) {
                 self.join_copy(cx, record, name, at);
                 self.stir(name);
+            } else {
+                // It gets its share once it is retired.
+                self.holders_mut().lots.entry(name).or_default().copies[at].parts = None;
             }
         }
     }

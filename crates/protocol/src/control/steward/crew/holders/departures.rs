@@ -158,6 +158,23 @@ impl Crew {
         number: u32,
     ) -> Option<Digest> {
         let holders = self.bare_holders_of(cx, record, place.lot);
+        let member = self
+            .member(place.host)
+            .filter(|_| place.ticket == record.ticket);
+        if let Some(former) = member.filter(|it| it.has_former_copies && it.receives == 0) {
+            let held = *former
+                .held
+                .as_deref()
+                .filter(|_| record.failure().is_some())?;
+            let wish = Wish {
+                place,
+                is_of_formers: true,
+                departure: Some(number),
+            };
+            return self
+                .clear(cx, (log, record), wish, Cover::Succeeded)
+                .map(|_| held);
+        }
         let leaver = holders.iter().find(|it| it.host == place.host)?;
         let (flows, held) = leaver.tally?;
         // A complete coflow's copy is served and kept even if it is unfinished.

@@ -199,14 +199,21 @@ impl Crew {
         let is_wanted = |&flow: &FlowId| match record.verdict {
             Some(Verdict::Complete) => !is_holder,
             Some(Verdict::Failed(_)) => false,
+            // It may have been the receiver only before the batch was saved, and then no request goes there.
+            None if self.batches.is_some() => true,
+            None if self.awaits_opening(flow) => false,
             // Any other place may have an earlier version.
-            None => self.batches.is_none() && (is_holder || !self.is_reopened(flow)),
+            None => is_holder || !self.is_reopened(flow),
         };
         (supply.flows, supply.tried) = (
             Run::cover(flows.iter().copied().filter(is_wanted)),
             vec![place.host],
         );
         if !supply.flows.is_empty() {
+            if record.verdict.is_none() && ticket == record.ticket && self.batches.is_none() {
+                let relayed = self.holders_mut().relays.entry((place, to)).or_default();
+                relayed.extend(supply.flows.iter().copied().flat_map(Run::flows));
+            }
             cx.tell_member(place.host, place.ticket, ToMember::Supply(supply.into()));
         }
     }

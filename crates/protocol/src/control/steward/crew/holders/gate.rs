@@ -419,7 +419,7 @@ impl Crew {
         self.sort_by_lot(log, &runs)
     }
 
-    fn sort_by_lot(&mut self, log: &Log, runs: &[Run]) -> BTreeMap<HostId, Vec<FlowId>> {
+    pub(super) fn sort_by_lot(&mut self, log: &Log, runs: &[Run]) -> BTreeMap<HostId, Vec<FlowId>> {
         let len = self.shared;
         self.holders_mut().receivers.sort(log, len, runs)
     }

@@ -7,6 +7,8 @@
 //! 1. **No donor deletes anything.** It is only [excused](super::departures), while a whole holder that stays has its tally.
 //! 2. **A whole copy is unwanted only for the receiver's sake,** if that stays. It is retired if a reroute changes its lot.
 
+use std::collections::BTreeSet;
+
 use super::super::Crew;
 use super::gate::Cover;
 use super::plan::{Condition, Holder};
@@ -22,7 +24,7 @@ impl Record {
     /// Whether its lots are handed over in this way. Two copies promise two hosts that are there at the verdict.
     pub fn hands_over(&self) -> bool {
         let is_open = self.verdict.is_none() && self.wanted_copies() == 1;
-        (is_open || self.failure().is_some()) && self.independent.is_none()
+        (is_open && self.independent.is_none()) || self.failure().is_some()
     }
 }
 
@@ -84,6 +86,23 @@ impl Crew {
         })
     }
 
+    /// The lot that has all the flows which this one has ever had, if one does.
+    fn successor_of(&self, lot: &Lot) -> Option<HostId> {
+        let ever = BTreeSet::from_iter(lot.ever().into_iter().flat_map(Run::flows));
+        let has_all = |other: &Lot| {
+            let runs = || other.parts.iter().flat_map(Part::runs);
+            other.flows as usize >= ever.len().max(1)
+                && runs().any(|run| ever.contains(&run.first))
+                && runs()
+                    .flat_map(Run::flows)
+                    .filter(|it| ever.contains(it))
+                    .count()
+                    == ever.len()
+        };
+        let mut lots = self.holders.as_ref()?.lots.iter();
+        Some(*lots.find(|it| has_all(it.1))?.0)
+    }
+
     pub fn is_departed(&self, cx: &Context, host: HostId) -> bool {
         !cx.chain().is_member(host) || self.member(host).is_some_and(|it| it.departure.is_some())
     }
@@ -91,9 +110,8 @@ impl Crew {
     /// A verdict can do without a receiver only if that has all its flows.
     pub(super) fn donor_of(&self, cx: &Context, record: &Record, name: HostId) -> Option<Holder> {
         let holders = self.bare_holders_of(cx, record, name);
-        let is_ready = |(saved, _)| match record.verdict {
-            Some(_) => saved > 0,
-            None => saved == self.flows_of_lot(name),
+        let is_ready = |(saved, _)| {
+            saved > 0 && (record.verdict.is_some() || saved == self.flows_of_lot(name))
         };
         let is_donor = |it: &&Holder| {
             let leaves = it.is_whole && it.condition == Condition::Leaving;
@@ -157,27 +175,24 @@ impl Review<'_> {
                 self.holdings().retire(name, copy.host);
             }
         }
-        for view in lot
-            .copies
-            .iter()
-            .filter(|_| has_failed && lot.past.is_empty())
-        {
-            // A retired copy may have all that is left, and only a whole one can be handed over.
-            let leaves = view
-                .report
-                .as_ref()
-                .is_some_and(|it| it.departure.is_some());
-            if leaves && holders.iter().all(|it| it.host != view.copy.host) {
-                let moved = crew.member(name).map_or(0, |it| it.moved);
-                self.holdings().reinstate(view.copy, moved);
-                break;
-            }
+        if has_failed {
+            self.reinstate_one(lot);
         }
-        if donor.is_some() && !is_under_way {
+        if let Some(donor) = donor.filter(|_| !is_under_way) {
             let hosts = Vec::from_iter(holders.iter().map(|it| it.host));
             let host = self.choose_apart_from_sender(lot, &hosts, &[]);
-            if let Some(host) = host.or_else(|| self.choose(lot, &hosts, &[], false)) {
+            let host = host.or_else(|| self.choose(lot, &hosts, &[], false));
+            if let Some(host) = host {
                 self.place(name, host);
+            }
+            if has_failed && (host.is_none() || lot.setbacks.is_some()) {
+                // A whole copy is fed no more. Once it is retired, its host can take another.
+                let is_short = |it: &&Holder| it.saved.is_some() && it.saved < donor.saved;
+                for copy in copies.iter().filter(is_short) {
+                    if copy.condition == Condition::Sound {
+                        self.holdings().retire(name, copy.host);
+                    }
+                }
             }
         }
         // Nothing tells of a holder that was only paused, when it returns.
@@ -186,5 +201,31 @@ impl Review<'_> {
             true => Outlook::Unsettled,
             false => Outlook::Safe,
         }
+    }
+
+    /// A failed coflow's retired copy may have all that is left. It is then made a whole copy of the lot that its
+    /// flows are in now, since only such a one can be handed over, and the release before this one keeps no other.
+    fn reinstate_one(&mut self, lot: &Lot) -> Option<()> {
+        let (crew, cx, record) = (self.crew, self.cx, self.record);
+        let mut retired = lot
+            .copies
+            .iter()
+            .filter(|it| it.copy.is_retired())
+            .peekable();
+        retired.peek()?;
+        let name = crew.successor_of(lot)?;
+        let holders = crew.bare_holders_of(cx, record, name);
+        let view = retired.find(|view| {
+            let is_needed = view.report.as_ref().is_some_and(|report| {
+                let may_have_as_many =
+                    |it: &Holder| it.answers() && it.saved.is_none_or(|it| it >= report.saved);
+                report.departure.is_some()
+                    || (report.saved > 0 && !holders.iter().any(may_have_as_many))
+            });
+            is_needed && holders.iter().all(|it| it.host != view.copy.host)
+        })?;
+        let moved = crew.member(name)?.moved;
+        self.holdings().reinstate(view.copy, name, moved);
+        Some(())
     }
 }

@@ -26,13 +26,20 @@ impl Crew {
         (to, asked): (HostId, &Borrowing),
         mut lots: BTreeMap<HostId, Vec<FlowId>>,
     ) -> Answer {
+        if let Some(failure) = record
+            .failure()
+            .filter(|_| self.batches.is_none() && asked.takes_unproven.is_none())
+        {
+            return Answer::Error(failure.clone());
+        }
         let is_at_hand = |name| {
             (self.holders_of(cx, record, name).iter())
                 .any(|it| it.0.host == to && it.0.condition != Condition::Stuck)
         };
-        // A failed coflow's holder fetches nothing that it lacks.
-        let has_failed = record.failure().is_some();
-        lots.retain(|&name, _| !asked.needs_share || !is_at_hand(name) || has_failed);
+        // A failed coflow's holder fetches nothing that it lacks, and an open one's copy serves nobody.
+        let has_refused = self.batches.as_ref().is_some_and(|it| it.has_loss_on(to));
+        let lends_all = record.failure().is_some() || goes_by_readings(record) || has_refused;
+        lots.retain(|&name, _| !asked.needs_share || !is_at_hand(name) || lends_all);
         // The flows are taken to be of the coflow's usual size.
         let saved = match record.verdict {
             Some(_) => record.saved,
@@ -150,6 +157,8 @@ impl Crew {
             answers(cx, it.host)
                 && if is_complete {
                     holder_at(it).is_some()
+                } else if goes_by_readings(record) {
+                    (it.lot, it.ticket) == (name, record.ticket)
                 } else {
                     self.serves(**it)
                 }
@@ -176,7 +185,7 @@ impl Crew {
                 self.confirm_member(cx, record, host);
             }
             supply.tried.push(host);
-            supply.is_complete = is_complete;
+            supply.is_complete = is_complete || goes_by_readings(record);
             return cx.tell_member(host, ticket, ToMember::Supply(supply.into()));
         }
         let silent = places
@@ -213,17 +222,16 @@ impl Crew {
     }
 }
 
+/// Whether only its receivers serve its flows, each once the register has recorded it.
+fn goes_by_readings(record: &Record) -> bool {
+    record.verdict.is_none() && record.independent.is_none()
+}
+
 /// The runs must be of one batch.
 pub(super) fn part_of(runs: &[Run]) -> Part {
-    let receives = |run: &Run| Receives {
-        first: run.first.index,
-        stride: run.stride,
-        count: run.count,
-        bytes: None,
-    };
     Part {
         batch: runs[0].first.batch,
-        receives: runs.iter().map(receives).collect(),
+        receives: runs.iter().map(Receives::of).collect(),
         ..Part::default()
     }
 }

@@ -61,6 +61,8 @@ pub struct Holders {
     /// The lots that wait for time to pass, and when to look at them again.
     unsettled: BTreeSet<HostId>,
     review_at: Option<Nanos>,
+    /// The lots whose repair waits for its turn among this host's chores.
+    unrepaired: BTreeSet<HostId>,
     /// The hosts that have failed to take a copy, and when each last did.
     failed_at: BTreeMap<HostId, Nanos>,
     /// Some source has been opened twice, so a copy's disk may have had another version.
@@ -80,6 +82,8 @@ pub struct Holders {
     gate: Gate,
     /// By the holder that lacks the flows, and whether it has asked.
     searches: BTreeMap<(HostId, Ticket, bool), Search>,
+    /// Before the verdict, the flows that each place has been told to send to each receiver since the last reroute.
+    relays: BTreeMap<(Place, HostId), BTreeSet<FlowId>>,
 }
 
 #[derive(Default)]
@@ -131,8 +135,8 @@ struct CopyView {
     /// That of its last share, unless its host may have restarted or missed something since.
     brief_serial: Option<u32>,
     joined_at: Nanos,
-    /// How many of the lot's parts it has been given, and their marks.
-    parts: usize,
+    /// Once it has had a share: how many of the lot's parts it has been given, and their marks.
+    parts: Option<usize>,
     line: Option<Line>,
     /// Its last report on that share.
     report: Option<Box<Report>>,
@@ -214,6 +218,14 @@ impl Holders {
                 lot.parts.push(part);
                 self.stirred.insert(name);
             }
+        }
+    }
+
+    fn keep_batches(&mut self, is_kept: impl Fn(u32) -> bool) {
+        for lot in self.lots.values_mut() {
+            lot.parts.retain(|it| is_kept(it.batch));
+            lot.past.retain(|it| is_kept(it.first.batch));
+            lot.flows = load_of(&lot.parts).flows;
         }
     }
 
@@ -300,7 +312,7 @@ impl Holders {
 impl CopyView {
     /// The lot's parts that it has yet to be given.
     fn next_share(&mut self, all: &[Part]) -> Share {
-        let mut parts = all[std::mem::replace(&mut self.parts, all.len())..].to_vec();
+        let mut parts = all[self.parts.replace(all.len()).unwrap_or(0)..].to_vec();
         stake_out(&mut parts, &mut self.line);
         Share { upto: 0, parts }
     }
@@ -340,12 +352,20 @@ impl Crew {
         }
         let holders = self.holders.get_or_insert_default();
         let is_rerouted = (holders.surveyed..self.shared).any(|at| log.get(at).is_reroute());
-        if holders.surveyed < self.shared {
+        let has_news = holders.surveyed < self.shared;
+        if has_news {
             holders.may_have_versions |= record.unnoted_below > 0;
             holders.survey(log, self.shared);
         }
+        if (has_news || !holders.era.1) && record.verdict.is_some() && self.batches.is_some() {
+            // Its other batches have been dropped or will never be served, so no copy gets them.
+            holders.keep_batches(|it| log.keeps(it));
+        }
         if holders.review_at.take_if(|at| *at <= cx.now()).is_some() {
             holders.stirred.append(&mut holders.unsettled);
+        }
+        if cx.may_begin_chore() {
+            holders.stirred.append(&mut holders.unrepaired);
         }
         // A holder may have left, or be in another rack. A verdict changes what each lot needs.
         let era = (cx.chain().epoch(), record.verdict.is_some());
@@ -370,6 +390,7 @@ impl Crew {
         }
         self.excuse_leavers(cx, log, record);
         if is_rerouted && record.verdict.is_none() {
+            self.stop_standing_in(cx, log);
             self.stand_in_for_senders(cx, log, |_| true);
         }
         self.tend_searches(cx, record);
@@ -415,9 +436,12 @@ impl Crew {
             let is_dropped = |it: &mut CopyView| listed.iter().all(|c| c.micros != it.copy.micros);
             for mut view in lot.copies.extract_if(.., is_dropped) {
                 let (host, ticket) = (view.copy.host, view.copy.ticket(coflow));
-                holders.lot_of.remove(&ticket.micros);
                 view.dismiss_helpers(cx, coflow);
-                cx.tell_member(host, ticket, ToMember::Dropped);
+                // It may be listed with another lot now.
+                if record.has_dropped(host, ticket) {
+                    holders.lot_of.remove(&ticket.micros);
+                    cx.tell_member(host, ticket, ToMember::Dropped);
+                }
                 cx.rewatch(Some(host), None, Watch::Loose);
                 dropped.push((name, ticket));
             }
@@ -445,7 +469,7 @@ impl Crew {
                         copy,
                         brief_serial: None,
                         joined_at: cx.now(),
-                        parts: 0,
+                        parts: None,
                         line: None,
                         report: None,
                         fault: None,
@@ -481,7 +505,7 @@ impl Crew {
     fn copies_on(&self, wanted: impl Fn(HostId) -> bool) -> Vec<(HostId, usize)> {
         let lots = self.holders.iter().flat_map(|it| it.lots.values());
         let views = lots.flat_map(|lot| lot.copies.iter().enumerate());
-        let views = views.filter(|(_, it)| it.parts > 0 && wanted(it.copy.host));
+        let views = views.filter(|(_, it)| it.parts.is_some() && wanted(it.copy.host));
         Vec::from_iter(views.map(|(at, it)| (it.copy.lot, at)))
     }
 

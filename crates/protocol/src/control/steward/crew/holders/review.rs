@@ -10,7 +10,7 @@ use super::plan::{Condition, Holder, Need, Stock, plan};
 use super::standing::answers;
 use super::{Holders, Lot};
 use crate::control::context::Context;
-
+use crate::control::context::turns::Chore;
 use crate::control::record::holdings::{Holdings, LotCopy};
 use crate::control::record::{Log, Record};
 use crate::request::{Code, Error, Verdict};
@@ -51,6 +51,10 @@ pub enum Outlook {
     Busy,
     /// For time to pass.
     Unsettled,
+    /// The same, and its repair has just begun.
+    Repairing,
+    /// For its turn to be repaired.
+    Queued,
 }
 
 impl Crew {
@@ -100,12 +104,19 @@ impl Crew {
                 (holdings.get_or_insert_with(recorded)).take(record.ticket, &clearance);
             }
         }
-        let holders = self.holders_mut();
+        if outlooks.iter().any(|it| it.1 == Outlook::Repairing) {
+            cx.charge_chore();
+        }
+        let (id, holders) = (self.id, self.holders_mut());
         for (name, outlook) in outlooks {
-            if outlook == Outlook::Safe {
-                holders.lots.entry(name).or_default().setbacks = None;
-            } else if outlook == Outlook::Unsettled {
-                holders.look_again(cx, name);
+            match outlook {
+                Outlook::Safe => holders.lots.entry(name).or_default().setbacks = None,
+                Outlook::Busy => {}
+                Outlook::Unsettled | Outlook::Repairing => holders.look_again(cx, name),
+                Outlook::Queued => {
+                    holders.unrepaired.insert(name);
+                    cx.queue_chore(Chore::Repair(id));
+                }
             }
         }
         Ok(holdings)
@@ -228,8 +239,16 @@ impl Review<'_> {
                 // Two copies in one rack are better than one, until another rack can take it.
                 host = host.or_else(|| self.choose(lot, &hosts, &[], false));
             }
-            if let Some(host) = host {
-                self.place(name, host);
+            // A host that leaves has paced its own moves.
+            let is_move = is_exposed || holders.iter().any(|it| it.condition == Condition::Leaving);
+            match host {
+                Some(host) if is_move => self.place(name, host),
+                Some(host) if self.cx.may_begin_chore() => {
+                    self.place(name, host);
+                    return Outlook::Repairing;
+                }
+                Some(_) => return Outlook::Queued,
+                None => {}
             }
         }
         let is_calm = |it: &Holder| matches!(it.condition, Condition::Sound | Condition::Leaving);

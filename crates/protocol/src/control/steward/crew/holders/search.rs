@@ -184,6 +184,20 @@ impl Crew {
         }
     }
 
+    /// A reroute may have given those flows a new sender, whose bytes the old ones must not race. The others are sought again.
+    pub(super) fn stop_standing_in(&mut self, cx: &mut Context, log: &Log) {
+        let (ticket, mut wanted) = (self.ticket(), BTreeMap::<_, BTreeSet<_>>::new());
+        for ((place, to), flows) in std::mem::take(&mut self.holders_mut().relays) {
+            cx.tell_member(place.host, place.ticket, ToMember::Unsupply(ticket));
+            wanted.entry(to).or_default().extend(flows);
+        }
+        for (to, flows) in wanted {
+            let mut lots = self.sort_by_lot(log, &Run::cover(flows));
+            let flows = Run::cover(lots.remove(&to).unwrap_or_default());
+            self.start_search(cx, log, (to, ticket), None, &flows);
+        }
+    }
+
     pub(super) fn tend_searches(&mut self, cx: &mut Context, record: &Record) {
         let mut searches = std::mem::take(&mut self.holders_mut().searches);
         searches.retain(|&(host, ticket, _), search| {
@@ -231,6 +245,12 @@ impl Crew {
             return true;
         }
         let (mut unknown, mut found, mut sent) = (Vec::new(), Vec::new(), BTreeSet::new());
+        if record.failure().is_some() && self.batches.is_some() && seeker.1 != record.ticket {
+            // A copy does not know of batches, and would give the coflow's failure.
+            let message = "the flow's batch was saved, and its last copy is lost";
+            let flows = search.flows.values().flatten().copied().collect();
+            unknown.push((flows, Error::new(Code::DataLost, message), true));
+        }
         for (place, mut flows) in places {
             let host = place.host;
             let Some(List { saved, formers }) =
@@ -240,8 +260,9 @@ impl Crew {
                 continue;
             };
             if formers.is_none() {
-                let message =
-                    format!("host {host} may have the flow on a disk that it cannot read now");
+                let message = format!(
+                    "host {host} may have the flow on a disk that it cannot read now, or runs a release that cannot tell"
+                );
                 unknown.push((flows.clone(), passing(host, message), false));
             }
             let listed = BTreeSet::from_iter(

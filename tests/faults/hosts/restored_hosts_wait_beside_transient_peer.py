@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""docs/operating.md, on a restored host: "It votes once a peer that was not restored answers."
+"""P5: a transient host confirms no restored voter, since it may have missed the cluster's growth.
 
-The three stable hosts are restored from files. A transient host with the same membership runs throughout, and was not restored.
-
-Expected: the flows can be read. Came: every call answers `unavailable`, and says to start a host that is no copy.
-`--control` has that peer join as a stable host.
+The three stable hosts are restored from files, while a transient host runs throughout. Calls must answer `unavailable` and name
+`restore accept`, after which the flow can be read. `--control` has that peer join as a stable host, and needs no operator.
 """
 
 import sys
@@ -23,6 +21,11 @@ with Site(3) as c:
         sh(f"cd {c.home(host)} && cp -a data backup && rm -r data && mv backup data")
     for host in range(3):
         c.start(host)
+    if "--control" not in sys.argv:
+        assert not until(lambda: c.outcome(0, saved[0], 0) != "unavailable", 8)
+        assert "restore accept" in c.call(0, "GET", saved[0])[1]["message"]
+        c.restore("accept")
+        c.must(0, "reload")
     until(lambda: c.check(1, *saved) == "ok", 20)
     read, status = c.check(1, *saved), c.call(0, "GET", saved[0])[1]
 finish(

@@ -1,0 +1,243 @@
+//! Brings together on this host all that a source names.
+//!
+//! A source borrows nothing until all its flows are saved, and keeps nothing while it waits in line for room.
+//! It calls a flow missing only if a reader would be told that it has gone.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use tagflow_api::{CoflowId, FLOW_PREFIX};
+use tagflow_protocol::FlowId;
+use tagflow_protocol::manifest::Source;
+use tagflow_protocol::request::{Code, Error, Location, Response};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::BYTES_PREFIX;
+use super::inquiries::{Hold, Inquiries, Inquiry, Question};
+use crate::engine::fileless::Order;
+use crate::http::App;
+use crate::source::Blob;
+
+/// Before another try at a flow that is unavailable.
+pub const PAUSE: Duration = Duration::from_millis(200);
+/// How many of its flows a source fetches at a time.
+const WINDOW: usize = 256;
+
+/// By path.
+pub type Blobs = FxHashMap<String, Blob>;
+/// A path, and the flow that it names.
+type Wanted = (String, (CoflowId, FlowId));
+type Fetched = (String, Location, Arc<Inquiry>);
+
+/// Keeps a source's flows, and their leases, until it is dropped.
+#[derive(Default)]
+pub struct Keeping {
+    loans: Vec<Arc<Inquiry>>,
+    /// One for each coflow that the source names, except while it waits for a flow to be saved.
+    holds: Vec<Hold>,
+}
+
+pub struct Gathering<'a> {
+    pub app: &'a App,
+    pub all: &'a Inquiries,
+    pub order: &'a Order,
+    pub kept: Keeping,
+}
+
+pub fn fault(code: Code, path: &str, cause: impl std::fmt::Display) -> Error {
+    Error::new(code, format!("source {path:?} {cause}"))
+}
+
+fn paths_of(source: &Source) -> BTreeSet<String> {
+    match source {
+        Source::Extents { extents, .. } => extents.iter().map(|it| it.path.clone()).collect(),
+        Source::Partitioned { path, index } | Source::Ranges { path, index, .. } => {
+            [path.clone(), index.clone()].into()
+        }
+        Source::Slices { prefix, files, .. } => {
+            let names = files.iter().flat_map(|(data, index)| [data, index]);
+            names.map(|name| prefix.clone() + name).collect()
+        }
+        Source::AsUser { .. } | Source::AsReader { .. } => unreachable!("the source is unwrapped"),
+    }
+}
+
+fn flow_named(path: &str) -> Option<(CoflowId, FlowId)> {
+    let (id, rest) = path.strip_prefix(FLOW_PREFIX)?.split_once('/')?;
+    let (batch, index) = rest.split_once('/')?;
+    let id = id
+        .parse()
+        .ok()
+        .filter(|id: &CoflowId| id.get_version_num() == 7)?;
+    Some((
+        id,
+        FlowId {
+            batch: batch.parse().ok()?,
+            index: index.parse().ok()?,
+        },
+    ))
+}
+
+fn flow_of_body(path: &str) -> Option<(CoflowId, FlowId)> {
+    let (batch, _digest) = path.strip_prefix(BYTES_PREFIX)?.rsplit_once('/')?;
+    flow_named(&format!("{FLOW_PREFIX}{batch}/0"))
+}
+
+/// What a reader's refusal means for a source.
+fn unreadable(path: &str, error: Error) -> Error {
+    let fault = |code| fault(code, path, format!("cannot be read: {error}"));
+    match error.code {
+        Code::NoSpace | Code::OverQuota | Code::Overloaded => Error {
+            retry_after_ms: error.retry_after_ms,
+            ..fault(error.code)
+        },
+        Code::Unavailable | Code::WrongHost => fault(Code::Unavailable),
+        Code::HostLost => fault(Code::HostLost),
+        Code::Forbidden => fault(Code::SourceForbidden),
+        // It has gone, or this is why its batch or its coflow failed without it.
+        _ => fault(Code::SourceMissing),
+    }
+}
+
+impl Gathering<'_> {
+    pub fn patience(&self) -> Duration {
+        Duration::from_nanos(self.app.engine.config().control().host_timeout)
+    }
+
+    pub async fn gather(&mut self) -> Result<Blobs, Error> {
+        self.kept.loans.clear();
+        let paths = paths_of(&self.order.source);
+        if let Some(path) = paths
+            .first()
+            .filter(|it| paths.len() == 1 && it.starts_with(BYTES_PREFIX))
+        {
+            return Ok(Blobs::from_iter([(path.clone(), self.body(path).await?)]));
+        }
+        let name = |path: String| match flow_named(&path) {
+            Some(flow) => Ok((path, flow)),
+            None => Err(fault(
+                Code::BadManifest,
+                &path,
+                format!(
+                    "is not {FLOW_PREFIX}ID/BATCH/INDEX: a source names only saved flows, or only files"
+                ),
+            )),
+        };
+        let wanted: Vec<Wanted> = paths.into_iter().map(name).collect::<Result<_, _>>()?;
+        let coflows = Vec::from_iter(BTreeSet::from_iter(wanted.iter().map(|it| it.1.0)));
+        self.hold_leases(&coflows);
+        let (mut blobs, mut elsewhere) = (Blobs::default(), Vec::new());
+        for flow in wanted {
+            match self.saved(&flow, &coflows).await? {
+                Some(location) => _ = blobs.insert(flow.0, Blob::Flow(location)),
+                None => elsewhere.push(flow),
+            }
+        }
+        for (path, location, loan) in Box::pin(self.borrow(&elsewhere)).await? {
+            blobs.insert(path, Blob::Flow(location));
+            self.kept.loans.push(loan);
+        }
+        Ok(blobs)
+    }
+
+    fn hold_leases(&mut self, coflows: &[CoflowId]) {
+        let hold = |&id| self.all.hold(self.app, id, &self.order.caller);
+        self.kept.holds = coflows.iter().map(hold).collect();
+    }
+
+    /// Its call may be repeated after a restart, unless its batch has been saved.
+    async fn body(&self, path: &str) -> Result<Blob, Error> {
+        let is_saved = async {
+            let flow = flow_of_body(path).filter(|_| self.order.has_sum)?;
+            Box::pin(self.all.settled(self.app, &self.order.caller, flow)).await;
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            bytes = self.app.kept_bodies.find(self.order, path) => return Ok(Blob::Memory(bytes)),
+            Some(()) = is_saved => {}
+            () = sleep(self.patience()) => {}
+        }
+        let message = "the bytes that were handed over went with their call";
+        Err(Error::new(Code::SourceMissing, message))
+    }
+
+    /// Waits until a flow is saved, and says where it is if that is here.
+    async fn saved(
+        &mut self,
+        (path, flow): &Wanted,
+        coflows: &[CoflowId],
+    ) -> Result<Option<Location>, Error> {
+        let (order, is_late) = (self.order, self.order.late);
+        let patience = if is_late {
+            Duration::MAX
+        } else {
+            self.patience()
+        };
+        let inquiry =
+            (self.all).inquire(self.app, &order.caller, *flow, Question::Saved { is_late });
+        let mut wait = pin!(timeout(patience, inquiry));
+        let outcome = match timeout(PAUSE, &mut wait).await {
+            Ok(outcome) => outcome,
+            // A wait that lasts holds no lease, since nobody may be left to end it.
+            Err(_) => {
+                self.kept.holds.clear();
+                let outcome = wait.await;
+                self.hold_leases(coflows);
+                outcome
+            }
+        };
+        match outcome.map(|it| it.0) {
+            Ok(Response::Located(location)) => Ok(Some(location)),
+            Ok(Response::Error(error)) => Err(unreadable(path, error)),
+            Ok(_) => Ok(None),
+            Err(_) => {
+                let cause = format!("was not saved within {patience:?}, and is not late");
+                Err(fault(Code::HostLost, path, cause))
+            }
+        }
+    }
+
+    /// Sources that each hold a part of their flows could wait for each other's room. So one that finds too
+    /// little gives all of it back, and such sources go on one at a time.
+    async fn borrow(&self, flows: &[Wanted]) -> Result<Vec<Fetched>, Error> {
+        let may_pass = |it: &Error| it.retry_after_ms.is_some();
+        match self.fetch(flows).await {
+            Err(error) if may_pass(&error) => {}
+            outcome => return outcome,
+        }
+        let (line, since) = (self.all.line(&self.order.caller), Instant::now());
+        let mut moved_at = line.lock().await;
+        let until = since.max(*moved_at) + self.patience();
+        loop {
+            match self.fetch(flows).await {
+                Err(error) if may_pass(&error) && Instant::now() < until => sleep(PAUSE).await,
+                outcome => return outcome.inspect(|_| *moved_at = Instant::now()),
+            }
+        }
+    }
+
+    /// A flow that is elsewhere is borrowed, so no source keeps its flows from being moved.
+    async fn fetch(&self, flows: &[Wanted]) -> Result<Vec<Fetched>, Error> {
+        let fetch = |at: usize| async move {
+            let (path, flow) = &flows[at];
+            match (self.all)
+                .inquire(self.app, &self.order.caller, *flow, Question::Fetch)
+                .await
+            {
+                (Response::Located(location), loan) => Ok((path.clone(), location, loan)),
+                (Response::Error(error), _) => Err(unreadable(path, error)),
+                _ => unreachable!("a flow is located or refused"),
+            }
+        };
+        stream::iter(0..flows.len())
+            .map(fetch)
+            .buffer_unordered(WINDOW)
+            .try_collect()
+            .await
+    }
+}

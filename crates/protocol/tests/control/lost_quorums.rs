@@ -1,0 +1,186 @@
+//! A quorum of a coflow's keepers has lost its state, and the others may have missed any write.
+
+use tagflow_protocol::request::{Call, Code};
+use tagflow_protocol::{HostId, SECOND};
+
+use crate::behind::declare;
+use crate::cluster::*;
+use crate::membership::await_handovers;
+use crate::moves::{admit, ask, isolate};
+
+fn accept(cluster: &mut Cluster, host: HostId) {
+    cluster.on(host, |host, now| host.handle_restore_accepted(now));
+}
+
+#[test]
+fn an_open_coflow_stops_only_if_a_quorum_was_restored_or_wiped() {
+    for (size, quorum) in [(2, 2), (3, 2), (4, 3), (6, 4)] {
+        for (lost, is_wiped) in (1..=size).flat_map(|it| [(it, false), (it.min(size - 1), true)]) {
+            let mut cluster = Cluster::new(size);
+            let id = cluster.id();
+            cluster.ok(0, id, open());
+            cluster.sleep(SECOND);
+            (0..size).for_each(|host| cluster.kill(host));
+            match is_wiped {
+                true => cluster.disks.retain(|&host, _| host >= lost),
+                false => cluster.copies = (0..lost).collect(),
+            }
+            (0..size).for_each(|host| cluster.boot(host));
+            accept(&mut cluster, size - 1);
+            cluster.sleep(10 * SECOND);
+            cluster.copies.clear();
+            (0..size).for_each(|host| cluster.boot(host));
+            let refusal = ask(&mut cluster, 0, &[id], Call::Seal).remove(0).err();
+            assert_eq!(
+                refusal,
+                (lost >= quorum).then_some(Code::Conflict),
+                "{lost} of {size}, {is_wiped}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_restart_hides_that_a_forgotten_verdict_may_exist() {
+    for (steps, is_wiped) in (0..400)
+        .step_by(13)
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut cluster = Cluster::new(3);
+        let ids = admit(&mut cluster, 0);
+        cluster.sleep(SECOND);
+        let backups = cluster.disks.clone();
+        cluster.kill(2);
+        ask(&mut cluster, 0, &ids, Call::Cancel);
+        (0..2).for_each(|host| cluster.kill(host));
+        cluster.disks = backups;
+        match is_wiped {
+            true => cluster.disks.retain(|&host, _| host == 2),
+            false => cluster.copies = vec![0, 1],
+        }
+        (0..3).for_each(|host| cluster.boot(host));
+        if !is_wiped {
+            accept(&mut cluster, 2);
+        }
+        for _ in 0..steps {
+            cluster.step(cluster.now + SECOND);
+        }
+        cluster.copies.retain(|host| cluster.hosts[host].is_copy());
+        (0..3).for_each(|host| cluster.boot(host));
+        cluster.sleep(5 * SECOND);
+        assert_eq!(
+            ask(&mut cluster, 2, &ids, Call::Seal),
+            vec![Err(Code::Conflict); ids.len()],
+            "{steps}, {is_wiped}"
+        );
+    }
+}
+
+#[test]
+fn wiped_founders_learn_that_they_have_voted_before() {
+    let mut cluster = Cluster::new(3);
+    let ids = admit(&mut cluster, 0);
+    cluster.unstarted.extend([0, 1]);
+    (0..2).for_each(|host| cluster.replace(host));
+    assert_eq!(
+        ask(&mut cluster, 2, &ids, Call::Seal),
+        vec![Err(Code::Conflict); ids.len()]
+    );
+}
+
+#[test]
+fn an_acceptance_outlasts_restarts_but_no_backup_of_it_accepts_again() {
+    let mut cluster = Cluster::new(3);
+    (1..3).for_each(|host| cluster.kill(host));
+    accept(&mut cluster, 0);
+    let backup = cluster.disks[&0].clone();
+    (0..3).for_each(|host| cluster.boot(host));
+    cluster.sleep(5 * SECOND);
+    let progress = cluster.hosts[&0].progress();
+    assert!(progress.unwrap().restored_ms > 0);
+    cluster.boot(0);
+    assert!(!cluster.hosts[&0].is_accepting());
+    for is_copy in [false, true] {
+        cluster.disks.insert(0, backup.clone());
+        cluster.copies.extend(is_copy.then_some(0));
+        cluster.boot(0);
+        cluster.on(0, |host, _| {
+            host.handle_witness(progress.filter(|_| !is_copy))
+        });
+        assert!(!cluster.hosts[&0].is_accepting());
+    }
+}
+
+#[test]
+fn a_stable_host_that_has_yet_to_vote_confirms_no_lone_voter() {
+    let mut cluster = Cluster::new(1);
+    cluster.join(1, true);
+    let backup = cluster.disks[&0].clone();
+    cluster.boot(1);
+    while !cluster.hosts[&1].is_confirmed() {
+        cluster.step(cluster.now + 10 * SECOND);
+    }
+    cluster.disks.insert(0, backup);
+    cluster.copies.push(0);
+    cluster.boot(0);
+    assert_eq!(
+        cluster.hosts[&0].chain().tip(),
+        cluster.hosts[&1].chain().tip()
+    );
+    cluster.sleep(10 * SECOND);
+    assert!(cluster.hosts[&0].is_copy());
+}
+
+#[test]
+fn survivors_of_a_lost_quorum_give_the_verdicts_that_they_know_and_no_others() {
+    for size in [3, 4, 6] {
+        let mut cluster = Cluster::new(size);
+        let (left, lost) = (Vec::from_iter(0..size / 3), Vec::from_iter(size / 3..size));
+        let (known, missed) = (admit(&mut cluster, size - 1), admit(&mut cluster, size - 1));
+        let cancelled = ask(&mut cluster, size - 1, &known, Call::Cancel);
+        cluster.sleep(SECOND);
+        isolate(&mut cluster, &left);
+        assert!(
+            ask(&mut cluster, size - 1, &missed, Call::Seal)
+                .iter()
+                .all(Result::is_ok)
+        );
+        lost.iter().for_each(|&host| cluster.kill(host));
+        assert!(!declare(&mut cluster, 0, &lost));
+        accept(&mut cluster, 0);
+        assert!(declare(&mut cluster, 0, &lost), "{size}");
+        cluster.sleep(2_000 * SECOND);
+        assert_eq!(ask(&mut cluster, 0, &known, Call::Status), cancelled);
+        for call in [Call::Status, Call::Cancel, Call::Seal] {
+            assert_eq!(
+                ask(&mut cluster, 0, &missed, call),
+                vec![Err(Code::Conflict); missed.len()]
+            );
+        }
+        assert!(
+            ask(&mut cluster, 0, &missed, Call::Release)
+                .iter()
+                .all(Result::is_ok)
+        );
+        admit(&mut cluster, 0);
+    }
+}
+
+#[test]
+fn a_quorum_outside_the_root_is_given_up_only_just_after_an_acceptance() {
+    let mut cluster = Cluster::new(9);
+    let ids = [(); 8].map(|()| admit(&mut cluster, 0)).concat();
+    let cancelled = ask(&mut cluster, 0, &ids, Call::Cancel);
+    cluster.sleep(SECOND);
+    let left = cluster.hosts[&0].chain().first_root_voters()[..5].to_vec();
+    let lost = Vec::from_iter((0..9).filter(|host| !left.contains(host)));
+    accept(&mut cluster, left[0]);
+    cluster.sleep(700 * SECOND);
+    lost.iter().for_each(|&host| cluster.kill(host));
+    assert!(!declare(&mut cluster, left[0], &lost));
+    accept(&mut cluster, left[0]);
+    cluster.sleep(10 * SECOND);
+    assert!(declare(&mut cluster, left[0], &lost));
+    await_handovers(&mut cluster);
+    assert_eq!(ask(&mut cluster, left[0], &ids, Call::Status), cancelled);
+}

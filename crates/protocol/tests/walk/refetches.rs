@@ -1,0 +1,123 @@
+//! A holder that lacks a flow gets it from wherever it still is.
+
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::reroute::{self, Move, SenderMove};
+use tagflow_protocol::*;
+
+use crate::cluster::{HOP, locate, shuffle, sums_of};
+use crate::stories::after;
+use crate::world::{Start::*, Step::*, Who::*, *};
+
+fn read(w: &mut World, host: HostId, index: u32) -> Result<Option<Digest>, Code> {
+    match w.c.call(host, w.id, locate(0, index)) {
+        Response::Located(found) => Ok(found.digest),
+        Response::Error(error) => Err(error.code),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_stand_ins_bytes_replace_those_that_a_holder_has_passed_on() {
+    for pause in (0..30).map(|it| it * HOP).chain([SECOND]) {
+        for (is_holder, reread_time) in [
+            (true, MILLISECOND),
+            (false, MILLISECOND),
+            (false, 2 * SECOND),
+        ] {
+            let mut w = after(Open, &[Restart(Receiver), Cut(Sender)]);
+            w.c.reread_time = reread_time;
+            let hosts = |from, to| Move {
+                from,
+                to,
+                flow: None,
+            };
+            let mut reroute = reroute::Reroute::default();
+            reroute.receivers.push(hosts(R, STAND_IN));
+            w.c.start(STEWARD, w.id, Call::Reroute { number: 0, reroute });
+            w.c.sleep(pause);
+            w.c.files.insert(format!("data-{S}"), Some(1));
+            let mut reroute = reroute::Reroute::default();
+            reroute.senders.push(SenderMove {
+                hosts: hosts(S, if is_holder { R } else { 0 }),
+                source: None,
+                late: false,
+            });
+            w.c.ok(STEWARD, w.id, Call::Reroute { number: 1, reroute });
+            w.c.sleep(5 * SECOND);
+            w.take(Seal).unwrap();
+            assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+            assert_eq!(read(&mut w, STAND_IN, 0), Ok(sums_of(1).digest));
+        }
+    }
+}
+
+#[test]
+fn a_former_copy_of_a_saved_batch_is_served_though_another_flow_is_lost() {
+    let mut w = after(Independent, &[Reroute, Cut(Receiver), Seal]);
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+    w.c.disks.get_mut(&R).unwrap().flows.pop_first();
+    w.c.replace(STAND_IN);
+    w.heal();
+    w.c.sleep(30 * SECOND);
+    assert_eq!(read(&mut w, STAND_IN, 1), Ok(sums_of(0).digest));
+    assert_eq!(read(&mut w, STAND_IN, 0), Err(Code::DataLost));
+}
+
+#[test]
+fn a_failed_coflows_saved_batch_is_fetched_again_from_an_unchanged_source() {
+    for (version, answer) in [
+        (Some(0), Ok(sums_of(0).digest)),
+        (Some(1), Err(Code::DataLost)),
+        (None, Err(Code::DataLost)),
+    ] {
+        for steps in [
+            &[Cancel][..],
+            &[Cancel, Restart(Sender)],
+            &[Cancel, NewSteward],
+        ] {
+            let mut w = after(Independent, steps);
+            w.c.files.insert(format!("data-{S}"), version);
+            w.c.replace(R);
+            assert_eq!(read(&mut w, R, 0), answer);
+            assert_eq!(read(&mut w, R, 1), Err(Code::DataLost));
+        }
+    }
+}
+
+#[test]
+fn a_saved_batchs_copy_needs_no_proof_by_a_flow_that_is_lost() {
+    let mut w = after(Independent, &[]);
+    let lost = std::mem::take(&mut w.c.files);
+    w.c.replace(R);
+    w.c.sleep(10 * SECOND);
+    w.c.files = lost;
+    w.take(Seal).unwrap();
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+    let disk = w.c.disks.get_mut(&R).unwrap();
+    disk.flows.pop_first();
+    disk.records.clear();
+    w.c.boot(R);
+    assert_eq!(read(&mut w, R, 1), Ok(sums_of(0).digest));
+}
+
+#[test]
+fn a_receiver_from_before_a_batch_was_saved_gives_it_back() {
+    let mut w = after(Independent, &[]);
+    let (number, batch) = (1, shuffle(&[0, 1], &[R]));
+    w.c.queued.insert("data-1".into(), 10 * SECOND);
+    w.c.start(0, w.id, Call::Add { number, batch });
+    w.c.sleep(SECOND);
+    assert_eq!(w.c.disks[&R].flows.len(), 3);
+    w.take(Reroute).unwrap();
+    let flow = locate(1, 0);
+    assert!(matches!(
+        w.c.call(STAND_IN, w.id, flow.clone()),
+        Response::Located(_)
+    ));
+    w.c.files.insert("data-0".into(), None);
+    w.c.replace(STAND_IN);
+    assert!(matches!(
+        w.c.call(STAND_IN, w.id, flow),
+        Response::Located(_)
+    ));
+}

@@ -1,0 +1,13 @@
+# A planted link was sent once its file had been replaced
+
+**Found by** the tester of membership.
+
+**How it showed.** The owner saved a new version by a rename, and the tenant sent the old one.
+
+**Cause.** [Our own fix](links-and-lists-pass-the-check.md) took a file with one link for no hard link.
+
+**Fix.** If the daemon sees the protection off, the number of links does not matter. If it cannot see the setting, the first rule stays, since the stricter one would refuse sound files on protected machines.
+
+**Cost.** With the protection off, a token's private files in shared directories are refused. Each private source reads the setting.
+
+**Tests.** `planted_link_is_sent_once_its_file_is_replaced.py`.

@@ -1,0 +1,16 @@
+# A slow disk of an idle cluster passed for overload
+
+**Found by** the measurements of overload.
+
+**How it showed.** Behind a steady delay of 0.6 s, tiny coflows got `overloaded` at 100 a second.
+
+**Cause.** The [limit](../overload.md) is what ends in a quarter of a second. Under any longer delay it shrinks to its least, whether or not that delay is a queue.
+
+**Fix.** The target rises to 1.5 times the mean time of the last eight transits that began with few under way, and to 1.25 s at most. It falls back once a transit among many takes longer than all of those.
+We first let it raise the time at which a limit begins as well. That would have admitted 2.5 s of a flood, so it was taken out.
+
+**Cost.** Under real overload, stages may take up to 1.25 s in place of 0.25 s, until the target falls back.
+
+**What is left.** A delay of over 1.25 s still passes for overload, as does one in which a hundred coflows begin before the first ends. A delay that starts under load causes refusals for some seconds.
+
+**Tests.** `a_slow_disk_of_an_idle_cluster_is_no_overload` and `a_limit_ends_once_its_refusals_are_seen_to_shorten_no_delay`. `nor_is_a_slow_disk_under_hundreds_of_coflows` is expected to fail.

@@ -1,0 +1,22 @@
+#!/usr/bin/env python3
+"""docs/batches.md: "each batch is saved, fails or is withdrawn on its own".
+
+A dead host's batch sends one file to two hosts, and has a late source. It is rerouted to host 1, which is then asked to keep
+a file. That must not wait for the late source.
+"""
+
+from rig import Cluster, finish
+from streams import Stream
+
+with Cluster(6) as c:
+    c.boot()
+    c.kill(5)
+    s, shared = Stream(c), c.file("shared", b"shared")
+    flows = [{"from": 5, "to": to, "path": shared} for to in (2, 3)]
+    flows.append({"from": 5, "to": 2, "path": c.root + "/late", "late": True})
+    assert s.call("PUT", "/batches/0", {"flows": flows})["state"] == "open"
+    move = {"senders": [{"from": 5, "to": 1, "late": True}]}
+    assert s.call("PUT", "/reroutes/0", move)["state"] == "open"
+    body = {"paths": [c.file("a", b"hello")]}
+    status, answer = c.call(1, "PUT", s.url + "/batches/1/files", body, timeout=40)
+finish(status == 200, f"the keep gave {answer}")
