@@ -86,8 +86,11 @@ def remove_one_disk(faults: Faults, hosts: list[int]) -> None:
     host, start = hosts[0], time.time()
     gone, *others = faults.rng.sample(faults.disks(host), faults.args.disks)
     os.kill(faults.cluster.hosts()[host]["running"]["pid"], signal.SIGTERM)
-    while "running" in faults.cluster.hosts()[host]:
-        time.sleep(0.02)
+    faults.wait_until(
+        lambda: "running" not in faults.cluster.hosts()[host],
+        f"host {host} has not stopped",
+        0.02,
+    )
     for file in faults.files([gone]):
         if file.name.startswith("segment-"):
             shutil.move(file, others[0])

@@ -303,10 +303,24 @@ class Faults:
         self.note("unreadable", hosts, start, "failed disk")
 
     def await_repair(self, host: int) -> None:
-        while time.time() < self.client.give_up:
-            if self.client.once(Call("host", host)).answer.get("handovers_left") == 0:
-                break
-            time.sleep(0.2)
+        def has_caught_up() -> bool:
+            state = self.client.once(Call("host", host)).answer
+            return state.get("handovers_left") == 0
+
+        self.wait_until(has_caught_up, f"host {host} has not caught up", 0.2)
+
+    def wait_until(self, holds: Callable[[], bool], failure: str, pause: float) -> None:
+        """Fails with every host's state and the end of its log, once the clients have given up."""
+        while not holds():
+            if time.time() > self.client.give_up:
+                states = map(self.describe, self.client.hosts)
+                raise TimeoutError("\n".join([failure, *states]))
+            time.sleep(pause)
+
+    def describe(self, host: int) -> str:
+        state = json.dumps(self.client.once(Call("host", host), 4.0).answer)
+        log = Path(self.client.apis[host]).with_name("log").read_text()
+        return "\n".join([f"== host {host}: {state}", *log.splitlines()[-30:]])
 
     def corrupt(self, host: int) -> None:
         for path in self.files(self.disks(host)):

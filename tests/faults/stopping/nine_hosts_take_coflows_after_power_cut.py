@@ -1,9 +1,6 @@
 #!/usr/bin/env python3
 """membership.md: nine stable hosts in three racks take new coflows after a power cut that one of them does not survive."""
 
-import sys
-import time
-
 from addressed import Site
 from pool import until
 from rig import finish
@@ -19,8 +16,6 @@ def completes(host):
 with Site(9) as c:
     c.found(label=lambda host: f" rack=r{host // 3}")
     assert c.settled()
-    # See power_cut_just_after_founding.py.
-    time.sleep(0 if "--at-once" in sys.argv else 5)
     path = c.file("a", b"x" * 100)
     for host in range(9):
         c.kill(host)

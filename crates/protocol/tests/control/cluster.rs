@@ -24,6 +24,9 @@ pub type Forger = Box<dyn FnMut(&Packet) -> Option<Packet>>;
 
 type SavedCopy = (FlowKey, Option<Checksums>);
 
+/// A record's key, its value before a write, and that write's token.
+type Overwrite = (Vec<u8>, Option<Vec<u8>>, Option<u64>);
+
 pub enum Input {
     Packet(HostId, Packet),
     Saved(Piece),
@@ -120,6 +123,8 @@ pub struct Cluster {
     /// Each host that reported an unknown message, its peer, and whether it was the sender.
     pub unknown: BTreeSet<(HostId, HostId, bool)>,
     pub disputed: BTreeSet<CoflowId>,
+    /// The records that each host has written since its last sync.
+    unsynced: BTreeMap<HostId, Vec<Overwrite>>,
     replies: BTreeMap<u64, Response>,
     /// When each host last asked to be woken, by host and by time. Some may be down.
     wake_of: BTreeMap<HostId, Nanos>,
@@ -198,6 +203,7 @@ impl Cluster {
             datagrams: Vec::new(),
             unknown: BTreeSet::new(),
             disputed: BTreeSet::new(),
+            unsynced: BTreeMap::new(),
             replies: BTreeMap::new(),
             wake_of: BTreeMap::new(),
             wakes: BTreeSet::new(),
@@ -298,6 +304,19 @@ impl Cluster {
     pub fn kill(&mut self, host: HostId) {
         self.hosts.remove(&host);
         self.network.forget(host);
+        self.unsynced.remove(&host);
+    }
+
+    /// Kills the host, and takes back the records that it has not seen synced.
+    pub fn cut_power(&mut self, host: HostId) {
+        let records = &mut self.disks.entry(host).or_default().records;
+        for (key, before, _) in self.unsynced.remove(&host).into_iter().flatten().rev() {
+            match before {
+                Some(value) => records.insert(key, value),
+                None => records.remove(&key),
+            };
+        }
+        self.kill(host);
     }
 
     /// Restarts a host with an empty disk.
@@ -466,7 +485,13 @@ impl Cluster {
             Input::Working(token) => self.on(to, |host, now| {
                 host.handle_source_news(now, token, io::SourceNews::Working)
             }),
-            Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
+            Input::Persisted(token) => {
+                let unsynced = self.unsynced.entry(to).or_default();
+                if let Some(at) = unsynced.iter().position(|it| it.2 == Some(token)) {
+                    unsynced.drain(..=at);
+                }
+                self.on(to, |host, now| host.handle_persisted(now, token))
+            }
             Input::Saved(piece) => {
                 let stored = self.disks[&to].flows.get(&piece.key);
                 let mut sums = stored.and_then(|flow| flow.sums).unwrap_or(sums_of(0));
@@ -592,10 +617,11 @@ impl Cluster {
             Output::Persist { .. } if self.writes_left.get(&host) == Some(&0) => {}
             Output::Persist { key, value, token } => {
                 self.writes_left.entry(host).and_modify(|left| *left -= 1);
-                match value {
-                    Some(value) => disk.records.insert(key, value),
+                let before = match value {
+                    Some(value) => disk.records.insert(key.clone(), value),
                     None => disk.records.remove(&key),
                 };
+                (self.unsynced.entry(host).or_default()).push((key, before, token));
                 self.awaited_syncs.extend(token.map(|_| (host, self.now)));
                 token
                     .into_iter()

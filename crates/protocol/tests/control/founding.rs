@@ -1,5 +1,6 @@
 //! New clusters whose founders start late, die early, or are wiped and may found again.
 
+use tagflow_protocol::control::Stats;
 use tagflow_protocol::control::membership::GroupId;
 use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
@@ -125,6 +126,28 @@ fn founders_meet_soon_after_a_cut_of_any_length() {
             cluster.ok(0, id, open());
             let took = cluster.now - healed;
             assert!(took < 4 * SECOND, "{hosts} hosts, {seconds} s: {took} ns");
+        }
+    }
+}
+
+#[test]
+fn a_founder_that_says_it_has_met_the_others_or_caught_up_has_stored_that() {
+    for (hosts, waits_for_gauge) in [1, 3, 9]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        for host in 0..hosts {
+            let (mut cluster, _) = without(hosts, 0);
+            let is_busy = |it: Stats| match waits_for_gauge {
+                true => it.handovers_left > 0,
+                false => it.meeting,
+            };
+            while is_busy(cluster.hosts[&host].stats()) {
+                assert!(cluster.step(10 * SECOND));
+            }
+            cluster.cut_power(host);
+            cluster.boot(host);
+            assert!(cluster.hosts[&host].is_confirmed(), "{host} of {hosts}");
         }
     }
 }

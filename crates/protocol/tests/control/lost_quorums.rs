@@ -184,3 +184,29 @@ fn a_quorum_outside_the_root_is_given_up_only_just_after_an_acceptance() {
     await_handovers(&mut cluster);
     assert_eq!(ask(&mut cluster, left[0], &ids, Call::Status), cancelled);
 }
+
+#[test]
+fn one_acceptance_brings_back_backups_from_any_point_of_the_founding() {
+    for (size, restored) in [(3, 2), (3, 3), (6, 5), (6, 6)] {
+        for step in 0..24 {
+            let mut cluster = Cluster::new(0);
+            cluster.found(size);
+            cluster.sleep(step * step * SECOND / 50_000);
+            (0..restored).for_each(|host| cluster.kill(host));
+            let mut backups = cluster.disks.clone();
+            backups.retain(|&host, _| host < restored);
+            (0..restored).for_each(|host| cluster.boot(host));
+            admit(&mut cluster, 0);
+            (0..size).for_each(|host| cluster.kill(host));
+            cluster.disks.extend(backups);
+            cluster.copies = (0..restored).collect();
+            (0..size).for_each(|host| cluster.boot(host));
+            cluster.sleep(3 * SECOND);
+            accept(&mut cluster, 0);
+            cluster.sleep(30 * SECOND);
+            let left = cluster.total(|it| it.handovers_left);
+            assert_eq!(left, 0, "{restored} of {size}, step {step}");
+            admit(&mut cluster, 0);
+        }
+    }
+}

@@ -79,7 +79,7 @@ pub struct Keeper {
     unsynced: VecDeque<HeldVote>,
     last_token: u64,
     synced_token: u64,
-    /// The latest write of the drain.
+    /// The latest write of a drain, a confirmation or an acceptance.
     settings_token: u64,
     /// Its token for the last write before a recall's latest answer.
     recalled_token: u64,
@@ -195,9 +195,14 @@ impl Keeper {
 
     pub fn set_draining(&mut self, cx: &mut Context, draining: bool) {
         cx.set_draining(draining);
-        self.settings_token = self.next_token();
         let value = draining.then(|| disk::encode(&()));
-        cx.persist(Key::Draining, value, Some(self.settings_token));
+        cx.persist(Key::Draining, value, Some(self.token_for_setting()));
+    }
+
+    /// The host has not caught up until the write with this token is synced.
+    pub fn token_for_setting(&mut self) -> u64 {
+        self.settings_token = self.next_token();
+        self.settings_token
     }
 
     pub fn set_moving(&mut self, cx: &mut Context, is_moving: bool) {

@@ -53,14 +53,14 @@ impl Replica {
         cx.store(Key::Epoch(entry.tip().epoch), &entry);
         self.remember(entry);
         if self.stored_changes >= CHANGES_PER_SNAPSHOT {
-            self.store_snapshot(cx, cx.chain().epoch());
+            self.store_snapshot(cx, cx.chain().epoch(), None);
         }
     }
 
     pub fn replace(&mut self, cx: &mut Context, chain: Arc<Chain>) {
         let before = std::mem::replace(cx.chain_mut(), self.chains.share(chain)).epoch();
         (self.recent, self.recent_changes) = Default::default();
-        self.store_snapshot(cx, before);
+        self.store_snapshot(cx, before, None);
     }
 
     fn remember(&mut self, entry: Entry) {
@@ -75,12 +75,12 @@ impl Replica {
     }
 
     /// The disk has entries up to `last`, which the snapshot replaces.
-    pub fn store_snapshot(&mut self, cx: &mut Context, last: Epoch) {
+    pub fn store_snapshot(&mut self, cx: &mut Context, last: Epoch, token: Option<u64>) {
         let stored = StoredChain {
             snapshot: self.chains.pack(cx.chain()),
             acceptance: cx.lag.acceptance.clone(),
         };
-        cx.persist(Key::Chain, Some(codec::encode(&stored)), None);
+        cx.persist(Key::Chain, Some(codec::encode(&stored)), token);
         for epoch in self.stored + 1..=last {
             cx.erase(Key::Epoch(epoch));
         }

@@ -15,7 +15,7 @@ use super::{
     replica,
 };
 use crate::control::context::{Clients, Context, Epochs, Records, Timer, root};
-use crate::control::disk::{Key, StoredLists};
+use crate::control::disk::{self, Key, StoredLists};
 use crate::control::keeper::Keeper;
 use crate::control::message::membership::{Head, Message, ToVoter};
 use crate::control::mover::Movers;
@@ -165,9 +165,10 @@ impl Membership {
         }
     }
 
-    pub fn store_acceptance(&mut self, cx: &mut Context) {
+    pub fn store_acceptance(&mut self, cx: &mut Context, keeper: &mut Keeper) {
         if cx.acceptance().is_some() {
-            self.replica.store_snapshot(cx, cx.chain().epoch());
+            let token = Some(keeper.token_for_setting());
+            self.replica.store_snapshot(cx, cx.chain().epoch(), token);
         }
     }
 
@@ -432,6 +433,7 @@ impl Membership {
             !cx.lag.has_heard_root
                 || is_voter && !cx.is_sure_of_root()
                 || keeper.recalls_left(cx) > 0
+                || !keeper.settings_synced()
         };
         (self.founding.as_ref()).is_some_and(|it| it.was_empty && is_unsure() && !it.misses_one(cx))
     }
@@ -504,11 +506,12 @@ impl Membership {
             cx.is_provisional = false;
             self.seconders = None;
             cx.confirm();
-            cx.erase(Key::Unconfirmed);
+            cx.persist(Key::Unconfirmed, None, Some(keeper.token_for_setting()));
             true
         } else if cx.is_young() && !cx.is_confirmed() {
             cx.is_provisional = true;
-            cx.store_since(Key::Unconfirmed, &(), cx.running_ms());
+            let value = Some(disk::encode_since(&(), cx.running_ms()));
+            cx.persist(Key::Unconfirmed, value, Some(keeper.token_for_setting()));
             cx.confirm();
             true
         } else {
