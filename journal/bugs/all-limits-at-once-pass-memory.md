@@ -1,18 +1,19 @@
-# A host at several limits at once passes 1 GiB
+# A host at several limits at once passed 1 GiB
 
-**Found by** adding up [the budgets](manifests-exhaust-memory.md). It was a known issue with no test, and is open.
+**Found by** adding up [the budgets](manifests-exhaust-memory.md), and again by CI, where its test failed once with 1,071 MiB.
 
-**How it shows.** One host has 200 stalled readers (116 MiB), and takes coflows of extents until it refuses one (961 MiB). It is then sent two manifests of 500,000 single flows, which it parses and refuses. It peaks at 1,237 to 1,286 MiB in three runs, and at 435 without the extents. Nothing fails unless the machine lacks that memory.
+**How it showed.** One host has 200 stalled readers, and takes coflows of extents until it refuses one. It is then sent two manifests of 500,000 single flows, which it parses and refuses. It peaked at 819 to 1,066 MiB in 24 runs on 32 cores, of which four passed 1,024. With eight manifests it took 1,514 MiB on three cores.
 
-**Cause.** Each use has a budget of its own, and they add up to more than the manual allows: 640 MiB for flows and sources, 256 for the parse, 128 for bodies, 192 for kept and stewarded manifests, 64 for those of calls, about 100 for readers and 96 for unsynced bytes.
+**Cause.** Only 495 MiB were in use before the manifests, and 508 after. glibc gives each thread a heap, and what is freed in one cannot serve another. Any of sixteen threads may parse, so each refused manifest left 115 MiB in another heap. The daemon returned freed memory only after a quiet second. The peak thus depended on whether the client had paused for that long, and on which threads parsed.
 
-**No fix was made.**
+**Wrong guess.** We first blamed the sum of the budgets, and planned one budget for all. With `MALLOC_ARENA_MAX=1` the same eight manifests took 761 MiB, which ruled that out.
 
-| Tried on paper | Why not |
-|---|---|
-| Lower the budgets until their sum fits | The others leave under 200 MiB for flows and sources. Hosts that never come near 1 GiB would refuse two thirds of what they now take |
-| Parse no large body while the host's sources are near their limit | A host takes calls for coflows that it has no part in, and open ones need their batches. It also mends only this mix: the peak before the parse leaves no room for unsynced bytes |
+**Fix.** A thread that is about to parse returns the freed memory of all heaps, if the parse could take the daemon past 512 MiB, and 64 MiB past its size after the last return. So a parse adds its budget to what is in use, and not to what was. The test peaks at 708 to 734 MiB in 16 runs, and at 751 with eight manifests.
 
-What is left to try is one budget that all these uses draw on, with a floor for each. It spans the engine, the front and the store.
+One heap for all threads was not taken, since every allocation of the threads that move bytes would share a lock with the parser.
 
-**Test.** `tests/faults/stopping/all_limits_at_once_pass_memory.py` is expected to fail.
+**Cost.** A thread cannot allocate while its heap is trimmed. That now also happens on a busy host, if it is that large and is sent bodies of over 64 KiB. The eight manifests took 6.9 s, against 5.8.
+
+**Tests.** `all_limits_at_once_pass_memory.py`, unchanged, and `freed_manifests_pass_memory.py`, which took 1,182 and 1,305 MiB without the fix.
+
+**Left.** The budgets still add up to more than 1 GiB, so a host that is also at its limits on records and kept manifests would pass it.

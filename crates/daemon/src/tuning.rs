@@ -1,7 +1,11 @@
 //! What the daemon asks of the kernel's scheduler and of the allocator.
 
 use std::num::NonZero;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use procfs::FromRead;
+use procfs::process::StatM;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use crate::priority::{self, schedule};
@@ -12,6 +16,12 @@ const SLICE: Nanos = MILLISECOND;
 /// Memory is returned after a quiet second, if at least this many passes came before it.
 const QUIET: Nanos = SECOND;
 const PASSES_BEFORE_TRIM: u32 = 64;
+/// A busy daemon returns it too, rather than pass this size by growing a step further.
+const ROOMY_BYTES: usize = 512 << 20;
+const STEP_BYTES: usize = 64 << 20;
+
+/// What was resident just after freed memory was last returned.
+static TRIMMED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Makes the calling thread, and those that it starts, wake on time. Credit covers about a
 /// millisecond, so a thread that waits out another program's time slice leaves the link idle.
@@ -53,6 +63,26 @@ pub fn release(buffer: &mut [u8]) {
     let _ = unsafe { rustix::mm::madvise(start, bytes, rustix::mm::Advice::LinuxDontNeed) };
 }
 
+/// Call it before work that takes up to `bytes`. Each thread has a heap of its own, and cannot use what
+/// was freed in another, so a budget alone lets the daemon grow by that much for each thread.
+pub fn make_room(bytes: usize) {
+    if resident_bytes() + bytes > ROOMY_BYTES.max(TRIMMED_BYTES.load(Relaxed) + STEP_BYTES) {
+        trim();
+    }
+}
+
+fn trim() {
+    // SAFETY: the call has no preconditions.
+    #[cfg(target_env = "gnu")]
+    let _ = unsafe { libc::malloc_trim(0) };
+    TRIMMED_BYTES.store(resident_bytes(), Relaxed);
+}
+
+fn resident_bytes() -> usize {
+    let sizes = StatM::from_file("/proc/self/statm");
+    sizes.map_or(0, |it| it.resident as usize * rustix::param::page_size())
+}
+
 /// Returns freed memory to the system once a busy spell has ended. glibc keeps it otherwise.
 /// That can take a second, in which no thread can allocate, so it waits until no flow moves.
 #[derive(Default)]
@@ -79,9 +109,7 @@ impl Trimmer {
             let worked = std::mem::take(&mut self.links_worked);
             let calm = self.passes - self.mark.1 < PASSES_BEFORE_TRIM && !worked;
             if calm && self.mark.1 >= PASSES_BEFORE_TRIM {
-                // SAFETY: the call has no preconditions.
-                #[cfg(target_env = "gnu")]
-                let _ = unsafe { libc::malloc_trim(0) };
+                trim();
                 self.passes = 0;
             }
             self.passes = self.passes.min(PASSES_BEFORE_TRIM);

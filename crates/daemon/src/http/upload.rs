@@ -118,6 +118,10 @@ impl Uploads {
         if bytes.len() <= SMALL_BODY_BYTES {
             return Ok((parse(bytes)?, None));
         }
+        let parse = move |bytes, needed| {
+            crate::tuning::make_room(needed);
+            parse(bytes)
+        };
         let (pool, tenant) = (&self.threads.pool, || connection.client().tenant());
         // Other bodies are numbers, which take less than their text.
         let measure = match code {
@@ -128,7 +132,7 @@ impl Uploads {
         let first_try = pool.run(tenant(), move || {
             let needed = measure(&bytes);
             match parsing.try_acquire_many_owned(needed.min(PARSED_BYTES + 1) as u32) {
-                Ok(permit) => Break(parse(bytes).map(|value| (value, Some(permit)))),
+                Ok(permit) => Break(parse(bytes, needed).map(|value| (value, Some(permit)))),
                 Err(_) => Continue((needed, bytes, parse)),
             }
         });
@@ -145,7 +149,7 @@ impl Uploads {
         // The parser has the permit, because it goes on if the client leaves.
         let permit = self.parsing.clone().acquire_many_owned(needed as u32).await;
         let parsed = pool
-            .run(tenant(), move || Ok((parse(bytes)?, permit.ok())))
+            .run(tenant(), move || Ok((parse(bytes, needed)?, permit.ok())))
             .await;
         parsed.map_err(|_| Refusal::stopping())?
     }
