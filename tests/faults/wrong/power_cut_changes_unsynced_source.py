@@ -106,7 +106,8 @@ def play(case):
         may_fail and end == read == "source_changed"
     ):
         return []
-    return [f"`{' '.join(case)}` ends {end}, and a read gives {read}"]
+    failure = c.call(FRONT, "GET", url)[1].get("failure")
+    return [f"`{' '.join(case)}` ends {failure or end}, and a read gives {read}"]
 
 
 with Cluster(6) as c:

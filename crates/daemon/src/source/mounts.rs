@@ -172,11 +172,13 @@ pub fn follow_mounts(record: PathBuf) -> io::Result<()> {
     table.refresh();
     drop(table);
     *RECORD.lock().unwrap() = Some((record, None));
+    // Otherwise the next daemon could date a mount after files that this one was asked to send.
+    update_record();
     let follow = move || {
         loop {
-            update_record();
             let _ = await_change(&changes, None);
             TABLE.lock().unwrap().refresh();
+            update_record();
         }
     };
     let builder = std::thread::Builder::new().name("source-mounts".into());

@@ -96,6 +96,8 @@ pub struct Cluster {
     supplies: BTreeMap<(HostId, u64), Vec<SavedCopy>>,
     /// How often sources were read for their digests.
     pub checks: u32,
+    /// That of the last opening which had no sum.
+    pub history: Option<io::History>,
     /// The check of a source with so many parts never ends.
     pub hung_check: Option<u32>,
     /// Copies that cannot be read.
@@ -188,6 +190,7 @@ impl Cluster {
             openings: BTreeMap::new(),
             supplies: BTreeMap::new(),
             checks: 0,
+            history: None,
             hung_check: None,
             reread_time: SYNC,
             unreadable: BTreeSet::new(),
@@ -659,8 +662,10 @@ impl Cluster {
                 check,
                 writers,
                 urgent,
+                history,
                 ..
             } => {
+                self.history = history.or(self.history);
                 let digest_time = self.written.get(&path).copied();
                 let check = check || digest_time.is_some();
                 let lengths = vec![self.flow_bytes; parts as usize];

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::control::positional;
+use crate::{MILLISECOND, Nanos};
 
 /// The most bytes in flight to one peer: a quarter of the smallest queue on the path.
 pub const WINDOW_BYTES: u64 = 64 << 10;
@@ -116,9 +117,24 @@ pub struct Inbound {
     /// The last of those, which are not yet a whole message.
     partial: Vec<u8>,
     early: BTreeMap<u64, Vec<u8>>,
+    /// While there are such, the peer's latest clock reading, and when that came.
+    early_reading: Option<Box<(u32, Nanos)>>,
 }
 
 impl Inbound {
+    /// What the peer's clock reads now, after a datagram with this reading. One that fills a gap may be older
+    /// than the messages that it lets through.
+    pub fn peers_reading(&mut self, now: Nanos, mut reading: u32) -> u32 {
+        if let Some((before, at)) = self.early_reading.take().map(|it| *it) {
+            let moved_on = before.wrapping_add(((now - at) / MILLISECOND) as u32);
+            if moved_on.wrapping_sub(reading) as i32 > 0 {
+                reading = moved_on;
+            }
+        }
+        self.early_reading = (!self.early.is_empty()).then(|| Box::new((reading, now)));
+        reading
+    }
+
     /// Takes a segment, and hands each whole message to `deliver`. Returns whether the segment
     /// was the one expected.
     pub fn receive(

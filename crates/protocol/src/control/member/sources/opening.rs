@@ -24,8 +24,10 @@ impl Sources {
     ) {
         self.pass_over_blocked(cx);
         // A message that was made before this boot may name a call that is long over. Those that waited in a
-        // stream were never sent before, so only the steward's answer to this boot's greeting marks their end.
+        // stream were never sent before, so only a date, or the steward's answer to this boot's greeting, marks their end.
+        let called_at = part.date.map(|it| cx.called_at(it));
         let is_current = match cx.link().is_young(cx.now()) {
+            _ if part.call.is_some() && called_at > Some(cx.link().born_at as i64) => true,
             true => !again && steward.is_some_and(|host| cx.greetings.has_heard(host)),
             false => !again || part.call.is_some(),
         };
@@ -36,7 +38,6 @@ impl Sources {
         if let Some(before) = part.call.and(start) {
             self.note_young_call(cx, before, part.batch);
         }
-        let called_at = part.date.map(|it| cx.called_at(it));
         let (ticket, batch) = (self.ticket, part.batch);
         let key = |index| FlowKey {
             ticket,
