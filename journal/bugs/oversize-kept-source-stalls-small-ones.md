@@ -6,6 +6,8 @@
 
 **Cause,** by reading. Our fix has sources that are short of room take turns. One keeps its turn through all its retries, and nothing sees that it can never fit.
 
-**Fix.** None has been tried yet.
+**Fix.** A turn is one try, and a source's loan waits for room for 1 s instead of 10. Turns of three tries alone still took 38 s, since each kept nearly all the room through that wait.
 
-**Test.** `oversize_kept_source_stalls_small_ones.py`, which is expected to fail.
+**Cost.** A source that is short of room gives back its flows, and fetches them again, up to ten times as often.
+
+**Test.** `oversize_kept_source_stalls_small_ones.py`.

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """A source that can never fit on its sender keeps taking the room, and stalls other coflows' sources that fit.
 
 Promise (A9): a huge coflow cannot block small ones. batches.md: "Sources that are short of room take turns".

@@ -203,7 +203,7 @@ impl Gathering<'_> {
     }
 
     /// Sources that each hold a part of their flows could wait for each other's room. So one that finds too
-    /// little gives all of it back, and such sources go on one at a time.
+    /// little gives all of it back, and such sources go on one at a time. A turn is one try, since its source may never fit.
     async fn borrow(&self, flows: &[Wanted]) -> Result<Vec<Fetched>, Error> {
         let may_pass = |it: &Error| it.retry_after_ms.is_some();
         match self.fetch(flows).await {
@@ -211,13 +211,16 @@ impl Gathering<'_> {
             outcome => return outcome,
         }
         let (line, since) = (self.all.line(&self.order.caller), Instant::now());
-        let mut moved_at = line.lock().await;
-        let until = since.max(*moved_at) + self.patience();
+        let mut left = self.patience();
         loop {
+            let mut moved_at = line.lock().await;
+            let began = Instant::now();
+            let until = (since.max(*moved_at) + self.patience()).min(began + left);
             match self.fetch(flows).await {
                 Err(error) if may_pass(&error) && Instant::now() < until => sleep(PAUSE).await,
                 outcome => return outcome.inspect(|_| *moved_at = Instant::now()),
             }
+            left = left.saturating_sub(began.elapsed());
         }
     }
 

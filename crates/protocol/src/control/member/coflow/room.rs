@@ -292,6 +292,8 @@ impl Member {
     ) {
         // Another host may have room for a copy that a verdict waits for.
         let longest = match self.copy_of.is_some() && !self.is_decided() {
+            // Its source keeps the room of its other flows meanwhile, and will try again in its turn.
+            _ if self.loan.as_ref().is_some_and(|it| it.is_for_sources) => SECOND,
             true => 2 * cx.link().patience(),
             false => LONGEST_WAIT,
         };
