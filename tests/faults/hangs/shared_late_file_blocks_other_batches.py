@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/batches.md: "each batch is saved, fails or is withdrawn on its own".
 
 A dead host's batch sends one file to two hosts, and a late one too. It is rerouted to host 1, which is then asked to keep

@@ -23,7 +23,7 @@ fn add(number: u32, from: &[HostId], to: &[HostId]) -> Call {
 }
 
 /// Each event's batch, and its cause unless it was saved.
-fn events(cluster: &mut Cluster, id: CoflowId) -> Vec<(u32, Option<Code>)> {
+pub fn events(cluster: &mut Cluster, id: CoflowId) -> Vec<(u32, Option<Code>)> {
     let follow = Call::Follow(Following {
         after: 0,
         waits: false,

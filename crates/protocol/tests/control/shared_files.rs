@@ -117,3 +117,38 @@ fn a_source_whose_check_after_a_restart_has_not_ended_still_makes_a_debt() {
     cluster.kill(1);
     assert_eq!(seal(&mut cluster, id), Err(Code::HostLost));
 }
+
+/// Host 1 has two flows of a late file and two of another, and restarts so often. Says whether a later batch is saved.
+fn goes_on_beside_a_shared_late_file(restarts: usize) -> bool {
+    let mut cluster = Cluster::new(8);
+    cluster.caller.is_independent = true;
+    cluster.files.insert("data-7".into(), None);
+    let (id, mut batch) = (cluster.id(), shuffle(&[1, 1, 7, 7], &[2]));
+    for sender in &mut batch.groups[0].senders[2..] {
+        (sender.host, sender.late) = (1, true);
+    }
+    cluster.ok(0, id, open());
+    cluster.kill(1);
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    for _ in 0..restarts {
+        cluster.boot(1);
+        while cluster.stored_bytes(2) == 0 {
+            cluster.sleep(MILLISECOND);
+        }
+    }
+    let (number, batch) = (1, shuffle(&[1], &[3]));
+    cluster.ok(0, id, Call::Add { number, batch });
+    cluster.sleep(20 * SECOND);
+    crate::batches::events(&mut cluster, id) == [(1, None)]
+}
+
+#[test]
+fn a_late_file_that_two_flows_name_holds_up_no_other_batch() {
+    assert!(goes_on_beside_a_shared_late_file(1));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn nor_does_it_if_its_sender_restarts_in_debt() {
+    assert!(goes_on_beside_a_shared_late_file(2), "a known issue");
+}

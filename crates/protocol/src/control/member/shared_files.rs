@@ -102,6 +102,8 @@ pub struct SharedFiles {
     /// The sources whose checks have yet to start, and whether their files may have grown.
     due: BTreeMap<FlowId, bool>,
     noted: Noted,
+    /// The debt may be an earlier boot's, and so for any file.
+    is_inherited: bool,
     is_untold: bool,
 }
 
@@ -218,6 +220,7 @@ impl SharedFiles {
         if is_listed && self.noted == Noted::No {
             self.noted = Noted::Perhaps;
         }
+        self.is_inherited |= is_listed;
         self.is_untold = self.bars_offers();
     }
 
@@ -227,9 +230,10 @@ impl SharedFiles {
         }
     }
 
-    /// Whether another source than this one has named the file.
-    pub fn is_shared(&self, path: u64, first: FlowId) -> bool {
-        (self.seen.get(&path)).is_some_and(|seen| seen.sources.iter().any(|&it| it != first))
+    /// Whether the debt may be for this file of a source that has yet to be opened.
+    pub fn may_be_owed(&self, path: u64, first: FlowId) -> bool {
+        let seen = (self.seen.get(&path)).filter(|it| it.state.is_some() || self.is_inherited);
+        seen.is_some_and(|seen| seen.sources.iter().any(|&it| it != first))
     }
 
     /// Whether the register may have a debt, all of whose checks have begun.
@@ -244,7 +248,7 @@ impl SharedFiles {
         match self.noted {
             Noted::Asked(question) if take(&mut self.is_untold) => Some(Debt::Owed(question)),
             _ if has_opened_all && self.may_be_paid() => {
-                self.noted = Noted::No;
+                (self.noted, self.is_inherited) = (Noted::No, false);
                 Some(Debt::Paid)
             }
             _ => None,

@@ -82,11 +82,16 @@ impl Sources {
         self.own.made()?.shared.take_word(has_opened_all)
     }
 
-    /// A late source with files of its own must not hold up the batches beside it.
+    /// A late source that has no part in the debt must not hold up the batches beside it.
     fn has_opened_all_shared(&self) -> bool {
         let flows_apart = |first: &FlowId| {
             let source = &self.own.sources[first];
-            let is_own = |path| !self.own.shared.is_shared(path ^ self.salt(*first), *first);
+            let is_own = |path| {
+                !self
+                    .own
+                    .shared
+                    .may_be_owed(path ^ self.salt(*first), *first)
+            };
             (source.fingerprint.is_none() && source.paths().into_iter().all(is_own))
                 .then(|| source.parts() as u32)
         };
