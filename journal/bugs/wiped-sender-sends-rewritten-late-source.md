@@ -6,6 +6,6 @@
 
 **Cause.** A late source is newer than its call, so no date vouches for it. Its sum was only on the sender.
 
-**Fix.** The sender tells the steward as soon as it has the sum, which costs a message. The log has it about a second later. `ready` does not wait for that, so a sender that is also the steward can still lose it.
+**Fix.** The sender tells the steward as soon as it has the sum, which costs a message. The log has it about a second later. A sender that was also the steward could still lose it, until [`ready` waited for that](ready-answers-before-sum-is-stored.md).
 
-**Test.** `bytes/wiped_sender_sends_rewritten_late_source.py`. `bytes/wiped_steward_sends_rewritten_late_source.py` is expected to fail.
+**Test.** `bytes/wiped_sender_sends_rewritten_late_source.py` and `bytes/wiped_steward_sends_rewritten_late_source.py`.

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """A late source that is rewritten after its `ready` has answered completes with the later bytes.
 
 Promise (sources.md): "A coflow completes only with the bytes that its files had during their call". "`ready` waits for

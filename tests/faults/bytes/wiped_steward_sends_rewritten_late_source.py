@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
-"""A late source's sender is also its steward, and loses its disk within a second of `ready`. The log lacks the sum, so
-the file is sent as it then is."""
+"""A late source's sender is also its steward, and loses its disk within a second of `ready`. The log must have the sum
+by then, or the file is sent as it then is."""
 
 from rigs.late_rewrite import rewrite_late_source
 

@@ -62,6 +62,10 @@ impl Control {
                 let sights = self.members.look(&mut self.cx, net, &caller, id, &flows);
                 return self.cx.reply(request, sights);
             }
+            Call::LogSums(by) => {
+                let are_logged = self.members.log_sums(&mut self.cx, net, id, by);
+                return self.cx.reply(request, Response::Logged(are_logged));
+            }
             Call::List(selection) => {
                 let found = self.list(selection);
                 return self.cx.reply(request, Response::Listed(found));
@@ -231,6 +235,7 @@ impl Control {
             | Call::Look(_)
             | Call::Issue
             | Call::Permit
+            | Call::LogSums(_)
             | Call::List(_)
             | Call::Accounts
             | Call::Interview(_)

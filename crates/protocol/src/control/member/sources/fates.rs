@@ -18,6 +18,7 @@ impl Sources {
     /// The source's batch is saved with this sum, so it is opened again only for a receiver that asks.
     pub fn let_go(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId, sum: Digest) {
         self.stop_checking(first);
+        self.forget_unlogged(first);
         self.with(first, |source| {
             source.close(cx, tokens, net);
             source.fingerprint = Some(Fingerprint { content: Some(sum) });

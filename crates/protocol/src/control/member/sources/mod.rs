@@ -7,6 +7,7 @@ mod offers;
 mod opening;
 mod sheaves;
 mod summing;
+mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::LazyLock;
@@ -57,6 +58,8 @@ struct Own {
     young_calls: Sparse<VecDeque<summing::YoungCall>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
     absent: Sparse<BTreeSet<FlowId>>,
+    /// Late sources' sums that the log may lack, and when `ready` asked for each.
+    unlogged: Sparse<BTreeMap<FlowId, (Digest, Option<Nanos>)>>,
     witness: Option<Box<Witness>>,
     intake: Intake,
     flows: u32,
@@ -117,6 +120,7 @@ impl Sources {
         let was_complete = std::mem::replace(&mut self.phase, Phase::Complete) == Phase::Complete;
         if let Some(own) = self.own.made() {
             own.shared = SharedFiles::default();
+            own.unlogged.clear();
         }
         // The log takes no more sums, and a receiver that lacks a flow will ask for it.
         let is_idle = |it: &Source| it.is_opening() || it.unnoted_sum().is_some();
@@ -139,7 +143,10 @@ impl Sources {
 
     fn unnoted_sums(&self) -> Vec<SourceSum> {
         let sources = self.own.sources.iter();
-        Vec::from_iter(sources.filter_map(|(&first, it)| Some((first, it.unnoted_sum()?))))
+        let reopened = sources.filter_map(|(&first, it)| Some((first, it.unnoted_sum()?)));
+        let readied = (self.own.unlogged.iter())
+            .filter_map(|(&first, &(sum, asked_at))| asked_at.map(|_| (first, sum)));
+        Vec::from_iter(reopened.chain(readied))
     }
 
     /// Takes what the register says that some sources must sum to, and what receivers know of their flows.
@@ -190,6 +197,7 @@ impl Sources {
             && let Some(fingerprint) = source.fingerprint
         {
             self.own.notes.add(first, Note::Stamp(fingerprint));
+            self.note_unlogged(first);
         }
         if let Some(sum) = new_sum.filter(|_| new_sum != old_sum && self.phase == Phase::Undecided)
         {
@@ -336,6 +344,7 @@ impl Sources {
             self.own.absent.edit(|all| all.remove(&first));
             self.own.shared.take_due(first);
             self.own.notes.add(first, Note::Gone);
+            self.forget_unlogged(first);
         }
     }
 

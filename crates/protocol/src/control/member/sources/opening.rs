@@ -96,6 +96,9 @@ impl Sources {
                     source.open(cx, tokens, net, Phase::Undecided);
                 }
             });
+            if start.is_some() {
+                self.note_unlogged(flow);
+            }
         }
     }
 
