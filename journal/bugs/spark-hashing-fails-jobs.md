@@ -6,6 +6,16 @@
 
 **Cause,** by reading. Our guard hashes values before their combine, so it serializes what stock shuffle never would, and falls back on an identity hash. `Pickles` holds an entry for each item of a tuple. A SQL array is hashed in its order.
 
-**Fix.** Only the first: a stack overflow now counts as any other failure to serialize. Such a job can still be stopped if it loses a map. To hash what is written, after the combine, would remove two of the causes.
+**Worse, found while fixing.** The hash iterated any collection before the writer had it. One that gives its items only once was then empty, so the job's answer was wrong with no fault.
 
-**Tests.** `ObjectCheck` has the chain. The ordeals `long_tuple_exhausts_heap` and `sorted_lists_stop_job` are expected to fail.
+**Fix.**
+
+- The plugin looks only at classes that it knows to hold their contents. At the first other object it stops, and hashes the map's file instead, once that is written (`ReadBack`). If that fails too, the map only counts as changed when it runs again.
+- `Pickles` folds a long tuple's older items into sums, and keeps only those objects in its memo that the pickle refers to again.
+- A SQL array is hashed in any order (`Cells`). A row has no types, so it is known by its layout. Arrays within structs or arrays are still hashed in order.
+
+Plain values are still hashed before their combine. After it, a combine that depends on order, such as keeping the first, would count as a change.
+
+**Cost.** A map with objects of unknown classes also reads and decodes its output, and a pickle is scanned twice. Neither was timed. A combine of such objects that depends on their order now counts as a change. So may a batch in which over a million objects are shared.
+
+**Tests.** `ObjectCheck`, and `clients/spark/ordeals long_tuple_fits other_values_pass`.

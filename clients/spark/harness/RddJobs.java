@@ -1,6 +1,7 @@
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -178,6 +179,34 @@ public final class RddJobs {
             })
         .partitionBy(new InTurn(hasState))
         .map(pair -> Integer.toString(pair._1().number));
+  }
+
+  /** It gives its items only once, and cannot be serialized. */
+  private static final class Cursor extends AbstractCollection<Integer> {
+    private final Iterator<Integer> items;
+
+    Cursor(int item) {
+      items = List.of(item).iterator();
+    }
+
+    @Override
+    public Iterator<Integer> iterator() {
+      return items;
+    }
+
+    @Override
+    public int size() {
+      return 1;
+    }
+  }
+
+  /** Each number is in a {@link Cursor} until its map combines it. */
+  public static JavaRDD<String> usedUp(JavaSparkContext spark, int rows) {
+    return spark
+        .parallelize(IntStream.range(0, rows).boxed().toList(), 12)
+        .mapToPair(n -> new Tuple2<>(n, new Cursor(n)))
+        .aggregateByKey(0, 12, (sum, more) -> more.stream().reduce(sum, Integer::sum), Integer::sum)
+        .map(pair -> pair._2().toString());
   }
 
   /** Reads the same map outputs each time it is called. */

@@ -27,6 +27,7 @@ def cases() -> Iterator[list[str]]:
     others: list[tuple[object, object]] = [
         ((1, 2), (3, 4)),
         ((1, 2), (2, 1)),
+        ([0, 1], [1, 0]),
         ("a", "b"),
         ((1e15,), (1e15 + 1,)),
         ({1: 2, 3: 4}, {1: 4, 3: 2}),

@@ -559,6 +559,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     reruns.harmless_reruns_pass: 4,
     reruns.unseen_moves: 4,
     reruns.other_values_pass: 4,
+    reruns.readings_must_agree: 4,
     reruns.actions_overlap: 4,
     freezes.receivers_host_freezes: 4,
     freezes.executor_pauses_with_daemon_cut_off: 4,
@@ -624,9 +625,7 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     outliving.spare_copies_make_room: 4,
     upkeep.holder_is_cut_off_from_sender: 4,
     readers.corrupt_map_waits_for_its_copy: 4,
-    reruns.split_shuffle_loses_rows: 4,
-    reruns.sorted_lists_stop_job: 4,
-    reruns.long_tuple_exhausts_heap: 4,
+    reruns.long_tuple_fits: 4,
 }
 EVERY_ORDEAL = EXTRA_ORDEALS | ORDEALS
 

@@ -3,7 +3,7 @@
 import time
 
 from harness import halves
-from harness.application import Application, Outcome
+from harness.application import Application, Outcome, Settings
 from harness.kept import NEVER
 from harness.ordeal import ExpectedFailure, Ordeal, counted
 from harness.outliving import ROWS
@@ -27,10 +27,10 @@ def between_halves(bed: Testbed, app: Application, kind: str) -> Outcome:
     return app.run(("second_half",))
 
 
-def in_mid_stage(bed: Testbed, app: Application, shuffles_again: bool) -> Outcome:
+def in_mid_stage(bed: Testbed, app: Application, job: str, *more: bool) -> Outcome:
     app.run(("summon", 3))
     gate = halves.new_gate(bed)
-    app.start(("salted_at_gate", ROWS, str(gate), shuffles_again))
+    app.start((job, ROWS, str(gate), *more))
     halves.await_tasks(gate, 3)
     lose_executors(bed, app, 1, 2)
     (gate / "open").touch()
@@ -40,7 +40,7 @@ def in_mid_stage(bed: Testbed, app: Application, shuffles_again: bool) -> Outcom
 def moved_rows_fail_the_job(ordeal: Ordeal) -> None:
     """Stock shuffle would lose some rows, and give others twice."""
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
-    halves.stopped_for_its_rows(in_mid_stage(bed, app, False))
+    halves.stopped_for_its_rows(in_mid_stage(bed, app, "salted_at_gate", False))
     for kind in "salted", "salted_sql", "in_turn", "timed_in_turn":
         halves.stopped_for_its_rows(between_halves(bed, app, kind))
         counted(app.run(("both_halves",)), ROWS)
@@ -50,7 +50,7 @@ def harmless_reruns_pass(ordeal: Ordeal) -> None:
     """Rows move where only maps have read them, which run again too. Then only bytes differ."""
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
     require(
-        counted(in_mid_stage(bed, app, True), ROWS).events.maps_rerun,
+        counted(in_mid_stage(bed, app, "salted_at_gate", True), ROWS).events.maps_rerun,
         "no map ran again",
     )
     for kind in "keyed", "keyed_sql":
@@ -70,8 +70,10 @@ def moved_rows_were_cached(ordeal: Ordeal) -> None:
     counted(app.run(("both_halves",)), ROWS)
 
 
-def in_mid_iteration(ordeal: Ordeal, kinds: list[str]) -> Application:
-    app = halves.application(ordeal, SETTINGS)
+def in_mid_iteration(
+    ordeal: Ordeal, kinds: list[str], settings: Settings = SETTINGS
+) -> Application:
+    app = halves.application(ordeal, settings)
     halves.passed(app.run(("begin_iterators", ROWS, *kinds)))
     lose_executors(ordeal.bed, app, 1, 2)
     return app
@@ -86,6 +88,7 @@ def iterator_is_stopped(app: Application, number: int) -> None:
 def unseen_moves(ordeal: Ordeal) -> None:
     """Each partition gets as many rows as before."""
     kinds = ["timed_in_turn", "text_in_turn", "own_in_turn", "salted_lists"]
+    kinds.append("other_partners")
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
@@ -98,30 +101,35 @@ def rows_alike_move_unseen(ordeal: Ordeal) -> None:
     raise ExpectedFailure(f"the job gave {outcome.first}")
 
 
-def split_shuffle_loses_rows(ordeal: Ordeal) -> None:
+def readings_must_agree(ordeal: Ordeal) -> None:
     """No row changes its partition, but a filter on its changed value sends it to the other branch."""
-    outcome = in_mid_iteration(ordeal, ["split_flags"]).run(("end_iterator", 0))
-    require("twice" in outcome.first, "it is expected to give some rows twice")
-    raise ExpectedFailure(f"the job gave {outcome.first}")
+    settings = SETTINGS | {
+        # So that the tasks which wait at the gate start first.
+        "spark.shuffle.reduceLocality.enabled": "false",
+        # As before Spark 4.1. Otherwise Spark itself stops the last job.
+        "spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch": "false",
+    }
+    app = in_mid_iteration(ordeal, ["split_flags"], settings)
+    iterator_is_stopped(app, 0)
+    gate = halves.new_gate(ordeal.bed)
+    (gate / "open").touch()
+    counted(app.run(("split_at_gate", ROWS, str(gate))), ROWS)
+    halves.stopped_for_its_rows(in_mid_stage(ordeal.bed, app, "split_at_gate"))
 
 
-def sorted_lists_stop_job(ordeal: Ordeal) -> None:
-    """Only the order within each list differs, so stock shuffle gives the right rows."""
-    iterator_is_stopped(in_mid_iteration(ordeal, ["sorted_lists"]), 0)
-    raise ExpectedFailure("the job was stopped")
-
-
-def long_tuple_exhausts_heap(ordeal: Ordeal) -> None:
+def long_tuple_fits(ordeal: Ordeal) -> None:
     """Stock shuffle takes this row of 60 MB."""
     app = halves.application(ordeal, SETTINGS | {"spark.executor.memory": "1g"})
     app.start(("long_tuple", 30_000_000))
-    await_true("a full heap", lambda: "OutOfMemoryError" in app.log())
-    raise ExpectedFailure("hashing the row filled an executor's heap")
+    await_true("the job", lambda: not app.running() or "OutOfMemory" in app.log(), 600)
+    require("OutOfMemory" not in app.log(), "hashing the row filled a heap")
+    require(halves.passed(app.finish()).first == "30000000", "the row has changed")
 
 
 def other_values_pass(ordeal: Ordeal) -> None:
     """No row goes to another partition."""
     kinds = ["other_flags", "first_flags", "keyed_lists", "own_keyed"]
+    kinds += ["sorted_lists", "used_up"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         outcome = counted(app.run(("end_iterator", number)), ROWS)

@@ -80,6 +80,10 @@ def in_turn(items: Any) -> Any:
     return numbered.partitionBy(WIDTH).values()
 
 
+def now() -> Any:
+    return f.expr("java_method('java.lang.System', 'nanoTime')")
+
+
 def by_key(numbers: Any) -> Any:
     return numbers.keyBy(int).partitionBy(WIDTH).values()
 
@@ -92,8 +96,7 @@ class RowJobs(Jobs):
         numbers = self.spark.sparkContext.range(rows, numSlices=WIDTH)
         # Each attempt of a task reads these in another order.
         mixed = self.spark.range(0, rows, 1, WIDTH).repartition(WIDTH, "id")
-        now = f.expr("java_method('java.lang.System', 'nanoTime')")
-        mixed = mixed.withColumn("now", now).sortWithinPartitions(f.hash("now"))
+        mixed = mixed.withColumn("now", now()).sortWithinPartitions(f.hash("now"))
         kinds = {
             "salted": lambda: salt(numbers, padding),
             "cached": lambda: salt(numbers).cache(),
@@ -118,20 +121,22 @@ class RowJobs(Jobs):
             "alike_in_turn": lambda: in_turn(
                 numbers.map(lambda n: 2.0**44 + n + random.SystemRandom().random() / 2)
             ).map(lambda number: int(number - 2.0**44)),
-            "own_in_turn": lambda: self._own_partitioner(rows, True),
-            "own_keyed": lambda: self._own_partitioner(rows, False),
+            "own_in_turn": lambda: self._from_jvm("ownPartitioner", rows, True),
+            "own_keyed": lambda: self._from_jvm("ownPartitioner", rows, False),
             "salted_lists": lambda: self._lists(mixed, f.floor(f.rand(1) * 99)),
             "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
-            "split_flags": lambda: self._split_flags(rows, now),
+            "split_flags": lambda: self._split_flags(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
+            "other_partners": lambda: self._other_partners(rows),
+            "used_up": lambda: self._from_jvm("usedUp", rows),
             "other_flags": lambda: self._other_flags(rows),
-            "first_flags": lambda: self._first_flags(rows, now).rdd.keys(),
+            "first_flags": lambda: self._first_flags(rows).rdd.keys(),
         }
         return kinds[kind]()
 
-    def _own_partitioner(self, rows: int, has_state: bool) -> Any:
+    def _from_jvm(self, job: str, *arguments: object) -> Any:
         context: Any = self.spark.sparkContext
-        texts = context._jvm.RddJobs.ownPartitioner(context._jsc, rows, has_state)
+        texts = getattr(context._jvm.RddJobs, job)(context._jsc, *arguments)
         return RDD(texts, context, UTF8Deserializer()).map(int)
 
     def _lists(self, numbers: Any, key: Any) -> Any:
@@ -145,16 +150,24 @@ class RowJobs(Jobs):
         numbers = self.spark.range(0, rows, 1, WIDTH).withColumn("flag", flag("id"))
         return numbers.repartition(WIDTH, -f.col("id")).rdd.keys()
 
-    def _first_flags(self, rows: int, now: Any) -> Any:
+    def _other_partners(self, rows: int) -> Any:
+        """Each of five executors joins a number to another stored key, which places it."""
+        fifth = f.udf(lambda n: (n + int(Path.cwd().name)) % 5, "long")
+        numbers = self.spark.range(0, rows, 1, WIDTH).withColumn("fifth", fifth("id"))
+        keys = self.spark.range(5).selectExpr("id as fifth", "-id as key")
+        joined = numbers.join(f.broadcast(keys), "fifth").select("id", "key")
+        return joined.repartition(WIDTH, "key").rdd.keys()
+
+    def _first_flags(self, rows: int) -> Any:
         """Either of a number's two rows may come first."""
         twice = self.spark.range(0, 2 * rows, 1, WIDTH)
         pairs = twice.selectExpr("id div 2 as n", "id % 2 = 0 as flag")
-        mixed = pairs.repartition(WIDTH, -f.col("n")).withColumn("now", now)
+        mixed = pairs.repartition(WIDTH, -f.col("n")).withColumn("now", now())
         return mixed.sortWithinPartitions(f.hash("now")).dropDuplicates(["n"])
 
-    def _split_flags(self, rows: int, now: Any) -> Any:
+    def _split_flags(self, rows: int) -> Any:
         """Both branches read one shuffle."""
-        first = self._first_flags(rows, now)
+        first = self._first_flags(rows)
         some, rest = (
             first.where(it).selectExpr("string(n)") for it in ("flag", "!flag")
         )
@@ -162,8 +175,28 @@ class RowJobs(Jobs):
 
     def _sorted_lists(self, rows: int) -> Any:
         groups = self.spark.range(0, rows, 1, WIDTH).groupBy(f.hash("id") % 999)
-        lists = groups.agg(f.collect_list("id"), f.count("id").alias("n"))
+        others = [f.collect_list(f.col("id").cast(to)) for to in ("int", "string")]
+        lists = groups.agg(f.collect_list("id"), f.count("id").alias("n"), *others)
         return lists.orderBy("n").rdd.values().flatMap(list)
+
+    def _fix_width(self) -> None:
+        self.spark.conf.set("spark.sql.shuffle.partitions", str(WIDTH))
+        self.spark.conf.set("spark.sql.adaptive.coalescePartitions.enabled", "false")
+
+    def split_at_gate(self, rows: int, gate: str) -> list[str]:
+        """One branch has read their shuffle for a broadcast, and the other waits for `gate`."""
+
+        def hold(index: int) -> bool:
+            wait_at(gate, index)
+            return False
+
+        self._fix_width()
+        # The join would add this filter to its own branch, and the two would share no shuffle.
+        first = self._first_flags(rows).where("n is not null")
+        some, rest = (first.where(it).select("n") for it in ("flag", "!flag"))
+        some = self.spark.range(rows).toDF("n").join(f.broadcast(some), "n")
+        held = self.spark.range(0, 3, 1, 3).where(f.udf(hold, "boolean")("id"))
+        return each_once([n for (n,) in held.union(some).union(rest).collect()])
 
     def long_tuple(self, items: int) -> list[str]:
         one = self.spark.sparkContext.range(1, numSlices=1)
@@ -172,8 +205,7 @@ class RowJobs(Jobs):
 
     def begin_iterators(self, rows: int, *kinds: str) -> list[str]:
         """Takes half of the rows of each kind. A kind that is named twice has one shuffle."""
-        self.spark.conf.set("spark.sql.shuffle.partitions", str(WIDTH))
-        self.spark.conf.set("spark.sql.adaptive.coalescePartitions.enabled", "false")
+        self._fix_width()
         shuffles = {kind: self._shuffled(kind, rows, 0) for kind in kinds}
         self._begun = []
         for kind in kinds:

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>A later attempt is a change unless it is shown to stand for the one before: it gave each
  * partition the same rows, or its input is the same and its plan {@link Columns#pinsRows pins them}.
+ * Pinned rows may have other values, so they stand for the old ones only while each is read once.
  */
 final class Attempts {
   private record Rerun(long before, long after, long nextTask) {}
@@ -25,6 +26,8 @@ final class Attempts {
   private final Set<Attempts> inputs = new HashSet<>();
 
   private long changedAt;
+  private long version;
+  private boolean isReadTwice;
 
   synchronized void noteTally(long map, Tally tally) {
     tallies.put(map, tally);
@@ -51,20 +54,36 @@ final class Attempts {
       Rerun rerun = each.next();
       if (tallies.containsKey(rerun.after)) {
         each.remove();
-        if (!isRepeat(rerun, pinsRows)) {
-          noteChange(rerun.nextTask);
-        }
+        judge(rerun, pinsRows);
       }
     }
   }
 
-  private boolean isRepeat(Rerun rerun, BooleanSupplier pinsRows) {
+  private void judge(Rerun rerun, BooleanSupplier pinsRows) {
     Tally before = tallies.get(rerun.before);
     Tally after = tallies.get(rerun.after);
-    if (before == null || !after.hasCountsOf(before)) {
-      return false;
+    if (before != null && after.hasRowsOf(before)) {
+      return;
     }
-    return after.hasRowsOf(before) || rerun.before >= inputsChangedAt() && pinsRows.getAsBoolean();
+    version = Math.max(version, rerun.nextTask);
+    boolean isPinned =
+        before != null
+            && after.hasCountsOf(before)
+            && rerun.before >= inputsChangedAt()
+            && pinsRows.getAsBoolean();
+    if (!isPinned || isReadTwice) {
+      noteChange(rerun.nextTask);
+    }
+  }
+
+  synchronized void noteReadTwice() {
+    isReadTwice = true;
+    noteChange(version);
+  }
+
+  /** Rises whenever a map gives other rows, even pinned ones. */
+  synchronized long version() {
+    return version;
   }
 
   synchronized void noteChange(long nextTask) {

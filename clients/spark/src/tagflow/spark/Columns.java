@@ -34,6 +34,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanExecBase;
 import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec;
 import org.apache.spark.sql.execution.exchange.ReusedExchangeExec;
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
+import org.apache.spark.sql.execution.joins.BaseJoinExec;
 import org.apache.spark.sql.execution.python.EvalPythonExec;
 
 /** Reads from a query's plan how its columns can differ when a task runs again on the same input. */
@@ -98,6 +99,11 @@ final class Columns {
           .mapToObj(at -> worst(rows.stream().map(row -> kind(row.get(at), columns, Kind.UNKNOWN))))
           .toList();
     }
+    if (step instanceof BaseJoinExec) {
+      // Other keys pair a row with others, whose stored columns then differ too.
+      Kind pairing = used(step, columns);
+      columns.replaceAll((id, kind) -> worst(Stream.of(kind, pairing)));
+    }
     Kind made = made(step, columns);
     for (Expression each : list(step.expressions())) {
       if (each instanceof Alias alias) {
@@ -119,11 +125,14 @@ final class Columns {
 
   /** Of the columns that a step makes with no expression of their own. */
   private static Kind made(SparkPlan step, Map<ExprId, Kind> columns) {
-    var used = list(step.expressions()).stream().map(each -> kind(each, columns, Kind.FIXED));
     if (step instanceof BaseAggregateExec || step instanceof EvalPythonExec) {
-      return worst(Stream.concat(used, Stream.of(Kind.LOOSE)));
+      return worst(Stream.of(used(step, columns), Kind.LOOSE));
     }
-    return step instanceof GenerateExec ? worst(used) : Kind.UNKNOWN;
+    return step instanceof GenerateExec ? used(step, columns) : Kind.UNKNOWN;
+  }
+
+  private static Kind used(SparkPlan step, Map<ExprId, Kind> columns) {
+    return worst(list(step.expressions()).stream().map(each -> kind(each, columns, Kind.FIXED)));
   }
 
   private static Kind kind(Expression value, Map<ExprId, Kind> columns, Kind otherwise) {

@@ -4,6 +4,8 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.spark.serializer.SerializerInstance;
@@ -16,7 +18,8 @@ import scala.reflect.ClassTag$;
 
 /**
  * Hashes a row alike in every JVM. It leaves out two things that change with the order of a map's
- * input: the last digits of a double, and the order within a collection.
+ * input: the last digits of a double, and the order within a collection. These <em>details</em>
+ * have a sum of their own.
  */
 final class Digests {
   private static final int DEPTH_MAX = 12;
@@ -27,23 +30,47 @@ final class Digests {
   /** Not a half, or round numbers would lie where the rounding turns. */
   private static final long ROUNDING = 0x9e3779bL;
 
-  /** These collections of Scala's make their items as they are asked for, perhaps without end. */
-  private static final ClassValue<Boolean> IS_LAZY =
+  /**
+   * These collections hold their items. Any other may make them as they are asked for, only once or
+   * without end, or wrap one that does.
+   */
+  private static final Pattern HOLDERS =
+      Pattern.compile(
+          """
+          scala\\.collection\\.(im)?mutable\\.(?!.*(Range|View|Stream|Lazy|anon|Default|Key)).*
+          | org\\.apache\\.spark\\.util\\.collection\\.CompactBuffer
+          | java\\.util\\.((Arrays\\$)?ArrayList | LinkedList | ArrayDeque
+              | (Hash|LinkedHash|Tree)(Map|Set) | ImmutableCollections.*
+              | Collections\\$(Empty|Singleton).*)
+          """,
+          Pattern.COMMENTS);
+
+  private static final ClassValue<Boolean> HOLDS_ITEMS =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-          return type.getName().matches(".*(Range|View|Stream|Lazy).*");
+          return HOLDERS.matcher(type.getName()).matches();
         }
       };
 
-  /** Null once it has failed: a value that the map combines need not be serializable. */
-  private SerializerInstance serializer;
+  /** Null for the job's own objects. */
+  private final SerializerInstance serializer;
 
   private boolean isOpaque;
-  private long doubles;
+  private long details;
 
-  Digests(SerializerInstance serializer) {
+  private Digests(SerializerInstance serializer) {
     this.serializer = serializer;
+  }
+
+  /** It only looks at a row, and gives no summary of one with a class that it does not know. */
+  static Digests ofOriginals() {
+    return new Digests(null);
+  }
+
+  /** It serializes what it does not know, which may change that, or throw. */
+  static Digests ofCopies(SerializerInstance serializer) {
+    return new Digests(serializer);
   }
 
   /** SplitMix64's step. Each field of each row takes one, so it must be cheap. */
@@ -72,7 +99,7 @@ final class Digests {
 
   private long ofDouble(double number) {
     long bits = Double.doubleToLongBits(number);
-    doubles += mix(bits);
+    details += mix(bits);
     return ofRounded(bits);
   }
 
@@ -85,26 +112,64 @@ final class Digests {
       boolean isDouble = Math.abs(number) > 1e-30 && Math.abs(number) < 1e30;
       digest = mix(digest + (isDouble ? ofDouble(number) : row.getLong(field)));
     }
-    int fixed = nulls + row.numFields() * Long.BYTES;
-    return XXH64.hashUnsafeBytes(
-        row.getBaseObject(), row.getBaseOffset() + fixed, row.getSizeInBytes() - fixed, digest);
+    int done = nulls + row.numFields() * Long.BYTES;
+    for (int field = 0; field < row.numFields() && done < row.getSizeInBytes(); field++) {
+      Cells array = Cells.in(row, field, done);
+      if (array != null) {
+        var items = new Items();
+        for (int item = 0; item < array.count(); item++) {
+          items.add(array.digest(item));
+        }
+        digest = ofRange(row, done, array.start(), digest + items.close());
+        done = array.start() + array.size();
+      }
+    }
+    return ofRange(row, done, row.getSizeInBytes(), digest);
+  }
+
+  private static long ofRange(UnsafeRow row, int from, int to, long seed) {
+    return XXH64.hashUnsafeBytes(row.getBaseObject(), row.getBaseOffset() + from, to - from, seed);
+  }
+
+  /** The items of one collection. */
+  private final class Items {
+    private long sum;
+    private long order;
+
+    void add(long digest) {
+      sum += digest;
+      order = mix(order + digest);
+    }
+
+    long close() {
+      details += order;
+      return sum;
+    }
   }
 
   Tally.Summary summarize(Object key, Object value) {
-    doubles = 0;
-    long digest = mix(mix(of(key)) + of(value));
-    return new Tally.Summary(1, digest, doubles);
+    details = 0;
+    long ofKey = of(key);
+    long digest = isOpaque ? 0 : mix(mix(ofKey) + of(value));
+    return isOpaque ? null : new Tally.Summary(1, digest, details);
   }
 
   private long of(Object whole) {
+    long detailsBefore = details;
+    long digest = 0;
     isOpaque = false;
     try {
-      long digest = ofPart(whole, 0);
-      return isOpaque ? ofSerialized(whole) : digest;
+      digest = ofPart(whole, 0);
     } catch (RuntimeException e) {
-      // A user's collection need not give its items.
-      return ofSerialized(whole);
+      // A user's product or row need not give its fields.
+      isOpaque = true;
     }
+    if (!isOpaque || serializer == null) {
+      return digest;
+    }
+    isOpaque = false;
+    details = detailsBefore;
+    return ofSerialized(whole);
   }
 
   private long ofPart(Object part, int depth) {
@@ -122,6 +187,13 @@ final class Digests {
       return ofBytes(bytes, 0, bytes.length);
     } else if (part instanceof double[] numbers) {
       return Arrays.stream(numbers).mapToLong(this::ofDouble).reduce(0, (a, b) -> mix(a + b));
+    } else if (part instanceof long[] numbers) {
+      return Arrays.stream(numbers).reduce(0, (a, b) -> mix(a + b));
+    } else if (part instanceof int[] numbers) {
+      return Arrays.stream(numbers).asLongStream().reduce(0, (a, b) -> mix(a + b));
+    } else if (part instanceof float[] numbers) {
+      var bits = IntStream.range(0, numbers.length).mapToLong(n -> Float.hashCode(numbers[n]));
+      return bits.reduce(0, (a, b) -> mix(a + b));
     }
     isOpaque |= depth == DEPTH_MAX;
     return part == null || isOpaque ? 0 : mix(ofParts(part, depth + 1));
@@ -129,11 +201,8 @@ final class Digests {
 
   private long ofParts(Object parts, int depth) {
     long digest = 0;
-    if (parts instanceof scala.collection.Iterable<?> items) {
-      isOpaque |= IS_LAZY.get(items.getClass());
-      for (var each = items.iterator(); !isOpaque && each.hasNext(); ) {
-        digest += ofPart(each.next(), depth);
-      }
+    if (HOLDS_ITEMS.get(parts.getClass())) {
+      digest = ofItems(parts, depth);
     } else if (parts instanceof Product fields) {
       digest = fields.productPrefix().hashCode();
       for (int field = 0; field < fields.productArity(); field++) {
@@ -147,33 +216,34 @@ final class Digests {
       for (Object field : fields) {
         digest = mix(digest + ofPart(field, depth));
       }
-    } else if (parts instanceof Collection<?> items) {
-      for (Object item : items) {
-        digest += ofPart(item, depth);
-      }
-    } else if (parts instanceof Map<?, ?> map) {
-      for (var entry : map.entrySet()) {
-        digest += mix(mix(ofPart(entry.getKey(), depth)) + ofPart(entry.getValue(), depth));
-      }
     } else {
       isOpaque = true;
     }
     return digest;
   }
 
-  private long ofSerialized(Object whole) {
-    try {
-      if (serializer != null) {
-        // A value may fill most of the heap, so its bytes are not gathered.
-        var sink = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
-        try (var stream = serializer.serializeStream(sink)) {
-          stream.writeObject(whole, ClassTag$.MODULE$.Any());
-        }
-        return mix(sink.getChecksum().getValue());
+  private long ofItems(Object holder, int depth) {
+    var items = new Items();
+    if (holder instanceof scala.collection.Iterable<?> all) {
+      for (var each = all.iterator(); !isOpaque && each.hasNext(); ) {
+        items.add(ofPart(each.next(), depth));
       }
-    } catch (Exception | StackOverflowError e) {
-      serializer = null;
+    } else if (holder instanceof Collection<?> all) {
+      all.forEach(item -> items.add(ofPart(item, depth)));
+    } else if (holder instanceof Map<?, ?> map) {
+      map.forEach((key, value) -> items.add(mix(mix(ofPart(key, depth)) + ofPart(value, depth))));
+    } else {
+      isOpaque = true;
     }
-    return whole.hashCode();
+    return items.close();
+  }
+
+  private long ofSerialized(Object whole) {
+    // A value may fill most of the heap, so its bytes are not gathered.
+    var sink = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
+    try (var stream = serializer.serializeStream(sink)) {
+      stream.writeObject(whole, ClassTag$.MODULE$.Any());
+    }
+    return mix(sink.getChecksum().getValue());
   }
 }

@@ -26,10 +26,12 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
   private final ShuffleWriter<K, V> writer;
   private final ExecutorAgent agent;
   private final Partitioner partitioner;
-  private final int shuffle;
+  private final ShuffleDependency<?, ?, ?> shuffle;
   private final long map;
-  private final Digests digests;
-  private final Tally tally = new Tally();
+  private final Digests digests = Digests.ofOriginals();
+
+  /** Null once a row has come that must be {@link ReadBack read back}. */
+  private Tally tally = new Tally();
 
   /** The record that the writer has taken, until it asks for its partition. */
   private Product2<K, V> taken;
@@ -43,8 +45,7 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
     this.map = map;
     this.agent = agent;
     partitioner = of.partitioner();
-    shuffle = of.shuffleId();
-    digests = new Digests(of.serializer().newInstance());
+    shuffle = of;
     Fields.set(of, "partitioner", new Overheard());
     writer = sparks.get();
   }
@@ -92,16 +93,25 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
           }
         });
     sync();
-    // The driver has this before any question from a task that reads the output.
-    agent.tell(new Tallied(shuffle, map, tally));
   }
 
   private void note(int partition, Product2<K, V> record) {
-    if (record._2() instanceof byte[] batch && partitioner instanceof PythonPartitioner) {
-      tally.add(partition, Pickles.summarize(batch));
-    } else {
-      tally.add(partition, digests.summarize(record._1(), record._2()));
+    if (tally == null) {
+      return;
     }
+    Tally.Summary rows =
+        record._2() instanceof byte[] batch && partitioner instanceof PythonPartitioner
+            ? Pickles.summarize(batch)
+            : digests.summarize(record._1(), record._2());
+    if (rows == null) {
+      tally = null;
+    } else {
+      tally.add(partition, rows);
+    }
+  }
+
+  private File file(String ending) {
+    return Packer.file(Batch.outputName(shuffle.shuffleId(), map) + ending);
   }
 
   /**
@@ -118,7 +128,7 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
   }
 
   private void syncIfOver(int bytes, String ending) throws IOException {
-    File file = Packer.file(Batch.outputName(shuffle, map) + ending);
+    File file = file(ending);
     if (file.length() > bytes) {
       try (var channel = FileChannel.open(file.toPath())) {
         channel.force(false);
@@ -128,7 +138,16 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
 
   @Override
   public Option<MapStatus> stop(boolean success) {
-    return writer.stop(success);
+    // This frees the writer's memory.
+    Option<MapStatus> status = writer.stop(success);
+    if (status.isDefined()) {
+      if (tally == null) {
+        tally = ReadBack.tally(shuffle, map, file(".data"), writer.getPartitionLengths());
+      }
+      // The driver has this before any question from a task that reads the output.
+      agent.tell(new Tallied(shuffle.shuffleId(), map, tally));
+    }
+    return status;
   }
 
   @Override

@@ -98,6 +98,7 @@ final class Outputs extends StatusBase {
   final Ledger ledger;
   final Attempts attempts = new Attempts();
   final Readers readers = new Readers();
+  final Readings readings = new Readings();
   final Caches caches = new Caches();
 
   private long inputsChangedAt;

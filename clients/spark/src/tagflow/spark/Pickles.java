@@ -5,9 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import tagflow.spark.Tally.Summary;
 
 /**
@@ -18,19 +20,77 @@ import tagflow.spark.Tally.Summary;
  * object, so that the sum does not depend on how the rows were batched.
  */
 final class Pickles {
+  /** Only a tuple or a frozen set has more values above one mark. Others come by the thousand. */
+  private static final int LOOSE_MAX = 1 << 14;
+
+  private static final int SHARED_MAX = 1 << 20;
+
   private static final class Value {
     long digest;
-    long doubles;
+    long details;
+
+    /** Of the items that it has been filled with. It is a detail, except for the batch itself. */
+    long order;
   }
 
-  private final List<Value> stack = new ArrayList<>();
+  /** The values above a mark. The oldest are folded into sums, so a long tuple takes no memory. */
+  private static final class Frame {
+    final Deque<Value> loose = new ArrayDeque<>(4);
+    final Value folded = new Value();
+    int count;
+
+    void push(Value value) {
+      if (loose.size() == LOOSE_MAX) {
+        fold(1);
+      }
+      loose.addLast(value);
+    }
+
+    /** Takes off the oldest item, of so many values. */
+    void fold(int width) {
+      long digest = 0;
+      for (int part = 0; part < width; part++) {
+        Value value = loose.removeFirst();
+        digest = Digests.mix(digest + value.digest);
+        folded.details += value.details + value.order;
+      }
+      folded.digest += digest;
+      folded.order = Digests.mix(folded.order + digest);
+      count++;
+    }
+
+    Value foldAll(int width) {
+      if (count > 0 && width > 1) {
+        throw new IllegalArgumentException("too many pairs at once");
+      }
+      while (!loose.isEmpty()) {
+        fold(width);
+      }
+      return folded;
+    }
+  }
+
+  private final Deque<Frame> below = new ArrayDeque<>();
+  private Frame frame = new Frame();
+
+  /** It holds only the values that are {@link #shared}. */
   private final List<Value> memo = new ArrayList<>();
-  private final Deque<Integer> marks = new ArrayDeque<>();
 
-  /** Of what the current opcode has spelled, or taken off the stack. */
-  private long doubles;
+  private final BitSet shared = new BitSet();
+  private int rows;
 
-  private Pickles() {}
+  private Pickles(ByteBuffer in) {
+    while (in.hasRemaining()) {
+      int code = in.get() & 0xff;
+      int at = skipArgument(code, in);
+      if (code == 'h' || code == 'j') {
+        shared.set(Objects.checkIndex(memoIndex(code, in, at), at));
+      }
+    }
+    if (shared.cardinality() > SHARED_MAX) {
+      throw new IllegalArgumentException("too many shared objects");
+    }
+  }
 
   /**
    * Anything but a list that was pickled with protocol 4 or 5 counts as one row. Python's {@code
@@ -38,7 +98,8 @@ final class Pickles {
    */
   static Summary summarize(byte[] pickle) {
     try {
-      return new Pickles().read(ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN));
+      var in = ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN);
+      return new Pickles(in).read(in.rewind());
     } catch (BufferUnderflowException
         | IllegalArgumentException
         | IndexOutOfBoundsException
@@ -48,94 +109,109 @@ final class Pickles {
   }
 
   private Summary read(ByteBuffer in) {
-    for (int rows = 0; ; ) {
+    while (true) {
       int code = in.get() & 0xff;
-      int argument = Math.max(0, argumentBytes(code, in));
-      int at = in.position();
-      int depth = stack.size();
-      in.position(at + argument);
-      doubles = 0;
+      int at = skipArgument(code, in);
       switch (code) {
         case 'G' -> {
           long bits = Long.reverseBytes(in.getLong(at));
-          doubles = Digests.mix(bits);
-          push(Digests.ofRounded(bits));
+          push(Digests.ofRounded(bits), Digests.mix(bits));
         }
         case '.' -> {
-          if (depth != 1 || rows == 0 || in.hasRemaining()) {
+          if (!isAtBatch() || rows == 0 || in.hasRemaining()) {
             throw new IllegalArgumentException("no list of rows");
           }
-          return new Summary(rows, stack.get(0).digest, stack.get(0).doubles);
+          return new Summary(rows, frame.loose.getLast().digest, frame.loose.getLast().details);
         }
-        case ']' -> push(0);
-        case '(' -> marks.push(depth);
+        case ']' -> push(0, 0);
+        case '(' -> {
+          below.push(frame);
+          frame = new Frame();
+        }
         // PROTO and FRAME.
         case 0x80, 0x95 -> {}
         // MEMOIZE, BINGET and LONG_BINGET.
-        case 0x94 -> memo.add(stack.get(depth - 1));
-        case 'h' -> recall(in.get(at) & 0xff);
-        case 'j' -> recall(in.getInt(at));
-        // APPEND and APPENDS.
-        case 'a', 'e' -> {
-          int below = code == 'a' ? depth - 1 : marks.pop();
-          rows += below == 1 ? depth - below : 0;
-          fill(below, 1);
-        }
-        // SETITEMS, ADDITEMS, SETITEM and BUILD.
-        case 'u' -> fill(marks.pop(), 2);
-        case 0x90 -> fill(marks.pop(), 1);
-        case 's' -> fill(depth - 2, 2);
-        case 'b' -> fill(depth - 1, 1);
+        case 0x94 -> memo.add(shared.get(memo.size()) ? frame.loose.getLast() : null);
+        case 'h', 'j' -> frame.push(memo.get(memoIndex(code, in, at)));
+        // APPEND, APPENDS, SETITEM, SETITEMS, ADDITEMS and BUILD.
+        case 'a' -> append(pop(1));
+        case 'e' -> append(popMark());
+        case 's' -> fill(pop(2), 2);
+        case 'u' -> fill(popMark(), 2);
+        case 0x90 -> fill(popMark(), 1);
+        case 'b' -> fill(pop(1), 1);
         // POP and POP_MARK.
-        case '0' -> popTo(depth - 1);
-        case '1' -> popTo(marks.pop());
+        case '0' -> pop(1);
+        case '1' -> popMark();
         // TUPLE and FROZENSET.
-        case 't' -> push(popTo(marks.pop()));
-        case 0x91 -> push(popItems(marks.pop(), 1));
+        case 't', 0x91 -> {
+          Value items = popMark().foldAll(1);
+          push(code == 't' ? items.order : items.digest, items.details);
+        }
         default -> {
-          long spelled = argument == 0 ? 0 : Digests.ofBytes(in.array(), at, argument);
-          push(code + spelled + popTo(depth - parts(code)));
+          int length = in.position() - at;
+          long digest = code + (length == 0 ? 0 : Digests.ofBytes(in.array(), at, length));
+          long details = 0;
+          for (int part = parts(code); part > 0; part--) {
+            Value value = frame.loose.removeLast();
+            digest = Digests.mix(digest + value.digest);
+            details += value.details + value.order;
+          }
+          push(digest, details);
         }
       }
     }
   }
 
-  private void push(long digest) {
+  private boolean isAtBatch() {
+    return below.isEmpty() && frame.loose.size() == 1;
+  }
+
+  private void push(long digest, long details) {
     Value value = new Value();
     value.digest = digest;
-    value.doubles = doubles;
-    stack.add(value);
+    value.details = details;
+    frame.push(value);
   }
 
-  private void recall(int index) {
-    stack.add(memo.get(index));
-  }
-
-  /** Returns a digest of what it took off, and of its order. */
-  private long popTo(int depth) {
-    long digest = 0;
-    while (stack.size() > depth) {
-      Value value = stack.remove(stack.size() - 1);
-      digest = Digests.mix(digest + value.digest);
-      doubles += value.doubles;
+  private Frame pop(int count) {
+    Frame top = new Frame();
+    while (top.loose.size() < count) {
+      top.loose.addFirst(frame.loose.removeLast());
     }
-    return digest;
+    return top;
   }
 
-  /** The same in any order, for items of so many values each. */
-  private long popItems(int depth, int width) {
-    long sum = 0;
-    while (stack.size() > depth) {
-      sum += popTo(stack.size() - width);
-    }
-    return sum;
+  private Frame popMark() {
+    Frame top = frame;
+    frame = below.pop();
+    return top;
   }
 
-  /** Moves what lies above a container into it. */
-  private void fill(int depth, int width) {
-    Value container = stack.get(depth - 1);
-    container.digest += popItems(depth, width);
-    container.doubles += doubles;
+  private void append(Frame items) {
+    fill(items, 1);
+    rows += isAtBatch() ? items.count : 0;
+  }
+
+  /** Puts items of so many values each into the container that they lay above. */
+  private void fill(Frame items, int width) {
+    Value container = frame.loose.getLast();
+    Value added = items.foldAll(width);
+    container.digest += added.digest;
+    container.details += added.details;
+    container.order = Digests.mix(container.order + added.order);
+  }
+
+  private static int memoIndex(int code, ByteBuffer in, int at) {
+    return code == 'h' ? in.get(at) & 0xff : in.getInt(at);
+  }
+
+  /** Returns where it starts. */
+  private static int skipArgument(int code, ByteBuffer in) {
+    int length = Math.max(0, argumentBytes(code, in));
+    int at = in.position();
+    in.position(at + length);
+    return at;
   }
 
   private static int argumentBytes(int code, ByteBuffer in) {

@@ -95,12 +95,20 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
     if (stage.output() != null && get(stage.output()) instanceof Outputs output) {
       output.attempts.noteInput(input.attempts);
     }
-    long changedAt = input.attempts.changedAt();
     var definition = stage.definition();
-    if (request.isWhole() || definition == null && changedAt == 0 && stage.hasEnded()) {
+    if (definition == null) {
+      boolean isHarmless = request.isWhole() || input.attempts.changedAt() == 0;
+      return !stage.hasEnded() ? null : isHarmless ? Boolean.TRUE : new Declined(Messages.ENDED);
+    } else if (!input.readings.agree(stage, definition, input.attempts.version())) {
+      return Readers.stop(request, stage, "another stage had read them");
+    }
+    boolean readsTwice = input.readings.readsTwice(definition.rdd(), request.shuffle());
+    if (readsTwice) {
+      input.attempts.noteReadTwice();
+    }
+    long changedAt = input.attempts.changedAt();
+    if (request.isWhole() && !readsTwice) {
       return true;
-    } else if (definition == null) {
-      return stage.hasEnded() ? new Declined(Messages.ENDED) : null;
     } else if (changedAt > 0 && input.caches.clear(definition.rdd(), request.shuffle(), changedAt)) {
       // Other tasks have gone on reading the old rows from there.
       Declined refusal = Readers.stop(request, stage, "some were cached");

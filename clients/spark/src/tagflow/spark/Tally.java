@@ -6,20 +6,20 @@ import java.io.Serializable;
 final class Tally implements Serializable {
   private static final long serialVersionUID = 2;
 
-  /** Some rows: the sum of their {@link Digests}, and that of their doubles' unrounded ones. */
-  record Summary(int rows, long digests, long doubles) {}
+  /** Some rows: the sum of their {@link Digests}, and that of the details which those omit. */
+  record Summary(int rows, long digests, long details) {}
 
   private long counts;
   private long rows;
-  private long doubles;
-  private long doublesPlaced;
+  private long details;
+  private long detailsPlaced;
 
   void add(int partition, Summary some) {
     long weight = Digests.mix(partition) | 1;
     counts += some.rows * weight;
     rows += some.digests * weight;
-    doubles += some.doubles;
-    doublesPlaced += some.doubles * weight;
+    details += some.details;
+    detailsPlaced += some.details * weight;
   }
 
   /** Whether each partition got as many rows. */
@@ -27,10 +27,10 @@ final class Tally implements Serializable {
     return counts == other.counts;
   }
 
-  /** Whether each partition got the same rows. Doubles are rounded only if some have changed. */
+  /** Whether each partition got the same rows. Details are omitted only if some have changed. */
   boolean hasRowsOf(Tally other) {
     return hasCountsOf(other)
         && rows == other.rows
-        && (doubles != other.doubles || doublesPlaced == other.doublesPlaced);
+        && (details != other.details || detailsPlaced == other.detailsPlaced);
   }
 }
