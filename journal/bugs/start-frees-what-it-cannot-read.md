@@ -17,4 +17,4 @@ To keep the unread bytes and go on would have been gentler, but the flows in the
 **What the first fix broke.** Its tester put a bad sector in the journal's unused padding. That stopped the start, and `--give-up` then left out that file alone. A lone host went on from the journal's other, older file, and gave a coflow a second verdict.
 Padding no longer stops a start, and a journal is given up whole. `give_up_trusts_older_journal.py` and `a_journal_is_given_up_whole` show them.
 
-**Left.** A header that is really damaged within a second of a crash still looks like a torn write.
+**Left.** A header that is really damaged within a second of a crash [can still look like a torn write](damaged-header-passes-for-torn-write.md).

@@ -57,6 +57,17 @@ impl Header {
         Self::read_with(bytes, MAGIC)
     }
 
+    /// The same, or the one that they would start with but for one flipped bit. No two sound headers are that close.
+    pub fn mend(bytes: &[u8]) -> Option<Self> {
+        let found = *bytes.first_chunk::<HEADER_BYTES>()?;
+        let flipped = |bit: usize| {
+            let mut bytes = found;
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            Self::read(&bytes)
+        };
+        Self::read(bytes).or_else(|| (0..8 * HEADER_BYTES).find_map(flipped))
+    }
+
     /// What starts a block of a [reused](crate::segment::reused) file that is no frame.
     pub fn mark(magic: [u8; 8], salt: u64) -> Self {
         Self {

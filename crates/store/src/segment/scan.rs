@@ -84,7 +84,7 @@ fn read_frames(
             tail.end_mark = Some(start);
             break;
         }
-        let (header, stream) = (Header::read(block), layout.stream(id));
+        let (header, stream) = (Header::mend(block), layout.stream(id));
         let Some((header, end)) = header.and_then(|it| Some((it, it.end_in(stream, start)?)))
         else {
             tail.unknown_from.get_or_insert(start);
