@@ -10,7 +10,7 @@
 2. A share's wait was measured by the clock reading of the datagram that completed it. If that one had been overtaken by over 25 ms, as after a slow handshake or a detour, the share seemed to come from the future. Its call then counted as older than any file.
 3. The record of the mounts was saved in the background. A daemon that was killed first left the next to date a mount after its files.
 
-**Fixes.** A call whose date is after the sender's start counts as heard. A datagram that fills a gap takes the later reading of those that waited for it. The record is saved before the daemon serves, which costs a start one sync.
+**Fixes.** A call whose date is after the sender's start counts as heard. A datagram that fills a gap takes the later reading of those that waited for it. The record is saved before the daemon serves, which costs a start one sync. `cut old` then passed 480 tries under the same pauses.
 
 **Wrong guesses.** That a listing of `/sys/fs/ext4` skips entries while others mount: none did in 877,184. That the steward dates a call by the start of its pass: it does not.
 

@@ -81,6 +81,9 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
         started = start => started??,
         () = &mut stop => return Ok(()),
     };
+    let config = engine.config();
+    let tenants_roots = config.tenants.iter().flat_map(|it| &it.roots).flatten();
+    crate::source::note_roots(config.roots.iter().chain(tenants_roots).cloned().collect())?;
     let _ = tokio::time::timeout(LONGEST_MEETING, meet_founders(&engine)).await;
     let mut server = Server::start(engine.clone())?;
     tokio::spawn(follow_mounts(engine.clone()));

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 # Upgrades from 2b4d0621
 """Upgrading a sender from 0.5.0 fails a coflow that it was sending, even one with `await_senders`.
 

@@ -30,7 +30,11 @@ pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -
         let meta = path.symlink_metadata().ok()?;
         let is_moved = (meta.ctime(), meta.ctime_nsec()) != (meta.mtime(), meta.mtime_nsec());
         // What is bound here is renamed in another parent.
-        if is_moved && meta.is_dir() && path.parent().is_some() && mounts::is_point(path) {
+        let is_swapped = |parent| match is_moved {
+            true => mounts::is_point(path),
+            false => is_clients(parent) && mounts::is_bound(path),
+        };
+        if meta.is_dir() && path.parent().is_some_and(is_swapped) {
             return Some(changed_ns(&meta));
         }
         let counts = |parent: &&Path| {

@@ -3,13 +3,14 @@
 
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use tagflow_protocol::io::History;
 use tagflow_protocol::request::Code;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::pinned::Pinned;
-use super::{Fault, Roots, links, unusable};
+use super::{Fault, Roots, links, mounts, unusable};
 use crate::clock;
 
 /// How far two hosts' logical clocks may be apart. The steward answers no call so soon, unless the log has its sums.
@@ -42,6 +43,9 @@ pub(super) struct Call {
     /// They had to be, and it is old enough for a later change to show.
     pub is_past: bool,
     was_disturbed: bool,
+    /// It came while this host had 0.5.0, which took no sum even of a call that it heard. So that its coflow
+    /// resumes, only a sign of a change refuses it, and no mere doubt.
+    precedes_upgrade: bool,
     /// A failed writeback may have gone unheard since.
     is_unwatched: bool,
     /// It is late, and was seen to appear. A sender that had heard the call would know no more.
@@ -57,12 +61,16 @@ impl Call {
             Some(at) => at < looking_since(),
             None => age > Some(MOST_UNWATCHED),
         };
+        let elapsed = Duration::from_nanos(age.unwrap_or(0));
+        let events = mounts::events_within(elapsed);
+        let is_unheard = history.heard_at.is_none() || is_overdue;
         Self {
-            at: (wall.as_nanos() as u64).saturating_sub(age.unwrap_or(0)),
+            at: wall.saturating_sub(elapsed + events.clock_gain).as_nanos() as Nanos,
+            precedes_upgrade: events.has_upgraded,
             binds: age.is_some() && !history.is_late,
             is_past: age > Some(DATE_SLACK) && !history.is_late,
             was_disturbed: history.was_disturbed,
-            is_unwatched: age.is_some() && (history.heard_at.is_none() || is_overdue),
+            is_unwatched: age.is_some() && is_unheard && !events.has_upgraded,
             saw_arrival: absent_at.is_some() && !is_overdue,
         }
     }
@@ -81,7 +89,7 @@ impl Call {
     pub fn check_unmapped(&self, file: &Pinned) -> Result<(), Fault> {
         let cause = "is on tmpfs, where a memory map may have changed it unseen since its call, and its sender had \
                      yet to read it; submit it with `await_senders`, or declare its `crc32c`";
-        match file.may_hide_map {
+        match file.may_hide_map && !self.precedes_upgrade {
             true => Err(unusable(Code::SourceChanged, &file.path, cause)),
             false => Ok(()),
         }
@@ -91,8 +99,14 @@ impl Call {
     pub fn check_way(&self, file: &Pinned, roots: &Roots) -> Result<(), Fault> {
         let cause = "is behind a link, directory or mount that has changed since its call, and its sender had \
                      yet to read it; submit it with `await_senders`, or declare its `crc32c`";
-        let look = || links::last_redirected(Path::new(&*file.path), |it| roots.contain(it));
-        match *file.redirected_ns.get_or_init(look) > self.at + DATE_SLACK {
+        let path = Path::new(&*file.path);
+        let look = || {
+            let is_clients = |it: &Path| roots.contain(it) && !self.precedes_upgrade;
+            links::last_redirected(path, is_clients)
+                .max(roots.above(path).map_or(0, mounts::last_swap))
+        };
+        let known = &file.redirected_ns[usize::from(self.precedes_upgrade)];
+        match *known.get_or_init(look) > self.at + DATE_SLACK {
             true => Err(unusable(Code::SourceChanged, &file.path, cause)),
             false => Ok(()),
         }

@@ -42,7 +42,7 @@ pub use confined::Confined;
 pub use cursor::Cursor;
 pub use fileless::{Blob, Pieces};
 pub use links::resolve;
-pub use mounts::follow_mounts;
+pub use mounts::{follow_mounts, note_roots};
 pub use opened::{Obstacle, Opened};
 pub use opener::Opener;
 pub use place::Place;

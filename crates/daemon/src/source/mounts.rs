@@ -4,9 +4,10 @@
 //! The kernel gives each mounted ext4, XFS or Btrfs a directory in sysfs, whose inode number no later
 //! mount gets before the next boot. It is the same in every mount namespace, unlike a mount's ID.
 //! The kernel does not say when it was made, so the daemon notes when it first sees each. That
-//! record outlasts the daemon and its data disks.
+//! record outlasts the daemon and its data disks. It also dates the other changes that no file's times show.
 
 mod points;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tagflow_protocol::Nanos;
 
 use self::points::MountPoints;
+use self::steps::Steps;
 use crate::clock;
 
 const DIRECTORIES: [&str; 3] = ["/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/btrfs"];
@@ -58,6 +60,14 @@ struct Table {
     failures: BTreeMap<Mount, (u64, SystemTime)>,
     #[serde(default = "MountPoints::as_of_boot")]
     points: MountPoints,
+    /// The inode that each root was last seen to name, and since when, as in [`last_change`].
+    #[serde(default)]
+    roots: BTreeMap<String, (u64, Nanos)>,
+    #[serde(default)]
+    steps: Steps,
+    /// The uptime when a daemon last followed one of 0.5.0, whose record lacks this.
+    #[serde(default = "uptime")]
+    upgraded_at: Duration,
 }
 
 impl Table {
@@ -68,10 +78,21 @@ impl Table {
             boot: BOOT.clone(),
             seen_at: present().map(|mount| (mount, Duration::ZERO)).collect(),
             failures: BTreeMap::new(),
+            roots: BTreeMap::new(),
+            steps: Steps::default(),
+            upgraded_at: Duration::ZERO,
         }
     }
 
+    /// Gives the uptime.
+    fn read_clocks(&mut self) -> Duration {
+        let (uptime, wall) = clock::now_with(|| (uptime(), clock::kernel_time())).1;
+        self.steps.note(uptime, wall.saturating_sub(uptime));
+        uptime
+    }
+
     fn refresh(&mut self) {
+        self.read_clocks();
         self.points
             .refresh(clock::kernel_time().as_nanos() as Nanos);
         let dated = |mount| {
@@ -141,6 +162,50 @@ pub(super) fn last_change(path: &Path) -> Nanos {
 
 pub(super) fn is_point(path: &Path) -> bool {
     current().points.has(path)
+}
+
+/// Whether it shows a part of a file system, and so a directory that could be swapped unseen.
+pub(super) fn is_bound(path: &Path) -> bool {
+    current().points.is_bound(path)
+}
+
+/// When a root was last seen to have become another directory, as in [`last_change`]. It may wait for a disk.
+pub(super) fn last_swap(root: &Path) -> Nanos {
+    let Ok(inode) = root.metadata().map(|it| it.ino()) else {
+        return 0;
+    };
+    let roots = &mut TABLE.lock().unwrap().roots;
+    let seen = (roots.entry(root.to_string_lossy().into())).or_insert((inode, 0));
+    if seen.0 != inode {
+        *seen = (inode, clock::kernel_time().as_nanos() as Nanos);
+    }
+    seen.1
+}
+
+/// Records which directories these are, on a thread since one may hang. Call it after [`follow_mounts`].
+pub fn note_roots(roots: Vec<PathBuf>) -> io::Result<()> {
+    let note = move || {
+        roots.iter().for_each(|root| _ = last_swap(root));
+        update_record();
+    };
+    std::thread::Builder::new().spawn(note).map(drop)
+}
+
+/// What has happened to this machine since some moment.
+pub(super) struct Events {
+    /// How far the clock that dates files may have stepped forward.
+    pub clock_gain: Duration,
+    /// A daemon of 0.5.0 has given way to a later release.
+    pub has_upgraded: bool,
+}
+
+pub(super) fn events_within(age: Duration) -> Events {
+    let mut table = TABLE.lock().unwrap();
+    let then = table.read_clocks().saturating_sub(age);
+    Events {
+        clock_gain: table.steps.gain_since(then),
+        has_upgraded: table.upgraded_at > then,
+    }
 }
 
 fn current() -> MutexGuard<'static, Table> {

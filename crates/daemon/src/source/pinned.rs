@@ -93,8 +93,8 @@ pub(super) struct Pinned {
     cold: AtomicBool,
     /// Its file system's, once the syncer has looked.
     pub mount: OnceLock<Option<Mount>>,
-    /// When its path was last seen to be redirected, once that has been asked.
-    pub redirected_ns: OnceLock<u64>,
+    /// When its path was last seen to be redirected, once that has been asked: for a call after an upgrade, and for one before.
+    pub redirected_ns: [OnceLock<u64>; 2],
 }
 
 impl Pinned {
@@ -164,7 +164,7 @@ impl Pinned {
             shows_writers,
             cold: AtomicBool::new(false),
             mount: OnceLock::new(),
-            redirected_ns: OnceLock::new(),
+            redirected_ns: Default::default(),
         };
         Ok((file, Arc::new(pinned)))
     }

@@ -208,6 +208,11 @@ impl Roots {
         self.find(path).is_some()
     }
 
+    /// The root that has a file, as it is configured.
+    pub(super) fn above<'a>(&'a self, path: &'a Path) -> Option<&'a Path> {
+        Some(&self.find(path)?.0.written)
+    }
+
     /// Opens a regular file.
     pub(super) fn open(&self, path: &str, wait: Wait) -> Result<File, Fault> {
         let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);

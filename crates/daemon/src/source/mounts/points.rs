@@ -17,6 +17,9 @@ struct Point {
     shows: u64,
     /// When that was first seen, on the clock that dates files.
     since: Nanos,
+    /// It shows only a part of its file system.
+    #[serde(skip)]
+    is_bound: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -34,21 +37,34 @@ impl MountPoints {
         self.0.contains_key(&*path.to_string_lossy())
     }
 
+    pub fn is_bound(&self, path: &Path) -> bool {
+        (self.0.get(&*path.to_string_lossy())).is_some_and(|it| it.is_bound)
+    }
+
     /// Reads the kernel's table, and dates every difference `now`.
     pub fn refresh(&mut self, now: Nanos) {
-        let mut found = BTreeMap::from_iter(self.0.keys().map(|path| (path.clone(), 0u64)));
+        let mut found =
+            BTreeMap::from_iter(self.0.keys().map(|path| (path.clone(), (0u64, false))));
         for mount in tagflow_store::mount_table() {
-            let shows = found
+            let (shows, is_bound) = found
                 .entry(mount.point.to_string_lossy().into())
                 .or_default();
             let numbers = [*shows, mount.device].map(u64::to_le_bytes);
             let bytes = [numbers.as_flattened(), mount.root.as_os_str().as_bytes()].concat();
             *shows = checksum(CrcAlgorithm::Crc64Nvme, &bytes);
+            *is_bound = mount.root.parent().is_some();
         }
-        for (path, shows) in found {
-            if self.0.get(&path).is_none_or(|it| it.shows != shows) {
-                self.0.insert(path, Point { shows, since: now });
-            }
+        for (path, (shows, is_bound)) in found {
+            let same = self.0.get(&path).filter(|it| it.shows == shows);
+            let since = same.map_or(now, |it| it.since);
+            self.0.insert(
+                path,
+                Point {
+                    shows,
+                    since,
+                    is_bound,
+                },
+            );
         }
         (self.0).retain(|_, it| it.shows != 0 || now < it.since + MEMORY);
     }
