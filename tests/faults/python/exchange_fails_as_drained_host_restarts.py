@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An Exchange that has gone round a draining host fails with `draining` when that host is stopped and started.
 
 Promise (I37; 78c8dc2b): a shuffle goes on past a drain, and past a lost host.

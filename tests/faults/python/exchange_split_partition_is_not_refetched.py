@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After a passing drain, a finished Exchange's partition is never sent again when its host, which ran no map, dies.
 
 Promise (I38; clients/python/README.md): "A reader has the partition sent again from the maps' files."

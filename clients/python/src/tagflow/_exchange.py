@@ -249,7 +249,7 @@ class Exchange:
                 stocks = self._client.inventory(self.coflow, timeout=deadline.left)
                 missing = {flows.batch for it in stocks for flows in it.missing}
                 raise MapsLostError(sorted(missing or self._parked_at or senders))
-            if _lost.silent_hosts(status):
+            if _trial.silent_hosts(status):
                 # A seal now could complete on a dead receiver's word, and no map can be run again after that.
                 time.sleep(_PAUSE_SECONDS)
                 status = self._unless_failed(deadline)
@@ -316,16 +316,17 @@ class Exchange:
     def _add(
         self, map: int, sender: Sender, sizes: list[int], deadline: Deadline
     ) -> None:
-        """Gives the partitions of hosts that have left the cluster, or would refuse them for a drain, to the others."""
+        """Gives the partitions of hosts that have left the cluster, or may refuse them for a drain, to the others."""
         client = self._client
         while True:
             hosts = list(self.hosts)
             named = {*hosts, sender.host}
-            draining = _trial.draining_stranger(client, self.coflow, named, deadline)
-            if draining == sender.host:
-                message = f"host {draining} is draining, so write the map on another"
-                raise DrainingError(Problem(DrainingError.code, message, draining))
-            if (able := named - {draining}) == named:
+            here = sender.host
+            unfit = _trial.unfit_strangers(client, self.coflow, here, named, deadline)
+            if here in unfit:
+                message = f"host {here} is draining, so write the map on another"
+                raise DrainingError(Problem(DrainingError.code, message, here))
+            if (able := named - unfit) == named:
                 receivers = [Receiver(*it) for it in zip(hosts, sizes, strict=True)]
                 batch = [Shuffle([sender], receivers)]
                 try:
@@ -344,7 +345,7 @@ class Exchange:
         partition = within(partition, self.partitions, "partition")
         flows = [FlowRange(partition, batch=number) for number in range(self.maps)]
         client, deadline = self._client, Deadline(timeout)
-        with refetching(client, self.coflow, partition, deadline):
+        with refetching(client, self.coflow, partition, self.maps, deadline):
             return client.read_many_into(
                 self.coflow,
                 *flows,

@@ -18,6 +18,7 @@ from ._files import MapFiles
 from ._refusals import ConflictError, DecidedError, SourceForbiddenError
 from ._relay import relayed
 from ._spool import Spool, publish
+from ._trial import silent_hosts
 from ._types import Move, Source, Status
 
 _NO_HOST = 2**32 - 1
@@ -25,10 +26,6 @@ _NO_HOST = 2**32 - 1
 _MOST_RELAYS = 8
 # For a host to hear of a release, and free what it had reserved.
 _FREEING_SECONDS = 0.1
-
-
-def silent_hosts(status: Status) -> set[int]:
-    return {trouble.host for trouble in status.troubles if trouble.kind == "silent"}
 
 
 def parking_hosts(status: Status) -> set[int]:
@@ -98,7 +95,7 @@ def _stand_ins(
 def _has_room(
     client: Client, coflow: str, host: int, size: int, deadline: Deadline
 ) -> bool:
-    if _trial.refusal(client, coflow, [host], size, deadline):
+    if not isinstance(_trial.ask(client, coflow, [host], size, deadline), Status):
         return False
     time.sleep(_FREEING_SECONDS)
     return True

@@ -1,7 +1,7 @@
 """How a finished shuffle's partition is read though no host has it any more."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 from ._client import Client
@@ -15,7 +15,7 @@ _LOOK_SECONDS = 2.0
 
 @contextmanager
 def refetching(
-    client: Client, coflow: str, partition: int, deadline: Deadline
+    client: Client, coflow: str, partition: int, maps: int, deadline: Deadline
 ) -> Iterator[None]:
     """Waits for the verdict. Then, and until the block ends, it has the partition sent again if that is lost."""
     is_over = threading.Event()
@@ -23,7 +23,7 @@ def refetching(
 
     def look() -> None:
         status = client.wait(coflow, timeout=deadline.left)
-        _fetch_again(client, status, partition, refused, deadline)
+        _fetch_again(client, status, partition, maps, refused, deadline)
 
     def keep_looking() -> None:
         while not is_over.wait(_LOOK_SECONDS):
@@ -43,6 +43,7 @@ def _fetch_again(
     client: Client,
     status: Status,
     partition: int,
+    maps: int,
     refused: set[int],
     deadline: Deadline,
 ) -> None:
@@ -55,7 +56,7 @@ def _fetch_again(
     if not lost:
         return
     stocks = client.inventory(status.id, timeout=deadline.left)
-    if any(_has(lot, partition) for it in stocks for lot in it.lots or [it]):
+    if len(_maps_at_hand(stocks, partition)) == maps:
         return
     holders = [holder for holders in lost for holder in holders]
     refused |= {it.host for it in holders if it.state == "blocked"}
@@ -69,8 +70,13 @@ def _fetch_again(
             client.reroute(status.id, receivers=moves, timeout=deadline.left)
 
 
-def _has(lot: Stock, partition: int) -> bool:
-    return not lot.missing and any(
-        partition in range(it.index, it.index + it.count * it.stride, it.stride)
+def _maps_at_hand(stocks: Iterable[Stock], partition: int) -> set[int]:
+    """Each map chooses its own receivers, so a partition's pieces may be on several hosts."""
+    return {
+        it.batch
+        for stock in stocks
+        for lot in stock.lots or [stock]
+        if not lot.missing
         for it in lot.saved
-    )
+        if partition in range(it.index, it.index + it.count * it.stride, it.stride)
+    }

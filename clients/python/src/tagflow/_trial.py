@@ -7,14 +7,14 @@ from ._client import Client
 from ._deadline import Deadline
 from ._errors import RefusedError
 from ._refusals import DrainingError
-from ._types import Flow
+from ._types import Flow, Status
 
 _NO_BATCH = 2**32 - 1
 
 
-def refusal(
+def ask(
     client: Client, coflow: str, hosts: Iterable[int], size: int, deadline: Deadline
-) -> RefusedError | None:
+) -> RefusedError | Status:
     """It submits a flow of this size on each host, whose source never comes."""
     trial, path = client.new_id(timeout=deadline.left), f"{coflow}/{_NO_BATCH}/0"
     flows = [
@@ -22,11 +22,11 @@ def refusal(
         for host in hosts
     ]
     try:
-        client.submit(trial, flows, lease_ms=10_000, timeout=deadline.left)
+        status = client.submit(trial, flows, lease_ms=10_000, timeout=deadline.left)
     except RefusedError as error:
         return error
     client.release(trial, timeout=deadline.left)
-    return None
+    return status
 
 
 @functools.lru_cache(256)
@@ -35,16 +35,33 @@ def members(_coflow: str) -> set[int]:
     return set()
 
 
-def draining_stranger(
-    client: Client, coflow: str, hosts: set[int], deadline: Deadline
-) -> int | None:
-    """One of these hosts that would refuse the coflow for a drain."""
-    while strangers := hosts - members(coflow):
-        error = refusal(client, coflow, strangers, 0, deadline)
-        if not isinstance(error, DrainingError):
+@functools.lru_cache(256)
+def _silent(_coflow: str) -> set[int]:
+    """The hosts that have kept one of this process's trials waiting. They are not asked again."""
+    return set()
+
+
+def silent_hosts(status: Status) -> set[int]:
+    return {trouble.host for trouble in status.troubles if trouble.kind == "silent"}
+
+
+def unfit_strangers(
+    client: Client, coflow: str, sender: int, hosts: set[int], deadline: Deadline
+) -> set[int]:
+    """Some of these hosts that may refuse the coflow for a drain. One that is silent may return with one."""
+    known, silent = members(coflow), _silent(coflow)
+    while strangers := hosts - known:
+        if not (unfit := strangers & silent - {sender}):
+            answer = ask(client, coflow, strangers, 0, deadline)
+            if isinstance(answer, Status):
+                unfit = silent_hosts(answer) - {sender}
+                silent.update(unfit)
+            elif isinstance(answer, DrainingError):
+                unfit = strangers & {answer.problem.host}
+        if not unfit:
             break
         stocks = client.inventory(coflow, timeout=deadline.left)
-        members(coflow).update([stock.host for stock in stocks])
-        if error.problem.host not in members(coflow):
-            return error.problem.host
-    return None
+        known.update([stock.host for stock in stocks])
+        if unfit := unfit - known:
+            return unfit
+    return set()
