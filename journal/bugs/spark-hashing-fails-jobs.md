@@ -12,7 +12,7 @@
 
 - The plugin looks only at classes that it knows to hold their contents. At the first other object it stops, and hashes the map's file instead, once that is written (`ReadBack`). If that fails too, the map only counts as changed when it runs again.
 - `Pickles` folds a long tuple's older items into sums, and keeps only those objects in its memo that the pickle refers to again.
-- A SQL array is hashed in any order (`Cells`). A row has no types, so it is known by its layout. Arrays within structs or arrays are still hashed in order.
+- SQL's arrays are hashed in any order, and doubles are rounded within them and within structs (`Cells`). A row has no types, so those are known by their layout.
 
 Plain values are still hashed before their combine. After it, a combine that depends on order, such as keeping the first, would count as a change.
 

@@ -15,6 +15,7 @@ No test of the rows can be right both ways. Take a map that gives the keys 0 to 
 - The SQL plan pins each row to its partition, and the input has not changed (`Columns`). Any step or expression that it does not know gives no proof.
 
 A shuffle holds no reference to its plan, and `Dataset.rdd` has no execution ID to find one by. So a session extension reads each plan, and the shuffle is matched by the partitioning object that its closure has captured (`Exchanges`).
+That second proof [was unsound, and is gone](spark-split-shuffle-loses-rows.md).
 
 `MapWriter` now overhears the writer's own call of the partitioner, so a user's is asked only once. Reads of only some maps, as in adaptive local reads, now ask for admission too.
 

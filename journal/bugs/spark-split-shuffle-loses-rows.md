@@ -3,19 +3,17 @@
 **Found by** the third tester of the connectors.
 
 **How it showed.** A join with `dropDuplicates` was read by two branches, with opposite filters. One executor was killed between them. The query lost 108 to 221 of 2,000 rows, and doubled others. Stock shuffle does so too.
+The next tester showed the same through a broadcast, a finished stage, two tasks that each read a whole shuffle, a `sample`, and slices of a `collect_list`.
 
-**Cause,** by reading. `Columns.pinsRows` looks only below the exchange, and lets a value of `first` change.
+**Cause.** The guard had two shortcuts and a gap. A map could give other values if its SQL plan pinned each row to its partition. A task that read a whole shuffle was not checked. And a stage that had finished with the old output was never compared with one that read the new.
 
-**Fix.** All of an action's readings of a shuffle must see one version of it (`Readings`). If one stage reads a row twice, by its RDDs' lineage, pinned rows with other values count as changed.
-If another stage, a broadcast or a subquery has read an older version, the job is stopped, since Spark would not run that again.
+**What failed.** I first kept the pins, for shuffles that are read only once, and closed a hole in joins: one on a chosen value had doubled 12,000 of 60,000 rows. But values that are each right alone need not be right together, as two slices of a list show. No rule on columns covers that.
 
-**The same mistake elsewhere.** A broadcast join on a value that may differ pairs a row with another, whose columns passed for fixed. A shuffle by those doubled 12,000 of 60,000 rows. A join's columns are now no firmer than its keys.
-By reading, Hive and JDBC scans are not affected: `Columns` does not know them, so they pin nothing.
+**Fix.** Both shortcuts are gone, with the session extension that read plans. So the kind of scan, such as Hive or JDBC, no longer matters. A rerun is a change unless each partition gets the same rows.
+If another stage, a broadcast or a subquery of the same action has read an older version, the job is stopped, since Spark would not run that again (`Readings`).
 
-**Why the pins stay.** Without them, every `dropDuplicates` and `first` after a shuffle would fail with its executor, where Spark 3.5 gives the right rows. And the broadcast would still be wrong, since the old guard saw nothing amiss in it.
+**What is left.** A stage of an earlier action is not compared.
 
-**What is left.** A stage of an earlier action is not compared. Nor can any guard on maps make two readings agree on a `first` that each takes for itself among several maps' rows: by reading, stock Spark can differ there with no fault.
-
-**Cost.** Such a job now fails if it loses an unkept map whose values differ, even where no filter depends on them. That includes the side of a skewed join that is read again for each part of the other.
+**Cost.** A job whose `first`, `dropDuplicates` or own function gives other values now fails if it loses an unkept map after giving results, or between two stages that read it. Spark 3.5 goes on, and is often right. Spark 4.3 stopped our test's `collect` by itself.
 
 **Tests.** `clients/spark/ordeals readings_must_agree unseen_moves`.

@@ -20,9 +20,9 @@ from harness import (
     versions,
     width,
 )
-from harness.application import PLUGIN, Application, Job, Settings
+from harness.application import PLUGIN, Application, Job, Outcome, Settings
 from harness.judge import BULK, GATE, Judge
-from harness.testbed import Failure, Testbed, require, testbed
+from harness.testbed import Failure, Testbed, in_time, require, testbed
 
 # Slow enough for a fault to land inside a transfer.
 LINK_GBPS = 0.2
@@ -76,8 +76,15 @@ def rdds(judge: Judge) -> None:
 
 def metrics_and_verdicts(judge: Judge) -> None:
     """Spark's counts agree with stock shuffle's and the daemons', and each stage is one coflow."""
-    known, before = len(judge.app.coflows()), judge.bed.counter("bytes_saved")
-    events = judge.on_tagflow(judge.run(BULK)).events
+
+    def pull() -> tuple[int, int, Outcome] | None:
+        """A stage that finds all its blocks in deposits has no coflow."""
+        known, before = len(judge.app.coflows()), judge.bed.counter("bytes_saved")
+        outcome = judge.on_tagflow(judge.run(BULK))
+        return (known, before, outcome) if judge.app.coflows()[known:] else None
+
+    known, before, outcome = in_time("it had a coflow", pull)
+    events = outcome.events
     (stage,) = events.shuffle_stages
     stock = judge.expected(BULK).events.stages[-1]
     require(

@@ -5,7 +5,7 @@ import re
 from harness.application import Job, Settings
 from harness.install import Spark
 from harness.judge import BULK, Judge
-from harness.testbed import Failure, await_true, require
+from harness.testbed import Failure, in_time, require
 
 SMALL_EVENT_QUEUE = {"spark.scheduler.listenerbus.eventqueue.shared.capacity": "2"}
 NO_PLUGIN = {"spark.plugins": None}
@@ -62,10 +62,13 @@ def priorities(judge: Judge) -> None:
             for queued in judge.bed.call(host, "GET", "/v1/host?queue=9")[1]["downlink"]
         )
 
-    def watch() -> None:
-        await_true("the priority to show", is_queued, 60)
+    def is_seen() -> bool:
+        judge.app.start((*ask, "-2", *BULK))
+        was_queued = judge.app.while_running("the priority to show", is_queued)
+        judge.on_tagflow(judge.finish(BULK))
+        return was_queued
 
-    judge.on_tagflow(judge.run((*ask, "-2", *BULK), watch, like=BULK))
+    in_time("its priority showed", is_seen)
     job: Job = ("jvm_rdd", "operators")
     for value, cause in [("3", "at most 0"), ("high", "not a whole number")]:
         log = judge.on_tagflow(judge.run((*ask, value, *job), like=job)).log

@@ -11,7 +11,7 @@ from functools import partial
 from harness.application import Job, Outcome
 from harness.driver_side import said_once
 from harness.judge import BULK, GATE, Judge
-from harness.testbed import await_true, require
+from harness.testbed import await_true, in_time, require
 
 SPECULATION = {"spark.speculation": "true", "spark.speculation.quantile": "0.5"}
 IMPATIENCE = {"spark.tagflow.patience": "4s"}
@@ -25,18 +25,18 @@ LATE_IN_A_BLOCK: Job = ("jvm_rdd", "gated", 300)
 def daemons_restart(judge: Judge) -> None:
     """Each daemon in turn and then all at once, in mid-transfer. Spark must not notice."""
 
-    def crash(hosts: list[int]) -> None:
-        judge.app.await_transfer()
+    def crash(hosts: list[int]) -> bool:
         for host in hosts:
             judge.bed.daemon("kill", host)
         time.sleep(1)
-        require(hosts == [0] or judge.app.running(), "the job ended before the restart")
+        was_missed = hosts == [0] or judge.app.running()
         for host in hosts:
             judge.bed.daemon("restart", host)
+        return was_missed
 
     everyone = list(range(len(judge.bed.hosts)))
     for hosts in [*([host] for host in everyone), everyone]:
-        judge.on_tagflow(judge.run(BULK, partial(crash, hosts)))
+        judge.on_tagflow(judge.interrupt(BULK, partial(crash, hosts)))
 
 
 def at_gate(
@@ -75,22 +75,18 @@ def daemon_restarts_inside_a_block(judge: Judge) -> None:
 def labels(judge: Judge) -> None:
     """An operator sees the application and the stage, however awkward the application's name."""
 
-    def shown_by(*command: str) -> None:
-        said = "".join(judge.bed.command(host, *command) for host in judge.bed.workers)
-        label = f"{newest_stage(judge)}: nightly etl"
-        require(label in said, f"{command[0]} does not show '{label}': {said}")
+    def is_shown_by(*command: str) -> bool:
+        said = (judge.bed.command(host, *command) for host in judge.bed.workers)
+        return any(f"{newest_stage(judge)}: nightly etl" in each for each in said)
 
     def look() -> None:
         coflow = judge.app.coflows()[-1]
         for command in (["status", coflow], ["why", coflow], ["list"]):
-            shown_by(*command)
-
-    def watch() -> None:
-        judge.app.await_transfer()
-        shown_by("top", "--once")
+            require(is_shown_by(*command), f"{command[0]} does not show the label")
 
     judge.on_tagflow(at_gate(judge, look))
-    judge.on_tagflow(judge.run(("bulk_sort", 200), watch))
+    watch = partial(is_shown_by, "top", "--once")
+    judge.on_tagflow(judge.interrupt(("bulk_sort", 200), watch))
 
 
 def newest_stage(judge: Judge) -> str:
@@ -101,24 +97,29 @@ def newest_stage(judge: Judge) -> str:
 
 def strangers_and_cancellation(judge: Judge) -> None:
     """Another key cannot touch a live coflow. Cancelling the job ends the coflow."""
-    judge.app.start(("bulk_sort", 200))
-    judge.app.await_transfer()
-    coflow = f"/v1/coflows/{judge.app.coflows()[-1]}"
     calls = [("GET", ""), ("GET", "/flows/0/0"), ("POST", "/seal"), ("POST", "/cancel")]
-    for host in range(len(judge.bed.hosts)):
-        for method, suffix in [*calls, ("DELETE", "")]:
-            status, answer = judge.bed.call(
-                host, method, coflow + suffix, "another application"
-            )
-            require(status == 403, f"a stranger's {method} {suffix} got {answer}")
-    judge.app.start(("cancel",))
-    outcome = judge.app.finish()
-    require(
-        "cancelled" in outcome.error,
-        f"the job was not cancelled: {outcome.error[:500]}",
-    )
+
+    def newest() -> str:
+        return f"/v1/coflows/{judge.app.coflows()[-1]}"
+
+    def cancel() -> str:
+        judge.app.start(("bulk_sort", 200))
+        if judge.app.await_transfer():
+            for host in range(len(judge.bed.hosts)):
+                for method, suffix in [*calls, ("DELETE", "")]:
+                    status, answer = judge.bed.call(
+                        host, method, newest() + suffix, "another application"
+                    )
+                    require(
+                        status == 403, f"a stranger's {method} {suffix} got {answer}"
+                    )
+            judge.app.start(("cancel",))
+        return judge.app.finish().error
+
+    error = in_time("its cancellation", cancel)
+    require("cancelled" in error, f"the job was not cancelled: {error[:500]}")
     judge.await_stages_release()
-    state = judge.bed.call(1, "GET", coflow)[1]["state"]
+    state = judge.bed.call(1, "GET", newest())[1]["state"]
     require(state == "failed", f"the cancelled stage's coflow is {state}")
     judge.on_tagflow(judge.run(("skewed_join",)))
 
@@ -149,11 +150,10 @@ def executor_is_lost(judge: Judge) -> None:
     """With its map outputs, in mid-transfer, while another host's daemon restarts."""
 
     def lose() -> None:
-        judge.app.await_transfer()
         judge.bed.kill_executors(1)
         judge.bed.daemon("restart", 2)
 
-    events = judge.run(BULK, lose).events
+    events = judge.interrupt(BULK, lose).events
     require(events.retried_stages or events.kept_bytes, "no stage ran again")
     require(events.stages[-1].tagflow_bytes, "the last attempt did not use Tagflow")
 
@@ -218,11 +218,8 @@ def daemon_dies_inside_a_block(judge: Judge) -> None:
 
 
 def daemons_freeze(judge: Judge) -> None:
-    def freeze() -> None:
-        judge.app.await_transfer()
-        each_worker(judge, "pause")
-
-    fell_back(judge, judge.run(BULK, freeze), "no daemon answers")
+    freeze = partial(each_worker, judge, "pause")
+    fell_back(judge, judge.interrupt(BULK, freeze), "no daemon answers")
     each_worker(judge, "resume")
     await_return(judge)
 
@@ -264,12 +261,8 @@ def quota_refuses(judge: Judge) -> None:
 
 def one_daemon_dies(judge: Judge) -> None:
     """Its own tasks and the others' give up on it after the patience."""
-
-    def kill() -> None:
-        judge.app.await_transfer()
-        judge.bed.daemon("kill", 2)
-
-    fell_back(judge, judge.run(BULK, kill), "is silent")
+    kill = partial(judge.bed.daemon, "kill", 2)
+    fell_back(judge, judge.interrupt(BULK, kill), "is silent")
     events = judge.undisturbed(judge.run(BULK)).events
     require(events.tagflow_bytes, "the hosts that are left do not use Tagflow")
     judge.bed.daemon("restart", 2)
@@ -342,6 +335,6 @@ def driver_dies(judge: Judge) -> None:
 
     judge.on_tagflow(at_gate(judge, outlast_lease))
     judge.app.start(BULK)
-    judge.app.await_transfer()
+    require(judge.app.await_transfer(), "the job had no transfer")
     judge.app.kill()
     judge.await_release()

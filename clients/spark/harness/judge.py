@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable
 
 from harness.application import Application, Job, Outcome
-from harness.testbed import Testbed, await_true, require
+from harness.testbed import Testbed, await_true, in_time, require
 
 BULK: Job = ("bulk_sort", 100)
 GATE = "gate"
@@ -41,6 +41,19 @@ class Judge:
         if meanwhile:
             meanwhile()
         return self.finish(like or job)
+
+    def interrupt(self, job: Job, act: Callable[[], object]) -> Outcome:
+        """Acts in mid-transfer. The job runs again if it had none, or if `act` gives False."""
+
+        def attempt() -> Outcome | None:
+            self.app.start(job)
+            if self.app.await_transfer() and act() is not False:
+                return self.finish(job)
+            self.on_tagflow(self.finish(job))
+            return None
+
+        self.expected(job)
+        return in_time("it could be interrupted", attempt)
 
     def finish(self, job: Job) -> Outcome:
         """Waits for the running job, and requires the rows that `job` gives on stock shuffle."""

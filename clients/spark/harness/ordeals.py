@@ -39,7 +39,7 @@ from harness import (
 from harness.application import Application, Job, Outcome, Settings
 from harness.kept import ALWAYS, NEVER
 from harness.ordeal import ExpectedFailure, Ordeal, Skipped, counted, no_task_failed
-from harness.testbed import Failure, Testbed, await_true, require, testbed
+from harness.testbed import Failure, Testbed, await_true, in_time, require, testbed
 
 GATED_ROUNDS = 3
 # Past the patience, the call timeout and the host timeout together.
@@ -175,8 +175,15 @@ def in_mid_transfer(
     # Over half of what a worker offers, so that none has room for a second executor.
     settings = {"spark.executor.memory": "33g", **(settings or {})}
     app = ordeal.application(2, settings, 0.05, driver)
-    app.start(("spread", rows))
-    app.await_transfer()
+
+    def transfers() -> bool:
+        app.start(("spread", rows))
+        if app.await_transfer():
+            return True
+        counted(app.finish(), rows)
+        return False
+
+    in_time("a transfer", transfers)
     act()
     await_true("the job to end", lambda: not app.running(), seconds)
     return counted(app.finish(), rows)

@@ -88,7 +88,7 @@ def iterator_is_stopped(app: Application, number: int) -> None:
 def unseen_moves(ordeal: Ordeal) -> None:
     """Each partition gets as many rows as before."""
     kinds = ["timed_in_turn", "text_in_turn", "own_in_turn", "salted_lists"]
-    kinds.append("other_partners")
+    kinds.append("sliced_lists")
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
@@ -127,9 +127,8 @@ def long_tuple_fits(ordeal: Ordeal) -> None:
 
 
 def other_values_pass(ordeal: Ordeal) -> None:
-    """No row goes to another partition."""
-    kinds = ["other_flags", "first_flags", "keyed_lists", "own_keyed"]
-    kinds += ["sorted_lists", "used_up"]
+    """Only the order of rows, that within lists, and the last digits of doubles differ."""
+    kinds = ["keyed_lists", "own_keyed", "sorted_lists", "used_up"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         outcome = counted(app.run(("end_iterator", number)), ROWS)

@@ -112,7 +112,9 @@ class RowJobs(Jobs):
                 .repartition(WIDTH, "salt")
                 .rdd.keys()
             ),
-            "keyed_sql": lambda: mixed.repartition(WIDTH, -f.col("id")).rdd.keys(),
+            "keyed_sql": lambda: (
+                mixed.select("id").repartition(WIDTH, -f.col("id")).rdd.keys()
+            ),
             "in_turn": lambda: in_turn(numbers),
             "timed_in_turn": lambda: in_turn(
                 numbers.map(lambda n: (n, time.time()))
@@ -127,10 +129,8 @@ class RowJobs(Jobs):
             "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
             "split_flags": lambda: self._split_flags(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
-            "other_partners": lambda: self._other_partners(rows),
+            "sliced_lists": lambda: self._sliced_lists(mixed),
             "used_up": lambda: self._from_jvm("usedUp", rows),
-            "other_flags": lambda: self._other_flags(rows),
-            "first_flags": lambda: self._first_flags(rows).rdd.keys(),
         }
         return kinds[kind]()
 
@@ -144,19 +144,15 @@ class RowJobs(Jobs):
         lists = numbers.groupBy(key).agg(f.collect_list("id"))
         return lists.rdd.values().flatMap(list)
 
-    def _other_flags(self, rows: int) -> Any:
-        """Each of five executors flags another fifth of the numbers."""
-        flag = f.udf(lambda n: (n + int(Path.cwd().name)) % 5 == 0, "boolean")
-        numbers = self.spark.range(0, rows, 1, WIDTH).withColumn("flag", flag("id"))
-        return numbers.repartition(WIDTH, -f.col("id")).rdd.keys()
-
-    def _other_partners(self, rows: int) -> Any:
-        """Each of five executors joins a number to another stored key, which places it."""
-        fifth = f.udf(lambda n: (n + int(Path.cwd().name)) % 5, "long")
-        numbers = self.spark.range(0, rows, 1, WIDTH).withColumn("fifth", fifth("id"))
-        keys = self.spark.range(5).selectExpr("id as fifth", "-id as key")
-        joined = numbers.join(f.broadcast(keys), "fifth").select("id", "key")
-        return joined.repartition(WIDTH, "key").rdd.keys()
+    def _sliced_lists(self, numbers: Any) -> Any:
+        """Each key's numbers are cut into two pages, which go to different partitions."""
+        lists = numbers.groupBy(f.expr("id % 100 as key")).agg(
+            f.collect_list("id").alias("ids")
+        )
+        pages = lists.selectExpr(
+            "key", "posexplode(array(slice(ids, 1, 300), slice(ids, 301, 9999)))"
+        )
+        return pages.repartition(WIDTH, "key", "pos").rdd.flatMap(lambda row: row.col)
 
     def _first_flags(self, rows: int) -> Any:
         """Either of a number's two rows may come first."""
@@ -175,8 +171,12 @@ class RowJobs(Jobs):
 
     def _sorted_lists(self, rows: int) -> Any:
         groups = self.spark.range(0, rows, 1, WIDTH).groupBy(f.hash("id") % 999)
+        # Its last digits depend on the order, and it is far from where rounding turns.
+        total = f.struct(f.sum(1 + f.col("id") * 1e-17), f.lit("nested"))
         others = [f.collect_list(f.col("id").cast(to)) for to in ("int", "string")]
-        lists = groups.agg(f.collect_list("id"), f.count("id").alias("n"), *others)
+        lists = groups.agg(
+            f.collect_list("id"), f.count("id").alias("n"), *others, total
+        )
         return lists.orderBy("n").rdd.values().flatMap(list)
 
     def _fix_width(self) -> None:

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.storage.StorageStatus;
@@ -18,12 +19,12 @@ final class Caches {
    * between the two is of the old version. Drops those, and returns whether there were any.
    */
   boolean clear(RDD<?> rdd, int shuffle, long changedAt) {
-    Map<RDD<?>, Integer> readers = new IdentityHashMap<>();
-    Readings.times(rdd, shuffle, readers);
+    Map<RDD<?>, Boolean> readers = new IdentityHashMap<>();
+    reads(rdd, shuffle, readers);
     var master = SparkEnv.get().blockManager().master();
     boolean hadBlocks = false;
     for (RDD<?> each : readers.keySet()) {
-      if (readers.get(each) > 0
+      if (readers.get(each)
           && each.getStorageLevel().isValid()
           && clearedAt.getOrDefault(each.id(), 0L) < changedAt) {
         if (Arrays.stream(master.getStorageStatus()).anyMatch(at -> has(at, each.id()))) {
@@ -39,5 +40,21 @@ final class Caches {
 
   private static boolean has(StorageStatus executor, int rdd) {
     return executor.rddBlocks().keysIterator().exists(id -> id.asRDDId().get().rddId() == rdd);
+  }
+
+  /** Whether it reads the shuffle within its own stage. */
+  private static boolean reads(RDD<?> rdd, int shuffle, Map<RDD<?>, Boolean> known) {
+    if (!known.containsKey(rdd)) {
+      boolean reads = false;
+      for (var inputs = rdd.dependencies().iterator(); inputs.hasNext(); ) {
+        var input = inputs.next();
+        reads |=
+            input instanceof ShuffleDependency<?, ?, ?> wide
+                ? wide.shuffleId() == shuffle
+                : reads(input.rdd(), shuffle, known);
+      }
+      known.put(rdd, reads);
+    }
+    return known.get(rdd);
   }
 }

@@ -22,7 +22,7 @@ import scala.reflect.ClassTag$;
  * have a sum of their own.
  */
 final class Digests {
-  private static final int DEPTH_MAX = 12;
+  static final int DEPTH_MAX = 12;
 
   /** Leaves 24 bits of a double's fraction, or 7 digits. */
   private static final int BITS_ROUNDED = 28;
@@ -97,42 +97,14 @@ final class Digests {
     return mix(doubleBits + ROUNDING >>> BITS_ROUNDED);
   }
 
-  private long ofDouble(double number) {
+  long ofDouble(double number) {
     long bits = Double.doubleToLongBits(number);
     details += mix(bits);
     return ofRounded(bits);
   }
 
-  /** A row has no types. As whole numbers, the words taken for doubles are all beyond 4e18. */
-  private long ofFields(UnsafeRow row) {
-    int nulls = UnsafeRow.calculateBitSetWidthInBytes(row.numFields());
-    long digest = XXH64.hashUnsafeBytes(row.getBaseObject(), row.getBaseOffset(), nulls, 0);
-    for (int field = 0; field < row.numFields(); field++) {
-      double number = row.getDouble(field);
-      boolean isDouble = Math.abs(number) > 1e-30 && Math.abs(number) < 1e30;
-      digest = mix(digest + (isDouble ? ofDouble(number) : row.getLong(field)));
-    }
-    int done = nulls + row.numFields() * Long.BYTES;
-    for (int field = 0; field < row.numFields() && done < row.getSizeInBytes(); field++) {
-      Cells array = Cells.in(row, field, done);
-      if (array != null) {
-        var items = new Items();
-        for (int item = 0; item < array.count(); item++) {
-          items.add(array.digest(item));
-        }
-        digest = ofRange(row, done, array.start(), digest + items.close());
-        done = array.start() + array.size();
-      }
-    }
-    return ofRange(row, done, row.getSizeInBytes(), digest);
-  }
-
-  private static long ofRange(UnsafeRow row, int from, int to, long seed) {
-    return XXH64.hashUnsafeBytes(row.getBaseObject(), row.getBaseOffset() + from, to - from, seed);
-  }
-
   /** The items of one collection. */
-  private final class Items {
+  final class Items {
     private long sum;
     private long order;
 
@@ -174,7 +146,7 @@ final class Digests {
 
   private long ofPart(Object part, int depth) {
     if (part instanceof UnsafeRow row) {
-      return ofFields(row);
+      return Cells.digest(this, row);
     } else if (part instanceof Integer || part instanceof Long || part instanceof Short) {
       return mix(((Number) part).longValue());
     } else if (part instanceof Double number) {

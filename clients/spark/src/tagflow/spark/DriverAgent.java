@@ -83,7 +83,6 @@ final class DriverAgent implements DriverPlugin {
       Setup.warnUnused(obstacle);
       return Map.of();
     }
-    Exchanges.install(spark.conf());
     boolean keeps = keeping.install();
     probe();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);

@@ -263,8 +263,8 @@ final class ExecutorAgent implements ExecutorPlugin {
   }
 
   /** One task asks for all, and again only once the executor may have other map statuses. */
-  void awaitAdmission(TaskContext task, int shuffle, boolean isWhole) {
-    var request = new Admit(StageAttempt.of(task), shuffle, isWhole);
+  void awaitAdmission(TaskContext task, int shuffle) {
+    var request = new Admit(StageAttempt.of(task), shuffle);
     var admitted = stages.computeIfAbsent(request.stage(), a -> new Membership()).admitted;
     Long epoch = SparkEnv.get().mapOutputTracker().epoch();
     while (true) {

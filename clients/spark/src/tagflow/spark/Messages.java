@@ -207,10 +207,8 @@ final class Messages {
   /**
    * An executor asks whether a stage may read the outputs that Spark now lists. The answer is true,
    * a {@link Declined}, or null for "ask again".
-   *
-   * @param isWhole the task reads all of the shuffle, so it has each row once, wherever that went
    */
-  record Admit(StageAttempt stage, int shuffle, boolean isWhole) implements Serializable {}
+  record Admit(StageAttempt stage, int shuffle) implements Serializable {}
 
   /** A decommissioned executor has no more maps that can be kept. */
   record MayExit() implements Serializable {}

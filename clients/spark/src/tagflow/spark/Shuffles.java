@@ -91,24 +91,18 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
     if (stage == null || !(get(request.shuffle()) instanceof Outputs input)) {
       return true;
     }
-    input.attempts.judge(() -> TagflowShuffleManager.pinsRows(request.shuffle()));
+    input.attempts.judge();
     if (stage.output() != null && get(stage.output()) instanceof Outputs output) {
       output.attempts.noteInput(input.attempts);
     }
-    var definition = stage.definition();
-    if (definition == null) {
-      boolean isHarmless = request.isWhole() || input.attempts.changedAt() == 0;
-      return !stage.hasEnded() ? null : isHarmless ? Boolean.TRUE : new Declined(Messages.ENDED);
-    } else if (!input.readings.agree(stage, definition, input.attempts.version())) {
-      return Readers.stop(request, stage, "another stage had read them");
-    }
-    boolean readsTwice = input.readings.readsTwice(definition.rdd(), request.shuffle());
-    if (readsTwice) {
-      input.attempts.noteReadTwice();
-    }
     long changedAt = input.attempts.changedAt();
-    if (request.isWhole() && !readsTwice) {
+    var definition = stage.definition();
+    if (definition == null && changedAt == 0 && stage.hasEnded()) {
       return true;
+    } else if (definition == null) {
+      return stage.hasEnded() ? new Declined(Messages.ENDED) : null;
+    } else if (!input.readings.agree(stage, definition, changedAt)) {
+      return Readers.stop(request, stage, "another stage had read them");
     } else if (changedAt > 0 && input.caches.clear(definition.rdd(), request.shuffle(), changedAt)) {
       // Other tasks have gone on reading the old rows from there.
       Declined refusal = Readers.stop(request, stage, "some were cached");

@@ -22,14 +22,9 @@ final class Tally implements Serializable {
     detailsPlaced += some.details * weight;
   }
 
-  /** Whether each partition got as many rows. */
-  boolean hasCountsOf(Tally other) {
-    return counts == other.counts;
-  }
-
   /** Whether each partition got the same rows. Details are omitted only if some have changed. */
   boolean hasRowsOf(Tally other) {
-    return hasCountsOf(other)
+    return counts == other.counts
         && rows == other.rows
         && (details != other.details || detailsPlaced == other.detailsPlaced);
   }
