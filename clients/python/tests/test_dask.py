@@ -8,6 +8,7 @@ import sys
 import threading
 from contextlib import contextmanager
 
+import dask
 import dask.dataframe as dd
 import distributed
 import numpy as np
@@ -53,6 +54,8 @@ def client(cluster):
     }
     scheduler = {"cls": distributed.Scheduler, "options": preload}
     with (
+        # Otherwise Dask closes a worker for good that is down again 15 s after it was killed.
+        dask.config.set({"distributed.deploy.lost-worker-timeout": "1h"}),
         distributed.SpecCluster(workers, scheduler) as dasks,
         distributed.Client(dasks) as client,
     ):

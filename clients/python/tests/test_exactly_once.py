@@ -20,13 +20,14 @@ MAPS, ROWS = 12, 500
 
 
 @contextmanager
-def outage(cluster, draw):
-    """One daemon is killed within 1.5 s, and is away for a moment or for longer than any task waits."""
+def outage(cluster, draw, has_begun=lambda: True):
+    """One daemon is killed within 1.5 s or once the job has begun, and is away for a moment or for longer than any task waits."""
     host, delay = draw.randint(1, 3), draw.uniform(0.2, 1.5)
     seconds = draw.choice([1, 7, 7])
 
     def fault():
         time.sleep(delay)
+        until(has_begun)
         with without(cluster, host):
             time.sleep(seconds)
 
@@ -67,7 +68,10 @@ def test_a_dask_query_gives_each_row_once(cluster, client, events, seed):  # noq
     drawn = dd.from_pandas(rows, MAPS).map_partitions(salt, meta=rows)
     dealt = drawn[drawn.salt < 80].shuffle("salt").map_partitions(salt, meta=rows)
     query = dd.concat([dealt.shuffle("salt"), drawn[drawn.salt >= 80]])
-    with outage(cluster, random.Random(seed)):
+
+    def has_coflow():
+        return any("coflow" in event for event in events())
+
+    with outage(cluster, random.Random(seed), has_coflow):
         got = client.compute(query).result(120)
     assert sorted(got.id) == list(rows.id)
-    assert any("coflow" in event for event in events())

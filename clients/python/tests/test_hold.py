@@ -45,8 +45,8 @@ def test_a_hold_outlasts_a_restart_and_ends_with_its_read_or_process(
 ) -> None:
     client, threads = cluster.client(1), threading.active_count()
     program = (
-        "import sys, tagflow\n"
-        "flows = tagflow.Client(sys.argv[1]).read_many(sys.argv[2], tagflow.FlowRange(0, 3))\n"
+        "import sys, tagflow; print(flush=True)\n"
+        "flows = tagflow.Client(sys.argv[1]).read_many(input(), tagflow.FlowRange(0, 3))\n"
         "print(next(flows), flush=True); input()"
     )
     coflows, reads = [], []
@@ -56,13 +56,16 @@ def test_a_hold_outlasts_a_restart_and_ends_with_its_read_or_process(
         assert next(reads[-1]) == DATA
     twin = client.read_many(coflows[0], FlowRange(0, 3))
     assert next(twin) == DATA
-    words = [sys.executable, "-c", program, cluster.run("socket", 1), leased(cluster)]
+    words = [sys.executable, "-c", program, cluster.run("socket", 1)]
     env = {**os.environ, "PYTHONPATH": str(Path(__file__).parent.parent / "src")}
     with subprocess.Popen(
         words, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as other:
-        assert other.stdout and other.stdout.readline()
-        coflows.append(words[-1])
+        # Python can take longer to start than the lease lasts.
+        assert other.stdin and other.stdout and other.stdout.readline()
+        coflows.append(leased(cluster))
+        os.write(other.stdin.fileno(), f"{coflows[-1]}\n".encode())
+        assert other.stdout.readline()
         cluster.run("restart", 1)
         assert list(twin) == [DATA] * 2
         time.sleep(3 * LEASE_SECONDS)
