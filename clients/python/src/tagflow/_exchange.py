@@ -305,11 +305,19 @@ class Exchange:
         self, status: Status, senders: Mapping[int, int | None], deadline: Deadline
     ) -> list[int]:
         def park(places: list[tuple[int, int]]) -> None:
-            client = self._client
-            host = _lost.park(client, self.coflow, self._find_spool, places, deadline)
-            if host is not None:
-                # Another thread may be pickling the old one.
-                self._parked_at = self._parked_at | dict.fromkeys(dict(places), host)
+            client, coflow = self._client, self.coflow
+            # Another thread may be pickling the old one.
+            parked = dict(self._parked_at)
+            fresh = [it for it in places if it[0] not in parked]
+            for map, lost in set(places) - set(fresh):
+                host = _lost.park_elsewhere(client, coflow, map, lost, deadline)
+                if host is not None:
+                    parked[map] = host
+            if fresh:
+                host = _lost.park(client, coflow, self._find_spool, fresh, deadline)
+                if host is not None:
+                    parked |= dict.fromkeys(dict(fresh), host)
+            self._parked_at = parked
 
         return _lost.mend(self._client, status, senders, self.hosts, park, deadline)
 

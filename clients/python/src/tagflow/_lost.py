@@ -15,7 +15,13 @@ from . import _trial
 from ._client import Client
 from ._deadline import Deadline
 from ._files import MapFiles
-from ._refusals import ConflictError, DecidedError, SourceForbiddenError
+from ._refusals import (
+    ConflictError,
+    DecidedError,
+    OverloadedError,
+    OverQuotaError,
+    SourceForbiddenError,
+)
 from ._relay import relayed
 from ._spool import Spool, publish
 from ._trial import silent_hosts
@@ -65,10 +71,8 @@ def mend(
         share = (
             (status.bytes or status.bytes_saved) * stock.flows // max(status.flows, 1)
         )
-        for stand_in in _stand_ins(client, loads, deadline):
-            if stand_in == stock.host or not _has_room(
-                client, status.id, stand_in, share, deadline
-            ):
+        for stand_in in _stand_ins(client, status.id, share, loads, deadline):
+            if stand_in == stock.host:
                 continue
             # A host cannot take back what has been moved off it.
             with suppress(ConflictError):
@@ -83,22 +87,26 @@ def mend(
 
 
 def _stand_ins(
-    client: Client, loads: Counter[int], deadline: Deadline
+    client: Client, coflow: str, size: int, loads: Counter[int], deadline: Deadline
 ) -> Iterator[int]:
-    """The shuffle's receivers, the least loaded first, and then the other hosts."""
-    yield from sorted(loads, key=loads.__getitem__)
-    yield from sorted(
-        client.hosts(available=True, timeout=deadline.left).keys() - loads.keys()
-    )
+    """Those with room among the shuffle's receivers, the least loaded first, and then among the other hosts."""
 
+    def has_room(host: int) -> bool:
+        if not isinstance(_trial.ask(client, coflow, [host], size, deadline), Status):
+            return False
+        time.sleep(_FREEING_SECONDS)
+        return True
 
-def _has_room(
-    client: Client, coflow: str, host: int, size: int, deadline: Deadline
-) -> bool:
-    if not isinstance(_trial.ask(client, coflow, [host], size, deadline), Status):
-        return False
-    time.sleep(_FREEING_SECONDS)
-    return True
+    def takes_no_trial(host: int) -> bool:
+        """At a limit on coflows it may well have room in this one, which is otherwise lost."""
+        answer = _trial.ask(client, coflow, [host], 0, deadline)
+        return isinstance(answer, OverQuotaError | OverloadedError)
+
+    receivers = sorted(loads, key=loads.__getitem__)
+    yield from filter(has_room, receivers)
+    others = client.hosts(available=True, timeout=deadline.left).keys() - loads.keys()
+    yield from filter(has_room, sorted(others))
+    yield from filter(takes_no_trial, receivers)
 
 
 def park(
@@ -122,6 +130,20 @@ def park(
             for move in moves:
                 _reroute(client, coflow, [move], deadline)
         return spool.host
+    return None
+
+
+def park_elsewhere(
+    client: Client, coflow: str, map: int, lost: int, deadline: Deadline
+) -> int | None:
+    """A map that is lost again cannot return to the owner's host. Gives the host that takes it instead."""
+    others = client.hosts(available=True, timeout=deadline.left).keys() - {lost}
+    source = Source(_trial.never(coflow, 0), index=_trial.never(coflow, 1))
+    for host in sorted(others)[:_MOST_RELAYS]:
+        move = Move(lost, host, flow=0, batch=map, source=source, late=True)
+        with suppress(DecidedError):
+            if _reroute(client, coflow, [move], deadline):
+                return host
     return None
 
 
@@ -150,7 +172,9 @@ def take_over(
                 client.ready(coflow, timeout=deadline.left)
                 return spool.host if is_first else None
         # A map cannot return to a host that has had it, as this one may have.
-        if hosts := hosts - {spool.host}:
+        if parked_at != spool.host:
+            hosts -= {spool.host}
+        if hosts:
             source = relayed(client, files, deadline)
             others = client.hosts(available=True, timeout=deadline.left).keys() - hosts
             relays = sorted(others - {spool.host})[:_MOST_RELAYS]
