@@ -109,8 +109,9 @@ def readings_must_agree(ordeal: Ordeal) -> None:
         # As before Spark 4.1. Otherwise Spark itself stops the last job.
         "spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch": "false",
     }
-    app = in_mid_iteration(ordeal, ["split_flags"], settings)
+    app = in_mid_iteration(ordeal, ["split_flags", "split_whole"], settings)
     iterator_is_stopped(app, 0)
+    iterator_is_stopped(app, 1)
     gate = halves.new_gate(ordeal.bed)
     (gate / "open").touch()
     counted(app.run(("split_at_gate", ROWS, str(gate))), ROWS)

@@ -128,6 +128,7 @@ class RowJobs(Jobs):
             "salted_lists": lambda: self._lists(mixed, f.floor(f.rand(1) * 99)),
             "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
             "split_flags": lambda: self._split_flags(rows),
+            "split_whole": lambda: self._split_whole(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
             "sliced_lists": lambda: self._sliced_lists(mixed),
             "used_up": lambda: self._from_jvm("usedUp", rows),
@@ -162,12 +163,15 @@ class RowJobs(Jobs):
         return mixed.sortWithinPartitions(f.hash("now")).dropDuplicates(["n"])
 
     def _split_flags(self, rows: int) -> Any:
-        """Both branches read one shuffle."""
-        first = self._first_flags(rows)
-        some, rest = (
-            first.where(it).selectExpr("string(n)") for it in ("flag", "!flag")
-        )
+        """Both branches read one shuffle. The first has three rows of four."""
+        first, test = self._first_flags(rows), f.expr("int(flag) + n % 2 > 0")
+        some, rest = (first.where(it).selectExpr("string(n)") for it in (test, ~test))
         return some.union(rest).rdd.keys().map(int)
+
+    def _split_whole(self, rows: int) -> Any:
+        """Each branch is one task."""
+        with self._sql_settings({"adaptive.coalescePartitions.enabled": "true"}):
+            return self._split_flags(rows)
 
     def _sorted_lists(self, rows: int) -> Any:
         groups = self.spark.range(0, rows, 1, WIDTH).groupBy(f.hash("id") % 999)
