@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """P1, P2, and failures.md, "More keepers lose state than the table allows": a coflow that is undecided in all that is left gets
 neither more batches nor a verdict, "and answers `conflict` until it is released".
 

@@ -154,6 +154,12 @@ impl Plane {
         self.control.cx.missing_disk = None;
     }
 
+    /// A disk that may have had later records was given up unread. Give it before any other event, or else just
+    /// before [`Self::handle_all_disks_read`].
+    pub fn handle_lost_journal(&mut self, now: Nanos) {
+        self.control(now, |it, _| it.keeper.on_lost_journal(&mut it.cx));
+    }
+
     /// An operator has said that no later state of this host's disks is to be expected.
     pub fn handle_restore_accepted(&mut self, now: Nanos) {
         self.control(now, |control, net| {

@@ -16,6 +16,10 @@ const MOST_REMEMBERED: usize = 1_024;
 
 pub type StartId = u64;
 
+/// In [`Header::taken`], it marks an [expected](Header::expect) directory. Format 4 has no field for those, and
+/// 0.5.0 passes such a name on without using it.
+const EXPECTED: StartId = u64::MAX;
+
 /// Names a directory, for as long as it keeps its own journal and is not copied.
 pub type DiskId = u64;
 
@@ -93,6 +97,21 @@ impl Header {
         if !self.taken.contains(&name) {
             remember(&mut self.awaited, name);
         }
+    }
+
+    /// Has later starts look for this directory's journal, which may come to be the only one with some change.
+    pub fn expect(&mut self, disk: DiskId) {
+        let start = EXPECTED;
+        remember(&mut self.taken, Name { disk, start });
+    }
+
+    pub fn stop_expecting(&mut self, is_settled: impl Fn(DiskId) -> bool) {
+        (self.taken).retain(|it| it.start != EXPECTED || !is_settled(it.disk));
+    }
+
+    /// Whether an expected directory is not among this start's.
+    pub fn lacks_journal(&self) -> bool {
+        (self.taken.iter()).any(|it| it.start == EXPECTED && !self.disks.contains(&it.disk))
     }
 
     /// The operator has said that no later state is to be expected. It stays a copy until its owner has recorded that.

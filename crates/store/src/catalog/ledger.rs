@@ -59,6 +59,8 @@ pub struct Ledger {
     pub holes_age: u32,
     /// For each volume, the ID that its directory gets if it needs a new one. No journal's name has it.
     pub unused_ids: Vec<DiskId>,
+    /// Each volume's ID, if this start has read it and still uses it.
+    pub disk_ids: Vec<Option<DiskId>>,
 }
 
 impl Ledger {

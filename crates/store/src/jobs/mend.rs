@@ -165,12 +165,19 @@ fn take_up(
             ledger.catalog.inherited.insert(id, end);
         }
     }
+    let home = plan.homes.remove(0).expect("it can be read");
+    // The running store has all that it wrote to any other disk in this place.
+    let replaced = ledger.disk_ids[volume].replace(home.name.disk);
+    plan.header.stop_expecting(|disk| Some(disk) == replaced);
+    if storage.volumes.len() > 1 {
+        plan.header.expect(home.name.disk);
+    }
     ledger.amend(|header| *header = plan.header);
     storage.post(Vec::from_iter(
         (!spares.is_empty()).then_some(Event::Found(spares)),
     ));
     storage.note_read(volume);
-    Ok(plan.homes.remove(0).expect("it can be read"))
+    Ok(home)
 }
 
 /// Takes the segments that have appeared into use, and returns whether there were any. One that nothing

@@ -79,6 +79,9 @@ pub fn plan<'a>(
         homes.push((survey.is_readable).then(|| home(survey, Name { disk, start })));
     }
     let is_bereft = note_absent_journals(&mut header, surveys, &homes, start);
+    let found = (surveys.iter().flat_map(|it| &it.journals)).filter_map(Found::name);
+    let traced = BTreeSet::from_iter(found.chain(header.awaited.clone()).map(|it| it.disk));
+    header.stop_expecting(|disk| traced.contains(&disk));
 
     let used = || tips.iter().flat_map(|tip| &tip.state.header.disks);
     // Format 3 counted its disks and did not name them.

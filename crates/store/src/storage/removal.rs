@@ -338,6 +338,9 @@ fn let_go(storage: &Arc<Storage>, number: VolumeId, ledger: &mut Ledger, queue: 
         storage.post(vec![Event::Lost(lost)]);
     }
     ledger.unjournaled[number] = None;
+    if let Some(read) = ledger.disk_ids[number].take() {
+        ledger.amend(|header| header.stop_expecting(|disk| disk == read));
+    }
     record(ledger, volume.disk.name(), Some(Departure::Gone));
     let now = Instant::now();
     (queue.seats.iter_mut()).for_each(|seat| seat.catch_up_at = Some(now));

@@ -386,3 +386,32 @@ fn a_disk_whose_journal_cannot_be_read_is_emptied_when_it_is_given_up() {
     assert_eq!(host.found.moved_journal, None);
     assert_whole(&host, &flows);
 }
+
+#[test]
+fn a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up() {
+    let disks = disks::<2>();
+    let lacks_journal = |disks| open(disks).store.lacks_journal();
+    assert!(!lacks_journal(&disks[..]));
+    assert!(lacks_journal(&disks[1..]) && lacks_journal(&disks[1..]));
+    assert!(!lacks_journal(&disks[..]));
+    let host = open(&disks[1..]);
+    assert!(host.store.lacks_journal());
+    host.store.give_up_journals();
+    while host.store.lacks_journal() {
+        std::thread::yield_now();
+    }
+    host.store.close();
+    assert!(!lacks_journal(&disks[1..]));
+}
+
+#[test]
+fn a_removed_disk_is_not_missed() {
+    for gives_up in [false, true] {
+        let disks = disks::<2>();
+        let mut host = open(&disks);
+        remove(&host, gives_up).unwrap();
+        await_removal(&mut host);
+        host.store.close();
+        assert!(!open(&disks[1..]).store.lacks_journal());
+    }
+}
