@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 # Upgrades from 2b4d0621
 """The case of stale_witness_bars_second_upgrade.py that does not wait for a write of the root."""
 

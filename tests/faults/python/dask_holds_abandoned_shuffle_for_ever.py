@@ -40,7 +40,8 @@ with Cluster(3) as c:
         return [(it["label"], it["bytes"]) for it in c.call(0, "GET", "/v1/coflows")[1]]
 
     def holds():
-        return sum(len(it[2]) for it in os.walk(c.home(0) + "/api.sock.holds"))
+        found = os.walk(c.home(0) + "/api.sock.holds")
+        return sum(len({*it[2]} - {"tripwire"}) for it in found)
 
     with Dask(c, [0]) as d:
         d.start(0, "second")

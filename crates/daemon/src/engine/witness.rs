@@ -3,7 +3,9 @@
 //!
 //! **The file never names a move that the store has yet to sync,** or a power cut would pass for a restore.
 
-use std::os::unix::fs::MetadataExt;
+use std::fs::DirBuilder;
+use std::io::ErrorKind;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,14 +18,19 @@ use super::belonging::spawn;
 use crate::config::{Config, files, state_directories};
 
 const NAME: &str = "witness";
+/// An empty file among the holds on leases. A start of 0.5.0 removes it, as it does any that is no hold.
+pub const TRIPWIRE: &str = "tripwire";
 const LOOK_PERIOD: Nanos = 100 * MILLISECOND;
 
 pub struct Witness {
     host: HostId,
     /// A thread that writes them has a clone.
     paths: Arc<[PathBuf]>,
+    holds: PathBuf,
     /// What the files said at the start.
     pub found: Option<Progress>,
+    /// The host has run 0.5.0 since, which votes without asking them, and records no accepted restore.
+    pub is_outdated: bool,
     /// One was written in its place since the machine booted, so the machine is no clone and has not gone back.
     pub is_of_this_boot: bool,
     written: Option<Progress>,
@@ -48,7 +55,12 @@ impl Witness {
         let read = |path: &PathBuf| parse(&place(path, host), &std::fs::read_to_string(path).ok()?);
         let all = Vec::from_iter(paths.iter().filter_map(read));
         let later = |a: Progress, b| if a.is_behind(b) { b } else { a };
+        let holds = config.api.socket.with_added_extension("holds");
+        let tripwire = holds.join(TRIPWIRE).symlink_metadata();
         Self {
+            is_outdated: holds.is_dir()
+                && tripwire.is_err_and(|it| it.kind() == ErrorKind::NotFound),
+            holds,
             found: all.iter().map(|it| it.0).reduce(later),
             is_of_this_boot: all.iter().any(|it| it.1),
             host,
@@ -82,8 +94,11 @@ impl Witness {
         let is_due = |it: &mut (_, u64)| is_idle && store.stats().changes_synced >= it.1;
         if let Some((synced, _)) = self.unsynced.take_if(is_due) {
             self.written = Some(synced);
-            let (paths, host) = (self.paths.clone(), self.host);
-            spawn(move || write(&paths, host, synced));
+            let (paths, holds, host) = (self.paths.clone(), self.holds.clone(), self.host);
+            spawn(move || {
+                write(&paths, host, synced);
+                set_tripwire(&holds);
+            });
         }
         let is_done = progress.is_some() && progress == self.written;
         self.look_at = (!is_done).then_some(now + LOOK_PERIOD);
@@ -106,6 +121,18 @@ fn write(
         if let Err(error) = files::replace(path, &text, |_| files::PRIVATE) {
             tracing::warn!("a restore of this host's disks may go unnoticed: {error:#}");
         }
+    }
+}
+
+fn set_tripwire(holds: &Path) {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(holds);
+    if let Err(error) = made.and_then(|()| std::fs::File::create_new(holds.join(TRIPWIRE)))
+        && error.kind() != ErrorKind::AlreadyExists
+    {
+        tracing::warn!(
+            ?holds,
+            "a restore of this host's disks may go unnoticed: {error}"
+        );
     }
 }
 
