@@ -10,22 +10,6 @@ use crate::proof::{complete, drop_tombstones, forgetful};
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn a_deposed_steward_gives_no_second_verdict_with_a_wiped_quorum() {
-    let mut cluster = Cluster::new(3);
-    let ids = admit(&mut cluster, 0);
-    cluster.sleep(SECOND);
-    isolate(&mut cluster, &[0]);
-    let verdicts = ask(&mut cluster, 1, &ids, Call::Cancel);
-    assert!(verdicts[0].is_ok());
-    (1..3).for_each(|host| cluster.replace(host));
-    cluster.network.cuts.clear();
-    cluster.sleep(10 * SECOND);
-    let answer = ask(&mut cluster, 0, &ids, Call::Seal).remove(0);
-    assert!(answer.is_err() || answer == verdicts[0], "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
 fn survivors_of_a_lost_quorum_give_no_verdict_that_it_overruled() {
     let mut cluster = Cluster::new(3);
     let ids = admit(&mut cluster, 0);

@@ -210,3 +210,28 @@ fn one_acceptance_brings_back_backups_from_any_point_of_the_founding() {
         }
     }
 }
+
+#[test]
+fn a_deposed_steward_gives_no_second_verdict_with_a_wiped_quorum() {
+    let deaths = (0..600).step_by(20).map(Some).chain([None]);
+    for (size, dies_after) in deaths.flat_map(|it| [3, 4, 6].map(|size| (size, it))) {
+        let mut cluster = Cluster::new(size);
+        let ids = admit(&mut cluster, 0);
+        cluster.sleep(SECOND);
+        isolate(&mut cluster, &Vec::from_iter(0..size / 3));
+        let verdicts = ask(&mut cluster, size - 1, &ids, Call::Cancel);
+        assert!(verdicts.iter().all(Result::is_ok));
+        (size / 3..size).for_each(|host| cluster.replace(host));
+        cluster.network.cuts.clear();
+        if let Some(steps) = dies_after {
+            (0..steps).for_each(|_| _ = cluster.step(cluster.now + SECOND));
+            cluster.boot(0);
+        }
+        cluster.sleep(10 * SECOND);
+        assert_eq!(
+            ask(&mut cluster, 0, &ids, Call::Seal),
+            vec![Err(Code::Conflict); ids.len()],
+            "{size} hosts, {dies_after:?}"
+        );
+    }
+}

@@ -49,6 +49,7 @@ impl Keeper {
         {
             tenure.stored.loss = loss;
             self.store_tenure(cx, group);
+            self.recalled_token = self.last_token;
         }
     }
 

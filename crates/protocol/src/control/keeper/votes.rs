@@ -150,6 +150,7 @@ impl Keeper {
             return ToSteward::Refused { ballot, promised };
         }
         copy.add_bidder(ballot);
+        copy.counted_by = Some(ballot.nonce);
         if ballot != promised {
             copy.store(cx, id, None, self.next_token());
         }
@@ -213,8 +214,11 @@ impl Keeper {
             return ToSteward::Refused { ballot, promised };
         }
         copy.bidders = None;
+        let loss = self.tenures[&cx.group_of(id)].stored.loss;
         // The term has counted the keepers that had lost state, and its value says what came of that.
-        copy.mended_loss = self.tenures[&cx.group_of(id)].stored.loss;
+        if copy.counted_by == Some(ballot.nonce) {
+            copy.mended_loss = loss;
+        }
         if !repeat {
             let keep = base.len;
             let log = newer.then_some(LogChange { keep, entries });
@@ -230,6 +234,7 @@ impl Keeper {
             version,
             memory,
             bonds,
+            has_lost_state: copy.may_have_lost_votes(loss).then_some(true),
         }
     }
 

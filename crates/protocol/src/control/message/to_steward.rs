@@ -25,6 +25,9 @@ pub enum ToSteward {
         memory: Memory,
         #[n(2)]
         bonds: Option<Bonds>,
+        /// As in a [`Promise`], if this term has had none from it since.
+        #[n(3)]
+        has_lost_state: Option<bool>,
     },
     /// The keeper's log ends at `have`, which is not the write's base.
     #[n(2)]

@@ -55,6 +55,8 @@ pub enum Outcome {
         used: bool,
     },
     Deposed(Ballot),
+    /// A quorum has lost its state since it promised.
+    Outlived,
     Expired,
     /// Some keepers have this record, and too few are sure of it. This one is blank, and so may have
     /// dropped its release.
@@ -340,9 +342,20 @@ impl Term {
                 version,
                 memory,
                 bonds,
-            } if version.ballot == ours => {
+                has_lost_state,
+            } if version.ballot == ours && self.has_keeper(from) => {
+                self.forgetful &= !self.bit_of(from);
+                if has_lost_state.is_some() {
+                    self.forgetful |= self.bit_of(from);
+                    // They may have deposed this term and forgotten it. The next one counts them.
+                    let chosen = self.chosen.value.as_ref();
+                    if self.may_have_gone_back() && chosen.is_none_or(|it| it.verdict.is_none()) {
+                        return Some(Outcome::Outlived);
+                    }
+                }
                 self.proposer.note_bonds(from, bonds);
                 for (keeper, boot) in self.proposer.on_accepted(from, version.write, memory) {
+                    self.forgetful &= !self.bit_of(keeper);
                     let generation = ours.generation;
                     cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot, generation });
                 }
