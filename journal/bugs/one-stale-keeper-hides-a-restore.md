@@ -16,6 +16,6 @@ Now an empty disk has it unless it has a good `founder` file, and then gets it i
 
 **Cost.** Beyond the table of what may fail, undecided coflows must be submitted again, even if the keeper that is left had missed nothing. The soak now counts a copied directory as lost state, and its excuse for this refusal is gone.
 
-**What is left.** Only a new term counts. A deposed steward that has run throughout writes its old value to the emptied keepers, as `control/known_issues.rs` shows.
+At first only a new term counted, which left [a deposed steward](deposed-steward-outlives-wiped-quorum.md).
 
 **Tests.** `one_unmarked_keeper_lets_forgotten_batch_through.py`, `accept_for_destroyed_host_bars_open_coflows.py`, `control/lost_quorums.rs`.

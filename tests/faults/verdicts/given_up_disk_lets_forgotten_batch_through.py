@@ -10,6 +10,7 @@ Expected: `conflict` for both. Came: `complete` with A's bytes, and `cancelled` 
 With --control the operator also runs `tagflow restore mark` and `accept`. It needs root and loop devices.
 """
 
+import sys
 import time
 
 from addressed import Site
@@ -43,9 +44,12 @@ with Site(1) as c:
 
     c.kill(0)
     a.shut_down(), b.detach(), b.mount()
-    c.start(0)
-    print("without disk a, the complete coflow is", c.outcome(0, other, 0))
-    assert c.command(0, "disk", "remove", c.home(0) + "/a/d", "--give-up")
+    if "--unlist" in sys.argv:
+        c.edit(0, lambda text: text.replace('"a/d", ', "")), c.start(0)
+    else:
+        c.start(0)
+        print("without disk a, the complete coflow is", c.outcome(0, other, 0))
+        assert c.command(0, "disk", "remove", c.home(0) + "/a/d", "--give-up")
     if CONTROL:
         c.stop(0), c.edit(0, lambda text: text.replace('"a/d", ', ""))
         c.restore("mark"), c.restore("accept"), c.start(0)

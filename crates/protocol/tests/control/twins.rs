@@ -129,7 +129,7 @@ fn a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart() {
     assert_eq!(ask(&mut cluster, 1, &ids[..4], Call::Status), cancelled);
     assert_eq!(
         ask(&mut cluster, 1, &ids[4..], Call::Status),
-        vec![Ok(None); 4]
+        vec![Err(Code::Conflict); 4]
     );
 }
 

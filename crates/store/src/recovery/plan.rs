@@ -97,6 +97,10 @@ pub fn plan<'a>(
         || tips.len() > 1
         || !damage.is_empty()
         || surveys.iter().any(has_returned);
+    if is_complete && running.is_none() {
+        // One that has left the list with no start having missed it may return, and is then merged.
+        header.stop_expecting(|disk| used().any(|&it| it == disk));
+    }
     header.disks.extend(ids);
 
     if running.is_none() {

@@ -389,19 +389,20 @@ fn a_disk_whose_journal_cannot_be_read_is_emptied_when_it_is_given_up() {
 
 #[test]
 fn a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up() {
-    let disks = disks::<2>();
-    let lacks_journal = |disks| open(disks).store.lacks_journal();
-    assert!(!lacks_journal(&disks[..]));
-    assert!(lacks_journal(&disks[1..]) && lacks_journal(&disks[1..]));
-    assert!(!lacks_journal(&disks[..]));
-    let host = open(&disks[1..]);
+    let all = disks::<4>();
+    let listed = |at: &[usize]| open(&Vec::from_iter(at.iter().map(|&it| all[it].clone())));
+    let lacks_journal = |at: &[usize]| listed(at).store.lacks_journal();
+    assert!(!lacks_journal(&[0, 1]));
+    assert!(lacks_journal(&[2, 1]) && lacks_journal(&[1]));
+    assert!(!lacks_journal(&[0, 1]));
+    let host = listed(&[3, 1]);
     assert!(host.store.lacks_journal());
     host.store.give_up_journals();
     while host.store.lacks_journal() {
         std::thread::yield_now();
     }
     host.store.close();
-    assert!(!lacks_journal(&disks[1..]));
+    assert!(!lacks_journal(&[3, 1]));
 }
 
 #[test]
