@@ -13,7 +13,7 @@ const MIB: u64 = 1 << 20;
 fn disks<const N: usize>() -> [MemoryDisk; N] {
     std::array::from_fn(|at| {
         let disk = MemoryDisk::default();
-        disk.state().name = Some(["a", "b", "c"][at]);
+        disk.state().name = Some(["a", "b", "c", "d"][at]);
         disk
     })
 }
