@@ -1,11 +1,11 @@
-# A refused batch blocks a drain
+# A refused batch blocked a drain
 
 **Found by** the tester of the fixes to batches and sources.
 
 **How it showed.** A draining host refused a new coflow's batch. `drain --wait` then waited for that coflow's release. 0.5.0 does so too.
 
-**Cause.** Not traced. The host lists the coflow, with no bytes.
+**Cause.** A host joins an independent coflow with no part, so that it can refuse each batch alone. It stays a member when its batches are dropped, and the drain counted members.
 
-**Fix.** None has been tried yet.
+**Fix.** A draining host does not count an independent coflow in which it has no flow, source or former copy. It refuses every further batch of such a coflow.
 
-**Test.** `refused_batch_blocks_drain.py`, which is expected to fail.
+**Test.** `refused_batch_blocks_drain.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from 2b4d0621
 """Beside 0.5.0, a source that names an open ordinary coflow's saved flow neither completes nor fails.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A draining host refuses a new coflow's batch, and its `drain --wait` then waits for that coflow's release.
 
 Promise (membership.md): a draining host "refuses new coflows with `draining`", and `--wait` "returns once its coflows

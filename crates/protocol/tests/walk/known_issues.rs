@@ -31,13 +31,6 @@ fn a_former_receiver_hands_over_what_its_successor_lacks() {
 }
 
 #[test]
-#[should_panic = "SourceMissing"]
-fn a_former_copy_stands_in_for_a_reinstalled_senders_source() {
-    let mut w = after(Open, &[Reinstall(Sender), Reroute, Seal]);
-    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
-}
-
-#[test]
 #[should_panic = "it is not served"]
 fn an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost() {
     let mut w = after(Open, &[Reroute]);

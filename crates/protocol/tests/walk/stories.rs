@@ -119,6 +119,64 @@ fn other_places_stand_in_for_sources_that_have_left() {
 }
 
 #[test]
+fn a_former_copy_stands_in_for_a_reinstalled_senders_source() {
+    let mut w = after(Open, &[Reinstall(Sender), Reroute, Seal]);
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+    completes(after(Open, &[Reinstall(Sender), Cut(Receiver), Reroute]));
+    completes(after(
+        Open,
+        &[Reinstall(Sender), Unmount(Receiver), Reroute],
+    ));
+}
+
+#[test]
+fn a_missing_source_fails_its_coflow_if_no_former_copy_can_come() {
+    let mishaps: [fn(&mut World); 4] = [
+        |w| _ = w.c.disks.get_mut(&R).unwrap().flows.pop_first(),
+        |w| w.c.network.cuts.extend([(R, STAND_IN), (STAND_IN, R)]),
+        |w| w.c.kill(R),
+        |w| {
+            w.c.start(0, w.id, reroute(0, R, STAND_IN));
+            w.c.replace(R)
+        },
+    ];
+    for mishap in mishaps {
+        let mut w = after(Open, &[Reinstall(Sender)]);
+        mishap(&mut w);
+        w.take(Reroute).unwrap();
+        w.c.sleep(150 * SECOND);
+        let verdict = w.c.ok(0, w.id, Call::Status).verdict;
+        assert!(matches!(verdict, Some(Verdict::Failed(_))), "{verdict:?}");
+    }
+}
+
+#[test]
+fn a_sources_loan_ends_if_its_open_coflow_has_lost_or_handed_over_the_flow() {
+    for is_lost in [true, false] {
+        let mut w = after(Open, &[]);
+        if is_lost {
+            w.c.hung.insert(S);
+            w.c.replace(R);
+        } else {
+            w.take(Leave(Receiver)).unwrap();
+        }
+        w.c.sleep(5 * SECOND);
+        let (flows, in_order) = (Run::cover(w.saved.first().copied()), false);
+        (w.c.caller.loan, w.c.caller.waits_idly) = (Some(1), true);
+        w.c.start(7, w.id, Call::Borrow { flows, in_order });
+        w.c.caller.waits_idly = false;
+        let read = w.c.start(7, w.id, locate(0, 0));
+        w.c.sleep(125 * SECOND);
+        let answer = w.c.take_reply(read);
+        match answer {
+            Some(Response::Stalled) if is_lost => {}
+            Some(Response::Error(it)) if !is_lost => assert_eq!(it.code, Code::HostLost),
+            _ => panic!("{is_lost}: {answer:?}"),
+        }
+    }
+}
+
+#[test]
 fn a_late_disk_fails_no_ordinary_coflow() {
     let mut w = after(Open, &[]);
     w.c.files.insert(format!("data-{S}"), None);

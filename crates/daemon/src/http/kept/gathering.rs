@@ -27,6 +27,9 @@ pub const PAUSE: Duration = Duration::from_millis(200);
 /// How many of its flows a source fetches at a time.
 const WINDOW: usize = 256;
 
+/// Stands for [`Response::Stalled`] among a fetch's errors, none of which has it otherwise.
+const STALLED: Code = Code::NotFound;
+
 /// By path.
 pub type Blobs = FxHashMap<String, Blob>;
 /// A path, and the flow that it names.
@@ -130,10 +133,26 @@ impl Gathering<'_> {
         let wanted: Vec<Wanted> = paths.into_iter().map(name).collect::<Result<_, _>>()?;
         let coflows = Vec::from_iter(BTreeSet::from_iter(wanted.iter().map(|it| it.1.0)));
         self.hold_leases(&coflows);
+        loop {
+            match self.gather_flows(&wanted, &coflows).await {
+                Err(error) if error.code == STALLED && self.order.late => {}
+                Err(error) if error.code == STALLED => {
+                    return Err(Error::new(Code::HostLost, error.message));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn gather_flows(
+        &mut self,
+        wanted: &[Wanted],
+        coflows: &[CoflowId],
+    ) -> Result<Blobs, Error> {
         let (mut blobs, mut elsewhere) = (Blobs::default(), Vec::new());
         for flow in wanted {
-            match self.saved(&flow, &coflows).await? {
-                Some(location) => _ = blobs.insert(flow.0, Blob::Flow(location)),
+            match self.saved(flow, coflows).await? {
+                Some(location) => _ = blobs.insert(flow.0.clone(), Blob::Flow(location)),
                 None => elsewhere.push(flow),
             }
         }
@@ -204,7 +223,7 @@ impl Gathering<'_> {
 
     /// Sources that each hold a part of their flows could wait for each other's room. So one that finds too
     /// little gives all of it back, and such sources go on one at a time. A turn is one try, since its source may never fit.
-    async fn borrow(&self, flows: &[Wanted]) -> Result<Vec<Fetched>, Error> {
+    async fn borrow(&self, flows: &[&Wanted]) -> Result<Vec<Fetched>, Error> {
         let may_pass = |it: &Error| it.retry_after_ms.is_some();
         match self.fetch(flows).await {
             Err(error) if may_pass(&error) => {}
@@ -225,15 +244,18 @@ impl Gathering<'_> {
     }
 
     /// A flow that is elsewhere is borrowed, so no source keeps its flows from being moved.
-    async fn fetch(&self, flows: &[Wanted]) -> Result<Vec<Fetched>, Error> {
+    async fn fetch(&self, flows: &[&Wanted]) -> Result<Vec<Fetched>, Error> {
         let fetch = |at: usize| async move {
-            let (path, flow) = &flows[at];
+            let (path, flow) = flows[at];
             match (self.all)
                 .inquire(self.app, &self.order.caller, *flow, Question::Fetch)
                 .await
             {
                 (Response::Located(location), loan) => Ok((path.clone(), location, loan)),
                 (Response::Error(error), _) => Err(unreadable(path, error)),
+                (Response::Stalled, _) => {
+                    Err(fault(STALLED, path, "was saved, and no host sends it"))
+                }
                 _ => unreachable!("a flow is located or refused"),
             }
         };

@@ -196,11 +196,11 @@ impl Inquiries {
             loan: Some(loan.number()),
             ..coflow.caller.clone()
         };
-        (
-            self.ask(app, coflow.id, &caller, Call::Locate { flow })
-                .await,
-            Some(loan),
-        )
+        let answer = (self.ask(app, coflow.id, &caller, Call::Locate { flow })).await;
+        if matches!(answer, Response::Stalled) {
+            coflow.savings.forget(flow);
+        }
+        (answer, Some(loan))
     }
 
     /// A late source may name a batch that its coflow has yet to get.

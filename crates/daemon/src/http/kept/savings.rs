@@ -72,6 +72,11 @@ impl Savings {
         let _ = woken.await;
     }
 
+    /// An ordinary coflow's flow can cease to be saved before the verdict.
+    pub fn forget(&self, flow: FlowId) {
+        self.known.lock().unwrap().flows.remove(&flow);
+    }
+
     /// Keeps asking the steward, whenever nobody else does.
     pub async fn follow<F: Future<Output = Response>>(
         &self,

@@ -39,6 +39,7 @@ struct Loan {
     profile: Option<Profile>,
     /// Readers that wait for a steward to say which of the flows it must have.
     parked: Vec<(RequestId, FlowId)>,
+    parked_at: Nanos,
     is_calling: bool,
     renew_at: Nanos,
     /// The holders that did not answer the steward, as of its last answer.
@@ -62,6 +63,7 @@ impl Control {
             in_order,
             profile: None,
             parked: Vec::new(),
+            parked_at: 0,
             is_calling: false,
             renew_at: 0,
             silent: Vec::new(),
@@ -107,9 +109,24 @@ impl Control {
         let Some((number, loan)) = found else {
             return false;
         };
+        if loan.parked.is_empty() {
+            loan.parked_at = self.cx.now();
+        }
         loan.parked.push((request, flow));
         self.ask_for_loan(number);
         true
+    }
+
+    /// The steward holds the loan for the verdict. That of the release before this one does so even to a source's.
+    pub(in crate::control) fn on_loan_held(&mut self, number: u64) {
+        if let Some(loan) = self.loans.all.get_mut(&number)
+            && loan.caller.waits_idly
+            && loan.parked_at + self.cx.config().host_timeout <= self.cx.now()
+        {
+            for (request, _) in std::mem::take(&mut loan.parked) {
+                self.cx.reply(request, Response::Stalled);
+            }
+        }
     }
 
     pub(in crate::control) fn ask_for_loan(&mut self, number: u64) {

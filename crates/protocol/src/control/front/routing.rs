@@ -273,6 +273,9 @@ impl Control {
             Answer::Waiting if current => {
                 call.hops = 0;
                 call.renew_deadline(&self.cx);
+                if let Origin::Loan(loan) = call.origin {
+                    self.on_loan_held(loan);
+                }
                 self.retry_call(number);
             }
             Answer::Queued if current => {

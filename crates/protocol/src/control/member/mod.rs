@@ -109,6 +109,14 @@ impl Members {
         self.members.len()
     }
 
+    /// A draining host leaves out those in which it has no part, and can get none.
+    pub fn joined(&self, cx: &Context) -> usize {
+        match cx.is_draining() {
+            true => self.members.values().filter(|it| it.has_part(cx)).count(),
+            false => self.len(),
+        }
+    }
+
     /// Coflows that an earlier format completed, whose sums this host has and the register lacks.
     pub fn unrecorded_sums(&self) -> usize {
         self.members

@@ -57,6 +57,15 @@ impl Member {
         }
     }
 
+    /// A host stays a member of an independent coflow when all its batches have been dropped.
+    pub fn has_part(&self, cx: &Context) -> bool {
+        self.batches.is_none()
+            || !self.incoming.is_empty()
+            || !self.sources.is_empty()
+            || self.has_given_up_flows()
+            || self.needs_host(cx)
+    }
+
     /// An operator may have been told that this host can go, and an independent coflow's sources go before its verdict.
     pub(super) fn takes_no_more(&self, cx: &Context) -> bool {
         // Not `needs_host`: an order withdraws the excuse, but cannot withdraw what the operator was told.

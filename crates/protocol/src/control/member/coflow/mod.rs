@@ -127,7 +127,7 @@ pub struct Member {
     pub is_stranded: bool,
     given_up: Option<Box<GivenUp>>,
     check_at: Nanos,
-    /// At how many checks in a row a failed coflow's readers have waited, and nothing had come.
+    /// At how many checks in a row the readers of a failed coflow or of a source's loan have waited, and nothing had come.
     checks_in_vain: u8,
     /// The bytes stored by the last check.
     stored_bytes: u64,

@@ -11,7 +11,7 @@ use crate::control::member::source::source_changed;
 use crate::control::member::state::Past;
 use crate::control::message::{Message, Share, ToMember, ToSteward, Wanted};
 use crate::io::Output;
-use crate::request::{Code, Error};
+use crate::request::{Code, Error, Response};
 use crate::transport::Port;
 use crate::{Digest, FlowId, FlowKey, HostId, MILLISECOND, Nanos};
 
@@ -208,13 +208,21 @@ impl Member {
             self.refuse_lost(cx, all, "too few of the coflow's keepers answer it");
         }
         // A sender of the release before this one ignores a failed coflow's requests.
-        let is_in_vain = stalled && self.failure().is_some() && !self.awaited(cx, all).is_empty();
+        // Nor does an open coflow's receiver answer a loan for a flow that it lacks.
+        let is_for_sources = self.loan.as_ref().is_some_and(|it| it.is_for_sources);
+        let may_be_ignored =
+            self.failure().is_some() || (is_for_sources && !net.is_queued_behind(self.ticket));
+        let is_in_vain = stalled && may_be_ignored && !self.awaited(cx, all).is_empty();
         self.checks_in_vain = if is_in_vain {
             self.checks_in_vain.saturating_add(1)
         } else {
             0
         };
-        if self.checks_in_vain > 3 {
+        if self.checks_in_vain > 2 && is_for_sources {
+            for flow in all.readers.flows(self.ticket) {
+                all.readers.serve(cx, self.key_of(flow), &Response::Stalled);
+            }
+        } else if self.checks_in_vain > 3 {
             self.refuse_lost(cx, all, "its sender has not sent it");
         }
         let mut before = self.unanswered.take();

@@ -1,7 +1,8 @@
 //! Lets an ordinary coflow do without a source that has gone, while a saved copy may stand in for it.
 //!
 //! A receiver that lacks a flow asks its sender, and a sender that has lost its state opens every source again. So a
-//! source can turn out missing though its flows are on a disk that is mounted late, or have been handed over.
+//! source can turn out missing though its flows are on a disk that is mounted late, have been handed over, or are
+//! on a former receiver.
 
 use super::{Crew, MemberView};
 use crate::control::context::Context;
@@ -20,17 +21,20 @@ impl Crew {
             || self
                 .members
                 .iter()
-                .any(|it| self.has_full_copy(cx, it.host));
+                .any(|it| it.has_former_copies || self.has_full_copy(cx, it.host));
         let member = &mut self.members[at];
         if fault.code == Code::SourceMissing
             && was_sent
             && member.unnoted.is_empty()
             && !member.owes_check()
         {
-            member.waiver.get_or_insert(Box::new(Waiver {
-                fault,
-                is_settled: false,
-            }));
+            if member.waiver.is_none() {
+                member.waiver = Some(Box::new(Waiver {
+                    fault,
+                    is_settled: false,
+                }));
+                self.seek_relays(cx);
+            }
             self.has_waivers = true;
         } else {
             let host = member.host;
@@ -50,6 +54,7 @@ impl Crew {
             (is_unheard && !cx.link().is_suspect(it.host))
                 || it.upkeep.is_some_and(|it| it.is_in_doubt)
                 || self.has_full_copy(cx, it.host)
+                || self.may_be_relayed_to(it.host)
         };
         let mut lacking = self.members.iter().filter(|it| !it.is_saved()).peekable();
         let (are_saved, are_covered) = (lacking.peek().is_none(), lacking.all(may_get_them));

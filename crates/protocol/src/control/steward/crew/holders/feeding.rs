@@ -181,7 +181,7 @@ impl Crew {
         cx.tell_member(supplier.host, ticket, ToMember::Supply(supply.into()));
     }
 
-    /// Has a place that a search has found send these flows, unless every request goes there anyway.
+    /// Has a place that a search has found send these flows, unless every request goes there anyway. Returns those that it is to send.
     pub(super) fn supply_from(
         &mut self,
         cx: &mut Context,
@@ -189,9 +189,9 @@ impl Crew {
         place: Place,
         (to, ticket): (HostId, Ticket),
         flows: &[FlowId],
-    ) {
+    ) -> Vec<FlowId> {
         let Some(mut supply) = self.supply_to(record, to, ticket) else {
-            return;
+            return Vec::new();
         };
         let is_holder = self
             .holding(place.host, place.ticket)
@@ -205,17 +205,16 @@ impl Crew {
             // Any other place may have an earlier version.
             None => is_holder || !self.is_reopened(flow),
         };
-        (supply.flows, supply.tried) = (
-            Run::cover(flows.iter().copied().filter(is_wanted)),
-            vec![place.host],
-        );
+        let wanted = Vec::from_iter(flows.iter().copied().filter(is_wanted));
+        (supply.flows, supply.tried) = (Run::cover(wanted.iter().copied()), vec![place.host]);
         if !supply.flows.is_empty() {
             if record.verdict.is_none() && ticket == record.ticket && self.batches.is_none() {
                 let relayed = self.holders_mut().relays.entry((place, to)).or_default();
-                relayed.extend(supply.flows.iter().copied().flat_map(Run::flows));
+                relayed.extend(&wanted);
             }
             cx.tell_member(place.host, place.ticket, ToMember::Supply(supply.into()));
         }
+        wanted
     }
 
     /// Has the holders that lack flows ask again, if the others have changed. Those that were just `fed` need not.

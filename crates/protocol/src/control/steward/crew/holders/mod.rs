@@ -84,6 +84,12 @@ pub struct Holders {
     searches: BTreeMap<(HostId, Ticket, bool), Search>,
     /// Before the verdict, the flows that each place has been told to send to each receiver since the last reroute.
     relays: BTreeMap<(Place, HostId), BTreeSet<FlowId>>,
+    /// A sender has just turned out to lack a source.
+    needs_relays: bool,
+    /// Until then, a place that cannot be sure of its list may yet stand in for that.
+    awaits_disks_until: Nanos,
+    /// The receivers for which the last such search has found some flow nowhere.
+    unrelayed: BTreeSet<HostId>,
 }
 
 #[derive(Default)]
@@ -391,6 +397,9 @@ impl Crew {
         self.excuse_leavers(cx, log, record);
         if is_rerouted && record.verdict.is_none() {
             self.stop_standing_in(cx, log);
+        }
+        let needs_relays = std::mem::take(&mut self.holders_mut().needs_relays);
+        if (is_rerouted || needs_relays) && record.verdict.is_none() {
             self.stand_in_for_senders(cx, log, |_| true);
         }
         self.tend_searches(cx, record);

@@ -184,9 +184,32 @@ impl Crew {
         }
     }
 
+    /// Has that done before the present event ends.
+    pub fn seek_relays(&mut self, cx: &Context) {
+        if let Some(holders) = &mut self.holders {
+            holders.needs_relays = true;
+            holders.awaits_disks_until = cx.now() + cx.config().host_timeout;
+            holders.unrelayed.clear();
+        }
+    }
+
+    /// Whether a missing source's fault waits for a search.
+    pub fn seeks_relays(&self) -> bool {
+        let mut searches = self.holders.iter().flat_map(|it| it.searches.values());
+        self.has_waivers && searches.any(|it| it.question.is_none())
+    }
+
+    /// Whether former receivers may yet bring a receiver those flows. One that stalls has them sought again.
+    pub fn may_be_relayed_to(&self, name: HostId) -> bool {
+        (self.holders.as_ref())
+            .is_some_and(|it| !it.formers.is_empty() && !it.unrelayed.contains(&name))
+            && self.lot(name).is_some_and(|lot| lot.cuts.is_empty())
+    }
+
     /// A reroute may have given those flows a new sender, whose bytes the old ones must not race. The others are sought again.
     pub(super) fn stop_standing_in(&mut self, cx: &mut Context, log: &Log) {
         let (ticket, mut wanted) = (self.ticket(), BTreeMap::<_, BTreeSet<_>>::new());
+        self.holders_mut().unrelayed.clear();
         for ((place, to), flows) in std::mem::take(&mut self.holders_mut().relays) {
             cx.tell_member(place.host, place.ticket, ToMember::Unsupply(ticket));
             wanted.entry(to).or_default().extend(flows);
@@ -217,7 +240,8 @@ impl Crew {
         let lots = search.flows.iter();
         let mut places =
             Vec::from_iter(lots.flat_map(|(&lot, flows)| self.places_of(cx, record, lot, flows)));
-        places.retain(|it| (it.0.host, it.0.ticket) != seeker);
+        // Unless it has asked, only its own list tells which flows it lacks.
+        places.retain(|it| search.question.is_none() || (it.0.host, it.0.ticket) != seeker);
         // A place that has gone may have given its flows to one that has answered already.
         if search
             .asked
@@ -245,6 +269,7 @@ impl Crew {
             return true;
         }
         let (mut unknown, mut found, mut sent) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut lacking = BTreeSet::from_iter(search.flows.values().flatten().copied());
         if record.failure().is_some() && self.batches.is_some() && seeker.1 != record.ticket {
             // A copy does not know of batches, and would give the coflow's failure.
             let message = "the flow's batch was saved, and its last copy is lost";
@@ -256,6 +281,9 @@ impl Crew {
             let Some(List { saved, formers }) =
                 search.asked.get(&place).and_then(|it| it.2.as_ref())
             else {
+                if !cx.is_lost(host) {
+                    flows.iter().for_each(|it| _ = lacking.remove(it));
+                }
                 unknown.push((flows, out_of_reach(host), cx.is_lost(host)));
                 continue;
             };
@@ -264,6 +292,9 @@ impl Crew {
                     "host {host} may have the flow on a disk that it cannot read now, or runs a release that cannot tell"
                 );
                 unknown.push((flows.clone(), passing(host, message), false));
+                if cx.now() < self.holders_mut().awaits_disks_until {
+                    flows.iter().for_each(|it| _ = lacking.remove(it));
+                }
             }
             let listed = BTreeSet::from_iter(
                 saved
@@ -272,7 +303,9 @@ impl Crew {
                     .flat_map(|it| it.flows()),
             );
             flows.retain(|it| listed.contains(it));
-            if let Some(is_for_good) = self
+            if (host, place.ticket) == seeker {
+                flows.iter().for_each(|it| _ = lacking.remove(it));
+            } else if let Some(is_for_good) = self
                 .cut_between(cx, place, seeker.0)
                 .filter(|_| record.failure().is_none())
             {
@@ -285,7 +318,9 @@ impl Crew {
                 ));
             } else {
                 flows.retain(|&it| sent.insert(it));
-                self.supply_from(cx, record, place, seeker, &flows);
+                for flow in self.supply_from(cx, record, place, seeker, &flows) {
+                    lacking.remove(&flow);
+                }
                 found.push((Run::cover(flows), Whereabouts::At(host)));
             }
         }
@@ -302,6 +337,10 @@ impl Crew {
                 seeker.1,
                 ToMember::Sought(question, unknown.chain(found).collect()),
             );
+        } else if lacking.is_empty() {
+            self.holders_mut().unrelayed.remove(&seeker.0);
+        } else {
+            self.holders_mut().unrelayed.insert(seeker.0);
         }
         false
     }
