@@ -6,7 +6,7 @@
 
 **Cause.** Our fix for such sources timed the question whether the flow is saved, but not the fetch. 0.5.0 answers that fetch only after the verdict, and a receiver only once it has the flow again.
 
-**Fix.** A source's loan that gets no byte for a host timeout has stalled, unless other coflows are ahead of it. The source then fails with `host_lost`. A late one goes back to waiting for the flow to be saved, which holds no lease.
+**Fix.** A source's loan that gets no byte for a host timeout has stalled, unless other coflows are ahead of it. The source then fails, as a hung file does. A late one goes back to waiting for the flow to be saved, which holds no lease.
 
 **Wrong guess.** A handover was thought to hang the fetch too. It gives `host_lost` after the host timeout.
 

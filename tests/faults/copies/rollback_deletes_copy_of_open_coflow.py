@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
 # Upgrades from 2b4d0621
-# Expected to fail
-# Shows by chance
 """F32, docs/upgrades.md, "Roll back": "Saved flows, verdicts and unfinished coflows stay".
 
 An open coflow with two copies has saved a flow on both hosts. Its receiver dies, and is rerouted to a host that is down.
 The hosts are rolled back to 0.5.0, one at a time, and upgraded again. The owner cancels.
-Expected: the second copy's host serves the flow. Came: 0.5.0 has deleted it, as it does at every reroute.
+Expected: the second copy's host serves the flow. Came: 0.5.0 had deleted it.
 With --control the hosts are restarted on this build. $TAGFLOW_OLD is the program of 0.5.0.
 """
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A failed coflow's saved flow is `data_lost` though its own bytes are unchanged in its source.
 
 Promise (sources.md, B16): a source that has changed only in what goes to other receivers still repairs a flow.

@@ -78,6 +78,8 @@ fn a_replacement_takes_the_place_of_a_damaged_copy_also_across_a_crash() {
 #[test]
 fn a_copy_that_cannot_be_proved_is_kept_until_another_is_saved() {
     let (mut cluster, id) = unvouched();
+    // Its flows would prove the first one by its source's sum.
+    cluster.kill(4);
     rewrite(&mut cluster, 3, 1);
     doubt_copies(&mut cluster);
     cluster.disks.get_mut(&2).unwrap().flows.pop_last();
@@ -182,6 +184,8 @@ fn a_reader_is_not_refused_a_copy_that_has_just_become_readable() {
 #[test]
 fn an_unproven_copy_that_cannot_be_read_is_not_put_back_unread() {
     let (mut cluster, id) = unvouched();
+    // Its flows would prove the first one by its source's sum.
+    cluster.kill(4);
     let ticket = cluster.ok(0, id, Call::Status).ticket;
     doubt_copies(&mut cluster);
     let flow = FlowId { batch: 0, index: 2 };

@@ -12,7 +12,10 @@ use crate::troubles::inventory;
 fn a_former_receiver_serves_its_copies_if_the_coflow_fails() {
     let losses: [(fn(&mut Cluster), _); 2] = [
         (
-            |cluster| _ = cluster.files.insert("data-1".into(), None),
+            |cluster| {
+                cluster.files.insert("data-1".into(), None);
+                cluster.network.cuts.extend([(3, 6), (6, 3)]);
+            },
             Code::SourceMissing,
         ),
         (|cluster| cluster.kill(1), Code::HostLost),

@@ -93,6 +93,8 @@ fn the_earlier_copy_is_known_though_the_numbers_have_wrapped() {
 #[test]
 fn no_flow_is_fetched_until_the_senders_digests_make_the_receivers_sum() {
     let (mut cluster, id) = unvouched();
+    // Its flows would prove the first one by its source's sum.
+    cluster.kill(4);
     set_sources(&mut cluster, [Some(0), Some(1)]);
     cluster.replace(2);
     for sources in [[0, 1], [1, 0], [2, 2]] {
@@ -112,6 +114,23 @@ fn no_flow_is_fetched_until_the_senders_digests_make_the_receivers_sum() {
     stored(&mut cluster).pop_last();
     cluster.boot(2);
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
+}
+
+#[test]
+fn the_other_receiver_proves_only_the_flows_that_are_right() {
+    for (sources, reads) in [
+        ([0, 1], [Ok(0), Err(Code::DataLost)]),
+        ([1, 0], [Err(Code::DataLost), Ok(0)]),
+        ([2, 2], [Err(Code::DataLost); 2]),
+    ] {
+        let (mut cluster, id) = unvouched();
+        set_sources(&mut cluster, sources.map(Some));
+        cluster.replace(2);
+        assert_eq!([0, 2].map(|i| read(&mut cluster, id, i)), reads);
+    }
+    let (mut cluster, id) = half_right([Some(2), Some(2)]);
+    let reads = [0, 2].map(|i| read(&mut cluster, id, i));
+    assert_eq!(reads, [Ok(0), Err(Code::DataLost)]);
 }
 
 #[test]
@@ -144,6 +163,8 @@ fn the_verdict_picks_for_each_flow_between_its_copy_and_its_source() {
 #[test]
 fn while_no_choice_is_right_the_earlier_copies_stay() {
     let (mut cluster, id) = half_right([Some(2), Some(2)]);
+    // Its flows would prove the first one by its source's sum.
+    cluster.kill(4);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
     assert_eq!(cluster.disks[&2].flows.len(), 2);
     set_sources(&mut cluster, [None, Some(0)]);

@@ -1,6 +1,5 @@
 //! Each of these shows a known issue, and is expected to fail.
 
-use tagflow_protocol::SECOND;
 use tagflow_protocol::request::{Call, Response, Verdict};
 
 use crate::cluster::{FLOW_BYTES, locate};
@@ -28,24 +27,6 @@ fn a_host_leaves_an_open_coflow_with_two_copies() {
 #[should_panic = "it must stay"]
 fn a_former_receiver_hands_over_what_its_successor_lacks() {
     receiver_leaves(after(Open, &[Reroute, Cancel, Wipe(Heir)]));
-}
-
-#[test]
-#[should_panic = "it is not served"]
-fn an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost() {
-    let mut w = after(Open, &[Reroute]);
-    w.c.sleep(3 * SECOND);
-    w.take(Cut(Receiver)).unwrap();
-    w.take(Seal).unwrap();
-    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
-    w.c.files
-        .extend([S, R].map(|it| (format!("data-{it}"), None)));
-    w.c.disks.get_mut(&R).unwrap().flows.pop_first();
-    w.c.replace(STAND_IN);
-    w.heal();
-    w.c.sleep(30 * SECOND);
-    let read = w.c.call(STAND_IN, w.id, locate(0, 1));
-    assert!(matches!(read, Response::Located(_)), "it is not served");
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod known_issues;
 mod network;
 mod promises;
 mod refetches;
+mod restored;
 mod stories;
 mod world;
 

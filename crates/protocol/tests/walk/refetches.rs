@@ -8,7 +8,7 @@ use crate::cluster::{HOP, locate, shuffle, sums_of};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
-fn read(w: &mut World, host: HostId, index: u32) -> Result<Option<Digest>, Code> {
+pub fn read(w: &mut World, host: HostId, index: u32) -> Result<Option<Digest>, Code> {
     match w.c.call(host, w.id, locate(0, index)) {
         Response::Located(found) => Ok(found.digest),
         Response::Error(error) => Err(error.code),
@@ -120,4 +120,36 @@ fn a_receiver_from_before_a_batch_was_saved_gives_it_back() {
         w.c.call(STAND_IN, w.id, flow),
         Response::Located(_)
     ));
+}
+
+#[test]
+fn other_receivers_prove_the_unchanged_part_of_a_failed_coflows_source() {
+    let mishaps: [(fn(&mut World), _); 7] = [
+        (|_| {}, Ok(())),
+        (|w| w.c.kill(STEWARD), Ok(())),
+        (|w| w.c.replace(S), Ok(())),
+        (|w| w.c.boot(6), Ok(())),
+        (|w| w.c.kill(6), Err(Code::HostLost)),
+        (|w| w.c.replace(6), Err(Code::DataLost)),
+        (
+            |w| _ = w.c.files.insert(format!("data-{S}"), Some(1)),
+            Err(Code::DataLost),
+        ),
+    ];
+    for (case, (mishap, expected)) in mishaps.into_iter().enumerate() {
+        let mut w = after(Independent, &[]);
+        w.c.files.clear();
+        let (number, batch) = (1, shuffle(&[S], &[STAND_IN, 6]));
+        assert!(w.call(Call::Add { number, batch }));
+        w.take(Cancel).unwrap();
+        w.c.last_changed.insert(format!("data-{S}"));
+        mishap(&mut w);
+        w.c.replace(STAND_IN);
+        let answer = match w.c.call(STAND_IN, w.id, locate(1, 0)) {
+            Response::Located(found) => Ok(found.digest),
+            Response::Error(error) => Err(error.code),
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(answer, expected.map(|()| sums_of(0).digest), "{case}");
+    }
 }

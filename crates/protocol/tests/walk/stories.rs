@@ -122,6 +122,7 @@ fn other_places_stand_in_for_sources_that_have_left() {
 fn a_former_copy_stands_in_for_a_reinstalled_senders_source() {
     let mut w = after(Open, &[Reinstall(Sender), Reroute, Seal]);
     assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+    completes(after(Open, &[Reinstall(Sender)]));
     completes(after(Open, &[Reinstall(Sender), Cut(Receiver), Reroute]));
     completes(after(
         Open,
@@ -174,6 +175,23 @@ fn a_sources_loan_ends_if_its_open_coflow_has_lost_or_handed_over_the_flow() {
             _ => panic!("{is_lost}: {answer:?}"),
         }
     }
+}
+
+#[test]
+fn an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost() {
+    let mut w = after(Open, &[Reroute]);
+    w.c.sleep(3 * SECOND);
+    w.take(Cut(Receiver)).unwrap();
+    w.take(Seal).unwrap();
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+    w.c.files
+        .extend([S, R].map(|it| (format!("data-{it}"), None)));
+    w.c.disks.get_mut(&R).unwrap().flows.pop_first();
+    w.c.replace(STAND_IN);
+    w.heal();
+    w.c.sleep(30 * SECOND);
+    let read = w.c.call(STAND_IN, w.id, locate(0, 1));
+    assert!(matches!(read, Response::Located(_)), "it is not served");
 }
 
 #[test]

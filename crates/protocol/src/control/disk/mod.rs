@@ -151,6 +151,17 @@ pub struct Stored<T> {
     pub since_ms: Option<u64>,
 }
 
+/// A [`Stored`] ID that is only for the release before this one, which does not see the true one.
+#[derive(Encode, Decode)]
+pub struct StoredAlias {
+    #[n(0)]
+    pub alias: CoflowId,
+    #[n(1)]
+    pub since_ms: u64,
+    #[n(2)]
+    pub id: CoflowId,
+}
+
 pub fn encode(value: &impl Encode<()>) -> Vec<u8> {
     encode_since(value, None)
 }

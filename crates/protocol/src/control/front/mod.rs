@@ -211,6 +211,9 @@ impl Control {
                 self.members
                     .on_rejected(&mut self.cx, net, ticket, error.code)
             }
+            (Origin::Member(ticket), Response::Status(status)) if status.released => {
+                (self.members).on_rejected(&mut self.cx, net, ticket, Code::Released)
+            }
             (Origin::Loan(loan), Response::Error(error)) => self.on_loan_refused(net, loan, &error),
             (Origin::Member(_) | Origin::Loan(_), _) => {}
             (Origin::Readings(ticket), response) => {

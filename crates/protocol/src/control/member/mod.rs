@@ -32,6 +32,7 @@ mod readers;
 mod reserves;
 mod resources;
 mod restart;
+mod retired;
 mod room;
 mod shared_files;
 mod shortfall;
@@ -307,6 +308,7 @@ impl Members {
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())
+            .filter(|member| member.takes_readers_of(flow))
             .filter(|member| !must_borrow(member) && member.admission.key().is_some())
             // It may hold the flow's lot and a retired copy, or have borrowed the flow.
             .min_by_key(|member| (member.incoming.get(&flow) == Some(&None), !member.is_loan()))

@@ -23,6 +23,11 @@ impl Members {
         match message {
             ToMember::Join(brief, share) => self.join(cx, net, ticket, *brief, share),
             ToMember::Leave => self.leave(cx, net, ticket),
+            ToMember::Dropped if !self.may_drop(from, ticket) => {
+                // A later steward lists it again.
+                let soon = cx.now() + 2 * cx.link().patience();
+                self.with(cx, net, ticket, |member, _, _, _| member.tie.seek(soon));
+            }
             ToMember::Dropped => self.leave_for(cx, net, ticket, &moved_away(cx)),
             ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
             ToMember::Unsupply(to) => self.all.supplies.stop(cx, net, (to, ticket)),
@@ -35,6 +40,27 @@ impl Members {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.on_sought(cx, all, net, question, found)
                 });
+            }
+            ToMember::Guess(question, flows) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.tell_guesses(cx, from, question, flows)
+                });
+            }
+            ToMember::Proved(terms, unheard) => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.note_unheard(cx, unheard);
+                    member.on_proved(cx, all, net, terms)
+                });
+            }
+            ToMember::Salvage(salvage) => {
+                let tickets = self.of(salvage.id).map(|it| it.ticket);
+                for own in
+                    Vec::from_iter(tickets.filter(|it| *it == ticket || it.is_copy_of(ticket)))
+                {
+                    self.with(cx, net, own, |member, cx, all, net| {
+                        member.salvage(cx, all, net, &salvage)
+                    });
+                }
             }
             ToMember::Excused(excuse) => {
                 self.with(cx, net, ticket, |member, _, _, _| {

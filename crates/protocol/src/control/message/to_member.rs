@@ -65,6 +65,15 @@ pub enum ToMember {
     /// Answers [`ToSteward::Seek`](super::ToSteward::Seek). The last entry for a flow counts. With none, no other place has it.
     #[n(20)]
     Sought(#[n(0)] u64, #[n(1)] Vec<(Vec<Run>, Whereabouts)>),
+    /// Say under this number which terms these flows seem to have.
+    #[n(24)]
+    Guess(#[n(0)] u64, #[n(1)] Vec<Run>),
+    /// Precedes [`Self::Sought`]. Their sources' sums prove these terms, and those flows' proofs lack that host's word.
+    #[n(25)]
+    Proved(#[n(0)] Vec<Reading>, #[n(1)] Vec<(FlowId, HostId)>),
+    /// The record has gone back, so serve this flow from any copy that is here.
+    #[n(26)]
+    Salvage(#[n(0)] Box<Salvage>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -171,6 +180,26 @@ pub struct Brief {
     /// The `decision` is only that of saved batches, and the coflow has no verdict.
     #[n(18)]
     pub is_undecided: Option<bool>,
+    /// See [`LotCopy::is_retired`](crate::control::record::holdings::LotCopy::is_retired).
+    #[n(19)]
+    pub is_retired: Option<bool>,
+    /// See [`Record::has_gone_back`](crate::control::record::Record::has_gone_back).
+    #[n(20)]
+    pub has_gone_back: Option<bool>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Salvage {
+    #[n(0)]
+    pub id: CoflowId,
+    #[n(1)]
+    pub flow: FlowId,
+    /// The owner's.
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub key: [u8; 16],
+    /// The flow's term, if the record has it.
+    #[n(3)]
+    pub reading: Option<Digest>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.

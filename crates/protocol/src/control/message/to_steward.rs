@@ -80,7 +80,17 @@ pub enum ToSteward {
     Vouched(#[n(0)] Ticket, #[n(1)] Departure),
     /// Asks with this number whether any other place has these flows.
     #[n(20)]
-    Seek(#[n(0)] Ticket, #[n(1)] u64, #[n(2)] Vec<Run>),
+    Seek(
+        #[n(0)] Ticket,
+        #[n(1)] u64,
+        #[n(2)] Vec<Run>,
+        /// The terms that it has or could get for some of them, and cannot prove.
+        #[n(3)]
+        Option<Vec<(FlowId, Digest)>>,
+    ),
+    /// Answers [`ToMember::Guess`](super::ToMember::Guess).
+    #[n(24)]
+    Guesses(#[n(0)] Ticket, #[n(1)] u64, #[n(2)] Vec<(FlowId, Digest)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

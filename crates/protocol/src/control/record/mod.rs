@@ -269,6 +269,11 @@ impl Record {
                 .is_some_and(|error| error.code == Code::NotFound)
     }
 
+    /// Whether it may lack batches, reroutes, copies or a verdict that were once chosen.
+    pub fn has_gone_back(&self) -> bool {
+        self.verdict.is_none() && self.is_restored == Some(true)
+    }
+
     pub fn failure(&self) -> Option<&Error> {
         match &self.verdict {
             Some(Verdict::Failed(error)) => Some(error),

@@ -73,7 +73,9 @@ impl Steward {
         flow: FlowId,
     ) -> Option<()> {
         (ticket.is_copy_of(record.ticket) && !record.released).then_some(())?;
-        let lot = Receivers::default().find(&self.term.log, record.tip.len, flow)?;
+        let lot = Receivers::default().find(&self.term.log, record.tip.len, flow);
+        // They may have forgotten the flow's batch too.
+        let lot = lot.or(record.has_gone_back().then_some(host))?;
         let mut holdings = record.holdings.as_deref().cloned().unwrap_or_default();
         // A sender that feeds a listed copy has its ticket too.
         holdings

@@ -1,11 +1,13 @@
 //! Keepers that have lost their state may together have chosen what no other has: a batch, whose flows members
 //! know only by number, or a verdict. So **if they are a quorum, an undecided coflow takes no change and gets no
-//! verdict.** Its saved flows can be read until it is released.
+//! verdict.** No host gives up its saved flows, and each serves those that it has, until the release.
 
 use super::Steward;
-use crate::control::message::Op;
+use crate::control::context::Context;
+use crate::control::message::{Op, Salvage, ToMember};
 use crate::control::record::Record;
 use crate::request::{Code, Error};
+use crate::{FlowId, HostId};
 
 impl Steward {
     /// Whether any write of its term has been chosen.
@@ -21,21 +23,43 @@ impl Steward {
         }
     }
 
+    /// A reader's host may have the flow by a reroute, a copy or a batch that the record has forgotten.
+    pub(super) fn offer_salvage(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        reader: HostId,
+        flow: FlowId,
+    ) {
+        let log = &self.term.log;
+        // Any other independent batch may be an attempt that lost.
+        let may_be_read = record.independent.is_none() || log.keeps(flow.batch);
+        if let Some(crew) = self
+            .crew
+            .as_mut()
+            .filter(|_| record.has_gone_back() && may_be_read)
+        {
+            let salvage = Salvage {
+                id: self.id,
+                flow,
+                key: record.key,
+                reading: crew.readings(log, record.tip.len, record).remove(&flow),
+            };
+            cx.tell_member(reader, record.ticket, ToMember::Salvage(salvage.into()));
+        }
+    }
+
     pub(super) fn check_not_restored(&self, record: &Record, op: &Op) -> Result<(), Error> {
         let is_allowed = match op {
             Op::Release | Op::Renew | Op::Locate(..) | Op::Rejoin(..) | Op::Inventory => true,
             Op::Borrow(_) => record.independent.is_some(),
             _ => false,
         };
-        if !is_allowed && has_gone_back(record) {
+        if !is_allowed && record.has_gone_back() {
             let message = "most of this coflow's keepers were restored or lost, so its record may lack \
                            batches or its verdict. Release it, and submit its flows under a new ID";
             return Err(Error::new(Code::Conflict, message));
         }
         Ok(())
     }
-}
-
-pub fn has_gone_back(record: &Record) -> bool {
-    record.verdict.is_none() && record.is_restored == Some(true)
 }

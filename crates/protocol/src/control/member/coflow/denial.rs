@@ -16,7 +16,7 @@ use crate::control::record::holdings::out_of_reach;
 use crate::control::shares::routes::wrong_host;
 use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{FlowId, Nanos, Run};
+use crate::{FlowId, HostId, Nanos, Run};
 
 #[derive(Default)]
 pub struct Denials {
@@ -73,6 +73,23 @@ impl Member {
         }
     }
 
+    /// In a failed coflow, only those hosts could show that the sources still have these flows.
+    pub fn note_unheard(&mut self, cx: &Context, unheard: Vec<(FlowId, HostId)>) {
+        let has_failed = self.failure().is_some();
+        let Some(denials) = self.denials.as_mut().filter(|_| has_failed) else {
+            return;
+        };
+        for (flow, host) in unheard {
+            if let Some(Some(cause)) = denials.asked.get_mut(&flow) {
+                let message = format!(
+                    "host {} lost the flow, whose source has changed, and host {host} has not said if the change is in its own part",
+                    cx.host()
+                );
+                *cause = Error::new(Code::HostLost, message).at(host);
+            }
+        }
+    }
+
     /// The last question may have died with its steward.
     pub(super) fn seek_again(&mut self) {
         if let Some(denials) = &mut self.denials {
@@ -113,13 +130,20 @@ impl Member {
         // Other places get flows only from a receiver that has had them.
         let is_only_place =
             self.failure().is_some() && self.copy_of.is_none() && self.content.first_hand;
+        let claims = Vec::from_iter(
+            flows
+                .iter()
+                .filter_map(|&it| Some((it, self.unproved_term(it)?))),
+        );
+        let claims = Some(claims).filter(|it| !it.is_empty());
         let is_known = is_only_place
+            && claims.is_none()
             && flows
                 .iter()
                 .all(|&it| self.other_copies(it).next().is_none());
         match self.term().filter(|_| self.steward_seeks && !is_known) {
             Some(term) => {
-                let seek = ToSteward::Seek(self.ticket, question, Run::cover(flows));
+                let seek = ToSteward::Seek(self.ticket, question, Run::cover(flows), claims);
                 cx.tell_steward(term.host, self.id, seek);
             }
             None => self.on_sought(cx, all, net, question, self.guess_whereabouts(flows)),

@@ -18,6 +18,7 @@ mod replace;
 mod report;
 mod reroute;
 mod room;
+mod salvage;
 mod shelf;
 mod sizes;
 mod terms;
@@ -72,6 +73,10 @@ pub struct Member {
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
+    /// See [`retired`](super::retired).
+    pub is_retired: bool,
+    /// Its disks may have flows that a restored record does not name.
+    may_have_salvage: bool,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
     /// The number of the last departure that it has read its flows for.
@@ -145,6 +150,8 @@ impl Member {
             copy_of: None,
             loan: None,
             is_relieved: false,
+            is_retired: false,
+            may_have_salvage: false,
             excuse: None,
             prepared: None,
             vouchings: Sparse::default(),
@@ -292,8 +299,7 @@ impl Member {
             && !self.incoming.is_empty()
         {
             self.admission = Admission::Stored(key);
-            cx.store_since(Key::Admitted(self.ticket), &self.id, self.since_ms);
-            cx.erase(Key::Member(self.ticket));
+            self.store_admission(cx);
         }
     }
 

@@ -29,12 +29,15 @@ impl Member {
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
+        self.set_retired(cx, brief.is_retired == Some(true));
         self.room.was_whole |= brief.again && matches!(brief.role, Some(Role::Copy(_)));
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
             self.tenant = all.ledger.name(&brief.tenant);
             self.batches = brief.fates.is_some().then(Box::default);
             self.sources.are_independent = brief.fates.is_some();
+            self.may_have_salvage = brief.has_gone_back == Some(true)
+                && (all.stored.contains_key(&self.ticket) || self.doubt(cx).is_some());
             net.open(brief.profile);
             self.restore(cx, all, net);
             self.keep_room(all, net);

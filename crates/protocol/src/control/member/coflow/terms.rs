@@ -13,10 +13,12 @@ use crate::control::context::Context;
 use crate::control::member::choice::choice_that_makes;
 use crate::control::member::content::{Aside, term};
 use crate::control::member::resources::Resources;
+use crate::control::message::ToSteward;
 use crate::control::record::sums::ContentSum;
 use crate::io::FlowCopy;
 use crate::request::{Code, Error};
-use crate::{Digest, FlowId, MICROSECOND, Nanos};
+use crate::transport::Port;
+use crate::{Digest, FlowId, HostId, MICROSECOND, Nanos, Run};
 
 /// A review looks at every flow, so the next waits this long for each.
 const PAUSE_PER_FLOW: Nanos = 4 * MICROSECOND;
@@ -24,10 +26,10 @@ const PAUSE_PER_FLOW: Nanos = 4 * MICROSECOND;
 /// Why a sender has not offered a flow: the term that it has now, or why it has none.
 pub type Answer = Result<Digest, Error>;
 
-/// Exists while a complete coflow has flows here that are lost or unproven.
+/// Exists while a decided coflow has flows here that are lost or unproven.
 #[derive(Default)]
 pub struct Terms {
-    /// The verdict's terms that a sender has vouched for, or that this host's sum has shown.
+    /// The verdict's terms that a sender has vouched for, or that this host's sum or a source's has shown.
     known: BTreeMap<FlowId, Digest>,
     /// The answer to the last request for each flow, and when it came.
     answers: BTreeMap<FlowId, (Answer, Nanos)>,
@@ -101,7 +103,10 @@ impl Member {
         answer: Answer,
     ) {
         let is_open = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
-        if self.is_complete() && is_open {
+        if self.failure().is_some() && self.repairs(flow.batch) && is_open {
+            let terms = self.terms.get_or_insert_default();
+            terms.answers.insert(flow, (answer, cx.now()));
+        } else if self.is_complete() && is_open {
             let terms = self.terms.get_or_insert_default();
             terms.answers.insert(flow, (answer, cx.now()));
             self.refuse_if_hopeless(cx, all, flow, None);
@@ -115,8 +120,74 @@ impl Member {
                 terms.answers.remove(flow);
             }
         }
-        let flows = flows.iter().filter(|_| self.is_complete());
-        Vec::from_iter(flows.filter_map(|&flow| Some((flow, self.right_term(flow)?))))
+        Vec::from_iter(
+            flows
+                .iter()
+                .filter_map(|&flow| Some((flow, self.proved_term(flow)?))),
+        )
+    }
+
+    fn proved_term(&self, flow: FlowId) -> Option<Digest> {
+        match self.is_complete() {
+            true => self.right_term(flow),
+            false => self.terms.as_ref()?.known.get(&flow).copied(),
+        }
+    }
+
+    /// The term of the copy that counts, or else the one that the sender has now.
+    fn present_term(&self, flow: FlowId) -> Option<Digest> {
+        match self.copy_of(flow) {
+            Some(copy) => term(flow, copy),
+            None => self.answer(flow)?.as_ref().ok().copied(),
+        }
+    }
+
+    pub(super) fn unproved_term(&self, flow: FlowId) -> Option<Digest> {
+        (self.present_term(flow)).filter(|_| self.is_decided() && self.proved_term(flow).is_none())
+    }
+
+    /// It does not answer while it reads a flow for its digest.
+    pub fn tell_guesses(
+        &mut self,
+        cx: &mut Context,
+        steward: HostId,
+        question: u64,
+        flows: Vec<Run>,
+    ) {
+        let (mut terms, mut is_ready) = (Vec::new(), self.term().is_some());
+        for flow in flows.into_iter().flat_map(Run::flows) {
+            if let Some(term) = self.proved_term(flow).or(self.present_term(flow)) {
+                terms.push((flow, term));
+            } else if let Some(copy) = self.copy_of(flow) {
+                self.reread(cx, flow, copy);
+                is_ready = false;
+            }
+        }
+        if is_ready {
+            cx.tell_steward(
+                steward,
+                self.id,
+                ToSteward::Guesses(self.ticket, question, terms),
+            );
+        }
+    }
+
+    pub fn on_proved(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        terms: Vec<(FlowId, Digest)>,
+    ) {
+        for (flow, term) in terms {
+            self.terms.get_or_insert_default().known.insert(flow, term);
+            self.call_off_denial(flow);
+            match self.copy_of(flow) {
+                Some(_) => self.content.doubts().due.push(flow),
+                None => self.fetch_at = Some(cx.now()),
+            }
+        }
+        self.settle(cx, all, net);
     }
 
     /// The unproven flows whose senders should be asked, for the sake of readers.

@@ -176,6 +176,19 @@ impl Crew {
         }
     }
 
+    /// The same for one host, which gets an empty share if the log gives it none.
+    pub fn share_with_any(&mut self, cx: &mut Context, log: &Log, record: &Record, host: HostId) {
+        let hand = self.deal(cx, log, record, |it| it == host).remove(&host);
+        self.join(
+            cx,
+            record,
+            Phase::Admitted,
+            Sending::Again,
+            host,
+            hand.unwrap_or_default(),
+        );
+    }
+
     /// Shares out the reroutes that come next in the log. Each host that they concern gets its
     /// whole share, so that it cannot act on one and lack what came before.
     pub fn share_reroutes(&mut self, cx: &mut Context, log: &Log, record: &Record) {
@@ -316,12 +329,7 @@ impl Crew {
 
     /// Once the coflow is complete, they only prove copies. A steward of 0.3.0 may
     /// have let it complete with other bytes.
-    pub(super) fn readings(
-        &mut self,
-        log: &Log,
-        len: u32,
-        record: &Record,
-    ) -> BTreeMap<FlowId, Digest> {
+    pub fn readings(&mut self, log: &Log, len: u32, record: &Record) -> BTreeMap<FlowId, Digest> {
         let mut read = BTreeMap::new();
         if record.verdict == Some(Verdict::Complete) {
             read.extend(self.batches.iter().flat_map(|it| it.kept_terms()));
@@ -397,6 +405,7 @@ impl Crew {
             ..MemberView::default()
         };
         member.take_on(&parts, self.shared);
+        member.may_have_delivered = again && phase == Phase::Admitted;
         member.unnoted.edit(|all| *all = hand.unnoted);
         if let Some(told) = &mut member.told {
             told.start_again();
@@ -428,6 +437,8 @@ impl Crew {
             sums: hand.sums,
             seeks: Some(true),
             is_undecided: None,
+            is_retired: None,
+            has_gone_back: record.has_gone_back().then_some(true),
             role: record.is_relieved(host).then_some(Role::Relieved),
             fates: self.batches.is_some().then(|| Box::new(hand.fates)),
             read,

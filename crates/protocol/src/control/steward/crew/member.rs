@@ -73,8 +73,8 @@ pub(super) struct MemberView {
     /// It has refused its last share.
     pub has_refused: bool,
     pub sending: bool,
-    /// All that it sends has been saved at some time.
-    pub has_delivered: bool,
+    /// All that it sends may have been saved at some time: it has said so, or has had its share before.
+    pub may_have_delivered: bool,
     pub waiver: Option<Box<Waiver>>,
     pub holdup: Option<Holdup>,
     pub gaits: [Gait; 2],
@@ -191,7 +191,7 @@ impl MemberView {
         self.routed = self.routed.max(shares::routed(parts));
         self.sending |= self.sends > 0 && parts.iter().any(|part| !part.sends.is_empty());
         if parts.iter().any(|part| !part.sends.is_empty()) {
-            (self.has_delivered, self.waiver) = (false, None);
+            (self.may_have_delivered, self.waiver) = (false, None);
         }
         self.busy_serial = self.serial + 1;
         self.shared = upto;

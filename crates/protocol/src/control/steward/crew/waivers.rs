@@ -17,11 +17,11 @@ pub struct Waiver {
 impl Crew {
     /// Takes a fault that a member reports.
     pub(super) fn hear_fault(&mut self, cx: &Context, at: usize, fault: Error) {
-        let was_sent = self.members[at].has_delivered
+        let was_sent = self.members[at].may_have_delivered
             || self
                 .members
                 .iter()
-                .any(|it| it.has_former_copies || self.has_full_copy(cx, it.host));
+                .any(|it| self.has_full_copy(cx, it.host));
         let member = &mut self.members[at];
         if fault.code == Code::SourceMissing
             && was_sent

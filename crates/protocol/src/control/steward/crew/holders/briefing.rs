@@ -132,6 +132,7 @@ impl Crew {
         );
         let mut brief = self.brief(record, profile, decision, Role::Copy(record.ticket));
         brief.again = copy.is_whole || copy.is_retired();
+        brief.is_retired = copy.is_retired().then_some(true);
         let holders = self.holders_mut();
         if let (Some(read), lot) = (&holders.read, &holders.lots[&copy.lot]) {
             brief.read = of_flows(&lot.parts, read);
@@ -175,6 +176,8 @@ impl Crew {
             role: Some(role),
             fates: None,
             seeks: Some(true),
+            is_retired: None,
+            has_gone_back: record.has_gone_back().then_some(true),
         })
     }
 

@@ -210,6 +210,9 @@ impl Crew {
             self.holders_mut().gate.0.remove(&wish);
             let witnesses = Vec::new();
             return Some(Clearance { place, witnesses });
+        } else if record.has_gone_back() {
+            // The place may have flows that no share names, and so no list.
+            return None;
         }
         let known = self.holders_mut().gate.0.remove(&wish);
         let brief = self.brief_at(place)?;

@@ -15,6 +15,7 @@ mod placement;
 mod plan;
 mod review;
 mod search;
+mod siblings;
 mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ pub use self::gate::{Clearance, List};
 use self::gate::{Gate, Place};
 pub use self::review::too_few_hosts;
 use self::search::Search;
+use self::siblings::Proof;
 use super::dealing::parts_of;
 use super::{Crew, Phase};
 use crate::control::chain::Epoch;
@@ -82,6 +84,7 @@ pub struct Holders {
     gate: Gate,
     /// By the holder that lacks the flows, and whether it has asked.
     searches: BTreeMap<(HostId, Ticket, bool), Search>,
+    proofs: BTreeMap<(HostId, Ticket), Proof>,
     /// Before the verdict, the flows that each place has been told to send to each receiver since the last reroute.
     relays: BTreeMap<(Place, HostId), BTreeSet<FlowId>>,
     /// A sender has just turned out to lack a source.
@@ -402,6 +405,7 @@ impl Crew {
         if (is_rerouted || needs_relays) && record.verdict.is_none() {
             self.stand_in_for_senders(cx, log, |_| true);
         }
+        self.tend_proofs(cx, log);
         self.tend_searches(cx, record);
     }
 
@@ -465,6 +469,8 @@ impl Crew {
                     let view = &mut lot.copies[at];
                     if copy.is_retired() && !view.copy.is_retired() {
                         view.dismiss_helpers(cx, coflow);
+                        // Its next share tells it so.
+                        view.parts.take_if(|_| !view.has_refused);
                         dropped.push((name, copy.ticket(coflow)));
                     }
                     view.copy = copy;

@@ -1,0 +1,149 @@
+//! Proves a flow's term by its source's sum, before a holder denies the flow for want of proof.
+//!
+//! A failed coflow has no sum for each receiver, and a complete one's is of no use while another flow of the lot is
+//! lost. But a source's sum is that of the flow and its *siblings*, whose holders can say what they have. Their words
+//! are only guesses, and the sum proves them all together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::super::Crew;
+use super::standing::answers;
+use crate::control::context::Context;
+use crate::control::message::ToMember;
+use crate::control::record::{Log, Reading, Record};
+use crate::control::shares::routes::{Plans, Routed};
+use crate::control::shares::sizes;
+use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
+
+/// It comes before the [search](super::search) for the same question.
+pub struct Proof {
+    question: u64,
+    sought: Vec<Run>,
+    claims: BTreeMap<FlowId, Digest>,
+    /// The flows of each claim's source, and its sum.
+    sources: Vec<(Run, Digest)>,
+    heard: BTreeMap<FlowId, Digest>,
+    /// The holders that have yet to speak for these siblings.
+    awaited: BTreeMap<(HostId, Ticket), Vec<FlowId>>,
+    ask_at: Nanos,
+    until: Nanos,
+}
+
+impl Crew {
+    pub fn start_proof(
+        &mut self,
+        cx: &Context,
+        (log, record): (&Log, &Record),
+        seeker: (HostId, Ticket),
+        (question, sought): (u64, Vec<Run>),
+        claims: Vec<Reading>,
+    ) {
+        let claims = BTreeMap::from_iter(claims);
+        let sources = self.sources_with(log, record, &Vec::from_iter(claims.keys().copied()));
+        let siblings = sources.iter().flat_map(|it| it.0.flows());
+        let siblings = Run::cover(siblings.filter(|it| !claims.contains_key(it)));
+        let mut awaited = BTreeMap::new();
+        for (lot, flows) in self.sort_by_lot(log, &siblings) {
+            for (holder, ticket) in self.holders_of(cx, record, lot) {
+                awaited.insert((holder.host, ticket), flows.clone());
+            }
+        }
+        let proof = Proof {
+            question,
+            sought,
+            heard: claims.clone(),
+            claims,
+            sources,
+            awaited,
+            ask_at: cx.now(),
+            until: cx.now() + 4 * cx.link().patience(),
+        };
+        self.holders_mut().proofs.insert(seeker, proof);
+    }
+
+    /// Those whose sums are recorded. The flows must be in order.
+    fn sources_with(&self, log: &Log, record: &Record, flows: &[FlowId]) -> Vec<(Run, Digest)> {
+        let plans = Plans::of(log, self.shared).unwrap_or_default();
+        let (sums, mut sources) = (
+            BTreeMap::from_iter(record.sums.of(log, flows)),
+            BTreeSet::new(),
+        );
+        for flows in flows.chunk_by(|a, b| a.batch == b.batch) {
+            let batch = Routed::of(log, self.shared, &plans, flows[0].batch);
+            let groups = Vec::from_iter(batch.iter().flat_map(sizes::groups));
+            for &flow in flows {
+                let before = &groups[..groups.partition_point(|it| it.0 <= flow.index)];
+                sources.extend(before.last().map(|(start, group)| {
+                    let count = group.receivers.len() as u32;
+                    let index = flow.index - (flow.index - start) % count;
+                    (FlowId { index, ..flow }, count)
+                }));
+            }
+        }
+        let with_sum = |(first, count)| {
+            let (sum, stride) = (sums.get(&first).copied().or(self.saved_sum(first))?, 1);
+            Some((
+                Run {
+                    first,
+                    count,
+                    stride,
+                },
+                sum,
+            ))
+        };
+        sources.into_iter().filter_map(with_sum).collect()
+    }
+
+    pub fn on_guesses(&mut self, holder: (HostId, Ticket), question: u64, terms: Vec<Reading>) {
+        let mut proofs = self
+            .holders
+            .iter_mut()
+            .flat_map(|it| it.proofs.values_mut());
+        if let Some(proof) = proofs.find(|it| it.question == question) {
+            proof.awaited.remove(&holder);
+            for (flow, term) in terms {
+                proof.heard.entry(flow).or_insert(term);
+            }
+        }
+    }
+
+    pub(super) fn tend_proofs(&mut self, cx: &mut Context, log: &Log) {
+        for (seeker, mut proof) in std::mem::take(&mut self.holders_mut().proofs) {
+            (proof.awaited).retain(|holder, _| cx.chain().is_member(holder.0));
+            if proof.until <= cx.now() || proof.awaited.keys().all(|it| !answers(cx, it.0)) {
+                cx.tell_member(seeker.0, seeker.1, proof.finding());
+                self.start_search(cx, log, seeker, Some(proof.question), &proof.sought);
+                continue;
+            } else if proof.ask_at <= cx.now() {
+                // A holder that must first read its flows answers only when it is asked again.
+                proof.ask_at = cx.now() + cx.link().patience();
+                for (&(host, ticket), flows) in proof.awaited.iter() {
+                    let flows = Run::cover(flows.iter().copied());
+                    cx.tell_member(host, ticket, ToMember::Guess(proof.question, flows));
+                }
+            }
+            let holders = self.holders_mut();
+            (holders.review_at).get_or_insert(cx.now() + cx.link().patience() / 2);
+            holders.proofs.insert(seeker, proof);
+        }
+    }
+}
+
+impl Proof {
+    fn finding(&self) -> ToMember {
+        let (mut proved, mut unheard) = (Vec::new(), Vec::new());
+        let owed = self.awaited.iter();
+        let owed = BTreeMap::from_iter(owed.flat_map(|(at, all)| all.iter().map(|&it| (it, at.0))));
+        for &(source, sum) in &self.sources {
+            let claims = (source.flows()).filter_map(|it| Some((it, *self.claims.get(&it)?)));
+            let add = |sum: Digest, flow| Some(sum.plus(*self.heard.get(&flow)?));
+            let mut unknown = source.flows().filter(|it| !self.heard.contains_key(it));
+            if source.flows().try_fold(Digest::default(), add) == Some(sum) {
+                proved.extend(claims);
+            } else if let Some(&host) = unknown.find_map(|it| owed.get(&it)) {
+                unheard.extend(claims.map(|it| (it.0, host)));
+            }
+        }
+        ToMember::Proved(proved, unheard)
+    }
+}
