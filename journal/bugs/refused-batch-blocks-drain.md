@@ -9,3 +9,5 @@
 **Fix.** A draining host does not count an independent coflow in which it has no flow, source or former copy. It refuses every further batch of such a coflow.
 
 **Test.** `refused_batch_blocks_drain.py`.
+
+**A second case,** found by the tester of the record. A refused batch took away the excuse of a former receiver, and the steward never repeated it. A batch now leaves an independent coflow's excuse alone, since that covers only former copies. The test is `a_refused_batch_does_not_keep_a_former_receiver`.

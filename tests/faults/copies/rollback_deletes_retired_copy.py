@@ -2,7 +2,7 @@
 # Upgrades from 2b4d0621
 """F32, docs/upgrades.md, "Roll back": "Saved flows, verdicts and unfinished coflows stay".
 
-An open coflow with two copies has saved a flow on both hosts. Its receiver dies and is rerouted, the source is gone, and
+An open coflow with two copies has saved a flow on both hosts. Its receiver dies and is rerouted, the source is cut, and
 the coflow fails. The second copy's host serves the flow. The hosts are then rolled back to 0.5.0, one at a time.
 Expected: the flow can still be read. Came: it is deleted, and upgrading again does not bring it back.
 With --control the hosts are restarted on this build. $TAGFLOW_OLD is the program of 0.5.0.
@@ -33,11 +33,12 @@ with Pool(6) as c:
     time.sleep(1)
     [second] = [it for it in holders(c, url) if it != 1]
     c.kill(1)
-    os.unlink(paths[0])
+    os.truncate(paths[0], 1)
     time.sleep(2)
     moves = {"receivers": [{"from": 1, "to": max({2, 3} - {second})}]}
     c.call(0, "PUT", url + "/reroutes/0", moves)
-    assert c.outcome(0, url, 30) == "source_missing"
+    assert c.outcome(0, url, 30) == "source_changed"
+    os.unlink(paths[0])
     assert c.command(0, "hosts", "remove", 1) is not None
     time.sleep(3)
     assert until(lambda: read(c, second, url, 0, data) == "ok", 10)

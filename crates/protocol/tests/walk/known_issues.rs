@@ -25,6 +25,12 @@ fn a_host_leaves_an_open_coflow_with_two_copies() {
 
 #[test]
 #[should_panic = "it must stay"]
+fn a_rerouted_receiver_leaves_an_open_ordinary_coflow() {
+    receiver_leaves(after(Open, &[Reroute]));
+}
+
+#[test]
+#[should_panic = "it must stay"]
 fn a_former_receiver_hands_over_what_its_successor_lacks() {
     receiver_leaves(after(Open, &[Reroute, Cancel, Wipe(Heir)]));
 }

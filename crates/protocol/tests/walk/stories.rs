@@ -195,6 +195,29 @@ fn an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost() {
 }
 
 #[test]
+fn a_stand_in_that_was_away_at_its_reroute_is_soon_sent_the_former_copy() {
+    for others in [0..=STEWARD, R..=R] {
+        let mut w = after(Open, &[Leave(Sender)]);
+        let others = others.filter(|&it| it != STAND_IN);
+        (w.c.network.cuts).extend(others.flat_map(|it| [(it, STAND_IN), (STAND_IN, it)]));
+        w.take(Reroute).unwrap();
+        w.c.sleep(40 * SECOND);
+        w.heal();
+        w.c.sleep(8 * SECOND);
+        assert!(w.holders_of(*w.saved.first().unwrap()).contains(&STAND_IN));
+        completes(w);
+    }
+}
+
+#[test]
+fn a_refused_batch_does_not_keep_a_former_receiver() {
+    let mut w = after(Independent, &[Reroute, Drain(Receiver)]);
+    assert_eq!(w.unmoved(R), Some(0));
+    w.take(Add).unwrap();
+    assert!(w.may_stop(R));
+}
+
+#[test]
 fn a_late_disk_fails_no_ordinary_coflow() {
     let mut w = after(Open, &[]);
     w.c.files.insert(format!("data-{S}"), None);

@@ -169,7 +169,8 @@ impl Member {
         };
         match order {
             Order::Add(share) => {
-                self.excuse.take_if(|_| self.copy_of.is_none());
+                // An independent coflow's excuse is only for the batches that it has handed on.
+                (self.excuse).take_if(|_| self.copy_of.is_none() && self.batches.is_none());
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
                 let admitted = match self.takes_no_more(cx) {
                     true => Err(draining(cx)),

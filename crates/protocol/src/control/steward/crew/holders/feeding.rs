@@ -227,6 +227,12 @@ impl Crew {
     ) {
         let lot = self.holders_mut().lots.entry(name).or_default();
         let has_healed = lot.cuts.extract_if(.., |it| it.2 <= cx.now()).count() > 0;
+        let is_cut = !lot.cuts.is_empty();
+        let all = self.holders_mut();
+        if (has_healed || is_cut) && all.relays.keys().any(|it| it.1 == name) {
+            all.needs_relays |= has_healed;
+            all.look_again(cx, name);
+        }
         let holders = self.holders_of(cx, record, name);
         let entry = |(holder, ticket): &(Holder, Ticket)| {
             let brief = self.holding(holder.host, *ticket).and_then(|it| it.1);
@@ -255,7 +261,12 @@ impl Crew {
         let Some((name, _)) = self.holding(to, ticket).filter(|_| self.holders.is_some()) else {
             return;
         };
+        let is_receiver = ticket == self.ticket();
         let holders = self.holders_mut();
+        if is_receiver && cx.link().is_suspect(to) && holders.relays.keys().any(|it| it.1 == to) {
+            // It may only be paused, and would not ask for the flows when it wakes.
+            return holders.needs_relays = true;
+        }
         let error = cut_off(supplier, to);
         if let Some(view) = holders.view_mut(to, ticket).filter(|it| !it.copy.is_whole) {
             view.fault = Some(Box::new(error.clone()));
