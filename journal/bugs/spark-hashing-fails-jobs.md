@@ -2,7 +2,7 @@
 
 **Found by** the third tester of the connectors.
 
-**How it showed.** Four jobs failed that stock shuffle finishes. With no fault, chains of 3,000 objects overflowed the stack, and a tuple of 30,000,000 numbers filled the heap. After a lost executor, a combine of unserializable objects and a sort of rows with `collect_list` were stopped.
+**How it showed.** Four jobs failed that stock shuffle finishes. With no fault, chains of 3,000 objects overflowed the stack, and a tuple of 30,000,000 numbers filled the heap. After a lost executor, a combine of unserializable objects and a sort of rows with `collect_list` were stopped. The next tester added a sum of doubles within a struct.
 
 **Cause,** by reading. Our guard hashes values before their combine, so it serializes what stock shuffle never would, and falls back on an identity hash. `Pickles` holds an entry for each item of a tuple. A SQL array is hashed in its order.
 

@@ -12,8 +12,8 @@ The next tester showed the same through a broadcast, a finished stage, two tasks
 **Fix.** Both shortcuts are gone, with the session extension that read plans. So the kind of scan, such as Hive or JDBC, no longer matters. A rerun is a change unless each partition gets the same rows.
 If another stage, a broadcast or a subquery of the same action has read an older version, the job is stopped, since Spark would not run that again (`Readings`).
 
-**What is left.** A stage of an earlier action is not compared.
+So is a job that depends on a shuffle which an earlier one made from the old version. Without that, the advice to run the stopped job again gave wrong rows.
 
 **Cost.** A job whose `first`, `dropDuplicates` or own function gives other values now fails if it loses an unkept map after giving results, or between two stages that read it. Spark 3.5 goes on, and is often right. Spark 4.3 stopped our test's `collect` by itself.
 
-**Tests.** `clients/spark/ordeals readings_must_agree unseen_moves`.
+**Tests.** `clients/spark/ordeals readings_must_agree earlier_shuffle_must_agree unseen_moves`.

@@ -611,6 +611,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     upkeep.holder_is_overloaded: 4,
     upkeep.drivers_daemon_is_away: 4,
     upkeep.file_is_missing_for_a_while: 4,
+    reruns.earlier_shuffle_must_agree: 4,
     reruns.moved_rows_were_cached: 4,
     reruns.rows_alike_move_unseen: 4,
     unchecked_files_are_synced: 2,

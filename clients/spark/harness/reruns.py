@@ -118,6 +118,22 @@ def readings_must_agree(ordeal: Ordeal) -> None:
     halves.stopped_for_its_rows(in_mid_stage(ordeal.bed, app, "split_at_gate"))
 
 
+def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
+    """An earlier job has shuffled one branch from the old rows, and Spark would use that again."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    halves.first_half(app, "forked")
+
+    def holders(shuffle: int) -> set[int]:
+        outputs = f"*/*/*/*/shuffle_{shuffle}_*.data"
+        return {n for n in bed.workers if any(bed.scratch(n).glob(outputs))}
+
+    # The last shuffle has one map.
+    last, first = sorted(map(holders, (0, 1)), key=len)
+    lose_executors(bed, app, *first - last)
+    for _ in range(2):
+        halves.stopped_for_its_rows(app.run(("both_halves",)))
+
+
 def long_tuple_fits(ordeal: Ordeal) -> None:
     """Stock shuffle takes this row of 60 MB."""
     app = halves.application(ordeal, SETTINGS | {"spark.executor.memory": "1g"})

@@ -88,6 +88,17 @@ def by_key(numbers: Any) -> Any:
     return numbers.keyBy(int).partitionBy(WIDTH).values()
 
 
+def forked(numbers: Any) -> Any:
+    """The rows of every other partition are shuffled once more, and come first."""
+
+    def half(odd: int) -> Any:
+        return numbers.mapPartitionsWithIndex(
+            lambda at, some: [n for n in some if at % 2 == odd]
+        )
+
+    return by_key(half(0).coalesce(1)).union(half(1))
+
+
 class RowJobs(Jobs):
     _found: list[int]
     _begun: list[tuple[Any, Iterator[int]]]
@@ -99,6 +110,7 @@ class RowJobs(Jobs):
         mixed = mixed.withColumn("now", now()).sortWithinPartitions(f.hash("now"))
         kinds = {
             "salted": lambda: salt(numbers, padding),
+            "forked": lambda: forked(salt(numbers)),
             "cached": lambda: salt(numbers).cache(),
             "keyed": lambda: (
                 numbers.mapPartitions(jumbled)

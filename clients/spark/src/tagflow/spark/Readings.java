@@ -2,6 +2,7 @@ package tagflow.spark;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.spark.rdd.MapPartitionsRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.ShuffleMapStage;
@@ -17,6 +18,9 @@ final class Readings {
   /** By action and then by the last RDD of a stage, the version that it first read. */
   private final Map<String, Map<Integer, Long>> versions = new Newest<>(REMEMBERED);
 
+  /** By each shuffle that was made from this one, the version that its maps last read. */
+  private final Map<Integer, Long> made = new HashMap<>();
+
   /** Notes the stage's reading. False if another stage of its action has read an older version. */
   boolean agree(Stage stage, org.apache.spark.scheduler.Stage definition, long version) {
     String action = stage.property("spark.sql.execution.id", "job " + definition.firstJobId());
@@ -25,7 +29,17 @@ final class Readings {
     if (definition instanceof ShuffleMapStage || isCollectedByPlan(definition.rdd())) {
       seen.putIfAbsent(own, version);
     }
-    return seen.entrySet().stream().allMatch(it -> it.getKey() == own || it.getValue() == version);
+    Integer output = stage.output();
+    Predicate<Integer> isStale =
+        it -> !it.equals(output) && made.get(it) < version && stage.sharesJobWith(it);
+    if (seen.keySet().stream().anyMatch(rdd -> rdd != own && seen.get(rdd) < version)
+        || version > 0 && made.keySet().stream().anyMatch(isStale)) {
+      return false;
+    }
+    if (output != null && !stage.hasEnded()) {
+      made.put(output, version);
+    }
+    return true;
   }
 
   /** As for a broadcast or a subquery. The job that samples for a sort adds no row to the answer. */

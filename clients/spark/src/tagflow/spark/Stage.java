@@ -61,6 +61,13 @@ final class Stage {
     return stage.isEmpty() ? null : stage.get();
   }
 
+  /** Whether one of its jobs depends on that shuffle, even if an earlier job has made it. */
+  boolean sharesJobWith(int shuffle) {
+    var maps = scheduler.dagScheduler().shuffleIdToMapStage().get(shuffle);
+    var own = definition();
+    return own != null && maps.isDefined() && own.jobIds().exists(maps.get().jobIds()::contains);
+  }
+
   /** Unlike {@link #runningTasks}, with those whose results the driver is still fetching. */
   long[] unfinishedTasks() {
     return select(task -> !task.finished());
