@@ -104,7 +104,7 @@ class Exchange:
         self._client = client = client or Client()
         self._directory = pathlib.Path(directory).absolute() if directory else None
         self._spool: Spool | None = None
-        self._parked_at: dict[int, int] = {}
+        self._parked_at: dict[int, _lost.Parking] = {}
         self._held = ExitStack()
         deadline = Deadline(timeout)
         if hosts is None:
@@ -310,13 +310,15 @@ class Exchange:
             parked = dict(self._parked_at)
             fresh = [it for it in places if it[0] not in parked]
             for map, lost in set(places) - set(fresh):
-                host = _lost.park_elsewhere(client, coflow, map, lost, deadline)
-                if host is not None:
-                    parked[map] = host
+                place = _lost.park_elsewhere(
+                    client, coflow, map, lost, self._held, deadline
+                )
+                if place:
+                    parked[map] = place
             if fresh:
                 host = _lost.park(client, coflow, self._find_spool, fresh, deadline)
                 if host is not None:
-                    parked |= dict.fromkeys(dict(fresh), host)
+                    parked |= dict.fromkeys(dict(fresh), _lost.Parking(host))
             self._parked_at = parked
 
         return _lost.mend(self._client, status, senders, self.hosts, park, deadline)

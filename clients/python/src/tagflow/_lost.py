@@ -8,8 +8,9 @@ import itertools
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from . import _trial
 from ._client import Client
@@ -20,9 +21,10 @@ from ._refusals import (
     DecidedError,
     OverloadedError,
     OverQuotaError,
+    SealedError,
     SourceForbiddenError,
 )
-from ._relay import relayed
+from ._relay import awaited, open_relay, relayed
 from ._spool import Spool, publish
 from ._trial import silent_hosts
 from ._types import Move, Source, Status
@@ -32,6 +34,13 @@ _NO_HOST = 2**32 - 1
 _MOST_RELAYS = 8
 # For a host to hear of a release, and free what it had reserved.
 _FREEING_SECONDS = 0.1
+
+
+class Parking(NamedTuple):
+    """Where a map waits: for files on that host, or else for the flows of the coflow `relay`."""
+
+    host: int
+    relay: str | None = None
 
 
 def parking_hosts(status: Status) -> set[int]:
@@ -134,17 +143,27 @@ def park(
 
 
 def park_elsewhere(
-    client: Client, coflow: str, map: int, lost: int, deadline: Deadline
-) -> int | None:
-    """A map that is lost again cannot return to the owner's host. Gives the host that takes it instead."""
+    client: Client,
+    coflow: str,
+    map: int,
+    lost: int,
+    held: ExitStack,
+    deadline: Deadline,
+) -> Parking | None:
+    """A map that is lost again cannot return to the owner's host, so it waits on one that can relay it."""
     others = client.hosts(available=True, timeout=deadline.left).keys() - {lost}
-    source = Source(_trial.never(coflow, 0), index=_trial.never(coflow, 1))
-    for host in sorted(others)[:_MOST_RELAYS]:
-        move = Move(lost, host, flow=0, batch=map, source=source, late=True)
-        with suppress(DecidedError):
-            if _reroute(client, coflow, [move], deadline):
-                return host
+    with suppress(DecidedError, OverQuotaError, OverloadedError):
+        relay = open_relay(client, deadline)
+        client._hold(relay, held, deadline.left)
+        for host in sorted(others)[:_MOST_RELAYS]:
+            if _reroute(client, coflow, [_await(map, lost, host, relay)], deadline):
+                return Parking(host, relay)
+        client.release(relay, timeout=deadline.left)
     return None
+
+
+def _await(map: int, old: int, new: int, relay: str) -> Move:
+    return Move(old, new, flow=0, batch=map, source=awaited(relay), late=True)
 
 
 def take_over(
@@ -152,13 +171,13 @@ def take_over(
     coflow: str,
     spool: Spool,
     files: MapFiles,
-    parked_at: int | None,
+    parked_at: Parking | None,
     deadline: Deadline,
 ) -> int | None:
     """Has a map sent from these files instead, if it is lost. Returns the host that then sends it."""
     status = client.status(coflow, timeout=deadline.left)
     hosts = silent_hosts(status) | parking_hosts(status)
-    hosts |= set() if parked_at is None else {parked_at}
+    hosts |= set() if parked_at is None else {parked_at.host}
     # It has completed with the earlier attempt.
     with suppress(DecidedError):
         for host in hosts:
@@ -172,10 +191,15 @@ def take_over(
                 client.ready(coflow, timeout=deadline.left)
                 return spool.host if is_first else None
         # A map cannot return to a host that has had it, as this one may have.
-        if parked_at != spool.host:
-            hosts -= {spool.host}
-        if hosts:
-            source = relayed(client, files, deadline)
+        if parked_at and parked_at.relay:
+            stay = _await(files.map, _NO_HOST, parked_at.host, parked_at.relay)
+            # Another attempt may have been first.
+            with suppress(ConflictError, SealedError):
+                if _reroute(client, coflow, [stay], deadline):
+                    relayed(client, parked_at.relay, files, deadline)
+                    return parked_at.host
+        if hosts := hosts - {spool.host}:
+            source = relayed(client, open_relay(client, deadline), files, deadline)
             others = client.hosts(available=True, timeout=deadline.left).keys() - hosts
             relays = sorted(others - {spool.host})[:_MOST_RELAYS]
             for relay, host in itertools.product(relays, hosts):

@@ -12,17 +12,13 @@ from ._types import Flow, Status
 _NO_BATCH = 2**32 - 1
 
 
-def never(coflow: str, number: int) -> str:
-    """A source that never comes."""
-    return f"tagflow:flow/{coflow}/{_NO_BATCH}/{number}"
-
-
 def ask(
     client: Client, coflow: str, hosts: Iterable[int], size: int, deadline: Deadline
 ) -> RefusedError | Status:
     """It submits a flow of this size on each host, whose source never comes."""
     trial = client.new_id(timeout=deadline.left)
-    flows = [Flow(it, it, never(coflow, 0), bytes=size, late=True) for it in hosts]
+    path = f"tagflow:flow/{coflow}/{_NO_BATCH}/0"
+    flows = [Flow(it, it, path, bytes=size, late=True) for it in hosts]
     try:
         status = client.submit(trial, flows, lease_ms=10_000, timeout=deadline.left)
     except RefusedError as error:
