@@ -198,12 +198,9 @@ impl Member {
         let is_hidden = self.batches.is_some() && !self.may_be_read(flow);
         let is_read = !is_hidden
             && (self.content.has_readers || (self.content.restarted && self.has_readings()));
-        let is_formers = match copy.sender.zip(sender) {
-            _ if self.predates_stand_in(flow, copy.meta.stamp) => true,
-            Some((former, sender)) => former != sender,
-            // A copy that was found on the disk does not name its sender.
-            None => self.is_inherited(flow),
-        };
+        // The stand-in may have passed a former sender's bytes on as a holder. The log keeps it to one version of its own.
+        let is_formers =
+            self.is_inherited(flow) || copy.sender.zip(sender).is_some_and(|it| it.0 != it.1);
         is_formers && !is_read
     }
 }
