@@ -230,14 +230,23 @@ impl Gathering<'_> {
             outcome => return outcome,
         }
         let (line, since) = (self.all.line(&self.order.caller), Instant::now());
-        let mut left = self.patience();
+        let (mut left, mut served_before) = (self.patience(), None);
         loop {
-            let mut moved_at = line.lock().await;
+            let (moved_at, served) = &mut *line.lock().await;
+            // Those that need only one turn may have been short of nothing but this one's room.
+            let before = served_before.replace(*served);
+            if before != served_before {
+                left = self.patience();
+            }
             let began = Instant::now();
             let until = (since.max(*moved_at) + self.patience()).min(began + left);
             match self.fetch(flows).await {
                 Err(error) if may_pass(&error) && Instant::now() < until => sleep(PAUSE).await,
-                outcome => return outcome.inspect(|_| *moved_at = Instant::now()),
+                Err(error) => return Err(error),
+                Ok(fetched) => {
+                    (*moved_at, *served) = (Instant::now(), *served + u64::from(before.is_some()));
+                    return Ok(fetched);
+                }
             }
             left = left.saturating_sub(began.elapsed());
         }

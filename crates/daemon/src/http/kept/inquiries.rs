@@ -35,8 +35,9 @@ type Reader = (String, [u8; 16], CoflowId);
 /// Holds a coflow's lease until the last clone is dropped.
 pub type Hold = Arc<JoinSet<()>>;
 
-/// Where a tenant's sources take turns once they are short of room. It has the time when one last got its flows.
-pub type Line = tokio::sync::Mutex<Instant>;
+/// Where a tenant's sources take turns once they are short of room. It has the time when one last got its flows,
+/// and how many have got theirs after a turn in vain.
+pub type Line = tokio::sync::Mutex<(Instant, u64)>;
 
 pub struct Inquiries {
     calls: Semaphore,
@@ -95,7 +96,7 @@ impl Inquiries {
         (self.lines).share(
             caller.tenant.clone(),
             |_| true,
-            || Line::new(Instant::now()),
+            || Line::new((Instant::now(), 0)),
         )
     }
 
