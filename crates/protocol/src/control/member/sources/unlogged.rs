@@ -24,6 +24,8 @@ impl Sources {
             own.unlogged.edit(|all| {
                 for (&first, (sum, asked_at)) in all {
                     if asked_at.is_none() {
+                        // So the steward sees that it is no second version.
+                        (self.untold.firsts).edit(|all| own.sources[&first].list_narrow_sums(all));
                         self.untold.reopened.edit(|all| all.push((first, *sum)));
                     }
                     are_logged &= *asked_at.get_or_insert(now) > by;

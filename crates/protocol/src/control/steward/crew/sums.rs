@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::receipts::Receipts;
+use super::reopenings::Noted;
 use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
@@ -167,9 +168,18 @@ impl Crew {
         }
     }
 
-    /// Whether the log has a sum of its own for the flow's source.
+    /// The log's sum for a source, unless that only repeats its first opening's, as one for `ready` does.
+    fn later_opening(&self, first: FlowId) -> Option<Noted> {
+        let has_one = self.reopenings.as_ref().is_some_and(|it| !it.have_differed);
+        let told = self.gathering.as_ref().and_then(|it| it.firsts.get(&first));
+        self.noted(first)
+            .filter(|it| !has_one || told != Some(&it.sum))
+    }
+
+    /// Whether the flow's source may have had another version.
     pub(super) fn is_reopened(&self, flow: FlowId) -> bool {
-        (self.gathering.as_ref()).is_some_and(|it| self.noted(it.source_of(flow).0).is_some())
+        (self.gathering.as_ref())
+            .is_some_and(|it| self.later_opening(it.source_of(flow).0).is_some())
     }
 
     /// Whether the flow has a stand-in that has yet to say which bytes it has.
@@ -245,7 +255,7 @@ impl Crew {
                 wide.push((first, sum));
                 continue;
             }
-            match (self.noted(first), gathering.firsts.get(&first)) {
+            match (self.later_opening(first), gathering.firsts.get(&first)) {
                 (Some(noted), _) => {
                     unproved.insert(noted.sender);
                     wide.push((first, noted.sum));
