@@ -129,6 +129,8 @@ pub struct History {
     pub heard_at: Option<Nanos>,
     /// When that call was made, which may be before this process began. A steward of 0.5.0 does not say.
     pub called_at: Option<i64>,
+    /// Until then that call is unanswered, though its steward has changed.
+    pub awaited_until: Option<Nanos>,
     /// Its files need not have existed then.
     pub is_late: bool,
     pub footing: Option<Footing>,

@@ -43,9 +43,10 @@ pub(super) struct Call {
     /// They had to be, and it is old enough for a later change to show.
     pub is_past: bool,
     was_disturbed: bool,
-    /// It came while this host had 0.5.0, which took no sum even of a call that it heard. So that its coflow
-    /// resumes, only a sign of a change refuses it, and no mere doubt.
-    precedes_upgrade: bool,
+    /// Only a sign of a change refuses it, and no mere doubt. It is unanswered, or came while this host had 0.5.0,
+    /// which took no sum even of a call that it heard.
+    is_trusted: bool,
+    pub is_unanswered: bool,
     /// A failed writeback may have gone unheard since.
     is_unwatched: bool,
     /// It is late, and was seen to appear. A sender that had heard the call would know no more.
@@ -63,10 +64,12 @@ impl Call {
         };
         let elapsed = Duration::from_nanos(age.unwrap_or(0));
         let events = mounts::events_within(elapsed);
+        let is_unanswered = Some(now) < history.awaited_until && !history.is_late;
         let is_unheard = history.heard_at.is_none() || is_overdue;
         Self {
             at: wall.saturating_sub(elapsed + events.clock_gain).as_nanos() as Nanos,
-            precedes_upgrade: events.has_upgraded,
+            is_trusted: events.has_upgraded || is_unanswered,
+            is_unanswered,
             binds: age.is_some() && !history.is_late,
             is_past: age > Some(DATE_SLACK) && !history.is_late,
             was_disturbed: history.was_disturbed,
@@ -89,7 +92,7 @@ impl Call {
     pub fn check_unmapped(&self, file: &Pinned) -> Result<(), Fault> {
         let cause = "is on tmpfs, where a memory map may have changed it unseen since its call, and its sender had \
                      yet to read it; submit it with `await_senders`, or declare its `crc32c`";
-        match file.may_hide_map && !self.precedes_upgrade {
+        match file.may_hide_map && !self.is_trusted {
             true => Err(unusable(Code::SourceChanged, &file.path, cause)),
             false => Ok(()),
         }
@@ -101,11 +104,11 @@ impl Call {
                      yet to read it; submit it with `await_senders`, or declare its `crc32c`";
         let path = Path::new(&*file.path);
         let look = || {
-            let is_clients = |it: &Path| roots.contain(it) && !self.precedes_upgrade;
+            let is_clients = |it: &Path| roots.contain(it) && !self.is_trusted;
             links::last_redirected(path, is_clients)
                 .max(roots.above(path).map_or(0, mounts::last_swap))
         };
-        let known = &file.redirected_ns[usize::from(self.precedes_upgrade)];
+        let known = &file.redirected_ns[usize::from(self.is_trusted)];
         match *known.get_or_init(look) > self.at + DATE_SLACK {
             true => Err(unusable(Code::SourceChanged, &file.path, cause)),
             false => Ok(()),

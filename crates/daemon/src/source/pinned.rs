@@ -93,7 +93,7 @@ pub(super) struct Pinned {
     cold: AtomicBool,
     /// Its file system's, once the syncer has looked.
     pub mount: OnceLock<Option<Mount>>,
-    /// When its path was last seen to be redirected, once that has been asked: for a call after an upgrade, and for one before.
+    /// When its path was last seen to be redirected, once that has been asked: with mere doubts, and without.
     pub redirected_ns: [OnceLock<u64>; 2],
 }
 

@@ -38,6 +38,12 @@ impl Context {
         let readings = (own, self.clock.tellers.unwrap_or(own));
         self.now as i64 - date.age(readings, 2 * self.config.host_timeout) as i64
     }
+
+    /// For [`History::awaited_until`](crate::io::History::awaited_until). An earlier boot may have checked an earlier call.
+    pub fn awaited_until(&self, date: CallDate) -> Option<Nanos> {
+        let called_at = Nanos::try_from(self.called_at(date)).ok()?;
+        (called_at > self.link.born_at).then_some(called_at + date.awaited_for()?)
+    }
 }
 
 impl Pump for Context {

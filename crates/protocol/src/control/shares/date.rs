@@ -19,17 +19,39 @@ pub struct CallDate {
     told_at: u32,
     #[n(1)]
     age_ms: u32,
+    /// Up to this age, no term answers the call before its sender has checked its sources.
+    #[n(2)]
+    awaited_ms: Option<u32>,
 }
 
 impl CallDate {
     pub fn new(called_at: u32, told_at: u32) -> Self {
         let age_ms = since(called_at, told_at);
-        Self { told_at, age_ms }
+        Self {
+            told_at,
+            age_ms,
+            awaited_ms: None,
+        }
     }
 
     pub fn of_age(age: Nanos, told_at: u32) -> Self {
         let age_ms = (age / MILLISECOND).try_into().unwrap_or(u32::MAX);
-        Self { told_at, age_ms }
+        Self {
+            told_at,
+            age_ms,
+            awaited_ms: None,
+        }
+    }
+
+    /// Says that the call awaits its sender for so long. Gives how much of that is left, if any.
+    pub fn await_for(&mut self, span: Nanos) -> Option<Nanos> {
+        let left = span.checked_sub(u64::from(self.age_ms) * MILLISECOND)?;
+        self.awaited_ms = Some((span / MILLISECOND) as u32);
+        Some(left)
+    }
+
+    pub fn awaited_for(self) -> Option<Nanos> {
+        Some(u64::from(self.awaited_ms?) * MILLISECOND)
     }
 
     /// Its teller's clock shows how long it has waited in a stream or a socket, whatever this host's reads. Only this

@@ -8,13 +8,42 @@ use super::calls::Hold;
 use super::{NO_CALL, Steward};
 use crate::control::context::Context;
 use crate::control::message::{DigestStage, Digesting, Finding, ToMember};
-use crate::control::shares::date::LEAST_DATED_CALL;
+use crate::control::shares::date::{CallDate, LEAST_DATED_CALL};
 use crate::sparse::Sparse;
 use crate::{HostId, Nanos, SECOND, Ticket};
 
 /// The calls that this term took first and has not answered, by their positions in the log.
 #[derive(Default)]
 pub struct Unanswered(Sparse<BTreeMap<u32, Call>>);
+
+/// The senders that the repeats of other terms' calls wait for, by the calls' positions, and until when.
+#[derive(Default)]
+pub struct Inherited(Sparse<BTreeMap<(u32, HostId), Nanos>>);
+
+/// It covers a takeover. Any such call may have been answered, so a dead sender must not hold its repeat for long.
+const LONGEST_INHERITED: Nanos = 15 * SECOND;
+
+impl Inherited {
+    /// For a call with `await_senders`, whose share is about to go out with this date.
+    pub fn expect(&mut self, cx: &Context, (position, sender): (u32, HostId), date: &mut CallDate) {
+        let left = date.await_for(LONGEST_INHERITED.min(cx.config().host_timeout));
+        self.0.edit(|all| {
+            while let Some(over) = all.first_entry().filter(|it| *it.get() <= cx.now()) {
+                over.remove();
+            }
+            all.extend(left.map(|left| ((position, sender), cx.now() + left)));
+        });
+    }
+
+    pub fn waits(&self, now: Nanos, position: u32, has_checked: impl Fn(HostId) -> bool) -> bool {
+        let mut senders = self.0.range((position, 0)..=(position, HostId::MAX));
+        senders.any(|(&(_, sender), &until)| now < until && !has_checked(sender))
+    }
+
+    pub fn deadline(&self, now: Nanos) -> Option<Nanos> {
+        self.0.values().next_back().copied().filter(|&at| at > now)
+    }
+}
 
 /// In patiences, how long a sender that has been getting through sources may then spend on one. A source
 /// that hangs costs its call this, so it is below the 5 s after which Spark suspects a host.

@@ -168,6 +168,7 @@ impl Source {
         info: SourceInfo,
         phase: Phase,
     ) -> Result<(), Error> {
+        self.history.awaited_until = None;
         let host = cx.host();
         let changed = || source_changed(self.first.flow, Some(host));
         if info.lengths.len() != self.parts() {

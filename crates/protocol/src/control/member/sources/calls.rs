@@ -100,6 +100,8 @@ impl Sources {
                 let source = own.sources.get_mut(&FlowId { batch, index });
                 if let Some((source, date)) = source.filter(|it| it.call.is_some()).zip(part.date) {
                     source.history.called_at = Some(cx.called_at(date));
+                    source.history.awaited_until =
+                        cx.awaited_until(date).filter(|_| source.is_opening());
                 }
             }
         }

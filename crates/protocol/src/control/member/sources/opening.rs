@@ -88,6 +88,7 @@ impl Sources {
                 source.expected = expected;
                 source.history.footing = found.footing;
                 (source.history.called_at, source.history.is_late) = (called_at, source.late);
+                source.history.awaited_until = part.date.and_then(|it| cx.awaited_until(it));
                 source.history.heard_at = is_current.then_some(cx.now());
                 (source.fingerprint, source.again) = (stored, again || stored.is_some());
                 if start.is_some() {
@@ -105,8 +106,11 @@ impl Sources {
     /// A source that has outlasted its own call's wait, as for a writer, must not hold up later calls.
     fn pass_over_blocked(&mut self, cx: &Context) {
         let Some(own) = self.own.made() else { return };
-        let is_over =
-            |it: &Source| it.call.is_none() && it.named_at + cx.link().patience() <= cx.now();
+        let is_over = |it: &Source| {
+            it.call.is_none()
+                && it.named_at + cx.link().patience() <= cx.now()
+                && it.history.awaited_until <= Some(cx.now())
+        };
         while (own.checking.first()).is_some_and(|first| is_over(&own.sources[&first.1])) {
             own.checking.edit(|all| all.pop_first());
         }
