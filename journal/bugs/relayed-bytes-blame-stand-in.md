@@ -14,4 +14,4 @@ The name no longer counts: any unread copy of a flow that has had another sender
 
 **Not taken.** Barring first stamps from such a flow would be simpler. But a handed-over copy has the stand-in's bytes under one too.
 
-**Tests.** `exchange_with_two_copies_refuses_rewritten_map`, `exchange_with_two_copies_fails_on_second_loss`, `a_stand_ins_bytes_replace_those_that_a_holder_has_passed_on`.
+**Tests.** `exchange_with_two_copies_refuses_rewritten_map` (which showed it in one run of six), `exchange_with_two_copies_fails_on_second_loss`, `a_stand_ins_bytes_replace_those_that_a_holder_has_passed_on`.

@@ -19,8 +19,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Cluster, finish
 from tagflow import Client, Exchange
+
+from rig import Cluster, finish
 
 PIECES = [b"a", b"b"]
 

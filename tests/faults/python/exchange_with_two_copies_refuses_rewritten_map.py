@@ -19,8 +19,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Cluster, finish
 from tagflow import Client, Exchange, TagflowError
+
+from rig import Cluster, finish
 
 HOSTS, COPIES = 6, 1 if "--control" in sys.argv else 2
 paused, errors, done = None, [], []
