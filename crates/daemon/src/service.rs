@@ -21,11 +21,19 @@ use crate::{Engine, log};
 
 const RELOAD_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_MEETING: Duration = Duration::from_secs(2);
+const SIGNAL_DELAY: Duration = Duration::from_millis(10);
 const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// Why a host that has not failed runs no more.
+pub enum End {
+    Stopped,
+    /// A disk that its start had missed has come, and it must start again, as a new program.
+    Outdated,
+}
 
 /// Runs the host that `config_path` describes, until the process is told to stop. Call
 /// [`log::start`] first.
-pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
+pub fn run(config_path: &Path, fault_switches: bool) -> Result<End> {
     // Each client connection takes a descriptor.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(
@@ -60,7 +68,7 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
     result
 }
 
-async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
+async fn serve(config_path: &Path, fault_switches: bool) -> Result<End> {
     let hangup = signal(SignalKind::hangup())?;
     // Process 1 of a container gets only the signals that have a handler, so these come first.
     let mut terminate = signal(SignalKind::terminate())?;
@@ -79,7 +87,7 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     // A start can wait long for a disk, and may be cut short as by a crash.
     let engine = tokio::select! {
         started = start => started??,
-        () = &mut stop => return Ok(()),
+        () = &mut stop => return Ok(End::Stopped),
     };
     let config = engine.config();
     let tenants_roots = config.tenants.iter().flat_map(|it| &it.roots).flatten();
@@ -87,12 +95,20 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     let _ = tokio::time::timeout(LONGEST_MEETING, meet_founders(&engine)).await;
     let mut server = Server::start(engine.clone())?;
     tokio::spawn(follow_mounts(engine.clone()));
-    tokio::select! {
+    let is_outdated = tokio::select! {
         never = tend(hangup, &mut server) => match never {},
-        () = stop => {}
-    }
+        () = engine.outdated() => true,
+        () = &mut stop => false,
+    };
     engine.shutdown();
-    Ok(())
+    // A signal may have come while the store was closing.
+    if is_outdated && tokio::time::timeout(SIGNAL_DELAY, stop).await.is_err() {
+        tracing::warn!(
+            "starting again, now that a disk which was missing has been read or given up"
+        );
+        return Ok(End::Outdated);
+    }
+    Ok(End::Stopped)
 }
 
 /// Founders that have all met can do without some of them. The last one opens its API only after that, so

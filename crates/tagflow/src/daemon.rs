@@ -1,7 +1,9 @@
 //! `tagflow daemon`: runs one host.
 
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
 use tagflow_daemon::{log, service};
 use tracing::level_filters::LevelFilter;
@@ -35,13 +37,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         logs.with_ansi(std::io::stderr().is_terminal()).init();
     }
     // The error goes through the log too, or a blocked one would keep a failed daemon from ending.
-    if let Err(error) = service::run(&args.config, args.fault_switches) {
+    let end = service::run(&args.config, args.fault_switches).unwrap_or_else(|error| {
         log::finish(&format!(
             "error: {}\n",
             crate::output::plain(&format!("{error:#}"))
         ));
         std::process::exit(1);
-    }
+    });
     log::finish("");
+    if let service::End::Outdated = end {
+        let mut again = Command::new(std::env::current_exe()?);
+        let error = again.args(std::env::args_os().skip(1)).exec();
+        anyhow::bail!("cannot start again: {error}");
+    }
     Ok(())
 }

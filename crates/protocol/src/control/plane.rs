@@ -146,7 +146,7 @@ impl Plane {
 
     /// A disk has returned with these [records](super::missed_records).
     pub fn handle_returned(&mut self, now: Nanos, records: Vec<(Vec<u8>, Vec<u8>)>) {
-        self.control(now, |control, _| control.handle_returned(records));
+        self.control(now, |control, net| control.handle_returned(net, records));
     }
 
     /// Each disk that was missing at boot has now brought its records, or been replaced.

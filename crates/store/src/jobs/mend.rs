@@ -16,7 +16,7 @@ use crate::journal::{Home, Journal};
 use crate::queue::seat::{Part, Seat};
 use crate::random::random;
 use crate::recovery::opening::{self, Files, mark_hold};
-use crate::recovery::plan::{Purpose, plan};
+use crate::recovery::plan::{Plan, Purpose, plan};
 use crate::recovery::returned::News;
 use crate::recovery::survey::Survey;
 use crate::segment::blank::Allowance;
@@ -112,7 +112,12 @@ fn read(
         return Err(survey.fault.expect("it has a reason"));
     }
     let running = storage.ledger.lock().catalog.state();
-    let tips = plan(&surveys, &[0], Purpose::Mend(&running), &storage.options)?.tips;
+    let Plan { tips, header, .. } =
+        plan(&surveys, &[0], Purpose::Mend(&running), &storage.options)?;
+    // Ahead of the records, on which the owner may stop at once and start again.
+    if header.is_copy && !running.header.is_copy {
+        storage.ledger.lock().amend(|header| header.is_copy = true);
+    }
     let mut news = News::new(opening::holds(surveys[0].files.iter()));
     for tip in tips {
         let (theirs, mut ledger) = (tip.found.catalog(disk, pool)?, storage.ledger.lock());

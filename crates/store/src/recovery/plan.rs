@@ -103,7 +103,11 @@ pub fn plan<'a>(
     }
     header.disks.extend(ids);
 
-    if running.is_none() {
+    if let Some(running) = running {
+        let is_marked = |it: &Tip| surveys[it.at].words.contains(&Restore::Marked);
+        let is_restored = |it: &&Tip| is_copy(&surveys[it.at], it.found, it.state) || is_marked(it);
+        header.is_copy |= (tips.iter().filter(is_restored)).any(|it| !has_met(running, it.state));
+    } else {
         let is_original = |it: &Tip| {
             let is_latest = |tip: &Tip| it.state.covers(tip.state.version);
             tips.iter().any(is_latest) && !is_copy(&surveys[it.at], it.found, it.state)
@@ -115,8 +119,14 @@ pub fn plan<'a>(
             self::damage(survey).is_some()
                 && !(has_sound_tip && survey.marks.iter().all(is_covered))
         };
-        header.is_copy =
-            !all.is_empty() && (!all.iter().any(is_original) || surveys.iter().any(has_gone_back));
+        let lacks_witness = |tip: &Tip| {
+            !is_original(tip)
+                && !(all.iter()).any(|it| is_original(it) && has_met(it.state, tip.state))
+        };
+        header.is_copy = !all.is_empty()
+            && (!all.iter().any(is_original)
+                || tips.iter().any(lacks_witness)
+                || surveys.iter().any(has_gone_back));
         for word in surveys.iter().flat_map(|survey| &survey.words) {
             match word {
                 Restore::Marked => header.is_copy = true,
@@ -132,6 +142,13 @@ pub fn plan<'a>(
         is_doubted,
         damage,
     })
+}
+
+/// Whether two journals have had a disk in common. One that began while all of the other's disks were away is no
+/// witness of what came after their backup. Format 3 did not name its disks.
+fn has_met(state: &State, other: &State) -> bool {
+    let disks = &other.header.disks;
+    disks.is_empty() || disks.iter().any(|id| state.header.disks.contains(id))
 }
 
 /// The deepest first, and so each after all that cover it.

@@ -99,8 +99,17 @@ async fn remove(client: &Client, directory: &Path, give_up: bool) -> Result<()> 
     client.remove_disk(&last.path, give_up).await?;
     let name = plain(&last.path).to_string();
     let (mut changed_at, mut shown_at) = (Instant::now(), Instant::now());
+    let mut answered_at = Instant::now();
     loop {
-        let disk = find(client, directory).await?;
+        let disk = match find(client, directory).await {
+            // A daemon that has started without its only journal starts again once that is read or given up.
+            Err(_) if give_up && answered_at.elapsed() < PATIENCE => {
+                tokio::time::sleep(POLL).await;
+                continue;
+            }
+            disk => disk?,
+        };
+        answered_at = Instant::now();
         match disk.state {
             DiskState::Removed => break,
             DiskState::Leaving => {}

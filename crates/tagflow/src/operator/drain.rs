@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tagflow_api::{Client, Condition, HostId, HostInfo, Member, Risk, Standing, State};
+use tagflow_api::{Client, Condition, DiskState, HostId, HostInfo, Member, Risk, Standing, State};
 use tagflow_daemon::ops::host_ranges;
 
 use crate::client::connect::Connect;
@@ -117,6 +117,7 @@ pub async fn watch(client: &Client, wait: bool) -> Result<HostInfo> {
                 println!("Host {host} is draining: {left} coflows are not released.");
                 print!("{}", super::list::table(&client.list(None, SHOWN).await?));
             }
+            name_disks_out_of_use(client).await?;
         } else if info.unmoved_coflows > Some(0) && polls == QUIET_POLLS {
             explain_unmoved(client, host).await?;
         }
@@ -126,6 +127,18 @@ pub async fn watch(client: &Client, wait: bool) -> Result<HostInfo> {
         tokio::time::sleep(POLL).await;
         polls += 1;
     }
+}
+
+async fn name_disks_out_of_use(client: &Client) -> Result<()> {
+    let disks = client.disks().await?.into_iter();
+    for disk in disks.filter(|it| it.state == DiskState::OutOfUse) {
+        let path = plain(&disk.path);
+        println!(
+            "  {path} is out of use, and may have flows. Mount or mend it. If it is dead, run \
+             `tagflow disk remove --give-up {path}`."
+        );
+    }
+    Ok(())
 }
 
 /// Says why some coflows have yet to be moved off the host.

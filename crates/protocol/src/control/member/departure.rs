@@ -40,6 +40,13 @@ impl Members {
         self.needy.is_some()
     }
 
+    /// The coflows that have flows here and no member yet. A disk that this boot has not read may have any, so
+    /// there is then at least one.
+    pub fn unknown(&self, cx: &Context) -> usize {
+        let orphans = (self.all.stored.keys()).filter(|it| !self.members.contains_key(it));
+        orphans.count().max(cx.missing_disk.is_some().into())
+    }
+
     /// Refuses a share that a steward calls a repeat, if it brings flows that a drained host has never had.
     pub(super) fn check_is_repeat(
         &self,

@@ -86,13 +86,14 @@ impl Membership {
     /// Starts a disk that has no chain, from the `first` epoch if there is one. That `is_current` only
     /// if this host has never voted under a later one.
     pub fn begin(&mut self, cx: &mut Context, first: Option<Arc<Chain>>, is_current: bool) {
-        match first.is_some() && is_current {
+        let Some(first) = first else {
+            return;
+        };
+        match is_current {
             true => cx.confirm(),
             false => cx.store(Key::Unconfirmed, &()),
         }
-        if let Some(first) = first {
-            self.replica.replace(cx, first);
-        }
+        self.replica.replace(cx, first);
         if cx.is_confirmed() {
             root::skip_first_write(cx);
         }
@@ -272,6 +273,10 @@ impl Membership {
         };
         let is_sound = fits && chain.groups() == cx.groups() && chain.check().is_ok();
         (is_sound && self.may_take(cx, from, &chain)).then(|| {
+            // No sooner, since one of the host's own disks may yet bring a chain that is confirmed.
+            if cx.chain().epoch() == 0 && !cx.is_confirmed() {
+                cx.store(Key::Unconfirmed, &());
+            }
             self.replica.replace(cx, Arc::new(chain));
             News::Anything
         })

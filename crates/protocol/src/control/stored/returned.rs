@@ -35,6 +35,24 @@ impl Records {
         disk::decode(self.0.named.get(&key)?)
     }
 
+    /// Whether the host has been part of a cluster with these records.
+    fn has_past(&self) -> bool {
+        self.0
+            .value(Key::Chain)
+            .or(self.0.value(Key::Hosts))
+            .is_some()
+    }
+
+    fn has_votes(&self) -> bool {
+        use Key::{Final, Finals, Group, Slot, Tombstones};
+        (self.0.named.keys()).any(|it| {
+            matches!(
+                it,
+                Group(_) | Slot(_) | Final(_) | Finals(_) | Tombstones(_)
+            )
+        })
+    }
+
     fn slot(&self, id: CoflowId) -> Option<Slot<Value>> {
         self.get(Key::Slot(id)).map(|it: StoredSlot| it.slot)
     }
@@ -132,11 +150,22 @@ impl Records {
 
 /// The records to write over `ours`, in order, for them to have what only `theirs` do. They lose their
 /// stamps: a running time from another turn would make all that this one holds look older.
+///
+/// If ours know of no cluster, nothing has rested on them, and all of theirs are taken as they are. Only a boot
+/// can take those up.
 pub fn missed_records<'a>(
     ours: impl Iterator<Item = (&'a [u8], &'a [u8])>,
     theirs: impl Iterator<Item = (&'a [u8], &'a [u8])>,
 ) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let (ours, theirs, mut missed) = (Records::new(ours), Records::new(theirs), Vec::new());
+    let stored = Vec::from_iter(theirs);
+    let (ours, theirs) = (Records::new(ours), Records::new(stored.iter().copied()));
+    if theirs.has_past() && !ours.has_past() && !ours.has_votes() {
+        return Vec::from_iter(stored.iter().map(|(key, it)| (key.to_vec(), it.to_vec())));
+    }
+    // A cancellation leaves no record, and a host that was told that it may stop must take no flow.
+    let is_missed = |key: &Key| theirs.0.value(*key).is_some() && ours.0.value(*key).is_none();
+    let drain = [Key::Draining, Key::Moving].into_iter().filter(is_missed);
+    let mut missed = Vec::from_iter(drain.map(|key| (key, disk::encode(&()))));
     missed.extend(later_chain(&ours.0, &theirs.0).map(|it| (Key::Chain, disk::encode(&it))));
     let mut buried = BTreeSet::from_iter(ours.pages().flat_map(|it| it.1).map(|(id, _)| id));
     // Once tombstones have been dropped, an ID before all that are left may have had one.
@@ -283,6 +312,20 @@ mod tests {
         let stamped = disk::encode_since(&StoredSlot::from(slot()), 86_400_000);
         let missed = missed_records([].into_iter(), [(&key[..], &stamped[..])].into_iter());
         assert_eq!(missed, [(key, encode_slot(slot()))]);
+    }
+
+    #[test]
+    fn records_of_no_cluster_gain_all_and_others_a_drain() {
+        let [draining, moving] = [Key::Draining, Key::Moving].map(|it| (it, disk::encode(&())));
+        let may_stop = (Key::Moving, disk::encode_since(&(), 5));
+        let member = (Key::Admitted(TICKET), disk::encode_since(&ID, 3));
+        let theirs = [hosts(&[1]), draining.clone(), may_stop, member];
+        assert_eq!(missed_with_values(&[], &theirs), theirs);
+        assert_eq!(
+            missed_with_values(&[hosts(&[1])], &theirs),
+            [draining, moving]
+        );
+        assert_eq!(missed(&theirs, &theirs), []);
     }
 
     #[test]
