@@ -1,6 +1,6 @@
 # What a lost quorum leaves open
 
-These cases are beyond the table of what may fail. Each has a test that is expected to fail. Only the last is shown to be beyond any fix. The others have a design here, which is not built.
+These cases are beyond the table of what may fail. Each has a test that is expected to fail. Only the last is shown to be beyond any fix. The others have a design here.
 
 ## A verdict that was overruled
 
@@ -16,6 +16,10 @@ Two wiped voters of three, beside one that missed the growth, see what they woul
 
 - Promises on the root would say whether the disk was empty, and a term with a quorum of those would wait for `restore accept`. Empty disks vote in no other group until the root has answered.
 - In a cluster of five, or of more than six, another group can lose its quorum while the root does not. Its keepers would need a record of an acceptance that is later than their loss.
+
+The first was tried, in about ten lines. A voter said so if it had lost state, was unconfirmed and had no acceptance. The tests of the old generation and of `not_found` then ceased to show their bugs.
+Seven other tests of the control plane failed, and were not worked through. `any_number_may_forget_while_one_keeper_remembers` expects the recovery with no operator. But `founders_may_restart_at_any_point_of_declaring_one_that_never_ran`
+wipes no disk, so the rule also stops a cluster that has lost nothing. It is left out until that is solved.
 
 The cost is that such a cluster stops, where in 0.5.0 it recovers by itself. After the acceptance the ID is still `not_found`.
 To refuse every ID from before the loss instead needs that loss's date, and a fast clock at that moment would then shut out clients' new IDs.
