@@ -43,7 +43,7 @@ pub(super) struct Call {
     /// They had to be, and it is old enough for a later change to show.
     pub is_past: bool,
     was_disturbed: bool,
-    /// Only a sign of a change refuses it, and no mere doubt. It is unanswered, or came while this host had 0.5.0,
+    /// Only a sign of a change refuses it, and no mere doubt. It is unanswered, or its source was opened by 0.5.0,
     /// which took no sum even of a call that it heard.
     is_trusted: bool,
     pub is_unanswered: bool,
@@ -65,15 +65,16 @@ impl Call {
         let elapsed = Duration::from_nanos(age.unwrap_or(0));
         let events = mounts::events_within(elapsed);
         let is_unanswered = Some(now) < history.awaited_until && !history.is_late;
+        let is_resumed = events.has_upgraded && history.footing.is_some();
         let is_unheard = history.heard_at.is_none() || is_overdue;
         Self {
             at: wall.saturating_sub(elapsed + events.clock_gain).as_nanos() as Nanos,
-            is_trusted: events.has_upgraded || is_unanswered,
+            is_trusted: is_resumed || is_unanswered,
             is_unanswered,
             binds: age.is_some() && !history.is_late,
             is_past: age > Some(DATE_SLACK) && !history.is_late,
             was_disturbed: history.was_disturbed,
-            is_unwatched: age.is_some() && is_unheard && !events.has_upgraded,
+            is_unwatched: age.is_some() && is_unheard && !is_resumed,
             saw_arrival: absent_at.is_some() && !is_overdue,
         }
     }
