@@ -82,7 +82,44 @@ fn a_renewal_succeeds_only_for_a_reader_of_a_coflow_that_is_there() {
     }
 }
 
-/// The cut comes before any other host has heard of the hold.
+#[test]
+fn a_read_that_a_receiver_serves_during_a_cut_of_any_length_renews_the_lease() {
+    for (hosts, steward) in [(12, 0), (12, 2), (30, 0), (30, 2)] {
+        let case = format!("steward {steward} of {hosts}");
+        let (mut cluster, id) = complete(hosts, steward, &[2, 3]);
+        cluster.sleep(SECOND);
+        (cluster.network.cuts).extend((0..hosts).flat_map(|it| [(2, it), (it, 2)]));
+        cluster.sleep(100 * SECOND);
+        cluster.boot(0);
+        cluster.sleep(800 * SECOND);
+        let read = cluster.call(2, id, locate(0, 0));
+        assert!(matches!(read, Response::Located { .. }), "{case}: {read:?}");
+        cluster.network.cuts.clear();
+        cluster.sleep(LEASE);
+        assert_eq!(cluster.stored_bytes(3), FLOW_BYTES, "{case}");
+        cluster.sleep(200 * SECOND);
+        assert_eq!(cluster.stored_bytes(3), 0, "{case}");
+    }
+}
+
+#[test]
+fn a_dead_receiver_keeps_the_lease_until_it_restarts_or_is_removed() {
+    let ends: [fn(&mut Cluster); 2] = [
+        |cluster| cluster.boot(11),
+        |cluster| change_list(cluster, 0..11),
+    ];
+    for end in ends {
+        let (mut cluster, _) = complete(12, 0, &[2, 11]);
+        cluster.kill(11);
+        cluster.sleep(900 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+        end(&mut cluster);
+        cluster.sleep(100 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), 0);
+    }
+}
+
+/// Its host has no flows, and the cut comes before any other host has heard of the hold.
 #[test]
 #[should_panic(expected = "it has lapsed")] // Expected to fail
 fn a_hold_outlasts_a_cut_of_over_a_host_timeout() {
@@ -159,7 +196,7 @@ fn a_dead_hosts_hold_ends_when_the_host_restarts_or_is_removed() {
 
 #[test]
 fn a_host_that_dies_after_its_hold_has_ended_keeps_no_lease() {
-    for host in [2, 5] {
+    for host in [1, 5] {
         let (mut cluster, id) = complete(12, 0, &[2, 3]);
         let hold = confirmed_hold(&mut cluster, host, id);
         cluster.on(host, |host, _| host.abandon_request(hold));
@@ -200,7 +237,7 @@ fn a_restarted_host_has_a_whole_lease_to_take_up_its_holds() {
 
 #[test]
 fn a_hold_that_a_restart_has_ended_leaves_the_record() {
-    for host in [0, 2, 5] {
+    for host in [0, 1, 5] {
         for (up, left) in [(20, FLOW_BYTES), (120, 0)] {
             let (mut cluster, id) = complete(30, 0, &[2, 3]);
             confirmed_hold(&mut cluster, host, id);

@@ -236,6 +236,14 @@ impl Record {
         }
     }
 
+    pub fn lapse_releases(&self) -> bool {
+        (self.release_ms().zip(self.lease_ms())).is_some_and(|(after, ms)| after <= ms)
+    }
+
+    pub fn lapse_deletes(&self) -> bool {
+        self.flows > 0 && self.lapse_releases()
+    }
+
     pub fn hosts_with_holds(&self) -> impl Iterator<Item = HostId> {
         self.holds.iter().flatten().map(|it| it.0)
     }

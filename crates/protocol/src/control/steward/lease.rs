@@ -103,7 +103,7 @@ impl Lease {
         }
         let counts = self.is_closing(length);
         if let Some(roll_call) = &mut self.roll_call
-            && let Some(took) = roll_call.took(cx, term)
+            && let Some(took) = roll_call.took(cx, term, crew)
         {
             let slack = slack(cx, stretch);
             if !counts {
@@ -209,7 +209,7 @@ impl Steward {
             return self.lease.close(cx);
         };
         let length = length_of(cx, record, ms);
-        let releases = record.release_ms().is_some_and(|after| after <= ms);
+        let releases = record.lapse_releases();
         for held in self.held.iter().filter(|held| held.from != cx.host()) {
             if held.renews || matches!(held.hold, Hold::Admission { .. }) {
                 let position = cx.link().position(held.from);

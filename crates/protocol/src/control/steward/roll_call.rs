@@ -5,7 +5,8 @@
 //! A member serves reads without the steward, so its answer must also be recent, and it serves none
 //! by itself while that is so.
 //!
-//! **A host with a recorded hold is waited for until it answers or has left the cluster.**
+//! **A host with a recorded hold is waited for until it answers or has left the cluster.** So is
+//! one that may serve reads, if the lapse would delete flows. No other host answers the owner by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use super::term::Term;
 use crate::control::context::{Context, Stewardship};
 use crate::control::link::Watch;
 use crate::control::message::Message;
+use crate::control::record::Record;
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
 /// A host that was paused or busy may see the question before calls that reached its machine long
@@ -50,8 +52,10 @@ pub fn has_hold(term: &Term, host: HostId) -> bool {
 }
 
 /// Whether to do without the host's answer.
-fn is_excused(cx: &Context, term: &Term, host: HostId) -> bool {
-    is_gone(cx, host) && !(has_hold(term, host) && cx.chain().is_peer(host))
+fn is_excused(cx: &Context, term: &Term, crew: &Crew, host: HostId) -> bool {
+    let deletes = term.value.as_deref().is_some_and(Record::lapse_deletes);
+    let may_have_reader = || has_hold(term, host) || deletes && crew.may_serve_reads(host);
+    is_gone(cx, host) && !(cx.chain().is_peer(host) && may_have_reader())
 }
 
 pub struct RollCall {
@@ -124,7 +128,7 @@ impl RollCall {
         cx.send(cx.host(), Message::Check(self.id, term.ballot()));
         for &host in hosts {
             // Only one that is gone is left from the last round, and it still has that question.
-            if host != cx.host() && !is_excused(cx, term, host) {
+            if host != cx.host() && !is_excused(cx, term, crew, host) {
                 self.awaited.insert(host, false);
                 cx.rewatch(None, Some(host), Watch::Loose);
                 cx.send(host, Message::RollCall(self.id, term.ballot()));
@@ -168,12 +172,15 @@ impl RollCall {
     }
 
     /// How much later than that its answers came, once it waits for no more.
-    pub fn took(&mut self, cx: &Context, term: &Term) -> Option<Nanos> {
+    pub fn took(&mut self, cx: &Context, term: &Term, crew: &Crew) -> Option<Nanos> {
         if (self.write.take_if(|write| *write <= term.chosen.number)).is_some() {
             self.heard_at = cx.now();
         }
-        let is_over =
-            self.write.is_none() && self.awaited.keys().all(|&host| is_excused(cx, term, host));
+        let is_over = self.write.is_none()
+            && self
+                .awaited
+                .keys()
+                .all(|&host| is_excused(cx, term, crew, host));
         (is_over && self.earliest_end() <= cx.now())
             .then(|| self.heard_at.saturating_sub(self.earliest_end()))
     }

@@ -25,6 +25,11 @@ impl Crew {
         Vec::from_iter(BTreeSet::from_iter(members.chain(self.hosts_with_copies())))
     }
 
+    pub fn may_serve_reads(&self, host: HostId) -> bool {
+        (self.member(host)).is_some_and(|it| it.receives > 0 || it.has_former_copies)
+            || self.hosts_with_copies().any(|it| it == host)
+    }
+
     pub fn is_closing(&self) -> bool {
         self.closing
     }
