@@ -11,3 +11,5 @@
 **Cost.** With the protection off, a token's private files in shared directories are refused. Each private source reads the setting.
 
 **Tests.** `planted_link_is_sent_once_its_file_is_replaced.py`.
+
+**Left.** A protection that is both off and hidden: `planted_link_passes_if_its_protection_is_hidden.py` is expected to fail. The package's `sysctl.conf` turns it on. The daemon could learn the setting by trying to link the source, but a success would change that file's times, and so fail its coflows.
