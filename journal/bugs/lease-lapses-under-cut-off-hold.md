@@ -12,6 +12,28 @@
 
 **Tests.** `lease_lapses_under_paused_hosts_hold.py`, which gives `released` under 0.5.0, and `control/holds.rs`.
 
-**Left.** A read or an unanswered hold that begins during the cut, or at a receiver up to 5 s before it, is known to nobody else (`a_hold_outlasts_a_cut_of_over_a_host_timeout`). We built neither remedy. To refuse such reads saves no byte, since the lease lapses all the same. To wait for every silent host ends all leases in a cluster with one dead machine. A client that needs to be sure takes the hold that is answered.
+## Reads at a receiver
 
-The same goes for a TCP reader whose connection has broken, [which sends what a dead one does](../holds.md#what-cannot-be-mended). And members that restart or die in turn still delay a lapse: each may have served a read that it could not tell of, and to stop waiting would delete its flows.
+**Found by** the author of that fix, who left it open.
+
+**How it showed.** A receiver began a read and was then paused for over a host timeout. All of the coflow's flows were released.
+
+**Cause.** A receiver answers reads with no keeper, and records only those that last. The roll call did without any silent host that had no recorded hold.
+
+**Fix.** If the lapse would delete flows, the roll call waits for every host that may serve them, until it answers or is evicted. A host renews for its reads before it answers, and its restart starts the lease afresh.
+
+**What failed.** We first waited until the host was removed, which saved a read through a cut of 900 s. But each receiver that died for good then kept every abandoned coflow of its own on all hosts, with no bound.
+
+**Cost.** An abandoned coflow with a dead receiver lapses after about five minutes, where it took one. A steward with 0.5.0 does not wait.
+
+**Tests.** `lease_lapses_under_paused_receivers_read.py`, and `a_read_that_a_receiver_serves_during_a_long_cut_renews_the_lease`. Four older tests that expected a lapse beside a silent receiver now wait for its eviction.
+
+## What is left
+
+**An unrecorded read at a receiver that stays cut off until its eviction.** To the steward, it is the same as a dead one. Recording each read before its answer would refuse such reads, and the flows would be deleted all the same. Only waiting would do, at the cost above.
+
+**A call at a cut-off host that has none of the flows** (`a_hold_outlasts_a_cut_of_over_a_host_timeout`). Take two runs. In one, that host dies at some time and the owner has gone. In the other, it is cut off at that time and the owner then calls it. Every other host gets the same messages in both, so it deletes in both or in neither. Any host can be that one, so to delete in neither means that no lease lapses while one of 4,000 machines is down. Syncing tells no other host. Refusing is what happens: the call gets no status, no byte and no `held: true`.
+
+**A TCP reader whose connection has broken** [sends what a dead one does](../holds.md#what-cannot-be-mended), so the same argument holds with the client in place of the host. The Python client copies such flows to a file before it yields them.
+
+Members that restart or die in turn still delay a lapse: each may have served a read that it could not tell of.

@@ -83,7 +83,7 @@ fn a_renewal_succeeds_only_for_a_reader_of_a_coflow_that_is_there() {
 }
 
 #[test]
-fn a_read_that_a_receiver_serves_during_a_cut_of_any_length_renews_the_lease() {
+fn a_read_that_a_receiver_serves_during_a_long_cut_renews_the_lease() {
     for (hosts, steward) in [(12, 0), (12, 2), (30, 0), (30, 2)] {
         let case = format!("steward {steward} of {hosts}");
         let (mut cluster, id) = complete(hosts, steward, &[2, 3]);
@@ -91,7 +91,7 @@ fn a_read_that_a_receiver_serves_during_a_cut_of_any_length_renews_the_lease() {
         (cluster.network.cuts).extend((0..hosts).flat_map(|it| [(2, it), (it, 2)]));
         cluster.sleep(100 * SECOND);
         cluster.boot(0);
-        cluster.sleep(800 * SECOND);
+        cluster.sleep(150 * SECOND);
         let read = cluster.call(2, id, locate(0, 0));
         assert!(matches!(read, Response::Located { .. }), "{case}: {read:?}");
         cluster.network.cuts.clear();
@@ -103,15 +103,16 @@ fn a_read_that_a_receiver_serves_during_a_cut_of_any_length_renews_the_lease() {
 }
 
 #[test]
-fn a_dead_receiver_keeps_the_lease_until_it_restarts_or_is_removed() {
-    let ends: [fn(&mut Cluster); 2] = [
+fn a_dead_receiver_keeps_the_lease_until_it_restarts_or_is_evicted_or_removed() {
+    let ends: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.sleep(100 * SECOND),
         |cluster| cluster.boot(11),
         |cluster| change_list(cluster, 0..11),
     ];
     for end in ends {
         let (mut cluster, _) = complete(12, 0, &[2, 11]);
         cluster.kill(11);
-        cluster.sleep(900 * SECOND);
+        cluster.sleep(200 * SECOND);
         assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
         end(&mut cluster);
         cluster.sleep(100 * SECOND);
@@ -196,13 +197,13 @@ fn a_dead_hosts_hold_ends_when_the_host_restarts_or_is_removed() {
 
 #[test]
 fn a_host_that_dies_after_its_hold_has_ended_keeps_no_lease() {
-    for host in [1, 5] {
+    for (host, seconds) in [(2, 400), (5, 100)] {
         let (mut cluster, id) = complete(12, 0, &[2, 3]);
         let hold = confirmed_hold(&mut cluster, host, id);
         cluster.on(host, |host, _| host.abandon_request(hold));
         cluster.sleep(2 * SECOND);
         cluster.kill(host);
-        cluster.sleep(100 * SECOND);
+        cluster.sleep(seconds * SECOND);
         assert_eq!(cluster.stored_bytes(3), 0, "host {host}");
     }
 }
@@ -237,7 +238,7 @@ fn a_restarted_host_has_a_whole_lease_to_take_up_its_holds() {
 
 #[test]
 fn a_hold_that_a_restart_has_ended_leaves_the_record() {
-    for host in [0, 1, 5] {
+    for (host, seconds) in [(0, 300), (2, 400), (5, 300)] {
         for (up, left) in [(20, FLOW_BYTES), (120, 0)] {
             let (mut cluster, id) = complete(30, 0, &[2, 3]);
             confirmed_hold(&mut cluster, host, id);
@@ -247,7 +248,7 @@ fn a_hold_that_a_restart_has_ended_leaves_the_record() {
                 cluster.sleep(SECOND);
             }
             cluster.kill(host);
-            cluster.sleep(300 * SECOND);
+            cluster.sleep(seconds * SECOND);
             assert_eq!(cluster.stored_bytes(3), left, "host {host}, up for {up} s");
         }
     }

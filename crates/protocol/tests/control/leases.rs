@@ -7,7 +7,6 @@ use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
-use crate::membership::change_list;
 use crate::reroutes::{fails, saved_and_open};
 
 fn leased(lease_ms: u64) -> Call {
@@ -147,9 +146,6 @@ fn a_read_renews_the_lease_though_its_host_stops_before_it_says_so() {
         }
         cluster.sleep(LEASE - SECOND);
         assert_eq!(cluster.stored_bytes(3), FLOW_BYTES);
-        if !returns {
-            change_list(&mut cluster, [0, 1, 3, 4, 5]);
-        }
         cluster.sleep(LEASE / 6);
         assert_eq!(cluster.stored_bytes(3), 0);
     }
@@ -580,8 +576,14 @@ fn a_lease_starts_when_its_answer_has_come_through_a_backlog() {
 }
 
 #[test]
-fn a_reader_that_is_cut_off_keeps_the_lease() {
-    for seconds in [3, 50, 70, 900] {
+fn a_reader_that_is_cut_off_keeps_the_lease_until_its_host_is_evicted() {
+    for (seconds, left) in [
+        (3, FLOW_BYTES),
+        (50, FLOW_BYTES),
+        (70, FLOW_BYTES),
+        (250, FLOW_BYTES),
+        (400, 0),
+    ] {
         let mut cluster = Cluster::new(12);
         let id = cluster.id();
         cluster.ok(0, id, leased(2_000));
@@ -591,7 +593,7 @@ fn a_reader_that_is_cut_off_keeps_the_lease() {
         cluster.sleep(seconds * SECOND);
         cluster.network.cuts.clear();
         cluster.sleep(30 * SECOND);
-        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "after {seconds} s");
+        assert_eq!(cluster.stored_bytes(2), left, "after {seconds} s");
     }
 }
 
@@ -775,7 +777,7 @@ fn a_lease_lapses_though_some_bystander_has_always_just_died() {
 }
 
 #[test]
-fn a_lease_lapses_once_the_receivers_that_died_one_after_another_are_removed() {
+fn a_lease_lapses_though_its_receivers_die_one_after_another() {
     let mut cluster = Cluster::new(60);
     let (id, whole) = (cluster.id(), Some(shuffle(&[1], &[2, 3, 4, 5])));
     let (estimate, lease_ms) = (None, Some(3_000));
@@ -793,8 +795,7 @@ fn a_lease_lapses_once_the_receivers_that_died_one_after_another_are_removed() {
         cluster.kill(host);
         cluster.sleep(50 * SECOND);
     }
-    change_list(&mut cluster, (0..3).chain(6..60));
-    cluster.sleep(50 * SECOND);
+    cluster.sleep(Config::default().evict_after + 50 * SECOND);
     assert_eq!(cluster.stored_bytes(2), 0);
 }
 

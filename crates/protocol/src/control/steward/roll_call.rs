@@ -5,8 +5,8 @@
 //! A member serves reads without the steward, so its answer must also be recent, and it serves none
 //! by itself while that is so.
 //!
-//! **A host with a recorded hold is waited for until it answers or has left the cluster.** So is
-//! one that may serve reads, if the lapse would delete flows. No other host answers the owner by itself.
+//! **A host with a recorded hold is waited for until it answers or has left the cluster.** One that
+//! may serve reads is waited for until its eviction, if the lapse would delete flows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,8 +54,9 @@ pub fn has_hold(term: &Term, host: HostId) -> bool {
 /// Whether to do without the host's answer.
 fn is_excused(cx: &Context, term: &Term, crew: &Crew, host: HostId) -> bool {
     let deletes = term.value.as_deref().is_some_and(Record::lapse_deletes);
-    let may_have_reader = || has_hold(term, host) || deletes && crew.may_serve_reads(host);
-    is_gone(cx, host) && !(cx.chain().is_peer(host) && may_have_reader())
+    let holds = || has_hold(term, host) && cx.chain().is_peer(host);
+    let serves = || deletes && cx.chain().is_active(host) && crew.may_serve_reads(host);
+    is_gone(cx, host) && !holds() && !serves()
 }
 
 pub struct RollCall {
