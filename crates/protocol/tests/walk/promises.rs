@@ -133,6 +133,11 @@ impl World {
                 self.c.list = (0..3).collect();
                 self.c.propose(Change::Leave(R));
             }
+            // A dead host with flows is awaited until its eviction.
+            if (steps.iter()).any(|it| matches!(it, Step::Destroy(_) | Step::SwitchOff(_))) {
+                self.c
+                    .sleep(tagflow_protocol::control::Config::default().evict_after);
+            }
             self.c.sleep(150 * SECOND);
             if self.saved.iter().any(|&it| !self.holders_of(it).is_empty()) {
                 return Err("a copy outlives the lease".into());
