@@ -10,4 +10,4 @@
 
 **Cost.** If that host has no room, the shuffle fails at once, and not after the host timeout, within which the lost host might have returned.
 
-**Test.** `python/exchange_at_coflow_quota_never_replaces_host.py`.
+**Test.** `python/exchange_at_coflow_quota_never_replaces_host.py`. A later tester's `python/exchange_at_quota_picks_full_stand_in.py` shows the cost, and is expected to fail.

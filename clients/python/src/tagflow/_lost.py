@@ -30,7 +30,7 @@ from ._trial import silent_hosts
 from ._types import Move, Source, Status
 
 _NO_HOST = 2**32 - 1
-# How many hosts are asked to relay one map.
+# How many hosts are asked to relay one map, or for room for its pieces.
 _MOST_RELAYS = 8
 # For a host to hear of a release, and free what it had reserved.
 _FREEING_SECONDS = 0.1
@@ -101,10 +101,7 @@ def _stand_ins(
     """Those with room among the shuffle's receivers, the least loaded first, and then among the other hosts."""
 
     def has_room(host: int) -> bool:
-        if not isinstance(_trial.ask(client, coflow, [host], size, deadline), Status):
-            return False
-        time.sleep(_FREEING_SECONDS)
-        return True
+        return _has_room(client, coflow, host, size, deadline)
 
     def takes_no_trial(host: int) -> bool:
         """At a limit on coflows it may well have room in this one, which is otherwise lost."""
@@ -116,6 +113,38 @@ def _stand_ins(
     others = client.hosts(available=True, timeout=deadline.left).keys() - loads.keys()
     yield from filter(has_room, sorted(others))
     yield from filter(takes_no_trial, receivers)
+
+
+def with_room(
+    client: Client,
+    coflow: str,
+    heirs: list[int],
+    unfit: set[int],
+    share: int,
+    deadline: Deadline,
+) -> list[int]:
+    """Those of these receivers that have room for a second share, or else another host with room for one."""
+
+    def fits(host: int) -> bool:
+        size = 2 * share if host in heirs else share
+        return _has_room(client, coflow, host, size, deadline)
+
+    if roomy := list(filter(fits, heirs[:_MOST_RELAYS])):
+        return roomy
+    others = client.hosts(available=True, timeout=deadline.left).keys() - {
+        *heirs,
+        *unfit,
+    }
+    return list(itertools.islice(filter(fits, sorted(others)), 1)) or heirs
+
+
+def _has_room(
+    client: Client, coflow: str, host: int, size: int, deadline: Deadline
+) -> bool:
+    if not isinstance(_trial.ask(client, coflow, [host], size, deadline), Status):
+        return False
+    time.sleep(_FREEING_SECONDS)
+    return True
 
 
 def park(
