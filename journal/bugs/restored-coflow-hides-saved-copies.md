@@ -1,15 +1,13 @@
-# A restored coflow hid flows that had moved
+# A restored coflow hides flows that have moved (open)
 
 **Found by** the second tester of the membership fixes. The deletions were found by reading.
 
-**How it showed.** The keepers went back to before a reroute. The stand-in had the only copy, and answered `wrong_host`. A second copy could not be read either, nor a forgotten batch's flow after its receiver's restart.
+**How it showed.** The keepers went back to before a reroute. The stand-in had the only copy, and answered `wrong_host`. A second copy could not be read either.
 
-**Cause.** A host served only the flows of its share, and a copy only after a verdict, which such a coflow never gets. The gate's lists also name only those flows, so a host could leave with forgotten ones. An unlisted copy of a forgotten batch was deleted.
+**Cause.** The record does not name the holder, and takes no reroute and no verdict. The gate's lists also name only recorded flows, so a host could leave with forgotten ones, and an unlisted copy of a forgotten batch was deleted.
 
-**Fix.** Before a restored record's steward sends a reader away, it gives that host the key and the flow's reading. The host then serves any whole copy that fits, as after a failure. The gate lets nothing of such a coflow go.
+**Fix.** Only for the deletions: the gate lets nothing of such a coflow go. Its holders therefore cannot leave until the release.
 
-**What failed.** A forgotten stand-in first got just an empty share, and was then excused like a host with no flows. The new test of leaving found that.
+**What failed.** We had any host serve a whole copy that fitted the recorded readings, as after a failure. A tester showed that a replaced receiver then served other bytes than the forgotten verdict's. The empty share that this needed also let a host with 0.5.0 leave with the only copy. Both were undone. A fix needs holders to store the verdict's sum with their flows.
 
-**Cost.** A host with such a coflow's flows cannot leave until the release. The record cannot name a forgotten holder, so the reader must go there, and `tagflow list` shows which it is. A forgotten independent batch is still not served, since it may be an attempt that lost.
-
-**Tests.** `restored_coflow_hides_saved_copies.py`, and `walk/restored.rs`.
+**Tests.** `restored_coflow_hides_saved_copies.py`, expected to fail, and `walk/restored.rs` for the deletions.

@@ -13,6 +13,6 @@ Any other retired copy's holder is told that it is one, and deletes it only for 
 
 **Cost.** 0.5.0 does not serve such a copy, and does not free it with its coflow. It stays until its host is upgraded, or an operator releases the made-up ID.
 
-**What only 0.5.0 decides.** Its steward still deletes the copies of a lot that it reroutes itself. So it does if the holder was down from the reroute until the rollback, and so ran none of this release's code in between.
+**What only 0.5.0 decides.** Its steward still deletes the copies of a lot that it reroutes itself. So it does if the holder already had 0.5.0 at the reroute, or was down from then until the rollback, and so ran none of this release's code in between.
 
 **Tests.** `rollback_deletes_retired_copy` and `rollback_deletes_copy_of_open_coflow`.

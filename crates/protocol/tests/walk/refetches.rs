@@ -8,7 +8,7 @@ use crate::cluster::{HOP, locate, shuffle, sums_of};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
-pub fn read(w: &mut World, host: HostId, index: u32) -> Result<Option<Digest>, Code> {
+fn read(w: &mut World, host: HostId, index: u32) -> Result<Option<Digest>, Code> {
     match w.c.call(host, w.id, locate(0, index)) {
         Response::Located(found) => Ok(found.digest),
         Response::Error(error) => Err(error.code),

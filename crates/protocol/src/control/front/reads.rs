@@ -75,10 +75,10 @@ impl Control {
         let id = call.id;
         let unavailable = matches!(&response, Response::Error(e) if e.code == Code::Unavailable);
         if let Response::Error(error) = &response {
-            // The steward may have had a former copy revived meanwhile, or some copy salvaged.
-            let is_taken = matches!(call.op, Op::Locate(flow, ..) if matches!(error.code, Code::WrongHost | Code::NotFound)
+            // A failed coflow's share may have come meanwhile, and revived a former copy.
+            let is_taken = matches!(call.op, Op::Locate(flow, ..) if error.code == Code::WrongHost
                 && (self.try_read(net, request, id, &call.caller, flow).is_none()
-                    || (error.code == Code::WrongHost && self.borrow_for(request, &call.caller, flow))));
+                    || self.borrow_for(request, &call.caller, flow)));
             if !is_taken {
                 self.cx.reply(request, response.clone());
             }

@@ -308,7 +308,6 @@ impl Members {
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())
-            .filter(|member| member.takes_readers_of(flow))
             .filter(|member| !must_borrow(member) && member.admission.key().is_some())
             // It may hold the flow's lot and a retired copy, or have borrowed the flow.
             .min_by_key(|member| (member.incoming.get(&flow) == Some(&None), !member.is_loan()))

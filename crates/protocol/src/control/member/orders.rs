@@ -52,16 +52,6 @@ impl Members {
                     member.on_proved(cx, all, net, terms)
                 });
             }
-            ToMember::Salvage(salvage) => {
-                let tickets = self.of(salvage.id).map(|it| it.ticket);
-                for own in
-                    Vec::from_iter(tickets.filter(|it| *it == ticket || it.is_copy_of(ticket)))
-                {
-                    self.with(cx, net, own, |member, cx, all, net| {
-                        member.salvage(cx, all, net, &salvage)
-                    });
-                }
-            }
             ToMember::Excused(excuse) => {
                 self.with(cx, net, ticket, |member, _, _, _| {
                     member.on_excused(from, excuse)

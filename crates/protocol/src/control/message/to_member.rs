@@ -71,9 +71,6 @@ pub enum ToMember {
     /// Precedes [`Self::Sought`]. Their sources' sums prove these terms, and those flows' proofs lack that host's word.
     #[n(25)]
     Proved(#[n(0)] Vec<Reading>, #[n(1)] Vec<(FlowId, HostId)>),
-    /// The record has gone back, so serve this flow from any copy that is here.
-    #[n(26)]
-    Salvage(#[n(0)] Box<Salvage>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -186,20 +183,6 @@ pub struct Brief {
     /// See [`Record::has_gone_back`](crate::control::record::Record::has_gone_back).
     #[n(20)]
     pub has_gone_back: Option<bool>,
-}
-
-#[derive(Clone, Debug, Encode, Decode)]
-pub struct Salvage {
-    #[n(0)]
-    pub id: CoflowId,
-    #[n(1)]
-    pub flow: FlowId,
-    /// The owner's.
-    #[cbor(n(2), with = "minicbor::bytes")]
-    pub key: [u8; 16],
-    /// The flow's term, if the record has it.
-    #[n(3)]
-    pub reading: Option<Digest>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.

@@ -1,13 +1,11 @@
 //! Keepers that have lost their state may together have chosen what no other has: a batch, whose flows members
 //! know only by number, or a verdict. So **if they are a quorum, an undecided coflow takes no change and gets no
-//! verdict.** No host gives up its saved flows, and each serves those that it has, until the release.
+//! verdict.** No host gives up its saved flows until the release.
 
 use super::Steward;
-use crate::control::context::Context;
-use crate::control::message::{Op, Salvage, ToMember};
+use crate::control::message::Op;
 use crate::control::record::Record;
 use crate::request::{Code, Error};
-use crate::{FlowId, HostId};
 
 impl Steward {
     /// Whether any write of its term has been chosen.
@@ -20,32 +18,6 @@ impl Steward {
         let is_undecided = (self.term.value.as_ref()).is_some_and(|it| it.verdict.is_none());
         if is_undecided && self.term.may_have_gone_back() {
             self.change(|record| record.is_restored = Some(true));
-        }
-    }
-
-    /// A reader's host may have the flow by a reroute, a copy or a batch that the record has forgotten.
-    pub(super) fn offer_salvage(
-        &mut self,
-        cx: &mut Context,
-        record: &Record,
-        reader: HostId,
-        flow: FlowId,
-    ) {
-        let log = &self.term.log;
-        // Any other independent batch may be an attempt that lost.
-        let may_be_read = record.independent.is_none() || log.keeps(flow.batch);
-        if let Some(crew) = self
-            .crew
-            .as_mut()
-            .filter(|_| record.has_gone_back() && may_be_read)
-        {
-            let salvage = Salvage {
-                id: self.id,
-                flow,
-                key: record.key,
-                reading: crew.readings(log, record.tip.len, record).remove(&flow),
-            };
-            cx.tell_member(reader, record.ticket, ToMember::Salvage(salvage.into()));
         }
     }
 

@@ -67,26 +67,21 @@ impl Member {
                     cx.output(Output::DiscardFlow(key.with_copy(copy.number)));
                 }
             } else if let Some(Aside { copy, .. }) = copies.pop() {
-                self.revive(flow, copy);
+                // A reader may have begun with the successor.
+                (self.content.first_hand, self.content.replayed_draft) = (false, false);
+                self.rerouted.get_or_insert_default().revived.insert(flow);
+                self.incoming.insert(flow, None);
+                if let Some(batches) = &mut self.batches {
+                    batches.count(flow, false, true);
+                }
+                let sender = None;
+                self.receive(flow, FlowCopy { sender, ..copy });
                 for other in copies {
                     self.shelve(flow, other);
                 }
             }
         }
         self.rerouted.get_or_insert_default().former_bytes = 0;
-    }
-
-    /// Counts a copy of a flow that the record gives to another host.
-    pub(super) fn revive(&mut self, flow: FlowId, copy: FlowCopy) {
-        // A reader may have begun with the successor.
-        (self.content.first_hand, self.content.replayed_draft) = (false, false);
-        self.rerouted.get_or_insert_default().revived.insert(flow);
-        self.incoming.insert(flow, None);
-        if let Some(batches) = &mut self.batches {
-            batches.count(flow, false, true);
-        }
-        let sender = None;
-        self.receive(flow, FlowCopy { sender, ..copy });
     }
 
     /// Those that it has former copies of, in order. One that has proved useless does not count.
@@ -150,7 +145,7 @@ impl Member {
         self.rerouted.as_ref().map_or(0, |it| it.former_bytes)
     }
 
-    /// Whether it serves the flow only because the coflow has failed, or its record has gone back.
+    /// Whether it serves the flow only because the coflow has failed.
     pub(super) fn is_revived(&self, flow: FlowId) -> bool {
         (self.rerouted.as_ref()).is_some_and(|it| it.revived.contains(&flow))
     }

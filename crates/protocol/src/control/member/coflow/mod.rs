@@ -18,7 +18,6 @@ mod replace;
 mod report;
 mod reroute;
 mod room;
-mod salvage;
 mod shelf;
 mod sizes;
 mod terms;
@@ -76,7 +75,7 @@ pub struct Member {
     /// See [`retired`](super::retired).
     pub is_retired: bool,
     /// Its disks may have flows that a restored record does not name.
-    may_have_salvage: bool,
+    may_have_forgotten_flows: bool,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
     /// The number of the last departure that it has read its flows for.
@@ -151,7 +150,7 @@ impl Member {
             loan: None,
             is_relieved: false,
             is_retired: false,
-            may_have_salvage: false,
+            may_have_forgotten_flows: false,
             excuse: None,
             prepared: None,
             vouchings: Sparse::default(),

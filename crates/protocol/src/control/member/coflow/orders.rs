@@ -36,7 +36,7 @@ impl Member {
             self.tenant = all.ledger.name(&brief.tenant);
             self.batches = brief.fates.is_some().then(Box::default);
             self.sources.are_independent = brief.fates.is_some();
-            self.may_have_salvage = brief.has_gone_back == Some(true)
+            self.may_have_forgotten_flows = brief.has_gone_back == Some(true)
                 && (all.stored.contains_key(&self.ticket) || self.doubt(cx).is_some());
             net.open(brief.profile);
             self.restore(cx, all, net);

@@ -81,7 +81,6 @@ impl Member {
 
     pub(super) fn may_be_read(&self, flow: FlowId) -> bool {
         match &self.batches {
-            _ if self.is_salvaged(flow) => true,
             Some(batches) => self.is_complete() || batches.is_saved(flow.batch),
             None => self.is_decided() || self.reading(flow).is_some_and(|(_, recorded)| recorded),
         }

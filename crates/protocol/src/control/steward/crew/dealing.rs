@@ -176,19 +176,6 @@ impl Crew {
         }
     }
 
-    /// The same for one host, which gets an empty share if the log gives it none.
-    pub fn share_with_any(&mut self, cx: &mut Context, log: &Log, record: &Record, host: HostId) {
-        let hand = self.deal(cx, log, record, |it| it == host).remove(&host);
-        self.join(
-            cx,
-            record,
-            Phase::Admitted,
-            Sending::Again,
-            host,
-            hand.unwrap_or_default(),
-        );
-    }
-
     /// Shares out the reroutes that come next in the log. Each host that they concern gets its
     /// whole share, so that it cannot act on one and lack what came before.
     pub fn share_reroutes(&mut self, cx: &mut Context, log: &Log, record: &Record) {
@@ -329,7 +316,12 @@ impl Crew {
 
     /// Once the coflow is complete, they only prove copies. A steward of 0.3.0 may
     /// have let it complete with other bytes.
-    pub fn readings(&mut self, log: &Log, len: u32, record: &Record) -> BTreeMap<FlowId, Digest> {
+    pub(super) fn readings(
+        &mut self,
+        log: &Log,
+        len: u32,
+        record: &Record,
+    ) -> BTreeMap<FlowId, Digest> {
         let mut read = BTreeMap::new();
         if record.verdict == Some(Verdict::Complete) {
             read.extend(self.batches.iter().flat_map(|it| it.kept_terms()));
