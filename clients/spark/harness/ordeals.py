@@ -211,7 +211,8 @@ def host_is_killed(ordeal: Ordeal) -> None:
         ordeal.bed.daemon("kill", 2)
         os.killpg(ordeal.bed.worker_pids[2], signal.SIGKILL)
 
-    patient = NEVER | {"spark.tagflow.patience": "600s"}
+    # With a wait for locality, the only tasks that have begun may be on that host.
+    patient = NEVER | {"spark.tagflow.patience": "600s", "spark.locality.wait": "0"}
     log = in_mid_transfer(ordeal, kill, settings=patient).log
     require("has given up a map output" in log, "no read failed for that reason")
 
