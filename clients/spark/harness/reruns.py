@@ -134,6 +134,12 @@ def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
         halves.stopped_for_its_rows(app.run(("both_halves",)))
 
 
+def list_with_null_stops_job(ordeal: Ordeal) -> None:
+    """Only the order within each row's list differs between attempts."""
+    iterator_is_stopped(in_mid_iteration(ordeal, ["null_lists"]), 0)
+    raise ExpectedFailure("a sound job was stopped")
+
+
 def long_tuple_fits(ordeal: Ordeal) -> None:
     """Stock shuffle takes this row of 60 MB."""
     app = halves.application(ordeal, SETTINGS | {"spark.executor.memory": "1g"})

@@ -139,6 +139,13 @@ class RowJobs(Jobs):
             "own_keyed": lambda: self._from_jvm("ownPartitioner", rows, False),
             "salted_lists": lambda: self._lists(mixed, f.floor(f.rand(1) * 99)),
             "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
+            "null_lists": lambda: (
+                mixed.selectExpr(
+                    "id", "if(hash(now) > 0, array(1L, null), array(null, 1L))"
+                )
+                .repartition(WIDTH, -f.col("id"))
+                .rdd.keys()
+            ),
             "split_flags": lambda: self._split_flags(rows),
             "split_whole": lambda: self._split_whole(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
