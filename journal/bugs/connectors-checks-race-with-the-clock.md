@@ -10,3 +10,5 @@
 | `test_a_hold_outlasts_a_restart_and_ends_with_its_read_or_process`, in 2 of 3 | The reader's Python took longer to start than the lease of 1 s | The coflow is made once it has started |
 
 None was a fault of the product. The Python tests then passed on one core.
+
+A reviewer found two more races by reading. `earlier_shuffle_must_agree` lost no executor if one host ran every map, so its maps now wait for a second executor. `driver_dies` needed a transfer at its first try, and now runs its job again like the others.

@@ -333,8 +333,14 @@ def driver_dies(judge: Judge) -> None:
     def outlast_lease() -> None:
         time.sleep(7)
 
+    def transfers() -> bool:
+        judge.app.start(BULK)
+        if judge.app.await_transfer():
+            return True
+        judge.on_tagflow(judge.finish(BULK))
+        return False
+
     judge.on_tagflow(at_gate(judge, outlast_lease))
-    judge.app.start(BULK)
-    require(judge.app.await_transfer(), "the job had no transfer")
+    in_time("a transfer", transfers)
     judge.app.kill()
     judge.await_release()

@@ -127,8 +127,9 @@ def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
         outputs = f"*/*/*/*/shuffle_{shuffle}_*.data"
         return {n for n in bed.workers if any(bed.scratch(n).glob(outputs))}
 
-    # The last shuffle has one map.
+    # The last shuffle has one map. The first's maps wait until two executors have run one.
     last, first = sorted(map(holders, (0, 1)), key=len)
+    require(len(last) == 1 < len(first), f"the maps are on hosts {first} and {last}")
     lose_executors(bed, app, *first - last)
     for _ in range(2):
         halves.stopped_for_its_rows(app.run(("both_halves",)))

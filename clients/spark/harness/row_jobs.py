@@ -110,7 +110,7 @@ class RowJobs(Jobs):
         mixed = mixed.withColumn("now", now()).sortWithinPartitions(f.hash("now"))
         kinds = {
             "salted": lambda: salt(numbers, padding),
-            "forked": lambda: forked(salt(numbers)),
+            "forked": lambda: forked(salt(numbers.mapPartitions(meeting(2)))),
             "cached": lambda: salt(numbers).cache(),
             "keyed": lambda: (
                 numbers.mapPartitions(jumbled)
