@@ -89,6 +89,8 @@ def unseen_moves(ordeal: Ordeal) -> None:
     """Each partition gets as many rows as before."""
     kinds = ["timed_in_turn", "text_in_turn", "own_in_turn", "salted_lists"]
     kinds.append("sliced_lists")
+    # These rows stay in their partitions, with other values.
+    kinds += ["other_flags", "first_flags", "timed_sql"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
