@@ -25,5 +25,6 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | `ready`, kept sources, founding and memory. It only read the dating of files | f81575f2 | 5 | All are holes in fixes |
 | | The connectors' fixes, frames' headers and missed calls | ceb5b7e5 | 9 | At least 4. The rest are holes in fixes |
 | | Copies after rollbacks and restores, and given-up disks | 3aee7fa2 | 8 | 4, and 4 holes in fixes. One fix was undone |
+| | Late disks, leases beside silent holders, and `ready` | f697ba1c | 4 | 2 |
 
 Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences. Some of those were [its own faults](bugs/walk-destroyed-last-copies.md). Once they and the others were mended, it passed all of 172,065.
