@@ -62,6 +62,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [source-sums.md](source-sums.md) | Keeping what identifies a complete coflow's bytes as safely as its verdict |
 | | [source-queues.md](source-queues.md) | A line for each disk, so that a slow source delays no other |
 | | [going-back.md](going-back.md) | How a host notices that its state is old |
+| | [lost-quorums.md](lost-quorums.md) | What a wiped or destroyed quorum leaves open, and what would close it |
 | | [bytes-of-the-call.md](bytes-of-the-call.md) | Sending only the bytes that a file had during its call |
 | | [unsynced-sources.md](unsynced-sources.md) | Power cuts and failed writebacks on a sender |
 | | [proved-sources.md](proved-sources.md) | Files that have a writer, or could hide one |

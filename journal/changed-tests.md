@@ -118,3 +118,41 @@ Some promises are narrower now. `docs/guarantees.md` adds that new coflows wait 
 
 Ten of the eleven loosened tests have their cases back, and the reviewer read those changes too. Two of them now record known issues: Spark's cycle, and `stale_witness_bars_upgrade_just_after_restore.py`, whose mark is not strict and which its author did not run.
 The soak still never restores a quorum of keepers. That is a known issue.
+
+## A third review
+
+A model that wrote none of them read the changes from 326b828a to 200035f5. It ran nothing.
+
+| Test | Verdict | Was the old test wrong? | What changed |
+|---|---|---|---|
+| Spark: `daemons_restart`, `executor_is_lost`, `daemons_freeze`, `one_daemon_dies`, the ordeals that use `in_mid_transfer` | As strict | Yes: the job could end with no transfer | A job that ends before its fault lands runs again, for eight tries in all. Every try's rows are checked, and one fault must land |
+| Spark: `labels`, `priorities` | Looser | Yes: the same race | A missing label in `top`, or a missing priority, also earns another try. To restore: fail if the coflow is listed without it |
+| Spark: `strangers_and_cancellation` | Looser | Yes: the same race | A job that survives its cancellation earns another try, and its rows go unchecked. To restore: repeat only a job that had ended, and check its rows |
+| Spark: `metrics_and_verdicts` | Slightly looser | Yes: a stage that reads only deposits has no coflow | Any job with no coflow runs again. To restore: require that all its bytes were kept |
+| Spark: `driver_dies` | As strict | Yes, and it still has that race | It fails at once, and not by a timeout, if there is no transfer |
+| Spark: `host_is_killed` | As strict | Yes: all reads could be on the killed host | Reducers do not wait for locality. The assertions are the same |
+| Spark: `other_values_pass`, `harmless_reruns_pass` | Looser, as the cost of a fix | They required a shortcut that gave wrong rows elsewhere | `other_flags`, `first_flags` and the time column of `keyed_sql` are gone, since such jobs are now stopped. `used_up` is new. To restore the cover: move the three to `unseen_moves` |
+| Spark: `split_shuffle_loses_rows`, `sorted_lists_stop_job`, `long_tuple_exhausts_heap` | Stricter | No | They must now pass, as `readings_must_agree`, a case of `other_values_pass`, and `long_tuple_fits`, which CI does not run |
+| Spark: `unseen_moves`, the cases of `TallyCheck` | Stricter | No | Each has one more case |
+| Spark: `ObjectCheck` | Stricter, but for one case | No | The deep chain is gone, since a job's own objects are no longer serialized. An unknown collection may not be iterated. Large objects, long tuples and a row's bounds are new |
+| `leases.rs`: `a_reader_that_is_cut_off_keeps_the_lease_until_its_host_is_evicted` | Stricter on keeping, looser on freeing | Yes: it required a deletion under a live read | The flow must be there at 70 and 250 s, and gone at 400. It had to be gone at 70 |
+| `leases.rs`: `a_lease_lapses_though_its_receivers_die_one_after_another`. `holds.rs`: `a_host_that_dies_after_its_hold_has_ended_keeps_no_lease`, `a_hold_that_a_restart_has_ended_leaves_the_record` | Looser, as the cost of a fix | No: they held the old bound | A lapse now awaits a dead receiver's eviction, so waits of 50, 100 and 300 s are 350, 400 and 400. The old bound cannot return without the loss |
+| `walk/promises.rs`: "a copy outlives the lease" | Looser, by more than the fix needs | No | It waits 300 s more after any `Destroy` or `SwitchOff`. To restore: only while a receiver or holder is still down |
+| `copies.rs`: `a_copy_that_cannot_be_proved_is_kept_until_another_is_saved`, `an_unproven_copy_that_cannot_be_read_is_not_put_back_unread`. `rivals.rs`: `no_flow_is_fetched_until_the_senders_digests_make_the_receivers_sum`, `while_no_choice_is_right_the_earlier_copies_stay` | As strict | Yes: they took a provable flow for unprovable | The other receiver is killed first. The assertions are the same, and `the_other_receiver_proves_only_the_flows_that_are_right` has it alive |
+| `formers.rs`: `a_former_receiver_serves_its_copies_if_the_coflow_fails` | As strict | Yes: it relied on a false `source_missing` | The two receivers are cut off from each other, so the failure is real. `walk/stories.rs` requires completion without the cut |
+| `rollback_deletes_retired_copy` | As strict | Yes: the same | The coflow is failed by a truncated source, which is deleted before the rollback |
+| `twins.rs`: `a_quorum_of_second_machines_waits_for_an_operator_also_after_a_restart` | As strict | Yes: it contradicted `docs/failures.md` | Undecided coflows must answer `conflict` |
+| `a_deposed_steward_gives_no_second_verdict_with_a_wiped_quorum`, `a_former_copy_stands_in_for_a_reinstalled_senders_source`, `an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost` | Stricter | No | They must now pass. The first two have more cases |
+| `readied_source_completes_with_later_bytes`, `upgrade_of_sender_fails_running_coflow`, `wiped_steward_sends_rewritten_late_source`, `rollback_deletes_copy_of_open_coflow`, `failed_coflow_denies_partly_changed_source`, `older_host_hangs_source_of_open_coflows_flow`, `oversize_kept_source_stalls_small_ones`, `refused_batch_blocks_drain`, `shared_late_file_blocks_other_batches`, `stale_witness_bars_upgrade_just_after_restore`, `exchange_fails_as_drained_host_restarts`, `exchange_split_partition_is_not_refetched`, `given_up_disk_lets_forgotten_batch_through` | Stricter | No | They must now pass, with the same steps |
+| `nine_hosts_take_coflows_after_power_cut`, `power_cut_just_after_founding` | Stricter | No | The first has lost its 5 s sleep, and so replaces the second, which was expected to fail |
+| `checks/faults.py`, `checks/disks.py` | Stricter | Yes: one wait gave up silently, and one never did | Both fail at the clients' deadline, with the hosts' states and logs |
+| The fixture of `test_dask.py` | As strict | Yes: Dask could close a worker for good | `lost-worker-timeout` is an hour |
+| `test_a_dask_query_gives_each_row_once` | Slightly looser | Yes: after an early kill no shuffle used Tagflow | The fault waits for the first coflow, so it never lands earlier. To restore: add an early kill that checks only the rows |
+| `test_a_hold_outlasts_a_restart_and_ends_with_its_read_or_process`, `dask_holds_abandoned_shuffle_for_ever` | As strict | The first: Python's start raced a 1 s lease | Its reader starts before the lease. Neither counts the new file `tripwire` as a hold |
+| `missed_call_sends_later_mapped_bytes`, `power_cut_changes_unsynced_source`, `control/cluster.rs`, `golden.rs`, `store/removal.rs` | As strict | No | In turn: steps moved to a rig, a fuller message, a new `cut_power`, new fields with the same expected bytes, a fourth disk's name |
+
+### What was done about it
+
+Spark's four loose retries were tightened as the table says, `driver_dies` lost its race, and the three dropped cases are in `unseen_moves`. `earlier_shuffle_must_agree` always loses a host.
+`unmounted_bind_passes_for_new_disk` waits 30 s in its set-up, as the reviewer asked, and must now pass. Nobody else has read these changes.
+The walk's longer wait for a lapse and the Dask test's early kill are still looser than they need be.

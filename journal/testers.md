@@ -19,5 +19,12 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | Restores, clones, joins, guards and the chart | 065d9229 | 8 | All are in new code, or holes in it |
 | | Batches, borrowed flows and sources | 2617c0f3 | 7 | 4, and 2 holes in fixes |
 | | Spark's guard on rows, and the `Exchange`. It only read the fixes to Dask and gevent | eab8243c | 7 | 4, and 3 holes in fixes |
+| | The core, with a record checked against the promises on verdicts, copies, batches and drains. Ordering, scale, times, security and the clients were not checked | 326b828a | 4 | A hole in one |
+| | The operator's tools and the store | 326b828a | 4 | None |
+| | Clients and connectors | 326b828a | 10 | 4, and 5 holes in the guard on rows |
+| | `ready`, kept sources, founding and memory. It only read the dating of files | f81575f2 | 5 | All are holes in fixes |
+| | The connectors' fixes, frames' headers and missed calls | ceb5b7e5 | 9 | At least 4. The rest are holes in fixes |
+| | Copies after rollbacks and restores, and given-up disks | 3aee7fa2 | 8 | 4, and 4 holes in fixes. One fix was undone |
+| | Late disks, leases beside silent holders, and `ready` | f697ba1c | 4 | 2 |
 
 Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences. Some of those were [its own faults](bugs/walk-destroyed-last-copies.md). Once they and the others were mended, it passed all of 172,065.

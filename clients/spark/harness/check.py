@@ -81,7 +81,11 @@ def metrics_and_verdicts(judge: Judge) -> None:
         """A stage that finds all its blocks in deposits has no coflow."""
         known, before = len(judge.app.coflows()), judge.bed.counter("bytes_saved")
         outcome = judge.on_tagflow(judge.run(BULK))
-        return (known, before, outcome) if judge.app.coflows()[known:] else None
+        if judge.app.coflows()[known:]:
+            return known, before, outcome
+        remote, of_kept = outcome.events.remote_bytes, outcome.events.kept_bytes
+        require(of_kept >= remote, f"no coflow, with {of_kept} of {remote} bytes kept")
+        return None
 
     known, before, outcome = in_time("it had a coflow", pull)
     events = outcome.events

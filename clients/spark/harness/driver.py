@@ -49,6 +49,7 @@ def main() -> None:
         name, *arguments = json.loads(line)
         if name == "cancel":
             spark.sparkContext.cancelAllJobs()
+            print(f"Cancelled at {time.time_ns() // 10**6} ms", flush=True)
         else:
             threading.Thread(
                 target=run, args=(jobs, name, arguments, answers), daemon=True

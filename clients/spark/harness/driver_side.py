@@ -53,14 +53,19 @@ def partial_stage(judge: Judge) -> None:
 def priorities(judge: Judge) -> None:
     """A job's priority reaches the links. One that cannot be had costs only a warning."""
     ask: Job = ("with_property", "spark.tagflow.priority")
+    known = len(judge.app.coflows())
 
     def is_queued() -> bool:
+        ours = judge.app.coflows()[known:]
         # Any one host may have all of its blocks in deposits already.
-        return any(
-            queued["priority"] == -2
+        found = {
+            queued["priority"]
             for host in judge.bed.workers
             for queued in judge.bed.call(host, "GET", "/v1/host?queue=9")[1]["downlink"]
-        )
+            if queued.get("coflow") in ours
+        }
+        require(found <= {-2}, f"the coflow is queued with priorities {found}")
+        return bool(found)
 
     def is_seen() -> bool:
         judge.app.start((*ask, "-2", *BULK))

@@ -23,6 +23,7 @@ class Events:
     stages: list[Stage] = field(default_factory=list)
     task_ends: Counter[str] = field(default_factory=Counter)
     speculative_tasks: int = 0
+    last_task_end_ms: int = 0
     # How often each map of each RDD has written an output that is not empty.
     maps: Counter[tuple[int, int]] = field(default_factory=Counter)
     # Of kept maps, from the reader's own host and from others.
@@ -69,6 +70,9 @@ def parse(lines: list[str]) -> Events:
             reason = event["Task End Reason"]["Reason"]
             events.task_ends[reason] += 1
             events.speculative_tasks += event["Task Info"]["Speculative"]
+            events.last_task_end_ms = max(
+                events.last_task_end_ms, event["Task Info"]["Finish Time"]
+            )
             if "Task Metrics" in event:
                 read = event["Task Metrics"]["Shuffle Read Metrics"]
                 stage = stages[event["Stage ID"], event["Stage Attempt ID"]]

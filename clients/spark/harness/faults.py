@@ -75,17 +75,26 @@ def daemon_restarts_inside_a_block(judge: Judge) -> None:
 def labels(judge: Judge) -> None:
     """An operator sees the application and the stage, however awkward the application's name."""
 
-    def is_shown_by(*command: str) -> bool:
-        said = (judge.bed.command(host, *command) for host in judge.bed.workers)
-        return any(f"{newest_stage(judge)}: nightly etl" in each for each in said)
+    def ask(*command: str) -> str:
+        return "".join(judge.bed.command(host, *command) for host in judge.bed.workers)
+
+    def require_label(command: str, said: str) -> None:
+        label = f"{newest_stage(judge)}: nightly etl"
+        require(label in said, f"{command} does not show '{label}': {said}")
 
     def look() -> None:
         coflow = judge.app.coflows()[-1]
         for command in (["status", coflow], ["why", coflow], ["list"]):
-            require(is_shown_by(*command), f"{command[0]} does not show the label")
+            require_label(command[0], ask(*command))
+
+    def watch() -> bool:
+        """`top` lists a coflow only while it has bytes to move."""
+        said = ask("top", "--once")
+        if is_listed := judge.app.coflows()[-1] in said:
+            require_label("top", said)
+        return is_listed
 
     judge.on_tagflow(at_gate(judge, look))
-    watch = partial(is_shown_by, "top", "--once")
     judge.on_tagflow(judge.interrupt(("bulk_sort", 200), watch))
 
 
@@ -104,17 +113,22 @@ def strangers_and_cancellation(judge: Judge) -> None:
 
     def cancel() -> str:
         judge.app.start(("bulk_sort", 200))
-        if judge.app.await_transfer():
-            for host in range(len(judge.bed.hosts)):
-                for method, suffix in [*calls, ("DELETE", "")]:
-                    status, answer = judge.bed.call(
-                        host, method, newest() + suffix, "another application"
-                    )
-                    require(
-                        status == 403, f"a stranger's {method} {suffix} got {answer}"
-                    )
-            judge.app.start(("cancel",))
-        return judge.app.finish().error
+        if not judge.app.await_transfer():
+            return judge.app.finish().error
+        for host in range(len(judge.bed.hosts)):
+            for method, suffix in [*calls, ("DELETE", "")]:
+                status, answer = judge.bed.call(
+                    host, method, newest() + suffix, "another application"
+                )
+                require(status == 403, f"a stranger's {method} {suffix} got {answer}")
+        cancelled_ms = judge.app.cancel()
+        outcome = judge.app.finish()
+        late_ms = outcome.events.last_task_end_ms - cancelled_ms
+        require(
+            outcome.error or late_ms <= 0,
+            f"the job succeeded {late_ms} ms after it was cancelled",
+        )
+        return outcome.error
 
     error = in_time("its cancellation", cancel)
     require("cancelled" in error, f"the job was not cancelled: {error[:500]}")
@@ -333,8 +347,14 @@ def driver_dies(judge: Judge) -> None:
     def outlast_lease() -> None:
         time.sleep(7)
 
+    def transfers() -> bool:
+        judge.app.start(BULK)
+        if judge.app.await_transfer():
+            return True
+        judge.on_tagflow(judge.finish(BULK))
+        return False
+
     judge.on_tagflow(at_gate(judge, outlast_lease))
-    judge.app.start(BULK)
-    require(judge.app.await_transfer(), "the job had no transfer")
+    in_time("a transfer", transfers)
     judge.app.kill()
     judge.await_release()

@@ -635,6 +635,7 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     upkeep.holder_is_cut_off_from_sender: 4,
     readers.corrupt_map_waits_for_its_copy: 4,
     reruns.long_tuple_fits: 4,
+    reruns.list_with_null_stops_job: 4,
 }
 EVERY_ORDEAL = EXTRA_ORDEALS | ORDEALS
 

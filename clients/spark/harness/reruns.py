@@ -89,6 +89,8 @@ def unseen_moves(ordeal: Ordeal) -> None:
     """Each partition gets as many rows as before."""
     kinds = ["timed_in_turn", "text_in_turn", "own_in_turn", "salted_lists"]
     kinds.append("sliced_lists")
+    # These rows stay in their partitions, with other values.
+    kinds += ["other_flags", "first_flags", "timed_sql"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
@@ -127,11 +129,18 @@ def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
         outputs = f"*/*/*/*/shuffle_{shuffle}_*.data"
         return {n for n in bed.workers if any(bed.scratch(n).glob(outputs))}
 
-    # The last shuffle has one map.
+    # The last shuffle has one map. The first's maps wait until two executors have run one.
     last, first = sorted(map(holders, (0, 1)), key=len)
+    require(len(last) == 1 < len(first), f"the maps are on hosts {first} and {last}")
     lose_executors(bed, app, *first - last)
     for _ in range(2):
         halves.stopped_for_its_rows(app.run(("both_halves",)))
+
+
+def list_with_null_stops_job(ordeal: Ordeal) -> None:
+    """Only the order within each row's list differs between attempts."""
+    iterator_is_stopped(in_mid_iteration(ordeal, ["null_lists"]), 0)
+    raise ExpectedFailure("a sound job was stopped")
 
 
 def long_tuple_fits(ordeal: Ordeal) -> None:

@@ -110,7 +110,7 @@ class RowJobs(Jobs):
         mixed = mixed.withColumn("now", now()).sortWithinPartitions(f.hash("now"))
         kinds = {
             "salted": lambda: salt(numbers, padding),
-            "forked": lambda: forked(salt(numbers)),
+            "forked": lambda: forked(salt(numbers.mapPartitions(meeting(2)))),
             "cached": lambda: salt(numbers).cache(),
             "keyed": lambda: (
                 numbers.mapPartitions(jumbled)
@@ -127,6 +127,7 @@ class RowJobs(Jobs):
             "keyed_sql": lambda: (
                 mixed.select("id").repartition(WIDTH, -f.col("id")).rdd.keys()
             ),
+            "timed_sql": lambda: mixed.repartition(WIDTH, -f.col("id")).rdd.keys(),
             "in_turn": lambda: in_turn(numbers),
             "timed_in_turn": lambda: in_turn(
                 numbers.map(lambda n: (n, time.time()))
@@ -139,11 +140,20 @@ class RowJobs(Jobs):
             "own_keyed": lambda: self._from_jvm("ownPartitioner", rows, False),
             "salted_lists": lambda: self._lists(mixed, f.floor(f.rand(1) * 99)),
             "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
+            "null_lists": lambda: (
+                mixed.selectExpr(
+                    "id", "if(hash(now) > 0, array(1L, null), array(null, 1L))"
+                )
+                .repartition(WIDTH, -f.col("id"))
+                .rdd.keys()
+            ),
             "split_flags": lambda: self._split_flags(rows),
             "split_whole": lambda: self._split_whole(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
             "sliced_lists": lambda: self._sliced_lists(mixed),
             "used_up": lambda: self._from_jvm("usedUp", rows),
+            "other_flags": lambda: self._other_flags(rows),
+            "first_flags": lambda: self._first_flags(rows).rdd.keys(),
         }
         return kinds[kind]()
 
@@ -166,6 +176,12 @@ class RowJobs(Jobs):
             "key", "posexplode(array(slice(ids, 1, 300), slice(ids, 301, 9999)))"
         )
         return pages.repartition(WIDTH, "key", "pos").rdd.flatMap(lambda row: row.col)
+
+    def _other_flags(self, rows: int) -> Any:
+        """Each of five executors flags another fifth of the numbers."""
+        flag = f.udf(lambda n: (n + int(Path.cwd().name)) % 5 == 0, "boolean")
+        numbers = self.spark.range(0, rows, 1, WIDTH).withColumn("flag", flag("id"))
+        return numbers.repartition(WIDTH, -f.col("id")).rdd.keys()
 
     def _first_flags(self, rows: int) -> Any:
         """Either of a number's two rows may come first."""

@@ -46,8 +46,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     log::finish("");
     if let service::End::Outdated = end {
-        let mut again = Command::new(std::env::current_exe()?);
-        let error = again.args(std::env::args_os().skip(1)).exec();
+        // As a supervisor would: `current_exe` names a deleted file once a package has replaced it.
+        let words: Vec<_> = std::env::args_os().collect();
+        let error = Command::new(&words[0]).args(&words[1..]).exec();
         anyhow::bail!("cannot start again: {error}");
     }
     Ok(())

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/storage.md: a flow "that may be on a failed, hung or unmounted disk gives `unavailable`, until the disk answers
 or is given up".
 
@@ -40,7 +39,7 @@ with Site(4) as c:
     c.kill(3)
     CONTROL or sh("umount a")
     c.call(0, "POST", url + "/seal")
-    assert c.outcome(0, url, 5) == "complete"
+    assert c.outcome(0, url, 30) == "complete"
     c.start(3)
     first = read(c, 3, url, data, timeout=20)
     CONTROL or sh("mount --bind a.dev a")

@@ -120,13 +120,20 @@ pub fn table() -> Vec<Mount> {
 /// subvolume has its own even where it only lies in its parent.
 pub fn is_mounted(point: &Path) -> bool {
     let device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
-    let lies_in = |parent: &Path| {
-        let ((device, own), (parents, above)) = (place(point)?, place(parent)?);
-        Some(device == parents && own == above.join(point.file_name()?))
-    };
     point.parent().is_none_or(|parent| {
-        device(point).is_some_and(|it| Some(it) != device(parent)) && lies_in(parent) != Some(true)
+        device(point).is_some_and(|it| Some(it) != device(parent))
+            && lies_in_parent(point) != Some(true)
     })
+}
+
+/// Whether it shows another directory than the one beneath, even of the same file system.
+pub fn is_covered(point: &Path) -> bool {
+    !point.is_symlink() && lies_in_parent(point) == Some(false)
+}
+
+fn lies_in_parent(point: &Path) -> Option<bool> {
+    let ((device, own), (parents, above)) = (place(point)?, place(point.parent()?)?);
+    Some(device == parents && own == above.join(point.file_name()?))
 }
 
 /// A file's file system, and its path there.

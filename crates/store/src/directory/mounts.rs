@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use crate::directory::mountinfo::{Mount, are_same, is_mounted, unescape};
+use crate::directory::mountinfo::{Mount, are_same, is_covered, is_mounted, unescape};
 use crate::directory::watch::HUNG_TICKS;
 use crate::errand::{self, Errands};
 use crate::frame;
@@ -63,7 +63,10 @@ impl Mounts {
             for path in spellings(directory).chain(volume.iter().flat_map(Mount::sources)) {
                 let nearest = path.ancestors().find(|point| is_mounted(point));
                 remembered.extend(nearest.map(marker));
+                let bind = below_mount(&path).find(|point| is_covered(point));
+                remembered.extend(bind.map(bind_marker));
                 awaited.extend(path.ancestors().map(marker));
+                awaited.extend(path.ancestors().map(bind_marker));
             }
             if let Some(mount) = volume {
                 remembered.insert(volume_marker(&mount.point, &mount.root));
@@ -100,7 +103,15 @@ impl Mounts {
     pub fn awaited(&self, directory: &Path) -> Option<PathBuf> {
         let mut paths = spellings(directory);
         let awaited = paths.find_map(|path| self.bare_point(&path).or(self.behind_bind(&path)));
+        let awaited = awaited.or_else(|| spellings(directory).find_map(|it| self.bare_bind(&it)));
         (awaited.or_else(|| self.bare_volume(directory))).filter(|_| !has_store(directory))
+    }
+
+    /// Where a bind mount has been seen above `path`, and nothing is mounted now.
+    fn bare_bind(&self, path: &Path) -> Option<PathBuf> {
+        let mut bare = below_mount(path).take_while(|point| !is_covered(point));
+        let was_bound = |point: &&Path| self.remembered.contains(&bind_marker(point));
+        bare.find(was_bound).map(Path::to_owned)
     }
 
     fn bare_volume(&self, directory: &Path) -> Option<PathBuf> {
@@ -131,8 +142,7 @@ impl Mounts {
             let marker = marker(point);
             self.listed.contains(&marker) || self.remembered.contains(&marker)
         };
-        let mut bare = path.ancestors().take_while(|point| !is_mounted(point));
-        bare.find(is_meant).map(Path::to_owned)
+        below_mount(path).find(is_meant).map(Path::to_owned)
     }
 
     /// A bind mount above `path` that has not been made, or the empty mount point that it shows.
@@ -177,6 +187,17 @@ fn answering<'a>(directories: &[&'a Path]) -> Vec<&'a Path> {
 fn volume_of(directory: &Path) -> Option<Mount> {
     let mount = Mount::under(&std::path::absolute(directory).ok()?);
     mount.filter(|mount| mount.point.parent().is_some())
+}
+
+/// A path and its ancestors, short of the nearest where another file system is mounted.
+fn below_mount(path: &Path) -> impl Iterator<Item = &Path> {
+    path.ancestors().take_while(|point| !is_mounted(point))
+}
+
+/// Stands for a bind mount at `point` from the file system beneath. A disk's marker would not do:
+/// such a bind may show an empty mount point, so it must not end the wait for a disk.
+fn bind_marker(point: &Path) -> String {
+    marker(&point.join("\0bind"))
 }
 
 /// Stands for a mount at `point` of the directory `root` of its file system.
@@ -279,6 +300,21 @@ mod tests {
         fs::create_dir(&directory).unwrap();
         fs::write(directory.join("format-4"), "").unwrap();
         assert_eq!(awaited(&directory, line), None);
+    }
+
+    #[test]
+    fn a_remembered_bind_is_awaited_until_a_store_lies_beneath() {
+        let root = tempfile::tempdir().unwrap();
+        let (point, states) = (root.path().join("point"), [root.path().to_owned()]);
+        let (directory, marker) = (point.join("tagflow"), bind_marker(&point));
+        let survey = || Mounts::survey(&[&directory], "", &states);
+        fs::create_dir_all(&directory).unwrap();
+        assert_eq!(survey().awaited(&directory), None);
+        fs::write(states[0].join(&marker), "").unwrap();
+        assert_eq!(survey().awaited(&directory), Some(point));
+        fs::write(directory.join("format-4"), "").unwrap();
+        assert_eq!(survey().awaited(&directory), None);
+        assert!(!survey().remembered.contains(&marker));
     }
 
     /// A link stands for a bind mount that has been made.
