@@ -17,7 +17,7 @@ import sys
 import time
 from pathlib import Path
 
-from rig import Cluster, finish
+from rig import Cluster, back_up, finish
 
 CONTROL, DATA = "--control" in sys.argv, os.urandom(100_000)
 CUT, SHUTDOWN, NO_FLUSH = "--power-cut" in sys.argv, 0x8004587D, struct.pack("I", 2)
@@ -54,7 +54,7 @@ for _ in range(20):
             c.save(0, 0, 1_000)
         time.sleep(3)
         left_out = shutil.ignore_patterns("segment-[0-9]*") if PARTIAL else None
-        shutil.copytree(home, backup, ignore=left_out)
+        back_up(home, backup, ignore=left_out)
         began = time.time()
         url = c.submit(0, {"flows": [{"from": 0, "to": 0, "path": path}]})[0]
         assert c.outcome(0, url, 20) == "complete"

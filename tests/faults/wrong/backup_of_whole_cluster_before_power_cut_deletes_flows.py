@@ -14,7 +14,7 @@ import sys
 import time
 from pathlib import Path
 
-from rig import Cluster, finish
+from rig import Cluster, back_up, finish
 
 HOSTS, SHUTDOWN, NO_FLUSH = range(3), 0x8004587D, struct.pack("I", 2)
 
@@ -47,7 +47,7 @@ with Cluster(3) as c:
     c.boot(edit)
     time.sleep(4)
     for disk in disks:
-        shutil.copytree(disk + "/d", disk + ".backup")
+        back_up(disk + "/d", disk + ".backup")
     data = c.save(0, 1, 100_000)[1]
     for disk in [] if "--control" in sys.argv else disks:
         top = os.open(disk, os.O_RDONLY)

@@ -4,16 +4,15 @@ have flows that the other lacks, and a segment of the same name. Every flow must
 
 With --after it is listed last, and with --control the host never runs on it alone."""
 
-import shutil
 import sys
 import time
 
-from rig import Cluster, finish
+from rig import Cluster, back_up, finish
 
 with Cluster(1) as c:
     c.boot(lambda _, text: text.replace('dir = "data"', 'dir = "a"'))
     saved = [c.save(0, 0, 100_000) for _ in range(4)]
-    shutil.copytree(c.home(0) + "/a", c.home(0) + "/copy")
+    back_up(c.home(0) + "/a", c.home(0) + "/copy")
     saved += [c.save(0, 0, 100_000) for _ in range(4)]
     c.stop(0)
     more = []

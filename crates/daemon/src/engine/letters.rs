@@ -35,9 +35,9 @@ impl Node {
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
             Mail::Reload(files, caller) => {
                 hub.store.add_keys(&files.identity.keys.names());
-                hub.store.look_for_acceptance();
+                let acceptance = hub.store.look_for_acceptance();
                 self.reload(now, *files);
-                let _ = caller.send(());
+                let _ = caller.send(acceptance);
             }
             Mail::Seeds(token, seeds) => self.knock_at(&token, seeds),
             Mail::Drain(draining) => self.plane.set_draining(draining),

@@ -97,6 +97,8 @@ pub struct Storage {
     pub stuck: Stuck,
     pub notify: Box<dyn Fn() + Send + Sync>,
     pub next_segment: AtomicU64,
+    /// An operator's acceptance has been taken, and is not yet known to be [stored](crate::Acceptance::settle).
+    pub owes_acceptance: AtomicBool,
     /// The store was dropped.
     pub stopped: AtomicBool,
     pub meters: Meters,
