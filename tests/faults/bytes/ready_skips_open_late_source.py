@@ -1,39 +1,41 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
-"""`ready` answers 204 for a late source that is open for writing, with no sum, so a later rewrite is sent. No fault.
+"""`ready` must not answer 204 for a late source that is open for writing, and so has no sum. No fault.
 
-Promise (api.md): `ready` "has this sender read the late sources that are in place, and answers 204 once the keepers have
-their sums". sources.md: "Leave each alone until a `ready` that began after its rename has answered 204".
+Promise (sources.md): "Leave each alone until a `ready` that began after its rename has answered 204".
 
-Steps: a whole file is renamed into place, and its producer still has it open. `ready` is called, and once it has given
-204 the producer writes its next output there, and closes it. If `ready` waits or refuses, the producer closes it first.
+Steps: a file is renamed into place, and its producer has yet to flush and close it. `ready` is called meanwhile. Once
+the file is closed and `ready` has given 204, the producer writes its next output there.
 
-Expected: the first bytes, or `source_changed`. Came: `complete`, with the later bytes.
-
-With --control the file is closed during `ready`.
+Expected: no 204 before the close, and then all of the first bytes, or `source_changed`.
 """
 
 import os
-import sys
+from concurrent.futures import ThreadPoolExecutor
 
 from pool import until
 from rig import Cluster, finish
 
-with Cluster(3) as c:
+with Cluster(3) as c, ThreadPoolExecutor() as threads:
     c.boot()
-    path = c.file("part.tmp", data := os.urandom(100_000))[:-4]
+    data = os.urandom(100_000)
+    path = c.file("part.tmp", data[:-100])[:-4]
     flow = {"from": 1, "to": 2, "path": path, "late": True}
-    url = c.submit(0, {"flows": [flow], "await_senders": True})[0]
-    writer = open(path + ".tmp", "rb" if "--control" in sys.argv else "r+b")
-    os.rename(path + ".tmp", path)
-    ready = lambda: c.call(1, "POST", url + "/ready", timeout=20)[0] == 204
-    if not ready():
-        writer.close()
-        assert until(ready, 60)
+    url, status, answer = c.submit(0, {"flows": [flow], "await_senders": True})
+    assert status == 200, answer
+
+    def is_ready(timeout=20):
+        return c.call(1, "POST", url + "/ready", timeout=timeout)[0] == 204
+
+    assert until(is_ready, 60), "a source that is not in place holds up `ready`"
+    with open(path + ".tmp", "ab") as writer:
+        os.rename(path + ".tmp", path)
+        waiting = threads.submit(until, is_ready, 60)
+        was_early = is_ready(2) or waiting.done()
+        writer.write(data[-100:])
+    assert waiting.result()
     c.file("part", os.urandom(1000))
-    writer.close()
-    end, read = c.outcome(0, url, 20), c.check(2, url, data)
+    end, read = c.outcome(0, url, 30), c.check(2, url, data)
 finish(
-    read in ("ok", "source_changed"), f"the coflow is {end}, and a read gives {read}"
+    not was_early and read in ("ok", "source_changed"),
+    f"204 beside the writer: {was_early}. The coflow is {end}, and a read gives {read}",
 )
