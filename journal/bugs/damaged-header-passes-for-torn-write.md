@@ -8,7 +8,12 @@
 
 **Fix.** It first tries each of the header's 384 bits. Its CRC-32C allows only one such repair, and the table and the pieces still need their own checksums.
 
-**Left.** A header that is wiped says nothing of where the next one is. To search for that would let a flow's bytes pass for a frame, since a fresh segment has no salt.
-To refuse the disk would stop a host after an ordinary power cut, which can leave the same bytes. The flows are fetched again, as after any damage.
+Past a header that is wiped, it searches each later block for one of the same stream.
 
-**Tests.** `a_flipped_bit_in_a_header_does_not_pass_for_a_torn_write`. `nor_does_a_wiped_header_cost_the_frames_after_it` is expected to fail.
+**Wrong guess.** We first held that any search would let a flow's bytes pass for a frame, since a fresh segment has no salt. But since 0.5.0 each start numbers its segments from 46 random bits, and every header has that number. Lower numbers, as earlier releases gave, are not searched.
+
+**Cost.** A start reads the rest of a segment after a torn header. The number is a weaker secret than a salt, since an error about a damaged disk can name a segment. A tenant who has seen one could imitate frames of that start, which count only if the header before them is then lost. Frames of another tenant's coflow would need its ticket too.
+
+**Left.** The frame whose header is wiped is fetched again, as after any damage. If a reused file's lead is wiped, its salt is gone, and so are the frames that no journal has.
+
+**Tests.** `a_flipped_bit_in_a_header_does_not_pass_for_a_torn_write`, `nor_does_a_wiped_header_cost_the_frames_after_it` and `nor_do_those_behind_a_lost_header_in_a_segment_whose_number_can_be_guessed`.

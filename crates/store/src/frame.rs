@@ -59,13 +59,19 @@ impl Header {
 
     /// The same, or the one that they would start with but for one flipped bit. No two sound headers are that close.
     pub fn mend(bytes: &[u8]) -> Option<Self> {
+        Self::mend_with(bytes, MAGIC)
+    }
+
+    fn mend_with(bytes: &[u8], magic: [u8; 8]) -> Option<Self> {
         let found = *bytes.first_chunk::<HEADER_BYTES>()?;
+        let difference = u64::from_le_bytes(*bytes.first_chunk()?) ^ u64::from_le_bytes(magic);
+        (difference.count_ones() <= 1).then_some(())?;
         let flipped = |bit: usize| {
             let mut bytes = found;
             bytes[bit / 8] ^= 1 << (bit % 8);
-            Self::read(&bytes)
+            Self::read_with(&bytes, magic)
         };
-        Self::read(bytes).or_else(|| (0..8 * HEADER_BYTES).find_map(flipped))
+        Self::read_with(bytes, magic).or_else(|| (0..8 * HEADER_BYTES).find_map(flipped))
     }
 
     /// What starts a block of a [reused](crate::segment::reused) file that is no frame.
@@ -79,7 +85,7 @@ impl Header {
 
     /// Its salt.
     pub fn read_mark(bytes: &[u8], magic: [u8; 8]) -> Option<u64> {
-        Some(Self::read_with(bytes, magic)?.stream.get())
+        Some(Self::mend_with(bytes, magic)?.stream.get())
     }
 
     fn read_with(bytes: &[u8], magic: [u8; 8]) -> Option<Self> {

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """After one flipped bit in a header, which a start mends, a release punches out the sound headers behind it.
 
 Promise (B55; docs/storage.md): with a damaged or absent journal, a host finds its flows in the segments.

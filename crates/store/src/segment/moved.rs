@@ -50,5 +50,5 @@ pub fn is_unlisted(file: &dyn File, pool: &Pool, size: u64) -> bool {
     let lacks_list = |it: Header| it.table_bytes() == EMPTY_TABLE.len() && list_bytes(&it) == 0;
     size <= MOST_UNLISTED_BYTES
         && (file.read_at(&mut block[..BLOCK], 0))
-            .is_ok_and(|filled| Header::read(&block[..filled]).is_some_and(lacks_list))
+            .is_ok_and(|filled| Header::mend(&block[..filled]).is_some_and(lacks_list))
 }

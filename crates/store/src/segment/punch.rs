@@ -11,11 +11,12 @@ use zerocopy::IntoBytes;
 
 use crate::buffer::{Buffer, Pool};
 use crate::disk::{Access, BLOCK, Disk, File};
-use crate::frame::{HEADER_BYTES, Header};
+use crate::frame::{HEADER_BYTES, Header, Scanner};
 use crate::index::SegmentId;
 use crate::segment;
 use crate::segment::moved;
 use crate::segment::reused::Layout;
+use crate::segment::scan::search;
 
 /// A punch holds up the writes to its file, and tmpfs frees this much in a millisecond.
 const PUNCH_BYTES: u32 = 4 << 20;
@@ -37,6 +38,7 @@ pub fn punch(
     };
     let mut walk = Walk {
         file: &*file,
+        pool,
         block,
         layout,
         id,
@@ -51,6 +53,7 @@ pub fn punch(
 
 struct Walk<'a> {
     file: &'a dyn File,
+    pool: &'a Pool,
     block: Buffer,
     layout: Layout,
     id: SegmentId,
@@ -109,17 +112,22 @@ impl Walk<'_> {
         holes.into_iter().try_for_each(|hole| self.punch(hole))
     }
 
-    /// With its frame's end.
+    /// With its frame's end. What lies between a lost header and the next counts as void.
     fn read_header(&mut self, at: u32) -> io::Result<Option<(Header, u32)>> {
         let filled = self.file.read_at(&mut self.block[..BLOCK], at.into())?;
-        let header = Header::read(&self.block[..filled]);
-        Ok(header
-            .and_then(|header| Some((header, header.end_in(self.layout.stream(self.id), at)?))))
+        let (block, id, layout) = (&self.block[..filled], self.id, self.layout);
+        let frame = layout.frame_in(id, block, at);
+        if frame.is_some() || layout.is_end(block) {
+            return Ok(frame);
+        }
+        let mut scanner = Scanner::new(self.file, self.pool).skipping_bad_sectors(true);
+        let next = search(&mut scanner, id, layout, at)?;
+        Ok(next.map(|next| (Header::void((next - at) as usize), next)))
     }
 
     fn make_void(&mut self, frames: &Range<u32>) -> io::Result<()> {
         // The rest of the block counts as held, and so stays as it is.
-        self.read_header(frames.start)?;
+        (self.file).read_at(&mut self.block[..BLOCK], frames.start.into())?;
         let header = Header::void(frames.len()).for_stream(self.layout.stream(self.id));
         self.block[..HEADER_BYTES].copy_from_slice(header.as_bytes());
         self.file

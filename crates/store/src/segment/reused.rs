@@ -31,7 +31,7 @@ impl Layout {
         Ok(Self::of(&block[..filled]))
     }
 
-    /// A damaged lead hides the frames, as a damaged first header does.
+    /// A lead with more than one flipped bit hides the frames.
     pub fn of(first_block: &[u8]) -> Self {
         Header::read_mark(first_block, LEAD).map_or(Self::Fresh, |salt| Self::Reused { salt })
     }
@@ -50,6 +50,12 @@ impl Layout {
             Self::Fresh => id,
             Self::Reused { salt } => id ^ salt,
         }
+    }
+
+    /// The header of this segment that the `block` at `start` begins with, and its frame's end.
+    pub fn frame_in(self, id: SegmentId, block: &[u8], start: u32) -> Option<(Header, u32)> {
+        let header = Header::mend(block)?;
+        Some((header, header.end_in(self.stream(id), start)?))
     }
 
     pub fn is_end(self, block: &[u8]) -> bool {

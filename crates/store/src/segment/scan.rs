@@ -1,7 +1,9 @@
 //! Reads the frames of a segment that the journal lacks.
 //!
-//! It only ever goes from one header to the next, which [punches](crate::segment::punch) leave in place. To
-//! search for a header would let a flow's own bytes pass for one.
+//! It goes from one header to the next, which [punches](crate::segment::punch) leave in place. It searches
+//! only past a header that is lost, and only if headers have a random number, which a flow's own bytes lack.
+
+use std::io;
 
 use tagflow_protocol::{CoflowId, Ticket};
 
@@ -13,6 +15,9 @@ use crate::segment;
 use crate::segment::moved;
 use crate::segment::reused::Layout;
 use crate::segment::table::{Entry, Frame};
+
+/// Salts are random, and so are segments' numbers from here on. Lower ones may have been counted from zero.
+const LEAST_RANDOM_STREAM: u64 = 1 << 32;
 
 /// The sound pieces of those frames. Each `Frame` is a run of them.
 #[derive(Default)]
@@ -39,13 +44,13 @@ pub fn scan(
     layout: Layout,
     start: u32,
 ) -> Result<Tail, Error> {
-    let tail = read_frames(scanner, id, layout, start)?;
-    if tail.unknown_from.is_some()
+    let tail = read_frames(scanner, id, layout, start);
+    if !tail.as_ref().is_ok_and(|it| it.unknown_from.is_none())
         && let Some(end) = end_of_void_around(scanner, id, layout, start)?
     {
         return read_frames(scanner, id, layout, end);
     }
-    Ok(tail)
+    tail
 }
 
 /// Follows the headers from the segment's first, to see whether `place` is inside a void frame.
@@ -56,15 +61,35 @@ fn end_of_void_around(
     place: u32,
 ) -> Result<Option<u32>, Error> {
     let name = segment::name(id);
-    let (mut at, stream) = (layout.mark_bytes(), layout.stream(id));
+    let mut at = layout.mark_bytes();
     while at < place
-        && let Some(header) = scanner.header(at.into()).to("read", &name)?
-        && let Some(end) = header.end_in(stream, at)
+        && let block = scanner.bytes(at.into(), BLOCK).to("read", &name)?
+        && let Some((header, end)) = layout.frame_in(id, block, at)
     {
         if end > place && header.is_void() {
             return Ok(Some(end));
         }
         at = end;
+    }
+    Ok(None)
+}
+
+/// Where the first header or end mark is past the lost one at `lost`.
+pub fn search(
+    scanner: &mut Scanner,
+    id: SegmentId,
+    layout: Layout,
+    lost: u32,
+) -> io::Result<Option<u32>> {
+    if layout.stream(id) < LEAST_RANDOM_STREAM {
+        return Ok(None);
+    }
+    let size = u32::try_from(scanner.size()?).unwrap_or(u32::MAX);
+    for at in (lost..size).step_by(BLOCK).skip(1) {
+        let block = scanner.bytes(at.into(), BLOCK)?;
+        if layout.is_end(block) || layout.frame_in(id, block, at).is_some() {
+            return Ok(Some(at));
+        }
     }
     Ok(None)
 }
@@ -84,11 +109,13 @@ fn read_frames(
             tail.end_mark = Some(start);
             break;
         }
-        let (header, stream) = (Header::mend(block), layout.stream(id));
-        let Some((header, end)) = header.and_then(|it| Some((it, it.end_in(stream, start)?)))
-        else {
+        let Some((header, end)) = layout.frame_in(id, block, start) else {
             tail.unknown_from.get_or_insert(start);
-            break;
+            match search(scanner, id, layout, start).to("read", &name)? {
+                Some(next) => start = next,
+                None => break,
+            }
+            continue;
         };
         if !header.is_void() {
             let bytes = scanner.bytes(start.into(), header.frame_bytes());

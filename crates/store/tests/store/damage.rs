@@ -309,19 +309,30 @@ fn a_read_error_at_a_start_deletes_nothing() {
     }
 }
 
+const RANDOM_SEGMENT: &str = "segment-41592653589793";
+
+/// Segments are numbered as a daemon's are.
+fn random_numbers() -> Options {
+    Options {
+        first_segment: 41_592_653_589_793,
+        ..Options::default()
+    }
+}
+
 /// Saves three frames that no journal has, and damages the second's header. Says which flows are then served.
 fn served_after_crash(damage: impl Fn(&mut [u8])) -> [bool; 3] {
     let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
     let disk = MemoryDisk::default();
-    let mut host = Host::on(&disk, Options::default());
+    let mut host = Host::on(&disk, random_numbers());
     host.save(flows[0]);
     let mut image = disk.state().image();
     flows[1..].iter().for_each(|&flow| host.save(flow));
     drop(host);
-    image.insert(SEGMENT.into(), disk.state().image()[SEGMENT].clone());
+    let segment = disk.state().image()[RANDOM_SEGMENT].clone();
+    image.insert(RANDOM_SEGMENT.into(), segment);
     disk.mount(image);
-    disk.edit(SEGMENT, |bytes| damage(&mut bytes[BLOCK..]));
-    let host = Host::on(&disk, Options::default());
+    disk.edit(RANDOM_SEGMENT, |bytes| damage(&mut bytes[BLOCK..]));
+    let host = Host::on(&disk, random_numbers());
     flows.map(|flow| host.serves(flow))
 }
 
@@ -334,8 +345,34 @@ fn a_flipped_bit_in_a_header_does_not_pass_for_a_torn_write() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn nor_does_a_wiped_header_cost_the_frames_after_it() {
     let served = served_after_crash(|header| header[..512].fill(0));
-    assert_eq!(served, [true, false, true], "a known issue");
+    assert_eq!(served, [true, false, true]);
+}
+
+/// Damages the first of three frames' header, releases the second, and loses the journal. Says which are then served.
+fn served_after_punch(damage: impl Fn(&mut [u8])) -> [bool; 3] {
+    let flows = [1, 2, 3].map(|coflow| Flow::new(coflow, 0, 16_000));
+    let disk = MemoryDisk::default();
+    disk.state().punches_durably = true;
+    let mut host = Host::on(&disk, random_numbers());
+    flows.iter().for_each(|&flow| host.save(flow));
+    disk.edit(RANDOM_SEGMENT, |bytes| damage(bytes));
+    host.store.discard(flows[1].key.ticket);
+    host.store.commit();
+    eventually("it is punched", || {
+        disk.contents(RANDOM_SEGMENT)[5 * BLOCK..8 * BLOCK] == [0; 3 * BLOCK]
+    });
+    drop(host);
+    disk.lose_journal();
+    let host = Host::on(&disk, random_numbers());
+    flows.map(|flow| host.serves(flow))
+}
+
+#[test]
+fn a_punch_past_a_damaged_header_hides_no_flow() {
+    let flipped = served_after_punch(|header| header[0] ^= 1);
+    assert_eq!(flipped, [true, false, true]);
+    let wiped = served_after_punch(|header| header[..512].fill(0));
+    assert_eq!(wiped, [false, false, true]);
 }

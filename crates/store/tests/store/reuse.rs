@@ -99,6 +99,34 @@ fn released_bytes_that_imitate_the_next_segments_frames_never_pass_for_them() {
 }
 
 #[test]
+fn nor_do_those_behind_a_lost_header_in_a_segment_whose_number_can_be_guessed() {
+    let (disk, flow) = (MemoryDisk::default(), ballast());
+    let options = Options {
+        first_segment: 1,
+        ..options()
+    };
+    let mut host = Host::on(&disk, options.clone());
+    host.appended_bytes += 100_000;
+    host.store.append(flow.piece(0..100_000), &imitations());
+    host.wait_for_pieces();
+    drop(host);
+    disk.lose_journal();
+    disk.edit("segment-00000001", |file| file[..512].fill(0));
+    assert_eq!(Host::on(&disk, options).found.flows, []);
+}
+
+#[test]
+fn a_flipped_bit_in_a_lead_hides_no_flow() {
+    let ((disk, mut host), flow) = (with_blank(), Flow::new(1, 0, 100));
+    host.save(flow);
+    drop(host);
+    disk.lose_journal();
+    assert!(disk.has_reused("segment-"));
+    disk.edit("segment-00000001", |file| file[9] ^= 1);
+    assert!(Host::on(&disk, options()).serves(flow));
+}
+
+#[test]
 fn a_blank_counts_as_held_and_what_is_not_overwritten_is_soon_freed() {
     let (unused, idle) = with_blank();
     let ((disk, mut host), flow) = (with_blank(), Flow::new(1, 0, 100));
