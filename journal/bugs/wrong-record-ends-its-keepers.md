@@ -8,7 +8,6 @@
 
 **Fix.** A term checks the record that it finds. If that is wrong it writes nothing, and answers `conflict` until the coflow is released.
 
-**What is left.** The check has only the shapes that 4,000 such records showed, since a daemon cannot go on after a panic. About one in 40 keeps its hosts exchanging messages without rest, while other coflows complete.
-We took that for a record that does not name its log, and were wrong. The cause is not known.
+**What is left.** The check has only the shapes that 4,000 such records showed, since a daemon cannot go on after a panic. About one in 50 [kept a member busy](wrong-sum-keeps-member-busy.md).
 
 **Tests.** `control/wrong_records.rs`.

@@ -96,16 +96,19 @@ fn run(seed: u64) -> bool {
     rests
 }
 
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("TAGFLOW_FUZZ_SEEDS").map_or(usual, |text| text.parse().unwrap())
+}
+
 #[test]
-#[should_panic(expected = "a known issue")]
 fn no_wrong_record_keeps_its_hosts_busy() {
-    assert!((0..2_000).all(run), "a known issue");
+    let busy = Vec::from_iter(seeds(2_000).filter(|&seed| !run(seed)));
+    assert!(busy.is_empty(), "these seeds never rest: {busy:?}");
 }
 
 #[test]
 fn a_wrong_record_stops_only_its_own_coflow() {
-    let seeds = std::env::var("TAGFLOW_FUZZ_SEEDS").map_or(300, |text| text.parse().unwrap());
     let crashes = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err();
-    let crashed = Vec::from_iter((0..seeds).filter(crashes));
+    let crashed = Vec::from_iter(seeds(300).filter(crashes));
     assert!(crashed.is_empty(), "these seeds crashed: {crashed:?}");
 }
