@@ -133,8 +133,10 @@ impl World {
                 self.c.list = (0..3).collect();
                 self.c.propose(Change::Leave(R));
             }
-            // A dead host with flows is awaited until its eviction.
-            if (steps.iter()).any(|it| matches!(it, Step::Destroy(_) | Step::SwitchOff(_))) {
+            // A receiver or holder that is still down is awaited until its eviction.
+            let chain = self.c.hosts[&0].chain();
+            let is_down = |host| !self.c.hosts.contains_key(&host) && chain.is_active(host);
+            if (R..STEWARD).any(is_down) {
                 self.c
                     .sleep(tagflow_protocol::control::Config::default().evict_after);
             }
