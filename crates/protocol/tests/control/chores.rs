@@ -1,7 +1,7 @@
 //! What one event or one caller asks of many coflows is spread out.
 
 use tagflow_protocol::request::{Call, Code, Response};
-use tagflow_protocol::{MILLISECOND, SECOND};
+use tagflow_protocol::{HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
 use crate::holders::{start_moving, unmoved};
@@ -74,6 +74,40 @@ fn a_dead_stewards_complete_coflows_are_all_taken_over_but_not_at_once() {
             "{before}, {after}"
         );
     }
+}
+
+/// Host 0 is the steward of many coflows until this befalls it. Returns the most that get a new one in a tenth of a second.
+fn most_takeovers(submit: Call, event: fn(&mut Cluster, HostId)) -> u64 {
+    let (mut cluster, all) = (Cluster::new(4), 4 * COFLOWS as u64);
+    for _ in 0..all {
+        let id = cluster.id();
+        cluster.ok(0, id, submit.clone());
+    }
+    cluster.sleep(SECOND);
+    event(&mut cluster, 0);
+    let stewarded = |it: &Cluster| it.total(|stats| stats.coflows_stewarded);
+    let (mut most, mut before, until) = (0, 0, cluster.now + 100 * SECOND);
+    while before < all {
+        assert!(cluster.now < until, "{before} of {all}");
+        cluster.sleep(100 * MILLISECOND);
+        most = most.max(stewarded(&cluster).saturating_sub(before));
+        before = stewarded(&cluster);
+    }
+    most
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn nor_are_its_undecided_coflows_taken_over_at_once() {
+    let most = most_takeovers(open(), Cluster::kill);
+    assert!(most < COFLOWS as u64, "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn nor_are_the_coflows_of_a_steward_that_restarts() {
+    let most = most_takeovers(whole(shuffle(&[1], &[2])), Cluster::boot);
+    assert!(most < COFLOWS as u64, "a known issue");
 }
 
 #[test]

@@ -126,3 +126,11 @@ fn a_refused_draft_goes_though_its_receiver_missed_the_refusal() {
     cluster.sleep(5 * SECOND);
     assert_eq!(cluster.stored_bytes(1), 0);
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_draft_goes_though_its_client_never_comes_back() {
+    let (mut cluster, _) = interrupted(Receiver::Runs);
+    cluster.sleep(2 * cluster.limits.lease);
+    assert_eq!(cluster.stored_bytes(1), 0, "a known issue");
+}

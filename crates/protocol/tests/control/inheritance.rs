@@ -777,3 +777,18 @@ fn coflows_older_than_every_tombstone_come_through() {
         old.finish();
     }
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn stale_lists_and_one_stale_disk_leave_out_no_newer_host() {
+    let (mut old, all) = (Old::settled(12, None, 0), Vec::from_iter(0..12));
+    old.store_lists(&[5], &all[..6], None);
+    old.give_file(&all, &all[..6]);
+    old.start(&[]);
+    old.cluster.sleep(30 * SECOND);
+    let host = &old.cluster.hosts[&0];
+    assert!(
+        !host.is_confirmed() || host.chain().is_active(11),
+        "a known issue"
+    );
+}

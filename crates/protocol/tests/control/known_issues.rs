@@ -1,12 +1,16 @@
 //! The known issues of hosts and keepers. Each test asserts the promise, and is expected to fail there.
 
 use tagflow_protocol::SECOND;
-use tagflow_protocol::request::{Call, Code};
+use tagflow_protocol::control::membership::{Change, Groups};
+use tagflow_protocol::manifest::Source;
+use tagflow_protocol::request::{Call, Code, Verdict};
 
 use crate::behind::declare;
 use crate::cluster::*;
+use crate::membership::change_list;
 use crate::moves::{admit, ask, isolate};
 use crate::proof::{complete, drop_tombstones, forgetful};
+use crate::reroutes::flows_received;
 
 #[test]
 #[should_panic(expected = "a known issue")]
@@ -124,4 +128,187 @@ fn a_released_id_from_days_ahead_is_not_admitted_however_many_there_are() {
         ask(&mut cluster, 0, &[id], open())[0].is_err(),
         "a known issue"
     );
+}
+
+/// Two equal runs give two machines with one memory.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_clone_of_a_keepers_memory_gives_no_second_verdict() {
+    let [(mut cluster, ids), (mut twin, _)] = [(); 2].map(|()| {
+        let mut cluster = Cluster::new(3);
+        let ids = admit(&mut cluster, 0);
+        cluster.sleep(SECOND);
+        (cluster, ids)
+    });
+    isolate(&mut cluster, &[0]);
+    let verdicts = ask(&mut cluster, 1, &ids[..1], Call::Cancel);
+    assert!(matches!(verdicts[0], Ok(Some(Verdict::Failed(_)))));
+    cluster.network.cuts.clear();
+    isolate(&mut cluster, &[1]);
+    cluster.kill(2);
+    cluster.disks.insert(2, twin.disks[&2].clone());
+    cluster.hosts.insert(2, twin.hosts.remove(&2).unwrap());
+    cluster.on(2, |host, now| host.handle_timeout(now));
+    let answer = ask(&mut cluster, 0, &ids[..1], Call::Seal).remove(0);
+    assert!(answer.is_err() || answer == verdicts[0], "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn wiped_founders_that_hear_no_sound_voter_give_no_second_verdict() {
+    let mut cluster = Cluster::new(3);
+    let ids = admit(&mut cluster, 0);
+    cluster.sleep(SECOND);
+    isolate(&mut cluster, &[2]);
+    let verdicts = ask(&mut cluster, 0, &ids, Call::Cancel);
+    cluster.unstarted.extend([0, 1]);
+    (0..2).for_each(|host| cluster.kill(host));
+    (0..2).for_each(|host| cluster.replace(host));
+    cluster.sleep(10 * SECOND);
+    cluster.network.cuts.clear();
+    let answers = ask(&mut cluster, 2, &ids, Call::Seal);
+    for (answer, verdict) in answers.into_iter().zip(verdicts) {
+        assert!(answer.is_err() || answer == verdict, "a known issue");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_clients_own_id_is_admitted_after_many_releases_under_fast_clocks() {
+    use crate::overload::HOUR_MS;
+    use crate::proof::{TOMBSTONES, bury};
+    let mut cluster = forgetful(3);
+    cluster.clock_jumps = (0..3).map(|host| (host, 8 * HOUR_MS * 1_000_000)).collect();
+    bury(&mut cluster, 2 * TOMBSTONES, 8 * HOUR_MS);
+    cluster.clock_jumps.clear();
+    let id = cluster.id();
+    let answer = ask(&mut cluster, 0, &[id], open()).remove(0);
+    assert_ne!(answer, Err(Code::Expired), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_host_that_was_down_for_many_releases_frees_their_flows() {
+    let mut cluster = forgetful(4);
+    let id = complete(&mut cluster, 1)[0];
+    cluster.kill(1);
+    assert!(cluster.ok(0, id, Call::Release).released);
+    drop_tombstones(&mut cluster);
+    cluster.boot(1);
+    cluster.sleep(1_000 * SECOND);
+    assert_eq!(cluster.stored_bytes(1), 0, "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn two_copies_are_made_while_one_of_two_racks_is_down() {
+    let mut cluster = Cluster::new(0);
+    cluster.rack_size = Some(5);
+    cluster.found(6);
+    cluster.sleep(SECOND);
+    cluster.kill(5);
+    cluster.caller.spare_copies = 1;
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    let verdict = cluster.ok(0, id, Call::Wait).verdict;
+    assert_eq!(verdict, Some(Verdict::Complete), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn one_of_three_live_voters_leaves_promptly_beside_a_dead_stable_host() {
+    let mut cluster = Cluster::new(3);
+    cluster.join(3, true);
+    cluster.propose(Change::Leave(2));
+    let began = cluster.now;
+    while cluster.hosts[&0].chain().votes_of(2) > 0 {
+        assert!(cluster.now - began < 600 * SECOND, "it never leaves");
+        cluster.sleep(SECOND);
+    }
+    assert!(cluster.now - began < 60 * SECOND, "a known issue");
+}
+
+/// The steward restarts between its promises and its votes, and then so does each other live voter.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_register_with_no_value_holds_up_no_move_beside_a_dead_voter() {
+    let mut cluster = Cluster::new(6);
+    cluster.kill(5);
+    let id = cluster.id();
+    cluster.start(0, id, open());
+    for host in 0..5 {
+        cluster.boot(host);
+        cluster.sleep(2 * SECOND);
+    }
+    change_list(&mut cluster, (0..5).chain([6]));
+    cluster.sleep(400 * SECOND);
+    assert_eq!(cluster.hosts[&0].chain().votes_of(5), 0, "a known issue");
+}
+
+/// The manifest has 4 MB, and the links 10 Mbit/s.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_group_serves_while_its_new_voter_fetches_a_large_manifest() {
+    let mut cluster = Cluster::with_groups(3, Groups::few(1));
+    let (mut batch, mut rng) = (shuffle(&[1; 20_000], &[2]), fastrand::Rng::with_seed(1));
+    for sender in &mut batch.groups[0].senders {
+        let [path, index] = [(); 2].map(|()| (0..100).map(|_| rng.alphanumeric()).collect());
+        sender.source = Source::Partitioned { path, index };
+    }
+    let id = cluster.submit(0, batch);
+    cluster.ok(0, id, Call::Wait);
+    cluster.sleep(SECOND);
+    cluster.join(3, true);
+    cluster.network.narrow = (0..3).map(|host| (host, 800)).collect();
+    cluster.network.narrow_queue_bytes = 1 << 20;
+    cluster.boot(3);
+    let until = cluster.now + 100 * SECOND;
+    while cluster.hosts[&0].chain().votes_of(3) < 2 {
+        let (began, id) = (cluster.now, cluster.id());
+        assert!(began < until, "the group never moves");
+        cluster.ok(0, id, open());
+        assert!(cluster.now - began < SECOND, "a known issue");
+        cluster.sleep(SECOND / 100);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn no_flow_is_sent_twice_if_the_admitting_host_dies_before_it_answers() {
+    let mut cluster = Cluster::new(12);
+    let (id, submit) = (cluster.id(), whole(shuffle(&[1], &[2])));
+    let voters = cluster.hosts[&0].chain().voters(cluster.groups.of(id));
+    let voters = voters.unwrap().hosts.clone();
+    let outsider = (3..12).find(|it| !voters.contains(it)).unwrap();
+    let request = cluster.start(0, id, submit.clone());
+    // The promises have been synced and answered, and the votes are being synced.
+    cluster.sleep(3 * HOP + SYNC * 3 / 2);
+    assert!(cluster.take_reply(request).is_none());
+    let ticket = *cluster.disks[&2].names.keys().next().unwrap();
+    assert_eq!(flows_received(&cluster, 2), 1);
+    cluster.kill(0);
+    assert_eq!(cluster.ok(outsider, id, submit).ticket, ticket);
+    cluster.ok(outsider, id, Call::Wait);
+    assert_eq!(flows_received(&cluster, 2), 1, "a known issue");
+}
+
+/// Each host fetches the whole chain, so the seeds' bytes grow with the square of the fleet.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_cold_start_costs_the_seeds_bytes_in_proportion_to_the_hosts() {
+    let [few, many] = [100, 400].map(|hosts| {
+        let mut cluster = Cluster::new(3);
+        let join = |host| Change::Join {
+            host,
+            machine: cluster.machine(host),
+            stable: false,
+        };
+        cluster.propose_all(Vec::from_iter((3..hosts).map(join)));
+        let sent = |it: &Cluster| -> u64 { (0..3).map(|h| it.hosts[&h].stats().bytes_sent).sum() };
+        let before = sent(&cluster);
+        (3..hosts).for_each(|host| cluster.boot(host));
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.total(|it| it.joining.into()), 0);
+        sent(&cluster) - before
+    });
+    assert!(many < 6 * few, "a known issue: {few} and {many} bytes");
 }

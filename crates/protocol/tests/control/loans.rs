@@ -123,6 +123,32 @@ fn a_read_goes_on_from_the_other_copy_within_two_seconds() {
     }
 }
 
+/// Hosts that have had late answers count a silence more slowly, for a while after the overload has ended.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn so_it_does_within_three_just_after_an_overload() {
+    for relay_ms in [2, 5, 20] {
+        let mut cluster = Cluster::new(8);
+        let id = complete(&mut cluster, 2);
+        delete_sources(&mut cluster);
+        let host = outsider(&cluster);
+        cluster.network.relay_time = relay_ms * MILLISECOND;
+        for number in 0..400 {
+            let other = cluster.id();
+            cluster.start(number % 8, other, open());
+            cluster.sleep(SECOND / 40);
+        }
+        cluster.network.relay_time = 0;
+        cluster.sleep(SECOND);
+        cluster.kill(2);
+        let start = cluster.now;
+        borrow(&mut cluster, host, id, 2);
+        assert_eq!(read(&mut cluster, host, id), Ok(0));
+        let took = cluster.now - start;
+        assert!(took < 3 * SECOND, "a known issue: {took} ns");
+    }
+}
+
 #[test]
 fn a_read_goes_round_a_cut_and_a_damaged_copy() {
     for is_cut in [true, false] {
