@@ -8,6 +8,6 @@
 
 **Fix.** Only one that was written in the same directory since the machine booted shows that.
 
-**Cost.** A quorum that reboots into new addresses at once needs `restore accept` on each, and so does a lone host. A clone of a machine's memory is still not noticed: its daemon runs on in the very state of the original, so no rule could refuse one and not the other.
+**Cost.** A quorum that reboots into new addresses at once needs `restore accept` on each, and so does a lone host. A clone of a machine's memory is still not noticed: its daemon runs on in the very state of the original, so no rule could refuse one and not the other. `a_clone_of_a_keepers_memory_gives_no_second_verdict` shows the second verdict.
 
 **Tests.** `cloned_machines_outvote_paused_originals.py`.

@@ -18,6 +18,6 @@ We first paced only repairs and moves, and stages still got `unavailable`: the s
 
 **Cost.** Past the first 128, a host begins at most 500 a second. So a drain of 50,000 coflows takes 100 s or more, and 240 s at 1 Gbps. Their second copies come back later, and their leases lapse later after a steward's death.
 
-**What is left.** Undecided coflows are still all taken over at once, and a restart is not paced.
+**What is left.** Undecided coflows are still all taken over at once, and a restart is not paced. Two tests in `control/chores.rs` show that: of 2,400 coflows, all and 1,477 are taken over in a tenth of a second.
 
 **Tests.** `control/chores.rs`, `load/repair_of_many_coflows_stops_cluster.py` and `load/drain_of_many_coflows_stalls_cluster.py`.

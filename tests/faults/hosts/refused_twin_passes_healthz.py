@@ -14,7 +14,7 @@ from rig import finish
 
 
 def health():
-    return c.request(3, "GET", "/healthz").status
+    return c.call(3, "GET", "/healthz")[0]
 
 
 with Site(3) as c:
@@ -26,8 +26,8 @@ with Site(3) as c:
     for host in range(3):
         c.start(host)
     assert c.settled()
-    c.start(3)
-    until(lambda: "the same key" in str(c.info(3)), 20)
+    c.spawn(3)
+    assert until(lambda: "the same key" in str(c.info(3)), 60)
     until(lambda: health() != 200, 3)
     status, peers = health(), c.info(3).get("peers_connected")
 finish(status != 200, f"/healthz gives {status} on a machine with {peers} peers")
