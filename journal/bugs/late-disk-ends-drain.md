@@ -12,4 +12,6 @@
 
 **Tests.** `late_disk_ends_drain.py`, `records_of_no_cluster_gain_all_and_others_a_drain`.
 
-**Left.** A drain without `--wait` is on record only on the disk, so the host takes flows until that is back: `plain_drain_lapses_while_its_disk_is_away.py`. It has not been told that it may stop, and cannot be meanwhile.
+**A drain without `--wait`** is on record only on the disks, so the host took flows until its disk was back. A host with no records at hand now [stays silent](late-disks-of-a-quorum.md): `plain_drain_lapses_while_its_disk_is_away.py`.
+
+**Left.** It still takes flows if it starts on a disk that has older records and missed the drain: `plain_drain_lapses_on_older_disk.py`. It has not been told that it may stop, and cannot be meanwhile.

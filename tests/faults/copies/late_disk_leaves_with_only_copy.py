@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/copies.md: a leaving host stays until its flows are moved, and "a flow on a missing or faulty disk is not lost for good".
 
-A transient host gets a second disk. At that restart its first disk is not mounted, and the steward of its complete
+A transient host gets back a second disk, which has none of its flows. At that restart its first disk is not mounted, and the steward of its complete
 coflows is paused. It is drained and told to leave, both before the disk is mounted and after.
 
 Expected: it waits for the disk and the steward. Came: it leaves at once, with the only copies.
@@ -21,6 +21,7 @@ with SecondDisk(4) as c:
     old = c.found_on_a()
     assert c.command(1, "hosts", "transient", 0, "--wait")
     assert c.settled()
+    c.outdate_b(0)
     saved = [c.save(1, 0, 50_000) for _ in range(4)]
     c.stop(0)
     old[0].detach()

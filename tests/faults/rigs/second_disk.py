@@ -22,6 +22,14 @@ class SecondDisk(Site):
         assert self.settled()
         return old
 
+    def outdate_b(self, host):
+        """Gives disk b a journal, and takes it off the list again, so that it misses what follows."""
+        for disks in "ab", "a":
+            self.stop(host)
+            self.start_with(host, disks)
+            self.await_disks(host)
+            assert self.settled()
+
     def start(self, host, **options):
         """As under the packaged unit, whose state directory remembers the mount points."""
         os.environ["STATE_DIRECTORY"] = self.home(host) + "/state"

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/membership.md: a drain lasts "even after a restart, until drain --cancel".
 
-Two hosts are drained, one with `--wait`, and get a second disk. At that restart their first disks are mounted late.
+Two hosts are drained, one with `--wait`, and get back a second disk that has missed that. At that restart their first disks are mounted late.
 
 Expected: the one that was told that it may stop refuses coflows throughout, and the other once its disk is back.
 Came: both take them, also after another restart.
@@ -28,6 +28,7 @@ def answer(host):
 with SecondDisk(4) as c:
     old, source, answers = c.found_on_a(), c.file("x", b"x"), []
     for host, options in enumerate([["--move", "--wait"], []]):
+        c.outdate_b(host)
         assert c.command(host, "drain", *options)
         c.stop(host)
         control or old[host].detach()

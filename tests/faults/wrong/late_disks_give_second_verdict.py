@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """Two keepers of three whose only journals are on late disks vote as if wiped, and a complete coflow fails.
 
 Promise (guarantees.md): a verdict never changes. storage.md: "disks may leave and return in any order".
@@ -23,8 +21,8 @@ with SecondDisk(3) as c:
     old = c.found_on_a()
     c.token()  # Ends the founders' hour.
     assert c.settled()
-    until(
-        lambda: not any(os.path.getsize(c.home(i) + "/founder") for i in range(3)), 20
+    assert until(
+        lambda: not any(os.path.getsize(c.home(i) + "/founder") for i in range(3)), 60
     )
     url = c.submit(0, {"open": True})[0]
     c.stop(0)
@@ -34,7 +32,7 @@ with SecondDisk(3) as c:
         lambda: c.call(1, "PUT", url + "/batches/0", {"flows": flows})[0] == 200, 30
     )
     c.call(1, "POST", url + "/seal")
-    assert c.outcome(1, url, 20) == "complete" and c.check(2, url, data) == "ok"
+    assert c.outcome(1, url, 60) == "complete" and c.check(2, url, data) == "ok"
     os.unlink(path)
     for host in 1, 2:
         c.stop(host)
@@ -50,13 +48,15 @@ with SecondDisk(3) as c:
     for host in late:
         old[host].mount()
         c.await_disks(host)
-    until(lambda: c.check(2, url, data) == "ok", 5)
+    c.settled()
+    until(lambda: c.check(2, url, data) == "ok", 30)
     back = c.outcome(1, url, 0), c.check(2, url, data)
     for host in range(3):
         c.stop(host)
     for host in range(3):
         c.start(host)
-    until(lambda: c.check(2, url, data) == "ok", 5)
+    c.settled()
+    until(lambda: c.check(2, url, data) == "ok", 30)
     again = c.outcome(1, url, 0), c.check(2, url, data)
 finish(
     meanwhile in (("complete", 1), "unavailable")

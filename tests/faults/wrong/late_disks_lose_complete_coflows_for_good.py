@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """Stable hosts whose only journals are mounted late deny complete coflows, also once every disk is back.
 
 Promise (storage.md): "disks may leave and return in any order". guarantees.md: a verdict never changes, and saved flows
@@ -16,6 +14,7 @@ With --quiet nobody asks about the coflows while the disks are away.
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from pool import until
 from rig import finish
@@ -49,17 +48,19 @@ with SecondDisk(4) as c:
     c.settled(seconds=8)
     time.sleep(3)  # How late the disks are.
     asked = [] if "--quiet" in sys.argv else saved
-    meanwhile = {c.outcome(0, url, 0) for _, url, _ in asked}
+    with ThreadPoolExecutor(8) as askers:
+        meanwhile = set(askers.map(lambda it: c.outcome(0, it[1], 0), asked))
     for host in late:
         old[host].mount()
         c.await_disks(host)
-    until(is_good, 5)
+    c.settled()
+    until(is_good, 30)
     back = dict(look())
     for host in range(4):
         c.stop(host)
     for host in range(4):
         c.start(host)
-    good, again = until(is_good, 5), dict(look())
+    good, again = until(is_good, 30), dict(look())
 finish(
     good and meanwhile <= {"complete", "unavailable"} and back == again,
     f"without the disks: {meanwhile}; verdicts and reads with them: {back}; after a restart of all: {again}",

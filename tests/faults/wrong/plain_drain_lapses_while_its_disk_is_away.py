@@ -1,16 +1,16 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/membership.md: a drain lasts "even after a restart, until drain --cancel".
 
 A host is drained without `--wait`, and gets a second disk. At that restart its first disk is not mounted.
 
-Expected: it refuses coflows. Came: it takes them until that disk is back.
+Expected: it saves no flow meanwhile, and refuses the coflow once the disk is back. Came: it takes them until that disk is back.
 
 --control has the first disk mounted in time.
 """
 
 import sys
 
+from pool import until
 from rig import finish
 from rigs.second_disk import SecondDisk
 
@@ -20,7 +20,17 @@ with SecondDisk(3) as c:
     c.stop(0)
     "--control" in sys.argv or old[0].detach()
     c.start_with(0, "ab")
-    assert c.settled()
     flows = [{"from": 1, "to": 0, "path": c.file("x", b"x")}]
-    code = c.submit(1, {"flows": flows})[2].get("code")
-finish(code == "draining", f"a coflow to the drained host gets the error {code}")
+    c.settled(seconds=3)
+    url = c.submit(1, {"flows": flows})[0]
+    meanwhile = c.outcome(1, url, 2)
+    "--control" in sys.argv or old[0].mount()
+    assert c.settled()
+    codes = []
+    ask = lambda: codes.append(c.submit(1, {"flows": flows})[2].get("code"))
+    until(lambda: ask() or codes[-1] != "unavailable", 60)
+    first = c.outcome(1, url, 30)
+finish(
+    "complete" not in (meanwhile, first) and codes[-1] == "draining",
+    f"a coflow to the drained host is {meanwhile} and then {first}. The next gets {codes[-1]}",
+)

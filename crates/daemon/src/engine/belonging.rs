@@ -414,14 +414,7 @@ impl Node {
         });
         let stale = self.belonging.grant.filter(is_stale);
         let identity = self.environment.identity.read().unwrap();
-        let missing = (self.holds_up_founding.as_ref()).filter(|_| view.chain.epoch() == 0);
         let all = [
-            missing.map(|disk| {
-                format!(
-                    "this host founds no cluster while {disk} cannot be read, since that may have one. Mount \
-                     it, or run `tagflow disk remove --give-up {disk}`"
-                )
-            }),
             stale.map(|it| founder::advice(&self.environment.config().key_file, it.last)),
             view.dismissal.or(called).or(waiting).or(self.solitude()),
             view.may_found_again,

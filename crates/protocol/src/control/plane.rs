@@ -31,7 +31,9 @@ impl Plane {
 
     /// An unsealed datagram that starts with [`kind::CONTROL`](crate::io::kind::CONTROL).
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
-        self.control(now, |control, _| control.handle_datagram(from, bytes));
+        if self.control.cx.disk_with_past().is_none() {
+            self.control(now, |control, _| control.handle_datagram(from, bytes));
+        }
     }
 
     /// A handshake has come from a host that the chain lacks, so there may be a later epoch.
@@ -325,7 +327,8 @@ impl Plane {
     /// A datagram for a peer's plane. Charge the transport for it.
     #[inline]
     pub fn poll_datagram(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
-        self.control.poll_transmit(now)
+        let is_silent = self.control.cx.disk_with_past().is_some();
+        std::iter::from_fn(|| self.control.poll_transmit(now)).find(|_| !is_silent)
     }
 
     /// When to call [`Plane::handle_timeout`].

@@ -1,6 +1,7 @@
 //! Hosts whose disks may be behind with no mate to tell them: a lone one that lacks a disk, and copies.
 
 use tagflow_protocol::SECOND;
+use tagflow_protocol::control::{Past, check_boot};
 use tagflow_protocol::request::{Call, Code, Verdict};
 
 use crate::cluster::*;
@@ -50,6 +51,56 @@ fn a_lone_host_votes_on_no_older_id_while_a_disk_is_missing() {
     cluster.ok(0, issued, open());
     cluster.on(0, |host, _| host.handle_all_disks_read());
     assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 9]);
+}
+
+#[test]
+fn keepers_whose_only_journals_are_away_are_silent_and_store_nothing() {
+    let mut cluster = Cluster::new(3);
+    let ids = admit(&mut cluster, 0);
+    cluster.sleep(SECOND);
+    cluster.kill(0);
+    let cancelled = ask(&mut cluster, 1, &ids, Call::Cancel);
+    assert!(cancelled.iter().all(|it| matches!(it, Ok(Some(_)))));
+    let away = cluster.disks.clone();
+    cluster.missing_disk = Some("/mnt/a".into());
+    for host in [1, 2] {
+        cluster.replace(host);
+    }
+    cluster.missing_disk = None;
+    cluster.boot(0);
+    cluster.sleep(10 * SECOND);
+    let unavailable = vec![Err(Code::Unavailable); 8];
+    assert_eq!(ask(&mut cluster, 0, &ids, Call::Seal), unavailable);
+    assert!(
+        cluster
+            .refusal(1, ids[0], Call::Status)
+            .message
+            .contains("/mnt/a")
+    );
+    for host in [1, 2] {
+        let records = Vec::from_iter(cluster.disks[&host].records.clone());
+        assert!(matches!(check_boot(&records), Ok(Past::Unknown)));
+        cluster.disks.insert(host, away[&host].clone());
+        cluster.boot(host);
+    }
+    assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), cancelled);
+}
+
+#[test]
+fn a_host_with_no_records_catches_up_once_its_missing_disk_is_given_up() {
+    let mut cluster = Cluster::new(3);
+    let ids = admit(&mut cluster, 0);
+    cluster.missing_disk = Some("/mnt/a".into());
+    cluster.replace(2);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(
+        cluster.refusal(2, ids[0], Call::Status).code,
+        Code::Unavailable
+    );
+    cluster.on(2, |host, _| host.handle_all_disks_read());
+    cluster.sleep(10 * SECOND);
+    await_handovers(&mut cluster);
+    assert_eq!(ask(&mut cluster, 2, &ids, Call::Status), vec![Ok(None); 8]);
 }
 
 #[test]

@@ -89,6 +89,13 @@ impl Context {
         self.lag.is_behind
     }
 
+    /// A missing disk, if the others know of no cluster. It may have all of this host's votes and promises, so
+    /// the host is **silent, and not wiped,** until that disk is read or given up. It thus stores no chain
+    /// either, and a restart finds the same.
+    pub fn disk_with_past(&self) -> Option<&str> {
+        (self.missing_disk.as_deref()).filter(|_| self.chain.epoch() == 0)
+    }
+
     /// The record that the chain has yet to get of an accepted restore.
     pub fn acceptance(&self) -> Option<&Token> {
         self.lag.acceptance.as_ref().map(|it| &it.record)

@@ -129,6 +129,12 @@ impl Membership {
 
     /// What a host that is not yet confirmed waits for, if it knows.
     pub fn awaited(&self, cx: &Context) -> Option<String> {
+        if let Some(disk) = cx.disk_with_past() {
+            return Some(format!(
+                "this host takes no part in any cluster while {disk} cannot be read, since that may have all of \
+                 its records. Mount it, or run `tagflow disk remove --give-up {disk}`"
+            ));
+        }
         let Some(seconders) = &self.seconders else {
             let advice = root_advice(cx).filter(|_| !cx.is_confirmed() || cx.is_provisional)?;
             return Some(format!(
