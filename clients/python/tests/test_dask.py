@@ -205,3 +205,17 @@ def test_the_example_joins_through_tagflow(cluster):
         and said.count("'coflow'") == 2
         and "fallback" not in said
     )
+
+
+@pytest.mark.parametrize("plain, nullable", [("int64", "Int64"), ("uint64", "UInt64")])
+def test_large_integers_keep_their_digits_beside_nulls(client, events, plain, nullable):
+    def part(number):
+        values = [2**60 + number, None if number else 2**60 + 9]
+        return pd.DataFrame(
+            {"key": 0, "n": pd.array(values, nullable if number else plain)}
+        )
+
+    parts = dd.from_map(part, range(4), meta=part(1), enforce_metadata=False)
+    got = client.compute(parts.shuffle("key")).result(120)
+    assert ["coflow" in event for event in events()] == [True]
+    pd.testing.assert_frame_equal(got, pd.concat(map(part, range(4))))

@@ -1,5 +1,8 @@
 """Dataframes to Arrow and back, with the types that Dask's own shuffle gives."""
 
+import json
+import re
+
 import pandas as pd  # type: ignore[import-untyped]
 import pyarrow as pa  # type: ignore[import-untyped]
 from dask.dataframe.dispatch import (
@@ -25,7 +28,7 @@ def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
         return meta.copy()
     # Otherwise a column of strings would keep alive all the pieces that it came in.
     frame = from_pyarrow_table_dispatch(
-        meta, table.combine_chunks(), self_destruct=True
+        meta, _with_nullable_integers(table).combine_chunks(), self_destruct=True
     )
     changes = {}
     for column, wanted in meta.dtypes.items():
@@ -38,3 +41,22 @@ def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
         is_text = all(isinstance(kind, pd.StringDtype) for kind in both)
         changes[column] = wanted if is_text else find_common_type(list(both))
     return frame.astype(changes) if changes else frame
+
+
+def _with_nullable_integers(table: pa.Table) -> pa.Table:
+    """The first piece names the pandas types. If a later one has nulls, its plain integers would be rounded to floats."""
+    described = table.schema.pandas_metadata
+    with_nulls = {
+        field.name: str(field.type)
+        for field, values in zip(table.schema, table.columns, strict=True)
+        if pa.types.is_integer(field.type) and values.null_count
+    }
+    if not (described and with_nulls):
+        return table
+    for column in described["columns"]:
+        kind = with_nulls.get(column["field_name"])
+        if kind and re.fullmatch(r"u?int\d+", column["numpy_type"]):
+            column["numpy_type"] = kind.replace("u", "U").replace("i", "I")
+    return table.replace_schema_metadata(
+        table.schema.metadata | {b"pandas": json.dumps(described)}
+    )
