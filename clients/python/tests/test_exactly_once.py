@@ -58,8 +58,12 @@ def test_an_exchange_gives_each_row_once(cluster, seed):
     assert sorted(got["id"].to_pylist()) == list(range(MAPS * ROWS))
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_a_dask_query_gives_each_row_once(cluster, client, events, seed):  # noqa: F811
+@pytest.mark.parametrize(
+    "seed, is_early", [*((seed, False) for seed in range(4)), (2, True), (5, True)]
+)
+def test_a_dask_query_gives_each_row_once(cluster, client, events, seed, is_early):  # noqa: F811
+    """An early kill does not wait for a coflow, so the query may never use Tagflow."""
+
     def salt(frame):
         time.sleep(0.2)
         return frame.assign(salt=np.random.default_rng().integers(0, 100, len(frame)))
@@ -69,9 +73,9 @@ def test_a_dask_query_gives_each_row_once(cluster, client, events, seed):  # noq
     dealt = drawn[drawn.salt < 80].shuffle("salt").map_partitions(salt, meta=rows)
     query = dd.concat([dealt.shuffle("salt"), drawn[drawn.salt >= 80]])
 
-    def has_coflow():
-        return any("coflow" in event for event in events())
+    def is_time():
+        return is_early or any("coflow" in event for event in events())
 
-    with outage(cluster, random.Random(seed), has_coflow):
+    with outage(cluster, random.Random(seed), is_time):
         got = client.compute(query).result(120)
     assert sorted(got.id) == list(rows.id)
