@@ -4,7 +4,7 @@
 
 Promise (clients/python/README.md): it "gives its partitions to a host with room for as many average ones".
 Steps: hosts 1 to 3 get 60 MiB each. Host 1 can store 100 MiB, and the others have no limit. Host 3 dies.
---control allows more coflows. With --drain, host 3 instead drains before the map, which is not seen at the quota.
+--control allows more coflows.
 """
 
 import sys
@@ -17,7 +17,7 @@ MOST = 4 if "--control" in sys.argv else 2
 
 
 def edit(host, text):
-    if host == 1 and "--drain" not in sys.argv:
+    if host == 1:
         text = text.replace("[storage]", f"[storage]\nmax_bytes = {100 * MIB}")
     return text.replace(
         "\nhost_timeout_ms", f"\ntenant_coflows = {MOST}\nhost_timeout_ms"
@@ -31,12 +31,9 @@ with Cluster(4) as c:
     other.run(lambda _: [b"x"] * 4)
     shuffle = Exchange(1, 3, hosts=[1, 2, 3], client=owner)
     try:
-        if "--drain" in sys.argv:
-            assert c.call(3, "PUT", "/v1/host/drain")[0] < 300
         written = [shuffle.write(0, [bytes(60 * MIB)] * 3)]
-        if "--drain" not in sys.argv:
-            c.kill(3)
-            owner.watch(shuffle.coflow, timeout=30)
+        c.kill(3)
+        owner.watch(shuffle.coflow, timeout=30)
         got = shuffle.finish(written, timeout=40).state
     except (TagflowError, TimeoutError) as error:
         got = f"{type(error).__name__}: {error}"

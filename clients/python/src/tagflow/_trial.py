@@ -2,11 +2,12 @@
 
 import functools
 from collections.abc import Iterable
+from contextlib import suppress
 
 from ._client import Client
 from ._deadline import Deadline
 from ._errors import RefusedError
-from ._refusals import DrainingError
+from ._refusals import DrainingError, OverloadedError, OverQuotaError
 from ._types import Flow, Status
 
 _NO_BATCH = 2**32 - 1
@@ -35,7 +36,7 @@ def members(_coflow: str) -> set[int]:
 
 @functools.lru_cache(256)
 def _silent(_coflow: str) -> set[int]:
-    """The hosts that have kept one of this process's trials waiting. They are not asked again."""
+    """The hosts that have kept one of this process's trials waiting, or were not available. They are not asked again."""
     return set()
 
 
@@ -56,10 +57,25 @@ def unfit_strangers(
                 silent.update(unfit)
             elif isinstance(answer, DrainingError):
                 unfit = strangers & {answer.problem.host}
+            elif isinstance(answer, OverQuotaError | OverloadedError):
+                unfit = _unavailable(client, sender, strangers, deadline)
+                silent.update(unfit - {sender})
         if not unfit:
             break
         stocks = client.inventory(coflow, timeout=deadline.left)
         known.update([stock.host for stock in stocks])
         if unfit := unfit - known:
             return unfit
+    return set()
+
+
+def _unavailable(
+    client: Client, sender: int, hosts: set[int], deadline: Deadline
+) -> set[int]:
+    """For a tenant that may have no more coflows. It is the second choice, since it asks every host of the cluster."""
+    with suppress(RefusedError):
+        if sender in hosts and client.host(timeout=deadline.left)["draining"]:
+            return {sender}
+        available = client.hosts(available=True, timeout=deadline.left)
+        return hosts - available.keys() - {sender}
     return set()
