@@ -18,4 +18,4 @@ Plain values are still hashed before their combine. After it, a combine that dep
 
 **Cost.** A map with objects of unknown classes also reads and decodes its output, and a pickle is scanned twice. Neither was timed. A combine of such objects that depends on their order now counts as a change. So may a batch in which over a million objects are shared.
 
-**Tests.** `ObjectCheck`, and `clients/spark/ordeals long_tuple_fits other_values_pass`.
+**Tests.** `ObjectCheck`, and `clients/spark/ordeals long_tuple_fits same_rows_pass`. The tolerance for orders and digits [has since gone](spark-alike-rows-move-unseen.md).

@@ -6,6 +6,6 @@
 
 **Cause,** by the tester's reading. `Cells.ofAnything` takes only arrays with no null for arrays, guesses the widest width that fits, and knows no maps. For nulls, 44a90b36 brought it in.
 
-**Fix to try.** Read the null bits, as f81575f2 did. Take widths and maps from the shuffle's schema, where it can be had. The test has only the null.
+**Why it stays.** Reading the null bits would pass this job, and also one that filters on the list's first item in two branches, which loses rows. The maps' outputs are the same in both. So [every order now counts](spark-alike-rows-move-unseen.md), and `Cells` is gone.
 
-**Test.** `clients/spark/ordeals list_with_null_stops_job`, which is expected to fail.
+**Test.** `clients/spark/ordeals sound_jobs_are_stopped`, which is expected to fail.

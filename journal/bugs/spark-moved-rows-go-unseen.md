@@ -11,7 +11,7 @@ No test of the rows can be right both ways. Take a map that gives the keys 0 to 
 
 **Fix.** The burden of proof is turned round: a rerun is a change unless it is shown not to be (`Attempts`). There are two proofs.
 
-- Each partition got the same rows, by a digest of every field (`Digests`, `Pickles`). Doubles are rounded to 24 bits and collections are unordered, or every sum of floats and every `groupByKey` would count as a change. Rounding alone would hide a move of numbers such as 1e15 + n, so it applies only if some double has changed. Rows that differ only in those ways can still trade places unseen: nothing in them tells that from the noise of a sum.
+- Each partition got the same rows, by a digest of every field (`Digests`, `Pickles`). At first doubles were rounded and collections were unordered. That [hid moves, and is gone](spark-alike-rows-move-unseen.md).
 - The SQL plan pins each row to its partition, and the input has not changed (`Columns`). Any step or expression that it does not know gives no proof.
 
 A shuffle holds no reference to its plan, and `Dataset.rdd` has no execution ID to find one by. So a session extension reads each plan, and the shuffle is matched by the partitioning object that its closure has captured (`Exchanges`).
@@ -22,7 +22,4 @@ That second proof [was unsound, and is gone](spark-split-shuffle-loses-rows.md).
 **Cost.** A job with no such proof fails if its values differ, where stock shuffle goes on and may be right: an RDD with a time of day in its rows, say. It takes a lost unkept map, and results already given. A JVM object of a class that `Digests` does not know is serialized twice.
 In a loop on a busy machine, the best of five runs took about 100 ns for a SQL row of 12 fields, where the old tally had taken 60. A small object of an unknown class took 0.7 µs with Kryo, and 0.8 µs with Java's serializer. A first version gathered those bytes, and ran out of memory on a large value.
 
-**Rows that are nearly alike.** The order within a list is now treated as the last digits are: it is ignored only if some order or digit has changed. So `[0, 1]` and `[1, 0]` can no longer simply trade places.
-An exact comparison would close the rest, and fail every job that sums doubles or groups lists after a shuffle and then loses a map. To have both, a reader would have to give a task its blocks in the order of their maps, so that a rerun is exact. Flows come by host, in any order, so that was not built.
-
-**Tests.** `clients/spark/ordeals unseen_moves other_values_pass harmless_reruns_pass`, `TallyCheck` and `ObjectCheck`. `rows_alike_move_unseen` is expected to fail.
+**Tests.** `clients/spark/ordeals unseen_moves same_rows_pass harmless_reruns_pass`, `TallyCheck` and `ObjectCheck`.

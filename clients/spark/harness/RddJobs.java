@@ -172,8 +172,7 @@ public final class RddJobs {
         .mapPartitionsToPair(
             numbers -> {
               List<Tuple2<Boxed, Double>> pairs = new ArrayList<>();
-              numbers.forEachRemaining(
-                  n -> pairs.add(new Tuple2<>(new Boxed(n), 1 + Math.random() * 1e-14)));
+              numbers.forEachRemaining(n -> pairs.add(new Tuple2<>(new Boxed(n), 0.1)));
               Collections.shuffle(pairs);
               return pairs.iterator();
             })

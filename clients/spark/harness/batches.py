@@ -22,8 +22,9 @@ def cases() -> Iterator[list[str]]:
     # A known issue: the same rows count as changed if they enter a shared cycle in another order.
     forth, back = [ring, ring[1]], [ring[1], ring]
     yield ["true", attempt([forth], [back]), attempt([back], [forth])]
-    for same in (0.1 + 0.2, 0.3), ([1, 2], [2, 1]), ({1: 2, 3: 4}, {3: 4, 1: 2}):
-        yield ["false", *(attempt([[row]]) for row in same)]
+    for alike in (0.1 + 0.2, 0.3), ([1, 2], [2, 1]), ({1: 2, 3: 4}, {3: 4, 1: 2}):
+        yield ["true", *(attempt([[row]]) for row in alike)]
+    yield ["false", attempt([[1, [2], 3.5]]), attempt([[3.5], [[2], 1]])]
     others: list[tuple[object, object]] = [
         ((1, 2), (3, 4)),
         ((1, 2), (2, 1)),

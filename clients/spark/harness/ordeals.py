@@ -566,7 +566,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     reruns.moved_rows_fail_the_job: 4,
     reruns.harmless_reruns_pass: 4,
     reruns.unseen_moves: 4,
-    reruns.other_values_pass: 4,
+    reruns.same_rows_pass: 4,
     reruns.readings_must_agree: 4,
     reruns.actions_overlap: 4,
     freezes.receivers_host_freezes: 4,
@@ -614,7 +614,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     upkeep.file_is_missing_for_a_while: 4,
     reruns.earlier_shuffle_must_agree: 4,
     reruns.moved_rows_were_cached: 4,
-    reruns.rows_alike_move_unseen: 4,
+    reruns.alike_rows_stop_job: 4,
     unchecked_files_are_synced: 2,
 }
 
@@ -635,7 +635,7 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     upkeep.holder_is_cut_off_from_sender: 4,
     readers.corrupt_map_waits_for_its_copy: 4,
     reruns.long_tuple_fits: 4,
-    reruns.list_with_null_stops_job: 4,
+    reruns.sound_jobs_are_stopped: 4,
 }
 EVERY_ORDEAL = EXTRA_ORDEALS | ORDEALS
 

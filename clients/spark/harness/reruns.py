@@ -96,11 +96,12 @@ def unseen_moves(ordeal: Ordeal) -> None:
         iterator_is_stopped(app, number)
 
 
-def rows_alike_move_unseen(ordeal: Ordeal) -> None:
-    """A map's rows are the same to seven digits, and their last digits differ in each attempt."""
-    outcome = in_mid_iteration(ordeal, ["alike_in_turn"]).run(("end_iterator", 0))
-    require("twice" in outcome.first, "it is expected to give some rows twice")
-    raise ExpectedFailure(f"the job gave {outcome.first}")
+def alike_rows_stop_job(ordeal: Ordeal) -> None:
+    """Rows differ only after their seventh digit, or in the order within a list. The first job would give some twice."""
+    kinds = ["alike_in_turn", "null_lists", "keyed_lists"]
+    app = in_mid_iteration(ordeal, kinds)
+    for number in range(len(kinds)):
+        iterator_is_stopped(app, number)
 
 
 def readings_must_agree(ordeal: Ordeal) -> None:
@@ -137,10 +138,12 @@ def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
         halves.stopped_for_its_rows(app.run(("both_halves",)))
 
 
-def list_with_null_stops_job(ordeal: Ordeal) -> None:
-    """Only the order within each row's list differs between attempts."""
-    iterator_is_stopped(in_mid_iteration(ordeal, ["null_lists"]), 0)
-    raise ExpectedFailure("a sound job was stopped")
+def sound_jobs_are_stopped(ordeal: Ordeal) -> None:
+    """Each row stays in its partition, and the job never uses the value that has changed."""
+    app = in_mid_iteration(ordeal, ["first_flags", "null_lists"])
+    iterator_is_stopped(app, 0)
+    iterator_is_stopped(app, 1)
+    raise ExpectedFailure("two sound jobs were stopped")
 
 
 def long_tuple_fits(ordeal: Ordeal) -> None:
@@ -152,9 +155,9 @@ def long_tuple_fits(ordeal: Ordeal) -> None:
     require(halves.passed(app.finish()).first == "30000000", "the row has changed")
 
 
-def other_values_pass(ordeal: Ordeal) -> None:
-    """Only the order of rows, that within lists, and the last digits of doubles differ."""
-    kinds = ["keyed_lists", "own_keyed", "sorted_lists", "used_up"]
+def same_rows_pass(ordeal: Ordeal) -> None:
+    """Only the order of the rows differs."""
+    kinds = ["own_keyed", "sorted_lists", "used_up"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         outcome = counted(app.run(("end_iterator", number)), ROWS)

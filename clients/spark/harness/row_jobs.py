@@ -203,12 +203,13 @@ class RowJobs(Jobs):
 
     def _sorted_lists(self, rows: int) -> Any:
         groups = self.spark.range(0, rows, 1, WIDTH).groupBy(f.hash("id") % 999)
-        # Its last digits depend on the order, and it is far from where rounding turns.
-        total = f.struct(f.sum(1 + f.col("id") * 1e-17), f.lit("nested"))
-        others = [f.collect_list(f.col("id").cast(to)) for to in ("int", "string")]
-        lists = groups.agg(
-            f.collect_list("id"), f.count("id").alias("n"), *others, total
+        # Unlike a sum of doubles, it does not depend on the order.
+        total = f.struct(f.sum(f.expr("id * 0.1BD")), f.lit("nested"))
+        ids, *others = (
+            f.sort_array(f.collect_list(f.col("id").cast(to)))
+            for to in ("long", "int", "string")
         )
+        lists = groups.agg(ids, f.count("id").alias("n"), *others, total)
         return lists.orderBy("n").rdd.values().flatMap(list)
 
     def _fix_width(self) -> None:

@@ -17,18 +17,11 @@ import scala.Product;
 import scala.reflect.ClassTag$;
 
 /**
- * Hashes a row alike in every JVM. It leaves out two things that change with the order of a map's
- * input: the last digits of a double, and the order within a collection. These <em>details</em>
- * have a sum of their own.
+ * Hashes a row alike in every JVM. Every bit of a double counts, and the order within a collection:
+ * nothing tells the noise of a sum from two rows that are nearly alike and have traded places.
  */
 final class Digests {
-  static final int DEPTH_MAX = 12;
-
-  /** Leaves 24 bits of a double's fraction, or 7 digits. */
-  private static final int BITS_ROUNDED = 28;
-
-  /** Not a half, or round numbers would lie where the rounding turns. */
-  private static final long ROUNDING = 0x9e3779bL;
+  private static final int DEPTH_MAX = 12;
 
   /**
    * These collections hold their items. Any other may make them as they are asked for, only once or
@@ -57,7 +50,6 @@ final class Digests {
   private final SerializerInstance serializer;
 
   private boolean isOpaque;
-  private long details;
 
   private Digests(SerializerInstance serializer) {
     this.serializer = serializer;
@@ -93,41 +85,13 @@ final class Digests {
     return mix(digest);
   }
 
-  static long ofRounded(long doubleBits) {
-    return mix(doubleBits + ROUNDING >>> BITS_ROUNDED);
-  }
-
-  long ofDouble(double number) {
-    long bits = Double.doubleToLongBits(number);
-    details += mix(bits);
-    return ofRounded(bits);
-  }
-
-  /** The items of one collection. */
-  final class Items {
-    private long sum;
-    private long order;
-
-    void add(long digest) {
-      sum += digest;
-      order = mix(order + digest);
-    }
-
-    long close() {
-      details += order;
-      return sum;
-    }
-  }
-
   Tally.Summary summarize(Object key, Object value) {
-    details = 0;
     long ofKey = of(key);
     long digest = isOpaque ? 0 : mix(mix(ofKey) + of(value));
-    return isOpaque ? null : new Tally.Summary(1, digest, details);
+    return isOpaque ? null : new Tally.Summary(1, digest);
   }
 
   private long of(Object whole) {
-    long detailsBefore = details;
     long digest = 0;
     isOpaque = false;
     try {
@@ -140,17 +104,17 @@ final class Digests {
       return digest;
     }
     isOpaque = false;
-    details = detailsBefore;
     return ofSerialized(whole);
   }
 
   private long ofPart(Object part, int depth) {
     if (part instanceof UnsafeRow row) {
-      return Cells.digest(this, row);
+      return XXH64.hashUnsafeBytes(
+          row.getBaseObject(), row.getBaseOffset(), row.getSizeInBytes(), 0);
     } else if (part instanceof Integer || part instanceof Long || part instanceof Short) {
       return mix(((Number) part).longValue());
     } else if (part instanceof Double number) {
-      return ofDouble(number);
+      return mix(Double.doubleToLongBits(number));
     } else if (part instanceof Boolean || part instanceof Float || part instanceof Character) {
       return mix(part.hashCode());
     } else if (part instanceof String text) {
@@ -158,7 +122,8 @@ final class Digests {
     } else if (part instanceof byte[] bytes) {
       return ofBytes(bytes, 0, bytes.length);
     } else if (part instanceof double[] numbers) {
-      return Arrays.stream(numbers).mapToLong(this::ofDouble).reduce(0, (a, b) -> mix(a + b));
+      var bits = Arrays.stream(numbers).mapToLong(Double::doubleToLongBits);
+      return bits.reduce(0, (a, b) -> mix(a + b));
     } else if (part instanceof long[] numbers) {
       return Arrays.stream(numbers).reduce(0, (a, b) -> mix(a + b));
     } else if (part instanceof int[] numbers) {
@@ -195,19 +160,23 @@ final class Digests {
   }
 
   private long ofItems(Object holder, int depth) {
-    var items = new Items();
+    long digest = 0;
     if (holder instanceof scala.collection.Iterable<?> all) {
       for (var each = all.iterator(); !isOpaque && each.hasNext(); ) {
-        items.add(ofPart(each.next(), depth));
+        digest = mix(digest + ofPart(each.next(), depth));
       }
     } else if (holder instanceof Collection<?> all) {
-      all.forEach(item -> items.add(ofPart(item, depth)));
+      for (Object item : all) {
+        digest = mix(digest + ofPart(item, depth));
+      }
     } else if (holder instanceof Map<?, ?> map) {
-      map.forEach((key, value) -> items.add(mix(mix(ofPart(key, depth)) + ofPart(value, depth))));
+      for (var entry : map.entrySet()) {
+        digest = mix(mix(digest + ofPart(entry.getKey(), depth)) + ofPart(entry.getValue(), depth));
+      }
     } else {
       isOpaque = true;
     }
-    return items.close();
+    return digest;
   }
 
   private long ofSerialized(Object whole) {

@@ -27,17 +27,17 @@ final class Pickles {
 
   private static final class Value {
     long digest;
-    long details;
-
-    /** Of the items that it has been filled with. It is a detail, except for the batch itself. */
-    long order;
   }
 
-  /** The values above a mark. The oldest are folded into sums, so a long tuple takes no memory. */
+  /** The values above a mark. The oldest are folded into digests, so a long tuple takes no memory. */
   private static final class Frame {
     final Deque<Value> loose = new ArrayDeque<>(4);
-    final Value folded = new Value();
     int count;
+
+    /** The folded items' digest in any order, and in their own. */
+    long sum;
+
+    long ordered;
 
     void push(Value value) {
       if (loose.size() == LOOSE_MAX) {
@@ -50,23 +50,21 @@ final class Pickles {
     void fold(int width) {
       long digest = 0;
       for (int part = 0; part < width; part++) {
-        Value value = loose.removeFirst();
-        digest = Digests.mix(digest + value.digest);
-        folded.details += value.details + value.order;
+        digest = Digests.mix(digest + loose.removeFirst().digest);
       }
-      folded.digest += digest;
-      folded.order = Digests.mix(folded.order + digest);
+      sum += digest;
+      ordered = Digests.mix(ordered + digest);
       count++;
     }
 
-    Value foldAll(int width) {
+    Frame foldAll(int width) {
       if (count > 0 && width > 1) {
         throw new IllegalArgumentException("too many pairs at once");
       }
       while (!loose.isEmpty()) {
         fold(width);
       }
-      return folded;
+      return this;
     }
   }
 
@@ -104,7 +102,7 @@ final class Pickles {
         | IllegalArgumentException
         | IndexOutOfBoundsException
         | NoSuchElementException e) {
-      return new Summary(1, Digests.ofBytes(pickle, 0, pickle.length), 0);
+      return new Summary(1, Digests.ofBytes(pickle, 0, pickle.length));
     }
   }
 
@@ -113,17 +111,13 @@ final class Pickles {
       int code = in.get() & 0xff;
       int at = skipArgument(code, in);
       switch (code) {
-        case 'G' -> {
-          long bits = Long.reverseBytes(in.getLong(at));
-          push(Digests.ofRounded(bits), Digests.mix(bits));
-        }
         case '.' -> {
           if (!isAtBatch() || rows == 0 || in.hasRemaining()) {
             throw new IllegalArgumentException("no list of rows");
           }
-          return new Summary(rows, frame.loose.getLast().digest, frame.loose.getLast().details);
+          return new Summary(rows, frame.loose.getLast().digest);
         }
-        case ']' -> push(0, 0);
+        case ']' -> push(0);
         case '(' -> {
           below.push(frame);
           frame = new Frame();
@@ -144,20 +138,14 @@ final class Pickles {
         case '0' -> pop(1);
         case '1' -> popMark();
         // TUPLE and FROZENSET.
-        case 't', 0x91 -> {
-          Value items = popMark().foldAll(1);
-          push(code == 't' ? items.order : items.digest, items.details);
-        }
+        case 't', 0x91 -> push(popMark().foldAll(1).ordered);
         default -> {
           int length = in.position() - at;
           long digest = code + (length == 0 ? 0 : Digests.ofBytes(in.array(), at, length));
-          long details = 0;
           for (int part = parts(code); part > 0; part--) {
-            Value value = frame.loose.removeLast();
-            digest = Digests.mix(digest + value.digest);
-            details += value.details + value.order;
+            digest = Digests.mix(digest + frame.loose.removeLast().digest);
           }
-          push(digest, details);
+          push(digest);
         }
       }
     }
@@ -167,10 +155,9 @@ final class Pickles {
     return below.isEmpty() && frame.loose.size() == 1;
   }
 
-  private void push(long digest, long details) {
+  private void push(long digest) {
     Value value = new Value();
     value.digest = digest;
-    value.details = details;
     frame.push(value);
   }
 
@@ -189,17 +176,19 @@ final class Pickles {
   }
 
   private void append(Frame items) {
-    fill(items, 1);
-    rows += isAtBatch() ? items.count : 0;
+    if (isAtBatch()) {
+      // Only the order of the rows themselves does not count.
+      frame.loose.getLast().digest += items.foldAll(1).sum;
+      rows += items.count;
+    } else {
+      fill(items, 1);
+    }
   }
 
   /** Puts items of so many values each into the container that they lay above. */
   private void fill(Frame items, int width) {
     Value container = frame.loose.getLast();
-    Value added = items.foldAll(width);
-    container.digest += added.digest;
-    container.details += added.details;
-    container.order = Digests.mix(container.order + added.order);
+    container.digest = Digests.mix(container.digest + items.foldAll(width).ordered);
   }
 
   private static int memoIndex(int code, ByteBuffer in, int at) {
@@ -230,8 +219,8 @@ final class Pickles {
   /** How many values an opcode makes its own from. */
   private static int parts(int code) {
     return switch (code) {
-      // Whole numbers.
-      case 'K', 'M', 'J', 0x8a, 0x8b -> 0;
+      // Numbers.
+      case 'K', 'M', 'J', 'G', 0x8a, 0x8b -> 0;
       // Strings and bytes.
       case 'C', 'B', 'X', 0x8c, 0x8d, 0x8e, 0x96 -> 0;
       // Constants, empty containers, and extensions.

@@ -28,7 +28,7 @@ final class ReadBack {
       read(shuffle, map, file, lengths, tally);
     } catch (Exception | StackOverflowError | OutOfMemoryError e) {
       LOG.warn("Cannot hash map {}, so it counts as changed if it runs again: {}", map, "" + e);
-      tally.add(0, new Tally.Summary(ThreadLocalRandom.current().nextInt(), map, 0));
+      tally.add(0, new Tally.Summary(ThreadLocalRandom.current().nextInt(), map));
     }
     return tally;
   }
