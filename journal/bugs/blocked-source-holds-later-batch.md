@@ -4,8 +4,10 @@
 
 **How it showed.** With `await_senders`, the steward died during a batch whose file was open for writing. The same sender's next batch was saved, but its call answered `unavailable` for 58 s. It had taken 5 ms.
 
-**Cause,** by reading. It is our own, from 315399db. `pass_over_blocked` skips a source until `awaited_until`, but runs only when a new part arrives.
+**Cause,** by reading. It is our own, from 315399db. `pass_over_blocked` skipped a source until `awaited_until`, but ran only when a new part arrived.
 
-**Open.** It needs a timer at `awaited_until`. That commit stays, since without it a takeover fails sound files.
+**Fix.** A timer passes over a source that lies before the latest call, once its own wait has ended. Without a later call it does nothing, so a long check still holds its own.
 
-**Test,** expected to fail: `blocked_source_holds_later_batch_after_takeover`.
+**Cost.** The later call still waits until the earlier one is 15 s old. It took 11 s in the script, whose limit of 5 s was dropped. To answer sooner, the sender would have to withdraw the trust that keeps a takeover from failing sound files, and it cannot tell a slow opening from a blocked one.
+
+**Tests.** `blocked_source_holds_later_batch_after_takeover`, and `nor_does_it_outlast_the_wait_of_a_later_steward` in Rust, which has the limit.

@@ -241,6 +241,32 @@ fn a_blocked_source_does_not_hold_later_calls() {
 }
 
 #[test]
+fn nor_does_it_outlast_the_wait_of_a_later_steward() {
+    for sender_restarts in [false, true] {
+        let mut cluster = Cluster::new(6);
+        cluster.caller.awaits_senders = true;
+        cluster.written.insert("data-1".into(), MILLISECOND);
+        let (id, began) = (cluster.id(), cluster.now);
+        cluster.ok(0, id, open());
+        split_off(&mut cluster, &[1]);
+        cluster.start(0, id, add());
+        cluster.sleep(SECOND / 10);
+        cluster.boot(0);
+        cluster.ok(3, id, Call::Status);
+        sender_restarts.then(|| cluster.boot(1));
+        cluster.network.cuts.clear();
+        let (number, mut batch) = (1, shuffle(&[3], &[2]));
+        batch.groups[0].senders[0].host = 1;
+        let request = cluster.start(3, id, Call::Add { number, batch });
+        await_answer(&mut cluster, request);
+        assert!(cluster.now - began < 16 * SECOND, "{sender_restarts}");
+        cluster.ok(3, id, Call::Seal);
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.ok(3, id, Call::Status).verdict, None);
+    }
+}
+
+#[test]
 fn the_wait_for_a_sender_starts_when_the_keepers_have_chosen_its_work() {
     for (is_reroute, seconds) in [(false, 3), (true, 3), (false, 12), (true, 12)] {
         let mut cluster = Cluster::new(6);

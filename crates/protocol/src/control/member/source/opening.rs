@@ -6,7 +6,7 @@ use crate::control::record::sums::content_term;
 use crate::io::{Output, SourceInfo, Writers};
 use crate::request::Error;
 use crate::transport::Port;
-use crate::{Digest, FlowId, manifest};
+use crate::{Digest, FlowId, Nanos, manifest};
 
 impl Source {
     /// Asks the driver for the source afresh, unless it is being opened. Before the verdict every
@@ -58,6 +58,12 @@ impl Source {
     /// Whether this call waits for the driver's first look at it.
     pub fn is_unseen_for(&self, call: u32) -> bool {
         self.call == Some(call) && self.refuses_writers()
+    }
+
+    /// When its own call has stopped waiting for it, unless it has yet to be seen during that call.
+    pub fn awaited_until(&self, patience: Nanos) -> Option<Nanos> {
+        let until = (self.named_at + patience).max(self.history.awaited_until.unwrap_or(0));
+        self.call.is_none().then_some(until)
     }
 
     /// The source was not there when its call came, so the call no longer waits for it.

@@ -51,7 +51,9 @@ struct Own {
     expected: Sparse<BTreeMap<FlowId, Digest>>,
     /// Sources being checked, each after the length of log that came before it.
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
-    /// Likewise those that hold their calls for their digests, and until when.
+    /// Where the sources of the last call begin among those, and for how long an earlier one may hold it up.
+    latest_call: Option<((u32, FlowId), Nanos)>,
+    /// Like `checking`, those that hold their calls for their digests, and until when.
     summing: Sparse<BTreeMap<(u32, FlowId), Nanos>>,
     /// The bytes of all that have done so.
     summed_bytes: u64,
@@ -308,6 +310,9 @@ impl Sources {
             let times = (cx.now(), cx.link().patience());
             witness.review_queued(&tokens.turnover, times, has_unseen);
         }
+        while self.pass_over_at().is_some_and(|at| at <= cx.now()) {
+            self.own.checking.edit(|all| all.pop_first());
+        }
         self.end_overdue_holds(cx);
         self.offer_opened(cx, net);
         self.check_shared_if_due(cx, (net, tokens));
@@ -323,6 +328,7 @@ impl Sources {
             (self.own.intake.deadline()).filter(|_| !self.own.shared.bars_offers()),
             self.own.shaken.as_ref().map(|shaken| shaken.1),
             self.own.shared.deadline(),
+            self.pass_over_at(),
             self.own.summing.values().next().copied(),
             self.own.witness.as_ref().and_then(|it| it.deadline()),
         ];

@@ -37,6 +37,8 @@ impl Sources {
         }
         if let Some(before) = part.call.and(start) {
             self.note_young_call(cx, before, part.batch);
+            let (batch, index) = (part.batch, 0);
+            self.own.latest_call = Some(((before, FlowId { batch, index }), cx.link().patience()));
         }
         let (ticket, batch) = (self.ticket, part.batch);
         let key = |index| FlowKey {
@@ -106,14 +108,18 @@ impl Sources {
     /// A source that has outlasted its own call's wait, as for a writer, must not hold up later calls.
     fn pass_over_blocked(&mut self, cx: &Context) {
         let Some(own) = self.own.made() else { return };
-        let is_over = |it: &Source| {
-            it.call.is_none()
-                && it.named_at + cx.link().patience() <= cx.now()
-                && it.history.awaited_until <= Some(cx.now())
-        };
+        let is_over =
+            |it: &Source| (it.awaited_until(cx.link().patience())).is_some_and(|at| at <= cx.now());
         while (own.checking.first()).is_some_and(|first| is_over(&own.sources[&first.1])) {
             own.checking.edit(|all| all.pop_first());
         }
+    }
+
+    /// When the same holds for the first source that a call has found in its way.
+    pub(super) fn pass_over_at(&self) -> Option<Nanos> {
+        let (call, patience) = self.own.latest_call?;
+        let (_, first) = self.own.checking.first().filter(|it| **it < call)?;
+        self.own.sources[first].awaited_until(patience)
     }
 
     /// Takes the driver's answer, or its word that a source that is open could not be read.
