@@ -127,7 +127,7 @@ def main() -> None:
         parser.error("it logs damage in other words than checks/record.py looks for")
     with (
         tempfile.TemporaryDirectory(prefix="check-") as data,
-        sources.published(Path(data) / "sources", list(range(args.hosts))) as root,
+        sources.published(Path(data, "in/sources"), list(range(args.hosts))) as root,
     ):
         run(args, Cluster(args.binary, f"check{os.getpid()}"), Path(data), root)
     sys.exit(judge.report(read_record([args.record])))

@@ -103,7 +103,8 @@ def main() -> None:
     recorder.write("is_mixed", bool(args.roll_to))
     with tempfile.TemporaryDirectory(prefix="check-") as name:
         data = Path(name).resolve()
-        (root := data / "sources").mkdir()
+        # New entries in both a root and its parent would count against a missed call.
+        (root := data / "in/sources").mkdir(parents=True)
         fleet = Fleet(args.binary, data, root)
         client = Client([fleet.api(host) for host in HOSTS], recorder)
         faults = Faults(fleet, Work(client, root), kinds, args.seed)

@@ -9,8 +9,10 @@
 **Fix.** The daemon records each root's inode at its start, and dates a difference when it sees one. Below a root, any change of a bind mount's top directory counts.
 To treat a root so too would fail most missed calls in a container, where each root is bound.
 
-**Cost.** A sound file fails a missed call if its root was replaced earlier and the sender finds that only now, or if a bind mount between the root and it has gained an entry since.
+A root that is swapped before the call and back after it is the recorded one. So a root is now also judged as the directories below it are: it is refused if both it and its parent have changed since the call. One that is a mount point cannot be renamed, and is exempt.
 
-**Left.** A root that is swapped before the call and back after it, and then gains an entry, is the recorded one.
+**Cost.** A sound file fails a missed call if a bind mount between the root and it has gained an entry since, or if both its root and that one's parent have. The checks' roots were given quiet parents.
 
-**Tests.** `bytes/new_entry_hides_swapped_root.py`. `bytes/new_entry_hides_root_swapped_back.py` is expected to fail.
+**Left.** The same swap and return of a directory above the root, or of one that is bound as the root. Its times are those of any busy directory, and no daemon ran to see more. The same rule would refuse it, and with it every missed call under a busy `/tmp` or in a new container. We chose not to.
+
+**Tests.** `bytes/new_entry_hides_swapped_root.py` and `bytes/new_entry_hides_root_swapped_back.py`. `bytes/new_entry_hides_swap_and_back_above_root.py` is expected to fail.

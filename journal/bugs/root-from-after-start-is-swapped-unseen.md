@@ -1,4 +1,4 @@
-# A root that appeared after the start is swapped unseen (open)
+# A root that appeared after the start is swapped unseen
 
 **Found by** the tester of the fixes to connectors and sources.
 
@@ -6,6 +6,9 @@
 
 **Cause,** by the tester's reading. `note_roots` runs only at the start, and skips a missing root. So the next daemon takes the new directory for the first. Tenants' roots from a reload are not noted either. And `last_swap` compares only inode numbers, while every subvolume has 256.
 
-**Fix to try.** Note the root at each opening, and save the record when it changes. Date a root that the record lacks from its first sight, so that a missed call is refused. Compare file handles, which tell subvolumes apart.
+**Fix.** A root that is missing at the start, or comes with a reload, is recorded as unseen, so its first sight counts as a change. The record is saved at each change. It has the device too where that is anonymous, which tells subvolumes apart.
+The root itself is also covered by [its times and its parent's](new-entry-hides-swapped-root.md).
 
-**Test.** `root_from_after_start_is_swapped_unseen.py`, which is expected to fail.
+**Cost.** A late root in a bind mount fails a sound file, if the first call that names it is missed.
+
+**Tests.** `bytes/root_from_after_start_is_swapped_unseen.py`, and `bytes/new_entry_hides_swap_above_root.py`, which only the record can pass. Without the fix its Btrfs case gave `source_missing`, since the file was young. We did not wait the ten minutes for wrong bytes.

@@ -1,4 +1,4 @@
-# A root that was replaced before a missed call fails a sound file (open)
+# A root that was replaced before a missed call fails a sound file
 
 **Found by** the tester of the fixes to connectors and sources.
 
@@ -6,6 +6,8 @@
 
 **Cause,** by the tester's reading. 53e797b4 brought it in. `last_swap` runs only at a start or for a missed call, and dates a difference from then.
 
-**Fix to try.** Note the root at each opening and at a clean stop, and save the record, as for [a late root](root-from-after-start-is-swapped-unseen.md).
+**Fix.** The root is noted whenever a file in it is opened. A difference is dated by the times along its path, with every directory taken to be movable, so no opening is needed in between. In a bind mount those times prove nothing, and it is still dated from its first sight.
 
-**Test.** `root_remade_before_call_fails_sound_file.py`, which is expected to fail.
+**Cost.** One `stat` for each file that is opened.
+
+**Tests.** `root_remade_before_call_fails_sound_file.py`, and the last case of `bytes/new_entry_hides_swap_above_root.py`.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail
 """While a sender is down, its root is swapped for another, and a file there is submitted. The first root is then put
-back, and gets a marker file. The coflow should fail, and completes with the first root's bytes."""
+back, and gets a marker file. The coflow must fail, and not complete with the first root's bytes."""
 
 from rig import Cluster, finish
 from rigs.operating import sh

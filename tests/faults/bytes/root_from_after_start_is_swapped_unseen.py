@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A root that appears after its daemon's start is never noted, so its swap after a missed call sends other bytes.
+"""A root that appears after its daemon's start is swapped after a missed call, which must not send other bytes.
 
 Promise (docs/sources.md): "A coflow completes only with the bytes that its files had during their call".
 Steps: the root is made after the start, and a coflow is sent from it. The sender stops, a file is submitted,

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A root that was replaced before a call, under a running daemon, is dated after it, and fails a sound file.
+"""A root that was replaced before a call, under a running daemon, must not be dated after it, and fail a sound file.
 
 Promise (B6; docs/sources.md): a restart costs time, and only changes since the call count against a file.
 Steps: the root is replaced, and the sender completes a coflow from the new one. Later it restarts, and misses a call.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs::Metadata;
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -23,8 +24,9 @@ pub fn resolve(path: &Path, follow: impl Fn(&Path, &Metadata) -> bool) -> PathBu
 }
 
 /// The latest time at which a link, directory or mount on the way to a file may have got its name. A rename moves its own change
-/// time and its parent's, and so does a new entry in each. Outside the roots, where `is_clients` is false and only an
-/// operator moves directories, one whose last change was to its entries is taken to have stayed.
+/// time and its parent's, and so does a new entry in each. Above the roots, where `is_clients` is false and only an
+/// operator moves directories, one whose last change was to its entries is taken to have stayed. So is a root that is
+/// a mount point, since a container gets another parent for it at each start.
 pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -> u64 {
     let named_at = |path: &Path| {
         let meta = path.symlink_metadata().ok()?;
@@ -38,7 +40,8 @@ pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -
             return Some(changed_ns(&meta));
         }
         let counts = |parent: &&Path| {
-            meta.is_symlink() || (meta.is_dir() && (is_moved || is_clients(parent)))
+            let is_movable = || is_clients(parent) || (is_clients(path) && !mounts::is_point(path));
+            meta.is_symlink() || (meta.is_dir() && (is_moved || is_movable()))
         };
         let parent = path.parent().filter(counts)?.symlink_metadata().ok()?;
         Some(changed_ns(&meta).min(changed_ns(&parent)))
@@ -53,6 +56,21 @@ pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -
         true
     }));
     latest.get()
+}
+
+/// When a root last became another directory, as far as this boot's daemons have seen. It may wait for a disk.
+pub(super) fn last_swap(root: &Path) -> u64 {
+    // What is bound may have been swapped with a directory above it, which cannot be seen from here.
+    let shows_date = || !resolve(root, |_, _| true).ancestors().any(mounts::is_bound);
+    mounts::note_root(root, || {
+        shows_date().then(|| last_redirected(root, |_| true))
+    })
+}
+
+/// Records which directories these are, on a thread since one may hang. Call it after [`mounts::follow_mounts`].
+pub fn note_roots(roots: Vec<PathBuf>) -> io::Result<()> {
+    let note = move || roots.iter().for_each(|root| _ = last_swap(root));
+    thread::Builder::new().spawn(note).map(drop)
 }
 
 /// `step` is shown the path after each link.

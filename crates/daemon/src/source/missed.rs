@@ -107,7 +107,7 @@ impl Call {
         let look = || {
             let is_clients = |it: &Path| roots.contain(it) && !self.is_trusted;
             links::last_redirected(path, is_clients)
-                .max(roots.above(path).map_or(0, mounts::last_swap))
+                .max(roots.above(path).map_or(0, links::last_swap))
         };
         let known = &file.redirected_ns[usize::from(self.is_trusted)];
         match *known.get_or_init(look) > self.at + DATE_SLACK {

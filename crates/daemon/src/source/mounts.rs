@@ -10,7 +10,7 @@ mod points;
 mod steps;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
@@ -32,6 +32,8 @@ use crate::clock;
 const DIRECTORIES: [&str; 3] = ["/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/btrfs"];
 const MOUNTINFO: &str = "/proc/self/mountinfo";
 const BTRFS_IOC_FS_INFO: libc::Ioctl = 0x8400_941f_u32 as _;
+/// In place of the inode of a root that has yet to be found.
+const UNSEEN: u64 = 0;
 
 /// Names this boot of the machine. Without the kernel's name, no earlier daemon is taken to share it.
 pub(super) static BOOT: LazyLock<String> = LazyLock::new(|| {
@@ -169,26 +171,41 @@ pub(super) fn is_bound(path: &Path) -> bool {
     current().points.is_bound(path)
 }
 
-/// When a root was last seen to have become another directory, as in [`last_change`]. It may wait for a disk.
-pub(super) fn last_swap(root: &Path) -> Nanos {
-    let Ok(inode) = root.metadata().map(|it| it.ino()) else {
-        return 0;
+/// Records which directory a root is, and gives when it became that, as in [`last_change`]. A difference is dated now,
+/// unless `date` knows better. It may wait for a disk.
+pub(super) fn note_root(root: &Path, date: impl FnOnce() -> Option<Nanos>) -> Nanos {
+    // Btrfs repeats its inode numbers in each subvolume, which has a device with no driver.
+    let number = |it: Metadata| match major(it.dev()) {
+        0 => it.ino() ^ it.dev().rotate_left(32),
+        _ => it.ino(),
     };
-    let roots = &mut TABLE.lock().unwrap().roots;
-    let seen = (roots.entry(root.to_string_lossy().into())).or_insert((inode, 0));
-    if seen.0 != inode {
-        *seen = (inode, clock::kernel_time().as_nanos() as Nanos);
-    }
-    seen.1
+    let (found, name) = (
+        root.metadata().map_or(UNSEEN, number),
+        root.to_string_lossy(),
+    );
+    let seen = TABLE.lock().unwrap().roots.get(&*name).copied();
+    let since = match seen {
+        Some((number, since)) if found == number || found == UNSEEN => return since,
+        Some(_) => date().unwrap_or_else(|| clock::kernel_time().as_nanos() as Nanos),
+        None => 0,
+    };
+    let mut table = TABLE.lock().unwrap();
+    let seen = table.roots.entry(name.into()).or_default();
+    let since = since.max(seen.1);
+    *seen = (found, since);
+    drop(table);
+    update_record();
+    since
 }
 
-/// Records which directories these are, on a thread since one may hang. Call it after [`follow_mounts`].
-pub fn note_roots(roots: Vec<PathBuf>) -> io::Result<()> {
-    let note = move || {
-        roots.iter().for_each(|root| _ = last_swap(root));
-        update_record();
-    };
-    std::thread::Builder::new().spawn(note).map(drop)
+/// Has those of these roots that are new dated when they are first seen, as if they had been missing until then.
+pub fn expect_roots<'a>(roots: impl Iterator<Item = &'a PathBuf>) {
+    let mut table = TABLE.lock().unwrap();
+    for root in roots {
+        (table.roots.entry(root.to_string_lossy().into())).or_insert((UNSEEN, 0));
+    }
+    drop(table);
+    update_record();
 }
 
 /// What has happened to this machine since some moment.
