@@ -9,4 +9,6 @@
 **Fix.** Making a map does move the access time, if that is not yet later than the file's last change. So on tmpfs only such an unread file is sent. The daemon's own reads leave that time alone, where it may ask for that.
 A sound file that somebody has read now fails a missed call. Refusing all of tmpfs would also catch a program that maps with `O_NOATIME`, but would fail every missed call there.
 
+**Left.** A store through such a map moves no time, and once its writer has gone the file is the one that the same store before the call would have left. So only that refusal would do, and we chose to keep sending sound files.
+
 **Test.** `bytes/missed_call_sends_later_mapped_bytes.py`. `bytes/missed_call_sends_map_without_access_time.py` is expected to fail.

@@ -14,3 +14,5 @@ At first that held for every call from before the upgrade. A tester then swapped
 **Cost.** Those calls keep 0.5.0's blind spots. [The manual](../../docs/upgrades.md) promises no fix before the upgrade has ended. A restart of the machine loses the record, and the full rules then apply.
 
 **Tests.** `upgrade_hides_swapped_directory.py` and `upgrade_of_sender_fails_running_coflow.py`.
+
+**Tests of what is left,** expected to fail: `bytes/upgrade_hides_swap_of_opened_source.py` and `stopping/upgrade_of_sender_fails_source_on_tmpfs.py`. Each could be fixed only by the other's fault: a refusal of sound files in busy directories, or trust in a file on tmpfs that a map may have changed.

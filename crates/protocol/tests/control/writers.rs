@@ -267,6 +267,24 @@ fn nor_does_it_outlast_the_wait_of_a_later_steward() {
 }
 
 #[test]
+fn ready_waits_for_a_late_source_that_is_being_read_during_its_call() {
+    let mut cluster = Cluster::new(6);
+    cluster.written.insert("data-1".into(), 3 * SECOND);
+    let (id, mut batch) = (cluster.id(), shuffle(&[1], &[2]));
+    batch.groups[0].senders[0].late = true;
+    cluster.ok(0, id, open());
+    let request = cluster.start(0, id, Call::Add { number: 0, batch });
+    let is_logged = |cluster: &mut Cluster| {
+        cluster.sleep(SECOND);
+        let answer = cluster.call(1, id, Call::LogSums(Nanos::MAX));
+        matches!(answer, Response::Logged(true))
+    };
+    assert!(!is_logged(&mut cluster));
+    await_answer(&mut cluster, request);
+    assert!((0..2).any(|_| is_logged(&mut cluster)));
+}
+
+#[test]
 fn the_wait_for_a_sender_starts_when_the_keepers_have_chosen_its_work() {
     for (is_reroute, seconds) in [(false, 3), (true, 3), (false, 12), (true, 12)] {
         let mut cluster = Cluster::new(6);

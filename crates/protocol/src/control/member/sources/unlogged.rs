@@ -17,9 +17,21 @@ impl Sources {
         }
     }
 
+    /// Whether a late source that was named `by` then has no sum, and is in an opening that the driver's wait for a
+    /// `ready` does not cover: one during its call, whose digests may not count, or a second one.
+    fn has_unsettled(&self, by: Nanos) -> bool {
+        let own = &*self.own;
+        let checking = own.checking.iter().map(|it| &own.sources[&it.1]);
+        let reopening = own.sources.values().take_while(|_| own.reopening > 0);
+        (checking.filter(|it| it.call.is_some()))
+            .chain(reopening.filter(|it| it.fingerprint.is_some()))
+            .filter(|it| it.late && it.named_at <= by && it.is_opening())
+            .any(|it| it.content().is_none() && !it.declares_crc())
+    }
+
     /// Asks for all to be logged. Returns whether those are that had been asked for `by` then.
     pub fn log_sums(&mut self, now: Nanos, by: Nanos) -> bool {
-        let mut are_logged = true;
+        let mut are_logged = !self.has_unsettled(by);
         if let Some(own) = self.own.made() {
             own.unlogged.edit(|all| {
                 for (&first, (sum, asked_at)) in all {
