@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """A6, and lost-hosts.md: "A coflow waits 60 s for a silent host, and then fails."
 
 An ordinary coflow's flow is saved, and its source is deleted. Its receiver dies and is rerouted, and the coflow is sealed.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """B6: a former receiver's copy stands in for a missing source.
 
 An open ordinary coflow's flow is saved, and its source is deleted. Its receiver is rerouted, and the stand-in gets the flow

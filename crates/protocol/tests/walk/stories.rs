@@ -152,6 +152,60 @@ fn a_missing_source_fails_its_coflow_if_no_former_copy_can_come() {
 }
 
 #[test]
+fn it_fails_as_soon_as_a_dead_former_receiver_is_lost() {
+    let mut w = after(Open, &[Reinstall(Sender)]);
+    w.c.kill(R);
+    w.c.sleep(20 * SECOND);
+    w.take(Reroute).unwrap();
+    w.c.sleep(30 * SECOND);
+    assert_eq!(w.c.ok(0, w.id, Call::Status).verdict, None);
+    w.c.sleep(17 * SECOND);
+    let verdict = w.c.ok(0, w.id, Call::Status).verdict;
+    assert!(matches!(verdict, Some(Verdict::Failed(_))), "{verdict:?}");
+}
+
+/// A former copy has stood in for the source of `S`.
+fn with_waiver() -> World {
+    let mut w = after(Open, &[]);
+    w.c.files.insert(format!("data-{S}"), None);
+    w.take(Reroute).unwrap();
+    w.c.sleep(5 * SECOND);
+    w
+}
+
+#[test]
+fn a_source_that_nobody_needs_fails_no_later_batch() {
+    let mut w = with_waiver();
+    w.take(Add).unwrap();
+    completes(w);
+}
+
+#[test]
+fn nor_does_it_hide_a_later_batchs_missing_source() {
+    let mut w = with_waiver();
+    w.c.files.insert("data-0".into(), None);
+    w.take(Add).unwrap();
+    w.c.sleep(5 * SECOND);
+    let Some(Verdict::Failed(error)) = w.c.ok(0, w.id, Call::Status).verdict else {
+        panic!("it has not failed");
+    };
+    assert_eq!(error.code, Code::SourceMissing);
+}
+
+#[test]
+fn it_counts_again_if_its_flow_is_lost_during_a_later_batch() {
+    let mut w = with_waiver();
+    w.c.hung.insert(S);
+    w.take(Add).unwrap();
+    w.c.replace(R);
+    w.c.replace(STAND_IN);
+    w.c.hung.clear();
+    w.c.sleep(20 * SECOND);
+    let verdict = w.c.ok(0, w.id, Call::Status).verdict;
+    assert!(matches!(verdict, Some(Verdict::Failed(_))), "{verdict:?}");
+}
+
+#[test]
 fn a_sources_loan_ends_if_its_open_coflow_has_lost_or_handed_over_the_flow() {
     for is_lost in [true, false] {
         let mut w = after(Open, &[]);

@@ -332,6 +332,9 @@ pub struct Report {
     /// It may be left out if it says nothing, until the coflow fails or its flows are to be read back.
     #[n(16)]
     pub upkeep: Option<Upkeep>,
+    /// If the fault is a missing source: each batch that has one, in order.
+    #[n(17)]
+    pub missing_in: Option<Vec<u32>>,
 }
 
 /// How a holder's disks stand.

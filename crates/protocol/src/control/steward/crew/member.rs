@@ -114,7 +114,7 @@ impl MemberView {
 
     pub(super) fn has_sent(&self) -> bool {
         let is_waived =
-            self.waiver.as_ref().is_some_and(|it| it.is_settled) && self.unnoted.is_empty();
+            self.waiver.as_ref().is_some_and(|it| it.is_settled()) && self.unnoted.is_empty();
         self.is_settled
             || ((is_waived || (self.has_opened() && !self.sending)) && !self.owes_check())
     }
@@ -191,7 +191,12 @@ impl MemberView {
         self.routed = self.routed.max(shares::routed(parts));
         self.sending |= self.sends > 0 && parts.iter().any(|part| !part.sends.is_empty());
         if parts.iter().any(|part| !part.sends.is_empty()) {
-            (self.may_have_delivered, self.waiver) = (false, None);
+            self.may_have_delivered = false;
+            if let Some(waiver) = &mut self.waiver {
+                waiver.note_need(parts.iter().map(|it| it.batch));
+            }
+            let is_reroute = parts.iter().any(|it| it.change.is_some());
+            (self.waiver).take_if(|it| is_reroute || !it.hinders_nothing());
         }
         self.busy_serial = self.serial + 1;
         self.shared = upto;

@@ -10,14 +10,59 @@ use crate::request::{Code, Error};
 
 pub struct Waiver {
     fault: Error,
-    /// Every flow has been saved since the sender was last asked for one.
-    pub is_settled: bool,
+    /// The batches whose sources are missing, if the sender says.
+    batches: Option<Vec<u32>>,
+    need: Need,
+}
+
+/// What the sender has been asked for since every flow was last saved.
+#[derive(PartialEq, Eq)]
+enum Need {
+    Nothing,
+    /// Only flows of batches that have all their sources.
+    Others,
+    Any,
+}
+
+impl Waiver {
+    pub fn is_settled(&self) -> bool {
+        self.need == Need::Nothing
+    }
+
+    /// Whether the sender can send all that is now wanted of it.
+    pub fn hinders_nothing(&self) -> bool {
+        self.need == Need::Others
+    }
+
+    /// The sender is asked for flows of these batches.
+    pub fn note_need(&mut self, mut batches: impl Iterator<Item = u32>) {
+        let are_others = (self.batches.as_ref())
+            .is_some_and(|missing| batches.all(|it| missing.binary_search(&it).is_err()));
+        self.need = match are_others && self.need != Need::Any {
+            true => Need::Others,
+            false => Need::Any,
+        };
+    }
+
+    fn covers(&self, batches: &Option<Vec<u32>>) -> bool {
+        (self.batches.as_ref().zip(batches.as_ref()))
+            .is_some_and(|(own, theirs)| theirs.iter().all(|it| own.binary_search(it).is_ok()))
+    }
 }
 
 impl Crew {
     /// Takes a fault that a member reports.
-    pub(super) fn hear_fault(&mut self, cx: &Context, at: usize, fault: Error) {
-        let was_sent = self.members[at].may_have_delivered
+    pub(super) fn hear_fault(
+        &mut self,
+        cx: &Context,
+        at: usize,
+        fault: Error,
+        batches: Option<Vec<u32>>,
+    ) {
+        let waiver = &mut self.members[at].waiver;
+        waiver.take_if(|it| it.hinders_nothing() && !it.covers(&batches));
+        let was_sent = waiver.as_ref().is_some_and(|it| it.covers(&batches))
+            || self.members[at].may_have_delivered
             || self
                 .members
                 .iter()
@@ -28,10 +73,13 @@ impl Crew {
             && member.unnoted.is_empty()
             && !member.owes_check()
         {
-            if member.waiver.is_none() {
+            if let Some(waiver) = &mut member.waiver {
+                waiver.batches = batches;
+            } else {
                 member.waiver = Some(Box::new(Waiver {
                     fault,
-                    is_settled: false,
+                    batches,
+                    need: Need::Any,
                 }));
                 self.seek_relays(cx);
             }
@@ -60,13 +108,18 @@ impl Crew {
         let (are_saved, are_covered) = (lacking.peek().is_none(), lacking.all(may_get_them));
         let mut faults = Vec::new();
         for member in &mut self.members {
+            let owes_check = member.owes_check();
             match &mut member.waiver {
                 // Only its source could settle which version is right.
                 Some(waiver) if member.is_questioned => {
                     faults.push((member.host, waiver.fault.clone()))
                 }
-                Some(waiver) if are_saved => waiver.is_settled = true,
-                Some(waiver) if !are_covered && !waiver.is_settled => {
+                // A sender with a fault never ends a check.
+                Some(waiver) if owes_check && waiver.hinders_nothing() => {
+                    faults.push((member.host, waiver.fault.clone()))
+                }
+                Some(waiver) if are_saved => waiver.need = Need::Nothing,
+                Some(waiver) if !are_covered && waiver.need == Need::Any => {
                     faults.push((member.host, waiver.fault.clone()));
                 }
                 _ => {}

@@ -91,6 +91,8 @@ pub struct Holders {
     needs_relays: bool,
     /// Until then, a place that cannot be sure of its list may yet stand in for that.
     awaits_disks_until: Nanos,
+    /// The silent places that may yet stand in for a missing source.
+    awaited: BTreeSet<Place>,
     /// The receivers for which the last such search has found some flow nowhere.
     unrelayed: BTreeSet<HostId>,
 }
@@ -401,6 +403,7 @@ impl Crew {
         if is_rerouted && record.verdict.is_none() {
             self.stop_standing_in(cx, log);
         }
+        self.review_awaited(cx, record);
         let needs_relays = std::mem::take(&mut self.holders_mut().needs_relays);
         if (is_rerouted || needs_relays) && record.verdict.is_none() {
             self.stand_in_for_senders(cx, log, |_| true);

@@ -168,10 +168,10 @@ impl Crew {
         if self.holders.is_none() || self.batches.is_some() {
             return;
         }
-        let silent = self
-            .members
-            .iter()
-            .filter(|it| it.sends > 0 && (it.waiver.is_some() || !answers(cx, it.host)));
+        let silent = self.members.iter().filter(|it| {
+            let lacks_source = it.waiver.as_ref().is_some_and(|it| !it.hinders_nothing());
+            it.sends > 0 && (lacks_source || !answers(cx, it.host))
+        });
         let silent = Vec::from_iter(silent.map(|it| it.host));
         let lots = (!silent.is_empty())
             .then(|| self.flows_of(log, &silent))
@@ -190,6 +190,23 @@ impl Crew {
             holders.needs_relays = true;
             holders.awaits_disks_until = cx.now() + cx.config().host_timeout;
             holders.unrelayed.clear();
+        }
+    }
+
+    /// Has the search repeated once a silent place that it has counted on is back, or lost.
+    pub(super) fn review_awaited(&mut self, cx: &Context, record: &Record) {
+        for place in std::mem::take(&mut self.holders_mut().awaited) {
+            if record.verdict.is_some() {
+                return;
+            } else if answers(cx, place.host)
+                || cx.is_lost(place.host)
+                || self.is_void(cx, record, place)
+            {
+                self.holders_mut().needs_relays = true;
+            } else {
+                self.holders_mut().awaited.insert(place);
+                self.holders_mut().look_again(cx, place.lot);
+            }
         }
     }
 
@@ -283,6 +300,10 @@ impl Crew {
             else {
                 if !cx.is_lost(host) {
                     flows.iter().for_each(|it| _ = lacking.remove(it));
+                    if search.question.is_none() && self.has_waivers && !answers(cx, host) {
+                        self.holders_mut().awaited.insert(place);
+                        self.holders_mut().look_again(cx, place.lot);
+                    }
                 }
                 unknown.push((flows, out_of_reach(host), cx.is_lost(host)));
                 continue;
