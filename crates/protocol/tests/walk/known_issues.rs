@@ -25,8 +25,14 @@ fn a_host_leaves_an_open_coflow_with_two_copies() {
 
 #[test]
 #[should_panic = "it must stay"]
-fn a_rerouted_receiver_leaves_an_open_ordinary_coflow() {
-    receiver_leaves(after(Open, &[Reroute]));
+fn a_partly_rerouted_receiver_leaves_an_open_ordinary_coflow() {
+    let mut w = after(Open, &[Add]);
+    let mut call = reroute(0, R, STAND_IN);
+    if let Call::Reroute { reroute, .. } = &mut call {
+        reroute.receivers[0].flow = w.saved.first().copied();
+    }
+    assert!(w.call(call));
+    receiver_leaves(w);
 }
 
 #[test]

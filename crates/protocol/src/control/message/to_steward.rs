@@ -101,6 +101,19 @@ pub struct Excuse {
     /// Unless the coflow is complete, it holds only while the member's flows have this [sum](Report::held).
     #[n(1)]
     pub held: Digest,
+    /// In an open ordinary coflow: all its flows were rerouted, and their new receivers have read them back.
+    #[n(2)]
+    pub is_succeeded: Option<bool>,
+}
+
+impl Excuse {
+    pub fn new(number: u32, held: Digest) -> Self {
+        Self {
+            number,
+            held,
+            is_succeeded: None,
+        }
+    }
 }
 
 /// A sender's request to leave with its sources.

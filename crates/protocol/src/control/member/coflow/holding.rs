@@ -55,7 +55,11 @@ impl Member {
             (_, Some(batches)) => {
                 self.has_batches_left(cx) || (excuse.is_none() && batches.has_handed_on())
             }
-            (_, None) => self.lacks_flows() || is_busy || !is_handed_over,
+            (_, None) => {
+                let is_succeeded =
+                    self.incoming.is_empty() && excuse.is_some_and(|it| it.is_succeeded.is_some());
+                self.lacks_flows() || is_busy || !(is_handed_over || is_succeeded)
+            }
         }
     }
 

@@ -162,10 +162,11 @@ impl Crew {
             .member(place.host)
             .filter(|_| place.ticket == record.ticket);
         if let Some(former) = member.filter(|it| it.has_former_copies && it.receives == 0) {
-            let held = *former
-                .held
-                .as_deref()
-                .filter(|_| record.failure().is_some())?;
+            let held = match record.verdict {
+                Some(Verdict::Complete) => return None,
+                Some(Verdict::Failed(_)) => *former.held.as_deref()?,
+                None => Digest::default(),
+            };
             let wish = Wish {
                 place,
                 is_of_formers: true,
@@ -216,13 +217,21 @@ impl Crew {
                 leaver.number,
             );
             let member = self.member(host).expect("a leaver is a member");
+            let is_succeeded = held.is_some()
+                && record.verdict.is_none()
+                && member.receives == 0
+                && member.has_former_copies;
             let held = match held {
                 None if record.hands_over() && member.receives > 0 => None,
                 held => Some(held.unwrap_or_default()),
             };
             let is_heard = record.verdict.is_some() || self.has_last_word_of(host, record.tip.len);
             let (number, held) = (leaver.number, held.filter(|_| leaver.open == 0 && is_heard));
-            let excuse = held.map(|held| Excuse { number, held });
+            let excuse = held.map(|held| Excuse {
+                number,
+                held,
+                is_succeeded: is_succeeded.then_some(true),
+            });
             let word = Some((excuse, member.brief_serial));
             let is_old = leaver.asked_at + shelf_life(cx, leaver.repeats) < cx.now();
             if excuse.is_some() && leaver.told != word && is_old && !leaver.pledges.is_empty() {
@@ -266,7 +275,7 @@ impl Crew {
             let view = &mut self.holders_mut().lots.entry(name).or_default().copies[at];
             let excuse = number
                 .zip(held)
-                .map(|(number, held)| Excuse { number, held });
+                .map(|(number, held)| Excuse::new(number, held));
             if std::mem::replace(&mut view.excuse, excuse) != excuse {
                 cx.tell_member(
                     host,

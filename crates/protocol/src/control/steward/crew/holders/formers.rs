@@ -32,7 +32,7 @@ impl Crew {
             {
                 let held = Digest::default();
                 let clearance = self.clear(cx, (log, record), wish, Cover::Succeeded);
-                let excuse = clearance.map(|_| Excuse { number, held });
+                let excuse = clearance.map(|_| Excuse::new(number, held));
                 let word = excuse.and(Some(number));
                 if std::mem::replace(&mut self.members[at].excused_departure, word) != word {
                     cx.tell_member(host, ticket, ToMember::Excused(excuse));
