@@ -14,4 +14,4 @@
 
 **Wrong guess.** The first script demanded a wait for as long as the steward was paused. Another steward takes over and moves the flows, so it now reads them instead.
 
-**Left.** By reading, such a host learns that it is a coflow's *sender* only from the steward, and does not wait for the holders' word on a coflow that it has yet to hear of.
+[A sender's part](sender-without-journal-leaves-early.md) was fixed later.

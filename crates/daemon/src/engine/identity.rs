@@ -36,6 +36,8 @@ pub struct Identity {
     pub machine: Machine,
     /// The operator's host list, or the hosts that a seed named when this one joined.
     pub list: HostList,
+    /// This start has made the key.
+    pub is_new: bool,
 }
 
 /// A reloaded host list has lost the lines of these members.
@@ -76,6 +78,7 @@ impl Identity {
             machine: describe(config, join, &keys, peer.map(|it| it.address))?,
             keys,
             list,
+            is_new: false,
         }))
     }
 
@@ -97,6 +100,7 @@ impl Identity {
             keys,
             machine,
             list,
+            is_new: false,
         })
     }
 
@@ -109,7 +113,8 @@ impl Identity {
         let (join, key_file) = (config.join.as_ref(), &config.key_file);
         let join = join.context("the configuration has no [join]")?;
         join.token()?;
-        if !key_file.exists() {
+        let is_new = !key_file.exists();
+        if is_new {
             files::create_dir(key_file.parent().unwrap_or(key_file))?;
             PrivateKeys::from(PrivateKey::generate()).replace_file(key_file)?;
         }
@@ -128,7 +133,8 @@ impl Identity {
             None => Err(first),
         })?;
         files::replace(&contacts_file(key_file), &list, |_| files::PRIVATE)?;
-        Self::load(config)?.context("the seed's answer lacks this host")
+        let identity = Self::load(config)?.context("the seed's answer lacks this host")?;
+        Ok(Self { is_new, ..identity })
     }
 
     /// A host that has joined knows its line among its contacts by its key, so that line follows a new one.

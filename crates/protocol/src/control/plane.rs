@@ -159,7 +159,15 @@ impl Plane {
     /// A disk that may have had later records was given up unread. Give it before any other event, or else just
     /// before [`Self::handle_all_disks_read`].
     pub fn handle_lost_journal(&mut self, now: Nanos) {
-        self.control(now, |it, _| it.keeper.on_lost_journal(&mut it.cx));
+        self.control(now, |it, _| {
+            it.cx.await_roles();
+            it.keeper.on_lost_journal(&mut it.cx)
+        });
+    }
+
+    /// The host's key was made in this start, so no coflow can have named it. Give it before any other event.
+    pub fn handle_first_start(&mut self) {
+        self.control.cx.note_newcomer();
     }
 
     /// An operator has said that no later state of this host's disks is to be expected.

@@ -23,6 +23,27 @@ fn a_restarted_sender_does_not_leave_on_an_earlier_read_back() {
 }
 
 #[test]
+fn a_sender_that_has_lost_its_journal_does_not_leave_before_a_steward_tells_it() {
+    for restarts in [false, true] {
+        let mut w = after(Complete, &[]);
+        w.c.disks.get_mut(&R).unwrap().flows.pop_first();
+        w.c.kill(STEWARD);
+        w.c.replace(S);
+        if restarts {
+            w.c.sleep(200 * MILLISECOND);
+            w.c.boot(S);
+        }
+        w.set_moving(S, true);
+        assert!((0..2).any(|_| w.may_stop(S)));
+        assert_eq!(w.check_copies(), Ok(()), "{restarts}");
+        w.set_moving(S, false);
+        w.c.boot(S);
+        w.set_moving(S, true);
+        assert!(w.may_stop(S), "the wait is over for good");
+    }
+}
+
+#[test]
 fn an_open_coflows_sender_does_not_leave_on_a_dead_receivers_word() {
     let mut w = after(Open, &[]);
     w.set_moving(S, true);
@@ -260,6 +281,24 @@ fn a_stand_in_that_was_away_at_its_reroute_is_soon_sent_the_former_copy() {
         w.c.sleep(8 * SECOND);
         assert!(w.holders_of(*w.saved.first().unwrap()).contains(&STAND_IN));
         completes(w);
+    }
+}
+
+#[test]
+fn a_rerouted_receiver_leaves_an_open_ordinary_coflow() {
+    let w = after(Open, &[Reroute, Leave(Receiver)]);
+    assert_eq!((w.find(Receiver), w.check_copies()), (None, Ok(())));
+    completes(w);
+}
+
+#[test]
+fn it_stays_while_its_successor_is_silent_or_has_not_read_the_flows_back() {
+    let mishaps: [fn(&mut World); 2] = [|w| w.c.kill(STAND_IN), |w| w.c.reread_time = 600 * SECOND];
+    for mishap in mishaps {
+        let mut w = after(Open, &[Reroute]);
+        mishap(&mut w);
+        w.set_moving(R, true);
+        assert!(!w.may_stop(R));
     }
 }
 

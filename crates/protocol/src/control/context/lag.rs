@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
 
+use super::roles::Roles;
 use super::{Context, Timer};
 use crate::control::chain::{GroupId, Progress, Restore, Token};
 use crate::control::disk::{self, Found, Key};
@@ -44,6 +45,7 @@ pub struct Lag {
     pub rounds_asked: u64,
     /// The root has answered in this boot.
     pub has_heard_root: bool,
+    pub roles: Roles,
 }
 
 /// An operator's word that the chain is to go on from here, until the root has recorded that.
@@ -56,13 +58,16 @@ pub struct Acceptance {
     follows_ms: u64,
 }
 
-/// The [envelope](disk::Stored) under [`Key::Chain`]. It has one more field, since 0.5.0 refuses a new key.
+/// The [envelope](disk::Stored) under [`Key::Chain`]. It has more fields, since 0.5.0 refuses a new key.
 #[derive(Encode, Decode)]
 pub struct StoredChain {
     #[n(0)]
     pub snapshot: Packed,
     #[n(2)]
     pub acceptance: Option<Acceptance>,
+    /// See [`Context::may_lack_roles`].
+    #[n(3)]
+    pub may_lack_roles: Option<bool>,
 }
 
 impl Lag {
@@ -71,7 +76,10 @@ impl Lag {
         let stored = found
             .value(Key::Chain)
             .and_then(codec::decode::<StoredChain>);
+        let mut roles = Roles::default();
+        roles.is_stored = (stored.as_ref()).is_some_and(|it| it.may_lack_roles.is_some());
         Self {
+            roles,
             acceptance: stored
                 .and_then(|it| it.acceptance)
                 .filter(|_| !boot.is_copy),
@@ -109,6 +117,9 @@ impl Context {
 
     /// With a current chain, the keeper has noted a loss in all of its groups.
     pub fn review_loss(&mut self) {
+        if self.has_lost_roles() {
+            self.await_roles();
+        }
         self.lag.has_lost_state &= self.is_copy || self.is_behind() || !self.lag.has_heard_root;
     }
 

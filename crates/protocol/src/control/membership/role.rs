@@ -179,6 +179,12 @@ impl Membership {
         }
     }
 
+    pub fn store_end_of_wait_for_roles(&mut self, cx: &mut Context) {
+        if cx.lag.roles.is_stored && !cx.may_lack_roles() {
+            self.replica.store_snapshot(cx, cx.chain().epoch(), None);
+        }
+    }
+
     pub fn put_off(&mut self, steward: HostId) {
         self.put_off.insert(steward);
     }
