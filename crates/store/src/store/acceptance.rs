@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use super::{amend, commit_everywhere};
 use crate::catalog::history::Header;
 use crate::errand;
 use crate::event::Event;
 use crate::index::VolumeId;
 use crate::journal::restore::Restore;
 use crate::storage::Storage;
-use crate::store::{amend, commit_everywhere};
 
 /// How long a disk may take to list its files, and the owner to confirm the store.
 const PATIENCE_SECONDS: u32 = 5;
