@@ -1,4 +1,4 @@
-# A disk that 0.5.0 removed bars undecided coflows at the next upgrade (open)
+# A disk that 0.5.0 removed bars undecided coflows at the next upgrade
 
 **Found by** the tester of the fixes to copies and membership.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by the tester's reading. 4263f04a brought it in. 0.5.0 passes on the mark of an expected disk, and never clears it. `recovery/plan.rs` clears only those of disks that the newest journal still uses, so the host reports lost state.
 
-**Fix to try.** Tie the marks to the journal that this release wrote them in. If 0.5.0 has written since, drop those of disks that its journal no longer uses. A disk that 0.5.0 gave up unread would then go unnoticed, as it does under 0.5.0.
+**Fix.** A journal [says whether this release wrote it](disk-given-up-at-upgrade-gives-second-verdict.md). If 0.5.0 did, and no listed disk is missing, the old marks are dropped. A disk that 0.5.0 gave up unread then goes unnoticed, as it does under 0.5.0.
 
-**Test.** `disk_removed_under_old_release_bars_open_coflows.py`, which is expected to fail.
+**Test.** `disk_removed_under_old_release_bars_open_coflows.py`.

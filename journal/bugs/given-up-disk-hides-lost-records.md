@@ -13,9 +13,8 @@ A first idea was to compare the disks that the last start had used. That forgets
 
 **Cost.** A lone keeper's undecided coflows answer `conflict`, even if the disk had nothing new. The disk that is left cannot know whether the other went on without it.
 
-**What is left.** A disk that leaves the list before any start has missed it is not counted, as `unlisted_disk_lets_forgotten_batch_through.py` shows. The first version counted it, and one condition in `recovery/plan.rs` now exempts it.
-Without that, a lone host's open coflows cannot outlast disks that are listed in turns, which four scripts require: `receipt_passes_for_fork`, `disks_in_turns_drop_saved_batch`, `returned_disk_loses_verdict` and `returned_disk_leaves_stale_share`. Refusing would do, once those are replaced.
+**A disk that leaves the list** before any start has missed it was exempt at first, so that open coflows could outlast disks that are listed in turns. That let a forgotten batch through, and it now counts too. Four scripts have their disks take those turns under 0.5.0, and still check this release's merge.
 
-A coflow that only that disk had is `not_found`. Keepers with mates note no loss, so a quorum that loses its latest disks at once is not noticed.
+Keepers with mates [note the loss too](quorum-starts-on-older-disks.md). A coflow that only that disk had is `not_found`.
 
-**Tests.** `given_up_disk_lets_forgotten_batch_through.py`, `a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up` and `a_removed_disk_is_not_missed`.
+**Tests.** `given_up_disk_lets_forgotten_batch_through.py`, `unlisted_disk_lets_forgotten_batch_through.py`, `a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up` and `a_removed_disk_is_not_missed`.

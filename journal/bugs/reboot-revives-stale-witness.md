@@ -1,4 +1,4 @@
-# A reboot makes a stale `witness` file count again (open)
+# A reboot makes a stale `witness` file count again
 
 **Found by** the tester of the fixes to copies and membership.
 
@@ -6,6 +6,8 @@
 
 **Cause,** by the tester's reading. It is what [the earlier fix](stale-witness-bars-second-upgrade.md) left. `is_outdated` needs `SOCKET.holds`, which is on tmpfs, while the file in `$STATE_DIRECTORY` lasts.
 
-**Fix to try.** Have this release mark the journals that it writes, and disregard the witness beside an unmarked journal with records that are later than the witness. A mere restore of an older backup has none, and must still wait.
+**Fix.** `$STATE_DIRECTORY` has a tripwire of its own. A start of 0.5.0 removes the marker of the mount point `/` there, and never heeds it. This release makes that file before it writes the witness, and keeps it. A witness without it does not count.
 
-**Test.** `reboot_revives_stale_witness.py`, which is expected to fail.
+To mark the journals instead would not tell a backup from 0.5.0 that has run since from one that was just put back.
+
+**Test.** `reboot_revives_stale_witness.py`.

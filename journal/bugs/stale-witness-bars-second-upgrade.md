@@ -11,6 +11,6 @@
 So the file also does not count once 0.5.0 has run on the host, since that has voted without asking it. 0.5.0 leaves one trace outside the disks: its start removes any file in `SOCKET.holds` that is no hold. The daemon keeps an empty `tripwire` there.
 The journal's time of change would not do, as a restore by `cp` renews it. Nor would the word of peers, which may all have gone back too.
 
-**What is left.** The trace goes with the socket's directory. If a reboot empties that between the two releases, and the root cannot answer, the file in `$STATE_DIRECTORY` still asks for `restore accept`.
+That trace goes with the socket's directory at a reboot, so `$STATE_DIRECTORY` has [another](reboot-revives-stale-witness.md).
 
 **Tests.** `stale_witness_bars_second_upgrade.py` and `stale_witness_bars_upgrade_just_after_restore.py`.

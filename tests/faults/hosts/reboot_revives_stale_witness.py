@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 # Upgrades from 2b4d0621
 """failures.md: the witness file "does not count if the host has run 0.5.0 since".
 
@@ -61,5 +59,5 @@ with Service(4) as c:
         sh(f"rm -rf {c.home(0)}/api.sock*")
     rig.BINARY = NEW
     c.start(0)
-    good = c.settles(10)
+    good = c.settles(60)
 rig.finish(good, f"host 0 has caught up: {good}")

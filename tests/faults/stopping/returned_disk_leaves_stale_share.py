@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Upgrades from 2b4d0621
 """Once faults are healed, every admitted coflow gets a verdict.
 
 A cluster of one host has two disks, and opens a coflow. With only the first on its list it takes batches 0 and 1. With only the second it takes batch 5. The
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import time
 
+import rig
 from rig import Cluster, finish
 
 if "FAULT_ISOLATED" not in os.environ:
@@ -34,6 +36,8 @@ def add(number):
 
 
 run("ip", "link", "set", "lo", "up")
+# Only 0.5.0 lets a lone host's open coflow go on when a disk has left the list.
+NEW, rig.BINARY = rig.BINARY, os.environ["TAGFLOW_OLD"]
 with Cluster(1) as c:
     disks = [c.dir + "/a", c.dir + "/b"]
     try:
@@ -54,6 +58,7 @@ with Cluster(1) as c:
         time.sleep(2)
         c.restart_with(disks, disks[1:], alone=True)
         add(5)
+        rig.BINARY = NEW
         if "--control" in sys.argv:
             time.sleep(2)
             c.restart_with(disks, disks)

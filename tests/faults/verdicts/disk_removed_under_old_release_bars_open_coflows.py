@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from 2b4d0621
 """upgrades.md: across a rollback and an upgrade, "saved flows, verdicts and unfinished coflows stay".
 

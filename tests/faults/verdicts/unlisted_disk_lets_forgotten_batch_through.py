@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """The case of given_up_disk_lets_forgotten_batch_through.py in which the dead disk leaves `storage.dir` before any start misses it."""
 
 import runpy

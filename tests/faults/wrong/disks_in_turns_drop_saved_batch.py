@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Upgrades from 2b4d0621
 """CHANGELOG: "disks that take turns lose no flow and no verdict". P2: complete only if every flow is saved.
 
 A cluster of one host has two disks, and opens a coflow. With only the first on its list it takes batch 0, and with only the second batch 1. Both are saved and read.
@@ -10,6 +11,7 @@ import subprocess
 import sys
 import time
 
+import rig
 from rig import Cluster, finish
 
 if "FAULT_ISOLATED" not in os.environ:
@@ -33,6 +35,8 @@ def add(number):
 
 
 run("ip", "link", "set", "lo", "up")
+# Only 0.5.0 lets a lone host's open coflow go on when a disk has left the list.
+NEW, rig.BINARY = rig.BINARY, os.environ["TAGFLOW_OLD"]
 with Cluster(1) as c:
     disks = [c.dir + "/a", c.dir + "/b"]
     try:
@@ -51,6 +55,7 @@ with Cluster(1) as c:
         )
         add(1)
         time.sleep(2)
+        rig.BINARY = NEW
         c.restart_with(disks, disks)
         time.sleep(4)
         c.call(0, "POST", url + "/seal")

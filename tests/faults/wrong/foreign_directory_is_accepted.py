@@ -2,7 +2,7 @@
 # Mechanism: the store's files
 """A daemon refuses to start on "another store's directory", and names it.
 
-A host of two disks is first started while one cannot be used, and saves a flow on the other. The missing disk is then replaced
+A host of two disks is first started while one cannot be used. It gives that up, and saves a flow on the other. The missing disk is then replaced
 with one that host 1 of an earlier cluster has used. The daemon must refuse it, and the flow must survive.
 With --control both disks work at the first start."""
 
@@ -12,6 +12,7 @@ import shutil
 import sys
 import time
 
+from addressed import Site
 from rig import Cluster, finish
 
 
@@ -31,7 +32,7 @@ def has(directory, data):
 
 
 OURS, THEIRS = os.urandom(200_000), os.urandom(200_000)
-with Cluster(4) as earlier, Cluster(4) as c:
+with Cluster(4) as earlier, Site(4) as c:
     earlier.boot()
     for _ in range(3):
         earlier.kill(1)
@@ -41,6 +42,7 @@ with Cluster(4) as earlier, Cluster(4) as c:
     first, second = c.dir + "/a/d", c.dir + "/b/d"
     if "--control" not in sys.argv:
         os.symlink(c.dir + "/absent/disk", c.dir + "/b")
+    c.await_founding = lambda: None
     c.boot(
         lambda host, text: (
             text.replace('dir = "data"', 'dir = ["%s", "%s"]' % (first, second))
@@ -48,7 +50,9 @@ with Cluster(4) as earlier, Cluster(4) as c:
             else text
         )
     )
-    time.sleep(2)
+    if "--control" not in sys.argv:
+        assert c.command(1, "disk", "remove", "--give-up", second)
+    assert c.settled()
     url = move(c, OURS)
     time.sleep(2)
     c.kill(1)

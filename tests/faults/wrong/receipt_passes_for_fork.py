@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Upgrades from 2b4d0621
 """The changelog: disks that take turns fail a lone host's coflow only if it "took different batches" with each.
 A lone host with two disks has an open coflow with one saved batch. It runs for 4 s with only the second disk on its list, and gets no call. With only the
 first it then takes another batch. With both disks back the coflow is sealed, and must complete with both batches. With `--control` the first batch comes
@@ -9,6 +10,7 @@ import re
 import sys
 import time
 
+import rig
 from rig import Cluster, finish
 
 CONTROL = "--control" in sys.argv
@@ -30,6 +32,8 @@ def add(number):
 
 
 data = [os.urandom(50_000) for _ in range(2)]
+# Only 0.5.0 lets a lone host's open coflow go on when a disk has left the list.
+NEW, rig.BINARY = rig.BINARY, os.environ["TAGFLOW_OLD"]
 with Cluster(1) as c:
     c.boot(lambda host, text: text.replace('dir = "data"', 'dir = ["a", "b"]'))
     url = c.submit(0, {"open": True})[0]
@@ -43,6 +47,7 @@ with Cluster(1) as c:
         add(0)
     add(1)
     time.sleep(4)
+    rig.BINARY = NEW
     restart_on("a", "b")
     c.call(0, "POST", url + "/seal")
     status = c.call(0, "GET", url + "?wait_ms=10000")[1]

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Upgrades from 2b4d0621
 """ "disks that take turns lose no flow and no verdict". Disks may return "at a start or while the daemon runs".
 
 A cluster of one host has two disks, and opens a coflow. With only the first disk on its list it takes a batch and a seal, and the coflow completes.
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import time
 
+import rig
 from rig import Cluster, finish
 
 if "FAULT_ISOLATED" not in os.environ:
@@ -34,6 +36,8 @@ def look():
 
 
 DATA = os.urandom(100_000)
+# Only 0.5.0 lets a lone host's open coflow go on when a disk has left the list.
+NEW, rig.BINARY = rig.BINARY, os.environ["TAGFLOW_OLD"]
 with Cluster(1) as c:
     disks = [c.dir + "/a", c.dir + "/b"]
     try:
@@ -57,6 +61,7 @@ with Cluster(1) as c:
             assert status < 300, body
         assert c.outcome(0, url, 20) == "complete" and look() == ("complete", "read")
         time.sleep(2)
+        rig.BINARY = NEW
         c.restart_with(disks, disks[1:])
         time.sleep(2)
         c.restart_with(disks, disks[1:])

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tagflow_protocol::control::Plane;
 use tagflow_protocol::control::membership::Progress;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos};
-use tagflow_store::Store;
+use tagflow_store::{Store, lacks_tripwire};
 
 use super::belonging::spawn;
 use crate::config::{Config, files, state_directories};
@@ -27,6 +27,7 @@ pub struct Witness {
     /// A thread that writes them has a clone.
     paths: Arc<[PathBuf]>,
     holds: PathBuf,
+    states: Vec<PathBuf>,
     /// What the files said at the start.
     pub found: Option<Progress>,
     /// The host has run 0.5.0 since, which votes without asking them, and records no accepted restore.
@@ -57,10 +58,15 @@ impl Witness {
         let later = |a: Progress, b| if a.is_behind(b) { b } else { a };
         let holds = config.api.socket.with_added_extension("holds");
         let tripwire = holds.join(TRIPWIRE).symlink_metadata();
+        let is_tripped =
+            holds.is_dir() && tripwire.is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        // A reboot empties the socket's directory, so each state directory has a tripwire too.
+        let lasting = Vec::from_iter(states.iter().filter(|it| it.join(NAME).exists()));
         Self {
-            is_outdated: holds.is_dir()
-                && tripwire.is_err_and(|it| it.kind() == ErrorKind::NotFound),
+            is_outdated: is_tripped
+                || (!lasting.is_empty() && lasting.iter().all(|it| lacks_tripwire(it))),
             holds,
+            states,
             found: all.iter().map(|it| it.0).reduce(later),
             is_of_this_boot: all.iter().any(|it| it.1),
             host,
@@ -95,7 +101,13 @@ impl Witness {
         if let Some((synced, _)) = self.unsynced.take_if(is_due) {
             self.written = Some(synced);
             let (paths, holds, host) = (self.paths.clone(), self.holds.clone(), self.host);
+            let states = self.states.clone();
             spawn(move || {
+                // First, since a file without one does not count.
+                for state in &states {
+                    let _ = std::fs::create_dir_all(state);
+                    tagflow_store::set_tripwire(state);
+                }
                 write(&paths, host, synced);
                 set_tripwire(&holds);
             });

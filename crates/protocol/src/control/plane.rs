@@ -152,8 +152,8 @@ impl Plane {
     }
 
     /// Each disk that was missing at boot has now brought its records, or been replaced.
-    pub fn handle_all_disks_read(&mut self) {
-        self.control.cx.missing_disk = None;
+    pub fn handle_all_disks_read(&mut self, now: Nanos) {
+        self.control(now, |it, _| it.keeper.on_all_disks_read(&mut it.cx));
     }
 
     /// A disk that may have had later records was given up unread. Give it before any other event, or else just

@@ -1,12 +1,14 @@
 //! Hosts whose disks may be behind with no mate to tell them: a lone one that lacks a disk, and copies.
 
-use tagflow_protocol::SECOND;
+use std::collections::BTreeMap;
+
 use tagflow_protocol::control::{Past, check_boot};
 use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
 
 use crate::cluster::*;
 use crate::membership::{await_handovers, change_list};
-use crate::moves::{admit, ask};
+use crate::moves::{admit, ask, return_disk};
 use crate::proof::{brisk, complete};
 use crate::restored::issue;
 
@@ -49,7 +51,7 @@ fn a_lone_host_votes_on_no_older_id_while_a_disk_is_missing() {
     }
     let issued = issue(&mut cluster, 0);
     cluster.ok(0, issued, open());
-    cluster.on(0, |host, _| host.handle_all_disks_read());
+    cluster.on(0, |host, now| host.handle_all_disks_read(now));
     assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 9]);
 }
 
@@ -97,10 +99,84 @@ fn a_host_with_no_records_catches_up_once_its_missing_disk_is_given_up() {
         cluster.refusal(2, ids[0], Call::Status).code,
         Code::Unavailable
     );
-    cluster.on(2, |host, _| host.handle_all_disks_read());
+    cluster.on(2, |host, now| host.handle_all_disks_read(now));
     cluster.sleep(10 * SECOND);
     await_handovers(&mut cluster);
     assert_eq!(ask(&mut cluster, 2, &ids, Call::Status), vec![Ok(None); 8]);
+}
+
+/// A quorum cancels coflows while the rest are down. All then restart, and that quorum on disks that missed it.
+/// Returns the disks that are away.
+fn start_quorum_on_older_disks(hosts: HostId) -> (Cluster, Vec<CoflowId>, BTreeMap<HostId, Disk>) {
+    let mut cluster = Cluster::new(hosts);
+    let ids = admit(&mut cluster, 0);
+    cluster.sleep(SECOND);
+    let (older, quorum) = (cluster.disks.clone(), hosts / 2 + 1);
+    (quorum..hosts).for_each(|host| cluster.kill(host));
+    let cancelled = ask(&mut cluster, 0, &ids, Call::Cancel);
+    assert!(cancelled.iter().all(|it| matches!(it, Ok(Some(_)))));
+    (0..quorum).for_each(|host| cluster.kill(host));
+    let mut away = std::mem::replace(&mut cluster.disks, older);
+    away.retain(|&host, _| host < quorum);
+    for host in 0..hosts {
+        cluster.missing_disk = (host < quorum).then(|| "/mnt/a".into());
+        cluster.boot(host);
+    }
+    cluster.missing_disk = None;
+    cluster.sleep(10 * SECOND);
+    let sealed = ask(&mut cluster, hosts - 1, &ids, Call::Seal);
+    assert_eq!(sealed, vec![Err(Code::Unavailable); 8]);
+    (cluster, ids, away)
+}
+
+#[test]
+fn a_quorum_whose_latest_disks_are_late_waits_for_them() {
+    for hosts in [3, 4, 6] {
+        let (mut cluster, ids, away) = start_quorum_on_older_disks(hosts);
+        let error = cluster.refusal(0, ids[0], Call::Status);
+        assert!(error.message.contains("/mnt/a"), "{error:?}");
+        for (&host, disk) in &away {
+            return_disk(&mut cluster, host, disk);
+        }
+        let verdicts = ask(&mut cluster, 0, &ids, Call::Status);
+        let is_cancelled = |it| matches!(it, &Ok(Some(Verdict::Failed(_))));
+        assert!(verdicts.iter().all(is_cancelled), "{verdicts:?}");
+    }
+}
+
+#[test]
+fn a_quorum_that_gives_up_its_latest_disks_gives_no_second_verdict() {
+    for hosts in [3, 4, 6] {
+        let (mut cluster, ids, away) = start_quorum_on_older_disks(hosts);
+        for &host in away.keys() {
+            cluster.on(host, |host, now| {
+                host.handle_lost_journal(now);
+                host.handle_all_disks_read(now);
+            });
+        }
+        let sealed = ask(&mut cluster, 0, &ids, Call::Seal);
+        assert_eq!(sealed, vec![Err(Code::Conflict); 8]);
+    }
+}
+
+#[test]
+fn a_minority_of_missing_disks_holds_up_nothing_after_a_power_cut() {
+    for (hosts, lacking) in [(2, 1), (3, 1), (6, 2)] {
+        let mut cluster = Cluster::new(hosts);
+        let ids = admit(&mut cluster, 0);
+        (0..hosts).for_each(|host| cluster.kill(host));
+        for host in 0..hosts {
+            cluster.missing_disk = (host < lacking).then(|| "/mnt/a".into());
+            cluster.boot(host);
+        }
+        cluster.missing_disk = None;
+        let began = cluster.now;
+        let sealed = ask(&mut cluster, 0, &ids, Call::Seal);
+        assert!(sealed.iter().all(Result::is_ok), "{sealed:?}");
+        assert!(cluster.now < began + 2 * SECOND);
+        change_list(&mut cluster, 0..hosts + 1);
+        await_handovers(&mut cluster);
+    }
 }
 
 #[test]

@@ -489,18 +489,18 @@ fn a_voter_may_be_put_on_a_copy_of_its_directories_during_a_move() {
     }
 }
 
-/// One of host 0's disks comes back while it runs, with these records.
-fn return_disk(cluster: &mut Cluster, disk: &Disk) {
+/// One of a host's disks comes back while it runs, with these records.
+pub fn return_disk(cluster: &mut Cluster, host: HostId, disk: &Disk) {
     fn pairs(disk: &Disk) -> impl Iterator<Item = (&[u8], &[u8])> {
         disk.records.iter().map(|(key, it)| (&key[..], &it[..]))
     }
-    let own = cluster.disks.get_mut(&0).unwrap();
+    let own = cluster.disks.get_mut(&host).unwrap();
     let missed = missed_records(pairs(own), pairs(disk));
     own.records.extend(missed.clone());
     cluster.missing_disk = None;
-    cluster.on(0, |host, now| {
+    cluster.on(host, |host, now| {
         host.handle_returned(now, missed);
-        host.handle_all_disks_read();
+        host.handle_all_disks_read(now);
     });
 }
 
@@ -519,7 +519,7 @@ fn a_disk_that_returns_from_either_side_of_a_move_brings_back_no_generation() {
         }
         cluster.missing_disk = Some("/b".into());
         cluster.boot(0);
-        return_disk(&mut cluster, &away);
+        return_disk(&mut cluster, 0, &away);
         if restarts {
             cluster.boot(0);
         }

@@ -20,6 +20,12 @@ pub type StartId = u64;
 /// 0.5.0 passes such a name on without using it.
 const EXPECTED: StartId = u64::MAX;
 
+/// In the same way it marks the start that [keeps](Header::keep_expectations) those, whose name is in the disk's place.
+const KEEPS_EXPECTATIONS: StartId = u64::MAX - 1;
+
+/// Stands for a directory that may have had a journal, and that no journal at hand names.
+pub const UNNAMED_DISK: DiskId = u64::MAX;
+
 /// Names a directory, for as long as it keeps its own journal and is not copied.
 pub type DiskId = u64;
 
@@ -81,7 +87,9 @@ impl Header {
         }
         self.depth = self.depth.max(other.header.depth + 1);
         for &name in &other.header.taken {
-            self.take(name);
+            if name.start != KEEPS_EXPECTATIONS {
+                self.take(name);
+            }
         }
         for &name in &other.header.awaited {
             self.wait_for(name);
@@ -103,6 +111,11 @@ impl Header {
     pub fn expect(&mut self, disk: DiskId) {
         let start = EXPECTED;
         remember(&mut self.taken, Name { disk, start });
+    }
+
+    /// Says that this start adds and drops expected directories as they come and go, which one of 0.5.0 does not.
+    pub fn keep_expectations(&mut self, start: StartId) {
+        remember(&mut self.taken, mark_of(start));
     }
 
     pub fn stop_expecting(&mut self, is_settled: impl Fn(DiskId) -> bool) {
@@ -128,6 +141,13 @@ impl Header {
     }
 }
 
+fn mark_of(start: StartId) -> Name {
+    Name {
+        disk: start,
+        start: KEEPS_EXPECTATIONS,
+    }
+}
+
 fn remember<T: PartialEq>(list: &mut Vec<T>, item: T) {
     if !list.contains(&item) {
         list.push(item);
@@ -147,6 +167,10 @@ impl State {
     pub fn covers(&self, other: Version) -> bool {
         let mut known = self.header.ancestors.iter().chain([&self.version]);
         known.any(|version| version.includes(other))
+    }
+
+    pub fn has_kept_expectations(&self) -> bool {
+        self.header.taken.contains(&mark_of(self.version.start))
     }
 
     /// A state ranks at least as high as any that it covers.

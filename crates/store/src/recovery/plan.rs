@@ -42,6 +42,8 @@ pub struct Plan<'a> {
     pub homes: Vec<Option<Home>>,
     /// A directory that a tip has used is not at hand, and may have bytes that no journal here knows.
     pub lacks_disk: bool,
+    /// The directories that a tip has used, and whose journals are not at hand.
+    pub unmet: Vec<DiskId>,
     /// More may have happened than the first tip knows, besides the last moments before a crash.
     pub is_doubted: bool,
     /// For the log.
@@ -97,10 +99,7 @@ pub fn plan<'a>(
         || tips.len() > 1
         || !damage.is_empty()
         || surveys.iter().any(has_returned);
-    if is_complete && running.is_none() {
-        // One that has left the list with no start having missed it may return, and is then merged.
-        header.stop_expecting(|disk| used().any(|&it| it == disk));
-    }
+    let unmet = Vec::from_iter(used().copied().filter(|disk| !traced.contains(disk)));
     header.disks.extend(ids);
 
     if let Some(running) = running {
@@ -139,6 +138,7 @@ pub fn plan<'a>(
         header,
         homes,
         lacks_disk,
+        unmet,
         is_doubted,
         damage,
     })

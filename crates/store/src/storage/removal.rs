@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use crate::catalog::history::UNNAMED_DISK;
 use crate::catalog::ledger::Ledger;
 use crate::catalog::{Change, Departure};
 use crate::event::Event;
@@ -340,6 +341,8 @@ fn let_go(storage: &Arc<Storage>, number: VolumeId, ledger: &mut Ledger, queue: 
     ledger.unjournaled[number] = None;
     if let Some(read) = ledger.disk_ids[number].take() {
         ledger.amend(|header| header.stop_expecting(|disk| disk == read));
+    } else if volume.unread.load(Relaxed) {
+        ledger.amend(|header| header.expect(UNNAMED_DISK));
     }
     record(ledger, volume.disk.name(), Some(Departure::Gone));
     let now = Instant::now();

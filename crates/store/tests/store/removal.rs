@@ -394,7 +394,7 @@ fn a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up() {
     let lacks_journal = |at: &[usize]| listed(at).store.lacks_journal();
     assert!(!lacks_journal(&[0, 1]));
     assert!(lacks_journal(&[2, 1]) && lacks_journal(&[1]));
-    assert!(!lacks_journal(&[0, 1]));
+    assert!(lacks_journal(&[0, 1]) && !lacks_journal(&[0, 1, 2]));
     let host = listed(&[3, 1]);
     assert!(host.store.lacks_journal());
     host.store.give_up_journals();
@@ -403,6 +403,19 @@ fn a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up() {
     }
     host.store.close();
     assert!(!lacks_journal(&[3, 1]));
+}
+
+#[test]
+fn a_disk_that_no_journal_names_is_missed_if_it_is_given_up_unread() {
+    let disks = disks::<2>();
+    open(&disks[1..]).store.close();
+    disks[0].state().dead = true;
+    let mut host = open(&disks);
+    assert!(host.found.missing_disk.is_some() && !host.store.lacks_journal());
+    remove(&host, true).unwrap();
+    await_removal(&mut host);
+    host.store.close();
+    assert!(open(&disks[1..]).store.lacks_journal());
 }
 
 #[test]

@@ -412,7 +412,7 @@ impl World {
             Input::DiskHealth => {
                 host.handle_disk_fault(now, node.disk.hangs.then(|| "no write ends".into()))
             }
-            Input::AllDisksRead => host.handle_all_disks_read(),
+            Input::AllDisksRead => host.handle_all_disks_read(now),
             Input::Space => {
                 host.handle_free_space(now, if node.disk.full { 0 } else { FREE_BYTES })
             }

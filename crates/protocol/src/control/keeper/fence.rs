@@ -119,7 +119,9 @@ impl Keeper {
         generation: u32,
     ) -> bool {
         // It could otherwise choose an epoch a second time.
-        self.fence(cx, from, group, generation) == Fence::Open && !lacks_witness(cx, group)
+        self.fence(cx, from, group, generation) == Fence::Open
+            && !lacks_witness(cx, group)
+            && !self.awaits_vouchers(cx, group)
     }
 
     /// Whether a live mate has yet to help stock this disk. A promise made meanwhile could be counted

@@ -46,6 +46,9 @@ impl Keeper {
             return;
         }
         self.recall_group(cx, group);
+        if self.awaits_vouchers(cx, group) {
+            return (self.postponed).push(group, from, Request::Move(voters, message));
+        }
         let is_heir = self.estate(cx, group) == Some(Estate::Coming);
         match message {
             ToVoter::Look(_) | ToVoter::Seal { .. } if is_heir => {}

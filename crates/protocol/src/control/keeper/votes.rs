@@ -41,7 +41,12 @@ impl Keeper {
         self.recall_group(cx, group);
         match self.fence(cx, from, group, ballot.generation) {
             Fence::Shut => return,
-            Fence::Open if is_prepare && self.awaited_disk(cx, id).is_some() => return,
+            Fence::Open if is_prepare && self.awaited_disk(cx, id).is_some() => {
+                if self.awaits_vouchers(cx, group) {
+                    (self.postponed).push(group, from, Request::Coflow(id, message));
+                }
+                return;
+            }
             Fence::Open if !is_prepare => {}
             Fence::Open if self.awaits_root(cx, id) => {
                 return (self.postponed).push(group, from, Request::Coflow(id, message));
