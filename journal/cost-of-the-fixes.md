@@ -195,3 +195,17 @@ Real runs at d54ade5, on a machine whose cores were often taken away, from the s
 | Their control bytes, % | 1.25, 1.47, 0.88 | 0.90, 0.90, 0.90 |
 | The same stages at 10 Gbps | 377, 793, 265 | 472, 562, 653 |
 | An urgent stage of 3,000 tiny flows beside others, at 200 Mbit/s, s | 0.2, 0.2, 0.2 | 1.2, 1.0, 1.2 |
+
+## All six cases
+
+[The manual](../docs/performance/tcp.md#what-060-costs) has the runs of 560c8e27. `hundred` paid most: its stages took 58% longer, and its gain over TCP went from 1.38 to 1.03. We did not look for the cause, and suspect the second read of each source.
+`disk` gained nothing under either release, where an earlier harness had given 1.16. An earlier comparison, of 200035f5 on seed 1 and without link-time optimisation, gave this:
+
+| Figure | 0.5.0 | 0.6.0 | Ratio of medians |
+|---|---|---|---|
+| `fast`, mean ms | 49.1, 49.6, 49.5 | 62.9, 51.6, 54.8 | 1.11 |
+| `fast`, CPU s/GB | 2.79, 2.84, 2.84 | 3.30, 3.05, 3.17 | 1.12 |
+| `blocks`, mean ms | 44.7, 43.2, 40.2 | 59.6, 55.8, 55.8 | 1.29 |
+| `blocks`, CPU s/GB | 3.58, 3.58, 3.26 | 4.17, 3.95, 4.01 | 1.12 |
+
+A warm-up pair of `fast` was far slower there (558 and 220 ms).

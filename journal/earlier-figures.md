@@ -1,4 +1,4 @@
-# Real figures up to 0.4.0
+# Real figures up to 0.5.0
 
 These tables were the manual's until 0.5.0, which changed the engine's threads, the path of small flows and the store. Most have not been measured since.
 All are of real daemons with default settings and encryption on, with every byte checked. The manual has [today's](../docs/performance/tcp.md).
@@ -203,3 +203,36 @@ The bulk peaks and the crash are from `--runs 1`, three times, on 8 cores of a b
 [frames kept for readers](../docs/storage.md#reading). Memory grows with the flows that
 a host holds, so several times as many pass 256 MiB. The index takes 32 bytes an extent, which is about
 330 MB for a terabyte of interleaved flows.
+
+## 0.5.0 against TCP
+
+These were the manual's figures for 0.5.0, on Zen 3 cores.
+
+The figures come from a separate harness of the same design, whose client is Python. Its first three workloads have the shapes of `tagflow versus`, but other draws.
+
+*Gain* is the better TCP's mean stage time over Tagflow's. The next three columns are Tagflow's figure over that TCP's, so less is better.
+Each cell is the median of three seeds that nothing was tuned on, with the worst in brackets. The program is `4059e4c4`, a development build of 0.5.0, and 0.4.0 ran in turn.
+The third seed of `busy-plain` ran out of time. `disk` is of `71d06371`, against `pooled` alone.
+
+| Case | Gain | p99 | Smallest quarter | CPU | Mean, ms | 0.4.0's mean |
+|---|---|---|---|---|---|---|
+| `fast` | **2.11** (1.99) | 0.68 (0.77) | 0.55 (0.77) | 1.15 (1.59) | 39.6 | 46.9 |
+| `busy-plain`, two seeds | **1.70** and 1.61 | 0.88, 0.94 | 0.64, 0.69 | 1.42, 1.38 | 71, 59 | 112, 83 |
+| `blocks` | **1.67** (1.24) | 0.33 (1.10) | 0.43 (0.48) | 1.10 (1.10) | 40.4 | 424 |
+| `hundred` | **1.32** (1.29) | 0.82 (1.04) | 1.07 (1.11) | 1.21 (1.23) | 15.5 | 73.8 |
+| `disk` | **1.16** (1.03) | 0.69 (1.04) | | | 22.9 | |
+| `volleys` | **1.11** (1.07) | 0.32 (0.43) | 2.67 (2.83) | 1.36 (1.38) | 13.7 | 16.6 |
+
+### On a crowded hypervisor
+
+**When the hypervisor takes cores away, the gain goes.** A later build, `6066e1e3`, met that on the first of two more seeds. The second was cut short. Brackets hold the time stolen under Tagflow, and then under TCP.
+
+| Case | Gain on the first seed | On the second |
+|---|---|---|
+| `fast` | 0.93 (12%, 3%) | 1.97 (1%, 0%) |
+| `busy-plain` | 1.30 (3%, 3%) | |
+| `blocks` | 1.09 (7%, 6%) | 1.76 (0%, 0%) |
+| `hundred` | 1.01 (3%, 1%) | |
+| `volleys` | 1.01 (5%, 4%) | |
+
+`disk` lost no time on that seed, and its gain was only **0.95**, with a p99 of 1.26 times TCP's.

@@ -7,7 +7,7 @@ from pathlib import Path
 PAGES = Path(__file__).resolve().parent.parent / "docs/performance"
 CASES = {
     "fast": "Exchanges at 25 Gbps",
-    "busy-plain": "The same on busy cores",
+    "busy-plain": "Exchanges on busy cores",
     "blocks": "Blocks of 10 to 100 kB",
     "hundred": "100 Gbps",
     "disk": "One shared disk",
