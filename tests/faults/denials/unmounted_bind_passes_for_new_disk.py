@@ -10,12 +10,16 @@ With --control the disk is mounted in time.
 
 import os
 import subprocess
+import sys
 
 from addressed import Site
 from pool import until
 from rig import finish
 from rigs.open_coflows import CONTROL, found, open_with_flow, read
 
+BIND = "mount --bind a.dev a"
+if NESTED := "--nested" in sys.argv:
+    BIND = "mount --bind a.dev way && mount --bind way a"
 with Site(4) as c:
     found(c, [4], 8_000)
     home = c.home(3)
@@ -25,7 +29,7 @@ with Site(4) as c:
 
     url, data, path = open_with_flow(c, 0, 4, 4, 40_000_000)
     c.stop(3)
-    sh("mkdir a a.dev b && mv data a.dev/d && mount --bind a.dev a")
+    sh("mkdir a a.dev way b && mv data a.dev/d && " + BIND)
     sh("truncate -s 40M i && mkfs.ext4 -q i && mount -o loop i b")
     c.start_on("a/d", "b/d", host=3)
     assert c.settled()
@@ -37,15 +41,15 @@ with Site(4) as c:
     for host in range(3):
         assert c.command(host, "drain", "--cancel")
     c.kill(3)
-    CONTROL or sh("umount a")
+    CONTROL or sh("umount a way && mount --bind way a" if NESTED else "umount a")
     c.call(0, "POST", url + "/seal")
     assert c.outcome(0, url, 30) == "complete"
     c.start(3)
     first = read(c, 3, url, data, timeout=20)
-    CONTROL or sh("mount --bind a.dev a")
+    CONTROL or sh("umount --lazy a && " * NESTED + BIND)
     later = until(lambda: read(c, 3, url, data) == "ok", 15)
     c.kill(3)
-    sh("umount a b")
+    sh("umount a b" + " way" * NESTED)
 finish(
     first != "data_lost" and later,
     f"the read gave {first}; served once the disk is mounted: {later}",

@@ -77,10 +77,19 @@ impl Mount {
     /// Where the directory that it shows lies in mounts of a whole file system or subvolume, which
     /// may include this one. A container sees none for a volume that is part of a disk.
     pub fn sources(&self) -> Vec<PathBuf> {
+        self.paths_in(Self::is_whole)
+    }
+
+    /// Where that directory lies in other bind mounts. This one may have been made from any of them.
+    pub fn aliases(&self) -> Vec<PathBuf> {
+        self.paths_in(|other| other.id != self.id && !other.is_whole())
+    }
+
+    fn paths_in(&self, counts: impl Fn(&Self) -> bool) -> Vec<PathBuf> {
         let source = |other: Self| {
             let rest = self.root.strip_prefix(&other.root).ok()?;
             let path = other.point.join(rest);
-            (other.device == self.device && other.is_whole() && are_same(&path, &self.point))
+            (other.device == self.device && counts(&other) && are_same(&path, &self.point))
                 .then_some(path)
         };
         table().into_iter().filter_map(source).collect()

@@ -63,12 +63,12 @@ impl Mounts {
             for path in spellings(directory).chain(volume.iter().flat_map(Mount::sources)) {
                 let nearest = path.ancestors().find(|point| is_mounted(point));
                 remembered.extend(nearest.map(marker));
-                let bind = below_mount(&path).find(|point| is_covered(point));
-                remembered.extend(bind.map(bind_marker));
+                remembered.extend(nearest_bind(&path));
                 awaited.extend(path.ancestors().map(marker));
                 awaited.extend(path.ancestors().map(bind_marker));
             }
             if let Some(mount) = volume {
+                remembered.extend(mount.aliases().iter().filter_map(|it| nearest_bind(it)));
                 remembered.insert(volume_marker(&mount.point, &mount.root));
                 awaited.extend(deeper_markers(&mount));
             }
@@ -103,7 +103,9 @@ impl Mounts {
     pub fn awaited(&self, directory: &Path) -> Option<PathBuf> {
         let mut paths = spellings(directory);
         let awaited = paths.find_map(|path| self.bare_point(&path).or(self.behind_bind(&path)));
-        let awaited = awaited.or_else(|| spellings(directory).find_map(|it| self.bare_bind(&it)));
+        let sources = || volume_of(directory).into_iter().flat_map(|it| it.sources());
+        let awaited = awaited
+            .or_else(|| (spellings(directory).chain(sources())).find_map(|it| self.bare_bind(&it)));
         (awaited.or_else(|| self.bare_volume(directory))).filter(|_| !has_store(directory))
     }
 
@@ -192,6 +194,11 @@ fn volume_of(directory: &Path) -> Option<Mount> {
 /// A path and its ancestors, short of the nearest where another file system is mounted.
 fn below_mount(path: &Path) -> impl Iterator<Item = &Path> {
     path.ancestors().take_while(|point| !is_mounted(point))
+}
+
+/// The marker of the nearest bind mount above a path, if it is from the file system beneath.
+fn nearest_bind(path: &Path) -> Option<String> {
+    (below_mount(path).find(|point| is_covered(point))).map(bind_marker)
 }
 
 /// Stands for a bind mount at `point` from the file system beneath. A disk's marker would not do:
