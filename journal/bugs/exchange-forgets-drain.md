@@ -9,7 +9,7 @@ And a stopped host cannot refuse a trial, so the next task named it, and it refu
 
 **Fix.** A map names a host that has no part in the shuffle only if that host has answered its trial. A reader counts the pieces that living hosts have, and has the partition sent again unless there is one for each map.
 
-The next tester found that this dealt a paused host's partitions to receivers with no room. They are now tried for room first (`python/exchange_fails_for_room_after_brief_pause.py`).
+The next tester found that this dealt a paused host's partitions to receivers with no room. That is open, since [our trials for room did more harm](exchange-room-trials-take-room.md).
 
 **Cost.** Each process waits once, for about 1.5 s, for a silent host's trial, and then leaves that host out unless another process has given it a part.
 

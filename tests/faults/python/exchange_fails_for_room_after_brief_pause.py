@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
+# Expected to fail
 """A receiver that restarts or pauses at the first map has its partitions given to a host with no room, beside empty hosts.
 
 Promise (B6, I37; clients/python/README.md): a pause costs time, and partitions go "to a host with room".
-Steps: six hosts have 100 MiB each. Hosts 1, 2 and 3 are to get 60 MiB. Host 3 pauses for 3 s as the map is written.
+Steps: six hosts have 100 MiB each. Hosts 1, 2 and 3 are to get 60 MiB. Host 3 pauses while the map is written.
 --control has no pause.
 """
 
 import signal
 import sys
-import threading
 
 from tagflow import Client, Exchange, TagflowError
 
@@ -22,9 +22,12 @@ with Cluster(6) as c:
     pieces = [bytes([p]) * (60 * MIB) for p in range(3)]
     if "--control" not in sys.argv:
         c.daemons[3].send_signal(signal.SIGSTOP)
-        threading.Timer(3, c.daemons[3].send_signal, [signal.SIGCONT]).start()
     try:
-        shuffle.run(lambda _: pieces, timeout=40)
+        try:
+            written = shuffle.write(0, pieces, timeout=40)
+        finally:
+            c.daemons[3].send_signal(signal.SIGCONT)
+        shuffle.finish([written], timeout=40)
         at = [shuffle.via(Client(c.home(it) + "/api.sock")) for it in shuffle.hosts]
         got = all(at[p].read(p, timeout=20) == [pieces[p]] for p in range(3))
     except (TagflowError, TimeoutError) as error:

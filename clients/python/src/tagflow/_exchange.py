@@ -346,13 +346,7 @@ class Exchange:
                     able = client.hosts(timeout=deadline.left).keys() | {sender.host}
                     if able >= named:
                         raise
-            heirs = sorted(able & set(hosts))
-            if unfit and heirs:
-                share = sum(sizes) * self.maps // len(set(hosts))
-                heirs = _lost.with_room(
-                    client, self.coflow, heirs, unfit, share, deadline
-                )
-            rest = itertools.cycle(heirs or [sender.host])
+            rest = itertools.cycle(sorted(able & set(hosts)) or [sender.host])
             self.hosts[:] = [it if it in able else next(rest) for it in hosts]
 
     def _read(

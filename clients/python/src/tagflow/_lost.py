@@ -24,13 +24,13 @@ from ._refusals import (
     SealedError,
     SourceForbiddenError,
 )
-from ._relay import awaited, open_relay, relayed
+from ._relay import awaited, find_relays, keep, open_known_relay, open_relay, relayed
 from ._spool import Spool, publish
 from ._trial import silent_hosts
 from ._types import Move, Source, Status
 
 _NO_HOST = 2**32 - 1
-# How many hosts are asked to relay one map, or for room for its pieces.
+# How many hosts are asked to relay one map.
 _MOST_RELAYS = 8
 # For a host to hear of a release, and free what it had reserved.
 _FREEING_SECONDS = 0.1
@@ -101,7 +101,10 @@ def _stand_ins(
     """Those with room among the shuffle's receivers, the least loaded first, and then among the other hosts."""
 
     def has_room(host: int) -> bool:
-        return _has_room(client, coflow, host, size, deadline)
+        if not isinstance(_trial.ask(client, coflow, [host], size, deadline), Status):
+            return False
+        time.sleep(_FREEING_SECONDS)
+        return True
 
     def takes_no_trial(host: int) -> bool:
         """At a limit on coflows it may well have room in this one, which is otherwise lost."""
@@ -113,38 +116,6 @@ def _stand_ins(
     others = client.hosts(available=True, timeout=deadline.left).keys() - loads.keys()
     yield from filter(has_room, sorted(others))
     yield from filter(takes_no_trial, receivers)
-
-
-def with_room(
-    client: Client,
-    coflow: str,
-    heirs: list[int],
-    unfit: set[int],
-    share: int,
-    deadline: Deadline,
-) -> list[int]:
-    """Those of these receivers that have room for a second share, or else another host with room for one."""
-
-    def fits(host: int) -> bool:
-        size = 2 * share if host in heirs else share
-        return _has_room(client, coflow, host, size, deadline)
-
-    if roomy := list(filter(fits, heirs[:_MOST_RELAYS])):
-        return roomy
-    others = client.hosts(available=True, timeout=deadline.left).keys() - {
-        *heirs,
-        *unfit,
-    }
-    return list(itertools.islice(filter(fits, sorted(others)), 1)) or heirs
-
-
-def _has_room(
-    client: Client, coflow: str, host: int, size: int, deadline: Deadline
-) -> bool:
-    if not isinstance(_trial.ask(client, coflow, [host], size, deadline), Status):
-        return False
-    time.sleep(_FREEING_SECONDS)
-    return True
 
 
 def park(
@@ -182,12 +153,14 @@ def park_elsewhere(
     """A map that is lost again cannot return to the owner's host, so it waits on one that can relay it."""
     others = client.hosts(available=True, timeout=deadline.left).keys() - {lost}
     with suppress(DecidedError, OverQuotaError, OverloadedError):
-        relay = open_relay(client, deadline)
-        client._hold(relay, held, deadline.left)
+        known = open_known_relay(client, coflow, map, deadline)
+        relay = known or open_relay(client, deadline)
         for host in sorted(others)[:_MOST_RELAYS]:
             if _reroute(client, coflow, [_await(map, lost, host, relay)], deadline):
+                client._hold(relay, held, deadline.left)
                 return Parking(host, relay)
-        client.release(relay, timeout=deadline.left)
+        if not known:
+            client.release(relay, timeout=deadline.left)
     return None
 
 
@@ -220,22 +193,45 @@ def take_over(
                 client.ready(coflow, timeout=deadline.left)
                 return spool.host if is_first else None
         # A map cannot return to a host that has had it, as this one may have.
-        if parked_at and parked_at.relay:
-            stay = _await(files.map, _NO_HOST, parked_at.host, parked_at.relay)
-            # Another attempt may have been first.
-            with suppress(ConflictError, SealedError):
-                if _reroute(client, coflow, [stay], deadline):
-                    relayed(client, parked_at.relay, files, deadline)
-                    return parked_at.host
-        if hosts := hosts - {spool.host}:
-            source = relayed(client, open_relay(client, deadline), files, deadline)
+        waiting = _find_waiting(client, coflow, files.map, hosts, parked_at, deadline)
+        if hosts := (hosts - {spool.host}) | waiting.keys():
+            own, source = relayed(client, files, deadline)
             others = client.hosts(available=True, timeout=deadline.left).keys() - hosts
             relays = sorted(others - {spool.host})[:_MOST_RELAYS]
             for relay, host in itertools.product(relays, hosts):
                 move = Move(host, relay, flow=0, batch=files.map, source=source)
                 if _reroute(client, coflow, [move], deadline):
                     return relay
+            # A refusal of the awaited batch fails the shuffle. So it comes last, once this host has taken the same files.
+            for host, awaited_relay in waiting.items():
+                client.release(own, timeout=deadline.left)
+                time.sleep(_FREEING_SECONDS)
+                # Another attempt may have been first.
+                with suppress(ConflictError, SealedError):
+                    keep(client, awaited_relay, files, deadline)
+                    return host
     return None
+
+
+def _find_waiting(
+    client: Client,
+    coflow: str,
+    map: int,
+    hosts: set[int],
+    parked_at: Parking | None,
+    deadline: Deadline,
+) -> dict[int, str]:
+    """The one of these hosts, if any, on which the map waits for a relay, with that relay."""
+    known = [(parked_at.host, parked_at.relay)] if parked_at and parked_at.relay else []
+    found = (
+        (host, relay)
+        for relay in (find_relays(client, coflow, map, deadline) if hosts else ())
+        for host in hosts
+    )
+    for host, relay in itertools.chain(known, found):
+        if _reroute(client, coflow, [_await(map, _NO_HOST, host, relay)], deadline):
+            return {host: relay}
+    return {}
 
 
 def _move(map: int, old: int, new: int, home: Path) -> Move:
