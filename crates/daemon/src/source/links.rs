@@ -49,6 +49,9 @@ pub(super) fn last_redirected(file: &Path, is_clients: impl Fn(&Path) -> bool) -
     let latest = Cell::new(0);
     let note = |path: &Path| {
         let times = path.ancestors().filter_map(named_at);
+        let is_undated = |it: &Path| it.parent().is_some_and(&is_clients) && mounts::is_bound(it);
+        let upgrade = path.ancestors().any(is_undated).then(mounts::last_upgrade);
+        let times = times.chain(upgrade);
         latest.set(times.fold(latest.get().max(mounts::last_change(path)), u64::max));
     };
     note(&resolve(file, |link, _| {

@@ -162,6 +162,16 @@ pub(super) fn last_change(path: &Path) -> Nanos {
     current().points.last_change(path)
 }
 
+/// When a daemon last followed one of 0.5.0, which dated no binds, as in [`last_change`]. It is 0 if none has.
+pub(super) fn last_upgrade() -> Nanos {
+    match TABLE.lock().unwrap().upgraded_at {
+        Duration::ZERO => 0,
+        at => (clock::kernel_time() + at)
+            .saturating_sub(uptime())
+            .as_nanos() as Nanos,
+    }
+}
+
 pub(super) fn is_point(path: &Path) -> bool {
     current().points.has(path)
 }
