@@ -326,6 +326,23 @@ fn a_late_disk_fails_no_ordinary_coflow() {
 }
 
 #[test]
+fn a_late_disks_second_copy_keeps_no_host_whose_flows_others_have() {
+    for (start, steps) in [(Independent, [Cancel]), (Complete, [Drain(Receiver)])] {
+        let mut w = after(start, &[]);
+        let found = *w.c.disks[&R].flows.values().next().unwrap();
+        w.take(steps[0]).unwrap();
+        let key = found.key.with_copy(FlowKey::FIRST_SPARE);
+        let found = io::StoredFlow { key, ..found };
+        w.c.disks.get_mut(&R).unwrap().flows.insert(key, found);
+        w.c.on(R, |it, now| it.handle_found(now, found));
+        w.set_moving(R, true);
+        assert!(w.may_stop(R), "{start:?}");
+        w.c.kill(R);
+        assert_eq!(w.check_copies(), Ok(()));
+    }
+}
+
+#[test]
 fn a_refused_reroute_leaves_an_independent_coflow_open() {
     for (is_member, is_drained) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut w = after(Independent, &[]);

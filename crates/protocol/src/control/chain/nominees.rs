@@ -4,6 +4,8 @@
 //! first records whom it may pick. **Every voter of a generation that is not yet recorded is a voter or a
 //! nominee of the recorded one.** A nominee that leaves therefore stays a peer until the group has moved.
 
+use std::collections::BTreeSet;
+
 use super::{Chain, Change, GroupId, Standing};
 use crate::HostId;
 
@@ -16,6 +18,18 @@ impl Chain {
     pub(super) fn nominations_of(&self, host: HostId) -> usize {
         let lists = self.nominees.values();
         lists.filter(|hosts| hosts.contains(&host)).count()
+    }
+
+    /// Every [peer](Self::is_peer), in ascending order. It goes through the nominees only once.
+    pub fn peers(&self) -> impl Iterator<Item = HostId> {
+        let nominees = BTreeSet::from_iter(self.nominees.values().flatten().copied());
+        let seats = self
+            .seats()
+            .filter(move |(host, seat)| match seat.standing {
+                Standing::Left => nominees.contains(host) || self.is_voter_or_forebear(*host),
+                _ => self.is_peer(*host),
+            });
+        seats.map(|(host, _)| host)
     }
 
     /// Whether an operator may be waiting for the host to have no votes.

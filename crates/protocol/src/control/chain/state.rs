@@ -160,9 +160,11 @@ impl Chain {
     /// Whether the host may have the only copy of something: a group names it, may be moving onto it, or
     /// has yet to inherit from it.
     pub fn depends_on(&self, host: HostId) -> bool {
-        self.votes_of(host) > 0
-            || self.nominations_of(host) > 0
-            || self.forebears().is_some_and(|list| list.contains(host))
+        self.is_voter_or_forebear(host) || self.nominations_of(host) > 0
+    }
+
+    pub(super) fn is_voter_or_forebear(&self, host: HostId) -> bool {
+        self.votes_of(host) > 0 || self.forebears().is_some_and(|list| list.contains(host))
     }
 
     pub fn cluster(&self) -> u64 {

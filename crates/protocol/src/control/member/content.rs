@@ -156,11 +156,11 @@ impl Content {
 }
 
 impl Doubts {
-    /// Whether there are any but of copies that have proved unreadable.
-    pub fn are_open(&self) -> bool {
+    /// Whether there are any but of copies that have proved unreadable, or that are spare.
+    pub fn are_open(&self, is_spare: impl Fn(FlowId) -> bool) -> bool {
         let are_judged =
             self.unjudged.is_empty() && self.unproven.is_empty() && self.claims.is_empty();
-        !(are_judged && self.shelf.is_empty() && self.rereading.is_empty())
+        !(are_judged && self.shelf.keys().all(|&it| is_spare(it)) && self.rereading.is_empty())
     }
 
     /// The copies whose last read has proved nothing.

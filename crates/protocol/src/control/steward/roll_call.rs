@@ -24,14 +24,9 @@ pub const ANSWER_PAUSE: Nanos = 50 * MILLISECOND;
 /// In a cluster of up to so many hosts, all are asked.
 const MOST_ASKED: usize = 24;
 
-/// Those at which the owner may call. An evicted host may have been silent for only seconds.
-fn peers(cx: &Context) -> impl Iterator<Item = HostId> {
-    let hosts = cx.chain().seats().map(|(host, _)| host);
-    hosts.filter(|&host| cx.chain().is_peer(host))
-}
-
+/// The owner may call at any peer. An evicted host may have been silent for only seconds.
 fn asks_all(cx: &Context) -> bool {
-    cx.chain().active().len() <= MOST_ASKED && peers(cx).nth(MOST_ASKED).is_none()
+    cx.chain().active().len() <= MOST_ASKED && cx.peer_count() <= MOST_ASKED
 }
 
 /// How long a lease runs on for the sake of the hosts that are not asked.
@@ -91,7 +86,7 @@ impl RollCall {
             excused: None,
         };
         let hosts = match asks_all(cx) {
-            true => peers(cx).collect(),
+            true => cx.chain().peers().collect(),
             false => {
                 let holding = term.value.iter().flat_map(|it| it.hosts_with_holds());
                 Vec::from_iter(BTreeSet::from_iter(holding.chain(crew.hosts_to_ask())))

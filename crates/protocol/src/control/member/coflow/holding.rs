@@ -48,7 +48,8 @@ impl Member {
             (Outcome::Complete, _) => {
                 (self.holds_flows() && !(is_handed_over && self.lacks_flows()))
                     || is_busy
-                    || self.former_flows().next().is_some()
+                    // The gate has let all of a relieved receiver's lot go, whatever a late disk brings.
+                    || (!self.is_relieved && self.former_flows().next().is_some())
                     || (is_sender && excuse.is_none())
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
@@ -87,8 +88,10 @@ impl Member {
 
     /// See [`Report::held`](crate::control::message::Report::held).
     pub(super) fn held_sum(&self) -> Option<Digest> {
+        // A failed coflow never proves one copy against another, and serves the one that counts.
+        let is_spare = |flow| self.failure().is_some() && self.copy_of(flow).is_some();
         match self.saved {
-            _ if self.content.doubts.as_ref().is_some_and(|it| it.are_open()) => None,
+            _ if (self.content.doubts.as_ref()).is_some_and(|it| it.are_open(is_spare)) => None,
             0 => Some(Digest::default()),
             saved => self.content.sum(saved as usize),
         }

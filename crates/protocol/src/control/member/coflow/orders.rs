@@ -322,6 +322,10 @@ impl Member {
             self.sources.untold.clear();
             // An independent coflow's excuse was only for the batches that it has handed on.
             self.excuse.take_if(|_| self.batches.is_some());
+            if cx.is_moving {
+                // It may need an excuse only from now on, and the steward may not know that it leaves.
+                self.report_at = Some(cx.now());
+            }
         }
         if let Verdict::Failed(failure) = &verdict {
             // What was saved can still be read, but only saved batches move.

@@ -215,7 +215,8 @@ impl Crew {
             return None;
         }
         let known = self.holders_mut().gate.0.remove(&wish);
-        let brief = self.brief_at(place)?;
+        // A host that has left never counts as answering, so each of its lists would be asked for again.
+        let brief = (self.brief_at(place)).filter(|_| cx.chain().is_member(place.host))?;
         let mut hearing = match known.filter(|it| it.own.brief == brief && it.cover == cover) {
             Some(hearing) => hearing,
             None => Hearing {
