@@ -25,8 +25,9 @@ and `--give-up` would then have left readable bytes. An evacuation takes whole s
 
 1. The journal records the removal, and the disk takes no new bytes.
 2. Its extents move. Each segment goes when every working journal knows that.
-3. Its copy of the journal takes no more commits. Until here it may have been the only one with the latest record.
-4. The others sync a version that says `Gone`, and so has all that it had. Only now is the command told.
+3. Its copy of the journal, which by now knows of the removal, takes no more commits. Until here it may have been the only one with the latest record.
+4. The directory loses its [format's marker](bugs/removed-directory-stands-in-for-late-disk.md) and its [ID](bugs/removed-disk-bars-open-coflows.md).
+5. The others sync a version that says `Gone`, and so has all that it had. Only now is the command told.
 
 ## A removed path stays out of use
 

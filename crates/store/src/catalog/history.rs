@@ -23,6 +23,9 @@ const EXPECTED: StartId = u64::MAX;
 /// In the same way it marks the start that [keeps](Header::keep_expectations) those, whose name is in the disk's place.
 const KEEPS_EXPECTATIONS: StartId = u64::MAX - 1;
 
+/// And this marks a [retired](Header::retire) ID.
+const RETIRED: StartId = u64::MAX - 2;
+
 /// Stands for a directory that may have had a journal, and that no journal at hand names.
 pub const UNNAMED_DISK: DiskId = u64::MAX;
 
@@ -122,9 +125,18 @@ impl Header {
         (self.taken).retain(|it| it.start != EXPECTED || !is_settled(it.disk));
     }
 
+    /// Says that this journal has all of that directory's, and that no directory will have the ID again. So a
+    /// journal that expects it is wrong, whenever it is merged.
+    pub fn retire(&mut self, disk: DiskId) {
+        let start = RETIRED;
+        remember(&mut self.taken, Name { disk, start });
+    }
+
     /// Whether an expected directory is not among this start's.
     pub fn lacks_journal(&self) -> bool {
-        (self.taken.iter()).any(|it| it.start == EXPECTED && !self.disks.contains(&it.disk))
+        let marked = |mark| self.taken.iter().filter(move |it| it.start == mark);
+        let is_retired = |disk| marked(RETIRED).any(|it| it.disk == disk);
+        marked(EXPECTED).any(|it| !self.disks.contains(&it.disk) && !is_retired(it.disk))
     }
 
     /// The operator has said that no later state is to be expected. It stays a copy until its owner has recorded that.

@@ -31,15 +31,19 @@ use crate::latch::Latch;
 /// Starts the name of an empty file, which has the number of the host that the directory belongs to.
 const HOST_PREFIX: &str = "host-";
 
+/// Takes the place of the format's marker in a directory that has been removed, which so is no store.
+pub const REMOVED: &str = "removed";
+
 /// A file system type of `statfs(2)`. It accepts direct I/O, and still copies.
 const TMPFS: u32 = 0x0102_1994;
 
 /// A command of `fcntl(2)`, which the `libc` crate lacks.
 const F_SETSIG: libc::c_int = 10;
 
-/// Every directory of a store has a file with one of these names.
+/// Every directory that is or was a store's has a file with one of these names.
 pub fn markers() -> impl Iterator<Item = String> {
-    (1..=FORMAT_VERSION).map(|version| format!("{FORMAT_PREFIX}{version}"))
+    let formats = (1..=FORMAT_VERSION).map(|version| format!("{FORMAT_PREFIX}{version}"));
+    formats.chain([REMOVED.into()])
 }
 
 pub(crate) struct Directory {
@@ -152,6 +156,7 @@ impl Directory {
         };
         let files = attached.list().to("list", &name)?;
         files.iter().try_for_each(|file| self.check_marker(file))?;
+        self.mounts.note(&attached.address.path);
         let marker = files.into_iter().find(|f| f.starts_with(FORMAT_PREFIX));
         let opened = match marker {
             Some(marker) => attached.open(&marker, Access::Read),
@@ -188,7 +193,9 @@ impl Directory {
         for file in attached.list()? {
             if file.starts_with(FORMAT_PREFIX) && file != marker {
                 rustix::fs::renameat(handle, &file, handle, &marker)?;
-            } else if file.starts_with(MOUNT_PREFIX) && !self.mounts.remembered.contains(&file) {
+            } else if file == REMOVED
+                || (file.starts_with(MOUNT_PREFIX) && !self.mounts.remembered.contains(&file))
+            {
                 rustix::fs::unlinkat(handle, &file, AtFlags::empty())?;
             }
         }

@@ -28,6 +28,8 @@ pub struct Mounts {
     pub remembered: BTreeSet<String>,
     /// When each was first seen mounted.
     since: BTreeMap<String, SystemTime>,
+    /// The state directories that are to hear of disks which are mounted later.
+    pub states: Vec<PathBuf>,
 }
 
 impl Mounts {
@@ -84,6 +86,7 @@ impl Mounts {
             binds: Vec::from_iter(binds.into_iter().map(|(_, source, point)| (source, point))),
             remembered,
             since,
+            states: Vec::new(),
         }
     }
 
@@ -91,6 +94,14 @@ impl Mounts {
     pub fn remember(&self, states: &[PathBuf]) {
         let present = states.iter().filter(|state| self.awaited(state).is_none());
         present.for_each(|state| remember(state, &self.remembered));
+    }
+
+    /// Has the next start await the disk under `directory`, which may have been mounted since the survey.
+    pub fn note(&self, directory: &Path) {
+        if !self.states.is_empty() {
+            let now = Self::survey(&[directory], "", &self.states);
+            (self.states.iter()).for_each(|state| add_markers(state, &now.remembered));
+        }
     }
 
     /// Those of the `states` that are neither on a missing disk nor one of a store's directories.

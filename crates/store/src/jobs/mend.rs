@@ -22,7 +22,7 @@ use crate::recovery::survey::Survey;
 use crate::segment::blank::Allowance;
 use crate::segment::pace::Pace;
 use crate::segment::{self, Writer};
-use crate::storage::removal::Leave;
+use crate::storage::removal::{self, Leave};
 use crate::storage::{Storage, snapshot};
 
 /// Not a segment's name, so recovery ignores it.
@@ -122,6 +122,7 @@ fn read(
     for tip in tips {
         let (theirs, mut ledger) = (tip.found.catalog(disk, pool)?, storage.ledger.lock());
         let records = news.merge(&mut ledger, &theirs, &disk.name(), &storage.options)?;
+        removal::follow_records(storage, &mut ledger);
         storage.post(Vec::from_iter(
             (!records.is_empty()).then_some(Event::Records(records)),
         ));

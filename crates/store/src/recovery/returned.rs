@@ -5,13 +5,14 @@
 //! merged by the owner's rule. The owner finds out which flows were released (`journal/several-disks.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use tagflow_protocol::FlowKey;
 use tagflow_protocol::io::StoredFlow;
 
 use crate::catalog::ledger::Ledger;
 use crate::catalog::spare::{self, Part, Parts};
-use crate::catalog::{Catalog, Change};
+use crate::catalog::{Catalog, Change, Departure};
 use crate::error::Error;
 use crate::index::{Extent, SegmentId};
 use crate::options::{Options, Record};
@@ -77,8 +78,15 @@ impl News {
             let known = self.ends.entry(id).or_default();
             *known = end.max(*known);
         }
+        // A removal in either counts. It may have been cancelled since, so it begins anew, and gives nothing up.
+        let is_known = |disk| (ours.departures.keys()).any(|it| Path::new(it) == Path::new(disk));
+        let removals = Vec::from_iter(theirs.departures.keys().filter(|&it| !is_known(it)));
         let [ours, theirs] = [ours, theirs].map(|it| Vec::from_iter(it.records.iter()));
         let records = (options.missed_records)(&ours, &theirs);
+        for disk in removals.into_iter().cloned() {
+            let departure = Some(Departure::Leaving);
+            ledger.record(Change::Departure { disk, departure });
+        }
         for (key, value) in &records {
             ledger.record(Change::record(key.clone(), value.clone()));
         }

@@ -3,20 +3,27 @@
 //! The disk takes no new bytes, and [evacuations](crate::jobs) move what it has as compactions do. So no crash
 //! needs a rule of its own: a segment goes only once its successor and the journal's word of that are synced.
 //! Last, its copy of the journal is let go, and it counts as removed once the others have all that it had.
+//! That copy knows of the removal, and the directory [loses its identity](retire), so it stands in for no other.
 //! Its path then stays out of use until it is added again, whatever is mounted there (`journal/removing-disks.md`).
 
 use std::collections::BTreeSet;
+use std::io;
 use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use crate::catalog::history::UNNAMED_DISK;
+use crate::catalog::history::{DiskId, UNNAMED_DISK};
 use crate::catalog::ledger::Ledger;
 use crate::catalog::{Change, Departure};
+use crate::directory::REMOVED;
+use crate::directory::mounts::FORMAT_PREFIX;
+use crate::disk::Disk;
 use crate::event::Event;
 use crate::index::{SegmentId, VolumeId};
+use crate::journal::reached::Mark;
 use crate::queue::Queue;
 use crate::queue::seat::{Duty, Part};
 use crate::storage::{Storage, crew};
@@ -60,6 +67,8 @@ pub enum Obstacle {
 /// A removal, in the boot that is doing it.
 pub struct Leave {
     gives_up: bool,
+    /// The count of a version that records it.
+    recorded: u64,
     /// Since it was given up, a mend has taken up all of the disk that can be read.
     pub is_salvaged: bool,
     stage: Stage,
@@ -73,13 +82,15 @@ enum Stage {
         told: usize,
         obstacle: Option<Obstacle>,
     },
+    /// Until its directory is closed. That gives the ID which it has lost, if any.
+    Retiring(Receiver<Option<DiskId>>),
     /// Until the other copies of the journal have the version with this count.
     Closing(u64),
     Done,
 }
 
 impl Leave {
-    fn new(gives_up: bool) -> Self {
+    fn new(gives_up: bool, recorded: u64) -> Self {
         let stage = Stage::Emptying {
             tried: BTreeSet::new(),
             told: 0,
@@ -87,6 +98,7 @@ impl Leave {
         };
         Self {
             gives_up,
+            recorded,
             is_salvaged: false,
             stage,
         }
@@ -101,7 +113,7 @@ impl Leave {
             Stage::Emptying { obstacle, .. } => {
                 obstacle.clone().map_or(Removal::Moving, Removal::Waiting)
             }
-            Stage::Closing(_) => Removal::Moving,
+            Stage::Retiring(_) | Stage::Closing(_) => Removal::Moving,
             Stage::Done => Removal::Done,
         }
     }
@@ -156,7 +168,7 @@ pub fn begin(
         false => Departure::Leaving,
     };
     record(&mut ledger, volume.disk.name(), Some(departure));
-    start(storage, number, gives_up);
+    start(storage, &ledger, number, gives_up);
     drop(ledger);
     storage.notice(number, format_args!("is being removed"));
     advance(storage, number);
@@ -164,11 +176,14 @@ pub fn begin(
     Ok(())
 }
 
-fn start(storage: &Storage, number: VolumeId, gives_up: bool) {
+fn start(storage: &Storage, ledger: &Ledger, number: VolumeId, gives_up: bool) {
     let volume = &storage.volumes[number];
-    *volume.leave.lock() = Some(Leave::new(gives_up));
+    *volume.leave.lock() = Some(Leave::new(gives_up, ledger.catalog.version.count));
     volume.leaving.store(true, Relaxed);
-    storage.queue.lock().seats[number].duty = Duty::JournalOnly;
+    let mut queue = storage.queue.lock();
+    queue.seats[number].duty = Duty::JournalOnly;
+    queue.seats[number].catch_up_at = Some(Instant::now());
+    queue.tidy_soon();
 }
 
 /// Ends a removal, finished or not. Whatever is at the path is then taken up like a disk that has returned.
@@ -179,6 +194,7 @@ pub fn cancel(storage: &Arc<Storage>, directory: &Path) -> Result<(), Obstacle> 
         return Ok(());
     }
     record(&mut ledger, volume.disk.name(), None);
+    volume.added.store(true, Relaxed);
     volume.leaving.store(false, Relaxed);
     let mut queue = storage.queue.lock();
     queue.seats[number].duty = Duty::All;
@@ -199,20 +215,25 @@ fn commit_now(storage: &Arc<Storage>) {
     storage.announce();
 }
 
-/// Takes up the journal's removals after a start, and forgets those of paths that are off the list.
+/// Takes up the journal's removals after a start.
 pub fn resume(storage: &Arc<Storage>) {
-    let departures = storage.ledger.lock().catalog.departures.clone();
-    for (disk, departure) in departures {
-        match volume_named(storage, disk.as_ref()) {
-            Ok(number) => {
+    follow_records(storage, &mut storage.ledger.lock());
+    (0..storage.volumes.len()).for_each(|number| advance(storage, number));
+}
+
+/// Starts each recorded removal that is not under way, and forgets those of paths that are off the list.
+pub fn follow_records(storage: &Storage, ledger: &mut Ledger) {
+    for (disk, departure) in ledger.catalog.departures.clone() {
+        match volume_named(storage, disk.as_ref()).map(|at| (at, &storage.volumes[at])) {
+            Ok((_, volume)) if volume.leaving.load(Relaxed) => {}
+            Ok((number, volume)) if !volume.added.load(Relaxed) => {
                 // One that is gone, and that this start could read, may have brought flows back.
-                start(storage, number, departure != Departure::Leaving);
+                start(storage, ledger, number, departure != Departure::Leaving);
                 if departure == Departure::Gone {
-                    storage.volumes[number].unread.store(false, Relaxed);
+                    volume.unread.store(false, Relaxed);
                 }
-                advance(storage, number);
             }
-            Err(_) => record(&mut storage.ledger.lock(), disk, None),
+            _ => record(ledger, disk, None),
         }
     }
 }
@@ -240,14 +261,30 @@ pub fn advance(storage: &Arc<Storage>, number: VolumeId) {
         Stage::Emptying { .. } => {
             let is_empty = empty(storage, number, leave, (&mut ledger, &mut queue));
             let seat = &mut queue.seats[number];
+            // A start that misses the other disks goes on from this one's journal.
+            let is_unaware = seat.journaled < leave.recorded
+                && seat.fault(Part::Journal).is_none()
+                && !volume.watch.is_hung();
+            let is_empty = is_empty && !is_unaware;
             seat.duty = match is_empty {
                 true => Duty::None,
                 false => Duty::JournalOnly,
             };
             if is_empty && (seat.is_idle() || volume.watch.is_hung()) {
-                leave.stage = Stage::Closing(let_go(storage, number, &mut ledger, &mut queue));
+                leave.stage = Stage::Retiring(let_go(storage, number, &mut ledger, &mut queue));
             }
         }
+        Stage::Retiring(ref closed) => match closed.try_recv() {
+            Err(TryRecvError::Empty) if !volume.watch.is_hung() => {}
+            retired => {
+                if let Ok(Some(id)) = retired {
+                    ledger.amend(|header| header.retire(id));
+                }
+                let now = Instant::now();
+                (queue.seats.iter_mut()).for_each(|seat| seat.catch_up_at = Some(now));
+                leave.stage = Stage::Closing(ledger.catalog.version.count);
+            }
+        },
         Stage::Closing(count) if queue.journaled_by_all(Instant::now()) >= count => {
             leave.stage = Stage::Done;
             volume.away.store(false, Relaxed);
@@ -323,9 +360,15 @@ fn empty(
     obstacle.is_none() && (is_freed || !volume.is_up())
 }
 
-/// Closes the volume's directory, and deletes nothing that is still there. Returns the count of the version that says so.
-fn let_go(storage: &Arc<Storage>, number: VolumeId, ledger: &mut Ledger, queue: &mut Queue) -> u64 {
+/// Closes the volume's directory, and deletes no bytes that are still there.
+fn let_go(
+    storage: &Arc<Storage>,
+    number: VolumeId,
+    ledger: &mut Ledger,
+    queue: &mut Queue,
+) -> Receiver<Option<DiskId>> {
     let volume = &storage.volumes[number];
+    let id = ledger.disk_ids[number].filter(|_| volume.is_up());
     volume.gone.store(true, Relaxed);
     volume.down.store(true, Relaxed);
     let left = ledger.catalog.space.lose_all_on(number);
@@ -353,11 +396,26 @@ fn let_go(storage: &Arc<Storage>, number: VolumeId, ledger: &mut Ledger, queue: 
     let (files, shared) = ((seat.journal.take(), seat.renewal.take()), storage.clone());
     storage.gauges.run(move || {
         drop(files);
-        // One that hangs stays locked, since its write may yet land.
         let volume = &shared.volumes[number];
+        let retired =
+            id.filter(|&id| volume.gone.load(Relaxed) && retire(&*volume.disk, id).is_ok());
+        // One that hangs stays locked, since its write may yet land.
         if !volume.watch.is_hung() && volume.gone.load(Relaxed) {
             volume.disk.detach();
         }
-    });
-    ledger.catalog.version.count
+        retired
+    })
+}
+
+/// Without the format's marker a directory overrules no mount point, and without its marks it gets a new ID
+/// from whichever release uses it again.
+fn retire(disk: &dyn Disk, id: DiskId) -> io::Result<()> {
+    for file in disk.list()? {
+        if file.starts_with(FORMAT_PREFIX) {
+            disk.rename(&file, REMOVED)?;
+        } else if Mark::read(disk, &file)?.is_some_and(|it| it.journal.disk == id) {
+            disk.remove(&file)?;
+        }
+    }
+    disk.sync()
 }

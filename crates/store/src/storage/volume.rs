@@ -59,6 +59,8 @@ pub struct Volume {
     /// Whether it has one, and whether that has let go of the disk.
     pub leaving: AtomicBool,
     pub gone: AtomicBool,
+    /// An operator has ended one in this boot, which is later than all that a returning journal says.
+    pub added: AtomicBool,
     pub watch: Arc<Watch>,
     pub way: Way,
     /// A thread is asking its file system for these figures.
@@ -94,6 +96,7 @@ impl Volume {
             leave: Latch::default(),
             leaving: false.into(),
             gone: false.into(),
+            added: false.into(),
             watch,
             way: Way::default(),
             measuring: false.into(),

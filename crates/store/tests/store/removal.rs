@@ -429,3 +429,44 @@ fn a_removed_disk_is_not_missed() {
         assert!(!open(&disks[1..]).store.lacks_journal());
     }
 }
+
+#[test]
+fn a_removed_disk_is_not_missed_for_one_that_was_away_until_it_is_added() {
+    let disks = disks::<3>();
+    open(&disks).store.close();
+    disks[2].state().dead = true;
+    let mut host = open(&disks);
+    remove(&host, false).unwrap();
+    await_removal(&mut host);
+    host.store.close();
+    disks[2].state().recover();
+    open(&disks[2..]).store.close();
+    let host = open(&disks[1..]);
+    assert!(!host.store.lacks_journal());
+    host.store.close();
+    open(&disks).store.close();
+    disks[0].state().dead = true;
+    assert!(open(&disks).store.lacks_journal());
+}
+
+#[test]
+fn a_removal_outlasts_a_start_that_misses_the_disks_which_record_it() {
+    for other_is_stale in [false, true] {
+        let disks = disks::<3>();
+        open(&disks).store.close();
+        disks[2].state().dead = true;
+        let mut host = open(&disks);
+        remove(&host, false).unwrap();
+        await_removal(&mut host);
+        host.store.close();
+        disks[usize::from(other_is_stale) * 2].state().recover();
+        disks[0].state().dead = other_is_stale;
+        disks[1].state().dead = true;
+        let mut host = open(&disks);
+        assert_eq!(removal(&host).is_some(), !other_is_stale);
+        disks[1].state().recover();
+        eventually("it is known", || removal(&host).is_some());
+        disks[0].state().recover();
+        await_removal(&mut host);
+    }
+}
