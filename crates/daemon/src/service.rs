@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -69,7 +69,7 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<End> {
 }
 
 async fn serve(config_path: &Path, fault_switches: bool) -> Result<End> {
-    let hangup = signal(SignalKind::hangup())?;
+    let mut hangup = signal(SignalKind::hangup())?;
     // Process 1 of a container gets only the signals that have a handler, so these come first.
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -79,6 +79,33 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<End> {
             _ = interrupt.recv() => {}
         }
     });
+    loop {
+        if let End::Stopped = boot(config_path, fault_switches, &mut hangup, stop.as_mut()).await? {
+            return Ok(End::Stopped);
+        }
+        // A new program leaves nothing of the old boot behind, but `exec` waits for calls that hang.
+        if !tagflow_store::has_abandoned_calls() {
+            break;
+        }
+    }
+    // Nobody would heed a handler from here on. It may have been called while the store was closing.
+    for signal in [libc::SIGTERM, libc::SIGINT] {
+        // SAFETY: the default action installs no handler.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+    Ok(match tokio::time::timeout(SIGNAL_DELAY, stop).await {
+        Ok(()) => End::Stopped,
+        Err(_) => End::Outdated,
+    })
+}
+
+/// Starts the host, and serves until it has stopped.
+async fn boot(
+    config_path: &Path,
+    fault_switches: bool,
+    hangup: &mut Signal,
+    mut stop: Pin<&mut impl Future<Output = ()>>,
+) -> Result<End> {
     let (path, (report, start)) = (config_path.to_owned(), oneshot::channel());
     let work = move || drop(report.send(Engine::start_with(&path, fault_switches)));
     std::thread::Builder::new()
@@ -94,15 +121,16 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<End> {
     crate::source::note_roots(config.roots.iter().chain(tenants_roots).cloned().collect())?;
     let _ = tokio::time::timeout(LONGEST_MEETING, meet_founders(&engine)).await;
     let mut server = Server::start(engine.clone())?;
-    tokio::spawn(follow_mounts(engine.clone()));
+    let following = tokio::spawn(follow_mounts(engine.clone()));
     let is_outdated = tokio::select! {
         never = tend(hangup, &mut server) => match never {},
         () = engine.outdated() => true,
         () = &mut stop => false,
     };
     engine.shutdown();
-    // A signal may have come while the store was closing.
-    if is_outdated && tokio::time::timeout(SIGNAL_DELAY, stop).await.is_err() {
+    if is_outdated {
+        following.abort();
+        server.close().await;
         tracing::warn!(
             "starting again, now that a disk which was missing has been read or given up"
         );
@@ -129,7 +157,7 @@ async fn follow_mounts(engine: Engine) -> std::io::Result<Infallible> {
     }
 }
 
-async fn tend(mut hangup: Signal, server: &mut Server) -> Infallible {
+async fn tend(hangup: &mut Signal, server: &mut Server) -> Infallible {
     loop {
         tokio::select! {
             never = server.keep_socket() => match never {},

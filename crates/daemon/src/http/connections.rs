@@ -99,6 +99,13 @@ impl Connections {
         }
     }
 
+    pub fn close_all(&self) {
+        let mut table = self.table.lock().unwrap();
+        for id in Vec::from_iter(table.entries.keys().copied()) {
+            table.remove(id);
+        }
+    }
+
     /// Finds room for a connection, unless it is the one to go. The receiver says when to close it.
     pub fn admit(
         self: &Arc<Self>,

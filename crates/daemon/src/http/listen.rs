@@ -50,7 +50,8 @@ pub struct Server {
     app: App,
     socket_connections: Arc<Connections>,
     socket: Accepting,
-    _tcp: Option<Accepting>,
+    tcp: Option<Accepting>,
+    answering: JoinHandle<()>,
 }
 
 /// A listener's task, which ends when this is dropped.
@@ -76,7 +77,7 @@ impl Server {
         });
         let (tcp, socket) = (tcp.transpose()?, socket::bind(&config)?);
         let app = Service::new(engine)?;
-        tokio::spawn(super::fleet::serve(app.clone()));
+        let answering = tokio::spawn(super::fleet::serve(app.clone()));
         // The rest of the descriptors are for the log and the sources.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let socket_connections = Connections::new(SOCKET_CONNECTIONS.min(descriptors / 2) as usize);
@@ -84,10 +85,21 @@ impl Server {
         (app.connections).get_or_init(|| [socket_connections.clone(), tcp_connections.clone()]);
         Ok(Self {
             socket: listen(&app, socket.into(), socket_connections.clone(), None),
-            _tcp: tcp.map(|tcp| listen(&app, tcp, tcp_connections, Some(TCP_IDLE))),
+            answering,
+            tcp: tcp.map(|tcp| listen(&app, tcp, tcp_connections, Some(TCP_IDLE))),
             socket_connections,
             app,
         })
+    }
+
+    /// Frees the listeners' addresses and closes every connection, so that another server can take its place.
+    pub async fn close(mut self) {
+        let listeners = self.tcp.iter_mut().chain([&mut self.socket]);
+        for task in listeners.map(|it| &mut it.0).chain([&mut self.answering]) {
+            task.abort();
+            let _ = task.await;
+        }
+        (self.app.connections.get().into_iter().flatten()).for_each(|it| it.close_all());
     }
 
     /// Reads the configuration again, as `POST /v1/host/reload` does.

@@ -2,6 +2,7 @@
 //! come to lead to another file system. But the next start has only the path, so a sync counts only if
 //! that still leads here.
 
+pub mod abandoned;
 pub mod mountinfo;
 pub mod mounts;
 pub mod watch;
@@ -284,6 +285,7 @@ impl Disk for Directory {
     }
 
     fn attach(&self) -> Result<(), Error> {
+        abandoned::check(&self.path).to("use", &self.name())?;
         let detachments = self.detachments.load(SeqCst);
         let path = std::path::absolute(&self.path).to("find", &self.name())?;
         Mount::trace(&path, |mount| {

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use crate::directory::abandoned;
 use crate::directory::mountinfo::{Mount, are_same, is_covered, is_mounted, unescape};
 use crate::directory::watch::HUNG_TICKS;
 use crate::errand::{self, Errands};
@@ -193,7 +194,7 @@ fn answering<'a>(directories: &[&'a Path]) -> Vec<&'a Path> {
         let look = move || (has_store(&directory), directory.canonicalize().is_ok());
         errand::wait(&Errands::default().run(look), HUNG_TICKS).is_some()
     };
-    let all = directories.iter().copied();
+    let all = (directories.iter().copied()).filter(|it| abandoned::check(it).is_ok());
     Vec::from_iter(all.filter(|it| directories.len() == 1 || answers(it)))
 }
 

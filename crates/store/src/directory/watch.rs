@@ -95,6 +95,11 @@ impl Watch {
         self.hung.load(Relaxed)
     }
 
+    /// The same, or a call that a start gave up on has yet to end.
+    pub fn is_stuck(&self) -> bool {
+        self.is_hung() || self.abandoned.load(Relaxed)
+    }
+
     pub fn read_ticks(&self) -> u32 {
         self.read_ticks.load(Relaxed)
     }
