@@ -37,7 +37,7 @@ So the record is in the other disks' journals, by path, and only `tagflow disk a
 
 ## Tests
 
-`a_power_cut_at_any_step_of_a_removal_loses_nothing` cuts the power of three disks after each of the first 64 changes, which covers a whole removal, and then starts without the removed disk.
+`a_power_cut_at_any_step_of_a_removal_loses_nothing` cuts the power of three disks after each of the first 96 changes, which covers a whole removal, and then starts without the removed disk.
 `disk_is_removed_under_load.py` does it with real daemons, a kill, a replacement and a dead disk.
 
 One longer run, which is not kept as a test, swapped each of three ext4 disks three times under a stream of coflows and releases. In each removal, all three file systems

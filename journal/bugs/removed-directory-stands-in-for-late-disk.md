@@ -10,4 +10,4 @@
 
 **Cost.** A removal takes up to 2 s longer. A directory that 0.5.0 removed, or that could not be written, still has its `format-4`, and must be emptied by hand. A directory that needed that file to be used at all needs it again after a removal.
 
-**Tests.** `removed_directory_stands_in_for_late_disk.py`, also with `--two` and `--unlisted`.
+**Tests.** `removed_directory_stands_in_for_late_disk.py`, also with `--two`, and `disk_added_while_running_is_not_awaited.py`.

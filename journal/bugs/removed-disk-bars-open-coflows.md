@@ -10,6 +10,6 @@
 
 **Rejected.** To record it without taking the ID away. An old journal could then have hidden the loss of a disk that had been added again.
 
-**Cost.** A disk that is dead when it is given up keeps its ID, so the same steps still give `conflict` there.
+**Cost.** A disk that is dead when it is given up keeps its ID, so the same steps still give `conflict` there (`given_up_dead_disk_bars_open_coflows.py`, which is expected to fail).
 
 **Tests.** `removed_disk_bars_open_coflows.py`, `a_removed_disk_is_not_missed_for_one_that_was_away_until_it_is_added`.

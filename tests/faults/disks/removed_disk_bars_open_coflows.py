@@ -5,12 +5,12 @@ Promise (storage.md): "disks may leave and return in any order". Only a disk tha
 
 Steps: a lone host has disks a, b and c, and an open coflow. It starts without c. `disk remove` empties b, which is
 taken off the list at the next restart. At that restart c is back, and a is mounted a moment late.
-Expected: the coflow can be sealed. With --control a is mounted in time.
+Expected: the coflow can be sealed. With --control a is mounted in time. With --dead b is gone, and is given up.
 """
 
 import sys
 
-from device import Image
+from device import Image, run
 from pool import until
 from rig import finish
 from rigs.second_disk import SecondDisk
@@ -27,7 +27,13 @@ with SecondDisk(1) as c:
     c.stop(0)
     third.detach()
     c.start(0)
-    assert c.command(0, "disk", "remove", home + "/b/d") is not None
+    options = []
+    if "--dead" in sys.argv:
+        run("umount", "--lazy", home + "/b")
+        options = ["--give-up"]
+        disks = lambda: c.call(0, "GET", "/v1/host/disks")[1]
+        assert until(lambda: disks()[1]["state"] != "in_use", 60)
+    assert c.command(0, "disk", "remove", *options, home + "/b/d") is not None
     c.stop(0)
     third.mount()
     if "--control" not in sys.argv:

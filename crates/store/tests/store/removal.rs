@@ -56,7 +56,7 @@ fn assert_whole(host: &Host, flows: &[Flow]) {
     }
 }
 
-/// The fuse ends every disk's writes at once. A removal makes about 50, and each of these runs is mostly asleep.
+/// The fuse ends every disk's writes at once. A removal makes about 60, and each of these runs is mostly asleep.
 #[test]
 fn a_power_cut_at_any_step_of_a_removal_loses_nothing() {
     let run = |steps: i32| {
@@ -91,11 +91,11 @@ fn a_power_cut_at_any_step_of_a_removal_loses_nothing() {
         was_done
     };
     let ends = std::thread::scope(|scope| {
-        let runs = Vec::from_iter((0..64).map(|steps| scope.spawn(move || run(steps))));
+        let runs = Vec::from_iter((0..96).map(|steps| scope.spawn(move || run(steps))));
         Vec::from_iter(runs.into_iter().map(|it| it.join().unwrap()))
     });
     assert!(
-        !ends[0] && ends[63],
+        !ends[0] && ends[95],
         "the cuts cover a whole removal: {ends:?}"
     );
 }
