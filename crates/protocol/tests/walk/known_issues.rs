@@ -1,8 +1,9 @@
 //! Each of these shows a known issue, and is expected to fail.
 
 use tagflow_protocol::request::{Call, Response, Verdict};
+use tagflow_protocol::{MILLISECOND, SECOND};
 
-use crate::cluster::{FLOW_BYTES, locate};
+use crate::cluster::{FLOW_BYTES, locate, shuffle};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
@@ -69,4 +70,61 @@ fn a_coflow_completes_though_its_finished_receiver_dies_with_the_steward() {
     w.c.kill(STEWARD);
     w.take(Seal).unwrap();
     assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+}
+
+#[test]
+#[should_panic = "it leaves with the last source"]
+fn a_sender_without_its_journal_stays_while_its_coflow_has_no_steward() {
+    let mut w = after(Complete, &[]);
+    w.c.disks.get_mut(&R).unwrap().flows.pop_first();
+    assert_eq!(w.holders_of(*w.saved.first().unwrap()), []);
+    w.c.kill(STEWARD);
+    w.c.replace(S);
+    // The root answers it, and then the keepers lose their quorum.
+    w.c.sleep(200 * MILLISECOND);
+    (0..2).for_each(|keeper| w.c.kill(keeper));
+    w.set_moving(S, true);
+    let leaves = (0..3).any(|_| w.may_stop(S));
+    let is_saved = !w.holders_of(*w.saved.first().unwrap()).is_empty();
+    assert!(is_saved || !leaves, "it leaves with the last source");
+}
+
+/// A former copy has stood in for the source of `S`, which then gets these batches.
+fn completes_without_old_source(add_batches: fn(&mut World)) {
+    let mut w = after(Open, &[]);
+    w.c.files.insert(format!("data-{S}"), None);
+    w.take(Reroute).unwrap();
+    w.c.sleep(5 * SECOND);
+    assert_eq!(w.c.ok(0, w.id, Call::Status).verdict, None);
+    add_batches(&mut w);
+    w.c.sleep(5 * SECOND);
+    w.call(Call::Seal);
+    match w.c.ok(0, w.id, Call::Wait).verdict {
+        Some(Verdict::Failed(error)) => panic!("{:?} for {}", error.code, error.message),
+        verdict => assert_eq!(verdict, Some(Verdict::Complete)),
+    }
+}
+
+#[test]
+#[should_panic = "SourceMissing for data-3"]
+fn a_source_that_nobody_needs_fails_no_sender_that_restarts_in_a_later_batch() {
+    completes_without_old_source(|w| {
+        w.c.hung.insert(S);
+        w.take(Add).unwrap();
+        w.c.hung.clear();
+        w.c.boot(S);
+    });
+}
+
+#[test]
+#[should_panic = "SourceMissing for data-3"]
+fn nor_one_that_owes_a_check_of_shared_files() {
+    completes_without_old_source(|w| {
+        w.c.written.insert("data-0".into(), MILLISECOND);
+        for number in 1..3 {
+            let mut batch = shuffle(&[0], &[R]);
+            batch.groups[0].senders[0].host = S;
+            w.call(Call::Add { number, batch });
+        }
+    });
 }

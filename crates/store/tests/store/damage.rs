@@ -350,6 +350,22 @@ fn nor_does_a_wiped_header_cost_the_frames_after_it() {
     assert_eq!(served, [true, false, true]);
 }
 
+/// Releases before 0.5.0 numbered their segments from 0.
+#[test]
+#[should_panic(expected = "the sound frame is not found")] // Expected to fail
+fn nor_does_it_in_a_segment_with_a_low_number() {
+    let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    flows.iter().for_each(|&flow| host.save(flow));
+    drop(host);
+    disk.lose_journal();
+    disk.edit(SEGMENT, |bytes| bytes[BLOCK..][..512].fill(0));
+    let host = Host::on(&disk, random_numbers());
+    assert!(host.serves(flows[0]));
+    assert!(host.serves(flows[2]), "the sound frame is not found");
+}
+
 /// Damages the first of three frames' header, releases the second, and loses the journal. Says which are then served.
 fn served_after_punch(damage: impl Fn(&mut [u8])) -> [bool; 3] {
     let flows = [1, 2, 3].map(|coflow| Flow::new(coflow, 0, 16_000));

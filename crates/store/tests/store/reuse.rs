@@ -127,6 +127,19 @@ fn a_flipped_bit_in_a_lead_hides_no_flow() {
 }
 
 #[test]
+#[should_panic(expected = "the sound frame is not found")] // Expected to fail
+fn nor_do_two_flipped_bits() {
+    let ((disk, mut host), flow) = (with_blank(), Flow::new(1, 0, 100));
+    host.save(flow);
+    drop(host);
+    disk.lose_journal();
+    assert!(disk.has_reused("segment-"));
+    disk.edit("segment-00000001", |file| file[9] ^= 3);
+    let host = Host::on(&disk, options());
+    assert!(host.serves(flow), "the sound frame is not found");
+}
+
+#[test]
 fn a_blank_counts_as_held_and_what_is_not_overwritten_is_soon_freed() {
     let (unused, idle) = with_blank();
     let ((disk, mut host), flow) = (with_blank(), Flow::new(1, 0, 100));
