@@ -24,6 +24,7 @@ with SecondDisk(4) as c:
     c.outdate_b(0)
     saved = [c.save(1, 0, 50_000) for _ in range(4)]
     c.stop(0)
+    c.mend_b(0)
     old[0].detach()
     c.pause(1)
     c.start_with(0, "ab")

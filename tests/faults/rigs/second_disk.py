@@ -13,22 +13,29 @@ class SecondDisk(Site):
     def found_on_a(self):
         """Returns each host's disk a. Its disk b is mounted, empty and not listed."""
         self.found(limits(call_timeout_ms=5000), only=[])
-        old = []
+        old, self.second = [], []
         for host in range(self.count):
             home = self.home(host)
-            a, _ = (Image(f"{home}/{it}.img", f"{home}/{it}") for it in "ab")
+            a, b = (Image(f"{home}/{it}.img", f"{home}/{it}") for it in "ab")
             old.append(a)
+            self.second.append(b)
             self.start_with(host, "a")
         assert self.settled()
         return old
 
     def outdate_b(self, host):
-        """Gives disk b a journal, and takes it off the list again, so that it misses what follows."""
-        for disks in "ab", "a":
+        """Gives disk b a journal, and has it fail, so that it misses what follows."""
+        # The second stop leaves all records on both disks.
+        for _ in range(2):
             self.stop(host)
-            self.start_with(host, disks)
+            self.start_with(host, "ab")
             self.await_disks(host)
             assert self.settled()
+        self.second[host].shut_down()
+
+    def mend_b(self, host):
+        self.second[host].detach()
+        self.second[host].mount()
 
     def start(self, host, **options):
         """As under the packaged unit, whose state directory remembers the mount points."""

@@ -31,6 +31,7 @@ with SecondDisk(4) as c:
         c.outdate_b(host)
         assert c.command(host, "drain", *options)
         c.stop(host)
+        c.mend_b(host)
         control or old[host].detach()
         c.start_with(host, "ab")
         assert c.settled()

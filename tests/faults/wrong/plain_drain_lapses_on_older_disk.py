@@ -19,6 +19,7 @@ with SecondDisk(3) as c:
     c.outdate_b(0)
     assert c.command(0, "drain")
     c.stop(0)
+    c.mend_b(0)
     "--control" in sys.argv or old[0].detach()
     c.start_with(0, "ab")
     assert c.settled()
