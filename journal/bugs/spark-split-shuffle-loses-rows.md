@@ -10,7 +10,7 @@ The next tester showed the same through a broadcast, a finished stage, two tasks
 **What failed.** I first kept the pins, for shuffles that are read only once, and closed a hole in joins: one on a chosen value had doubled 12,000 of 60,000 rows. But values that are each right alone need not be right together, as two slices of a list show. No rule on columns covers that.
 
 **Fix.** Both shortcuts are gone, with the session extension that read plans. So the kind of scan, such as Hive or JDBC, no longer matters. A rerun is a change unless each partition gets the same rows.
-If another stage, a broadcast or a subquery of the same action has read an older version, the job is stopped, since Spark would not run that again (`Readings`).
+If another stage, a broadcast or a subquery of the same action has read an older version, the job is stopped, since Spark would not run that again. [A wider rule](spark-results-mix-versions-through-later-shuffle.md) has since replaced this.
 
 So is a job that depends on a shuffle which an earlier one made from the old version. Without that, the advice to run the stopped job again gave wrong rows.
 

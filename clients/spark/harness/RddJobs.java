@@ -31,7 +31,7 @@ public final class RddJobs {
 
   private static JavaPairRDD<Integer, Long> kept;
   private static JavaPairRDD<Integer, byte[]> keptMany;
-  private static JavaPairRDD<Integer, Long> fickle;
+  private static JavaRDD<Long> fickle;
   private static JavaPairRDD<Integer, Long> dealt;
 
   private static JavaPairRDD<Integer, Long> pairs(JavaSparkContext spark, int salt) {
@@ -124,9 +124,10 @@ public final class RddJobs {
                     }
                     return new Tuple2<>(record._1() + (int) task.taskAttemptId(), record._2());
                   })
-              .partitionBy(new HashPartitioner(37));
+              .partitionBy(new HashPartitioner(37))
+              .values();
     }
-    return sortedLines(fickle.values().collect());
+    return sortedLines(fickle.collect());
   }
 
   /** Like {@link #reread}, with a repartition after a shuffle, which Spark calls indeterminate. */
@@ -178,6 +179,22 @@ public final class RddJobs {
             })
         .partitionBy(new InTurn(hasState))
         .map(pair -> Integer.toString(pair._1().number));
+  }
+
+  /** A map keeps whichever of a number's two rows comes first. Each is read by one branch. */
+  public static JavaRDD<String> combined(JavaSparkContext spark, int rows) {
+    JavaPairRDD<Integer, Boolean> chosen =
+        spark
+            .parallelize(IntStream.range(0, rows).boxed().toList(), 12)
+            .flatMapToPair(
+                n -> {
+                  var both = Arrays.asList(new Tuple2<>(n, true), new Tuple2<>(n, false));
+                  Collections.shuffle(both);
+                  return both.iterator();
+                })
+            .reduceByKey((first, second) -> first, 6);
+    var rest = chosen.filter(pair -> !pair._2()).keys();
+    return chosen.filter(Tuple2::_2).keys().union(rest).map(Object::toString);
   }
 
   /** It gives its items only once, and cannot be serialized. */

@@ -43,16 +43,27 @@ def moved_rows_fail_the_job(ordeal: Ordeal) -> None:
     halves.stopped_for_its_rows(in_mid_stage(bed, app, "salted_at_gate", False))
     for kind in "salted", "salted_sql", "in_turn", "timed_in_turn":
         halves.stopped_for_its_rows(between_halves(bed, app, kind))
-        counted(app.run(("both_halves",)), ROWS)
+        halves.stopped_for_its_rows(app.run(("both_halves",)))
+    halves.first_half(app)
+    counted(app.run(("second_half",)), ROWS)
 
 
 def harmless_reruns_pass(ordeal: Ordeal) -> None:
-    """Rows move where only maps have read them, which run again too. Then only bytes differ."""
+    """Rows move where only maps have read them, which run again too. Then where no task has
+    given a result. Then only bytes differ.
+    """
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
     require(
         counted(in_mid_stage(bed, app, "salted_at_gate", True), ROWS).events.maps_rerun,
         "no map ran again",
     )
+    gate = halves.new_gate(bed)
+    app.run(("summon", 3))
+    app.start(("salted_at_gate", ROWS, str(gate), False, 0))
+    halves.await_tasks(gate, 3)
+    lose_executors(bed, app, *bed.workers)
+    (gate / "open").touch()
+    require(counted(app.finish(), ROWS).events.maps_rerun, "no map ran again")
     for kind in "keyed", "keyed_sql":
         require(
             counted(between_halves(bed, app, kind), ROWS).events.maps,
@@ -65,8 +76,9 @@ def moved_rows_were_cached(ordeal: Ordeal) -> None:
     halves.first_half(app, "cached")
     counted(app.run(("second_half", 3)), ROWS)
     lose_executors(bed, app, bed.busiest_worker())
-    halves.stopped_for_its_rows(app.run(("both_halves",)))
-    app.run(("summon", 3))
+    for _ in range(2):
+        halves.stopped_for_its_rows(app.run(("both_halves",)))
+    halves.first_half(app, "cached")
     counted(app.run(("both_halves",)), ROWS)
 
 
@@ -90,7 +102,7 @@ def unseen_moves(ordeal: Ordeal) -> None:
     kinds = ["timed_in_turn", "text_in_turn", "own_in_turn", "salted_lists"]
     kinds.append("sliced_lists")
     # These rows stay in their partitions, with other values.
-    kinds += ["other_flags", "first_flags", "timed_sql"]
+    kinds += ["other_flags", "first_flags", "timed_sql", "combined"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
@@ -121,11 +133,7 @@ def readings_must_agree(ordeal: Ordeal) -> None:
     halves.stopped_for_its_rows(in_mid_stage(ordeal.bed, app, "split_at_gate"))
 
 
-def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
-    """An earlier job has shuffled one branch from the old rows, and Spark would use that again."""
-    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
-    halves.first_half(app, "forked")
-
+def lose_only_first_shuffle(bed: Testbed, app: Application) -> None:
     def holders(shuffle: int) -> set[int]:
         outputs = f"*/*/*/*/shuffle_{shuffle}_*.data"
         return {n for n in bed.workers if any(bed.scratch(n).glob(outputs))}
@@ -134,8 +142,43 @@ def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
     last, first = sorted(map(holders, (0, 1)), key=len)
     require(len(last) == 1 < len(first), f"the maps are on hosts {first} and {last}")
     lose_executors(bed, app, *first - last)
+
+
+def earlier_shuffle_must_agree(ordeal: Ordeal) -> None:
+    """An earlier job has shuffled one branch from the old rows, and Spark would use that again."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    halves.first_half(app, "forked")
+    lose_only_first_shuffle(bed, app)
     for _ in range(2):
         halves.stopped_for_its_rows(app.run(("both_halves",)))
+
+
+def two_shuffles_must_agree(ordeal: Ordeal) -> None:
+    """Two jobs would each make one from another version of a third. The last job reads only those."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    halves.passed(app.run(("fork_twice", ROWS)))
+    halves.passed(app.run(("count_branch", 0)))
+    lose_only_first_shuffle(bed, app)
+    app.run(("count_branch", 1))
+    halves.stopped_for_its_rows(app.run(("both_halves",)))
+
+
+def later_shuffle_must_agree(ordeal: Ordeal) -> None:
+    """The first results had the old rows. The rest would have the new, by way of another shuffle."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    halves.passed(app.run(("begin_before_later_shuffle", ROWS)))
+    lose_executors(bed, app, *bed.workers)
+    iterator_is_stopped(app, 0)
+
+
+def old_broadcast_must_agree(ordeal: Ordeal) -> None:
+    """The DataFrame is stopped however often it is collected, and right once it is built again."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    counted(app.run(("collect_split", ROWS, True)), ROWS)
+    lose_executors(bed, app, *bed.workers)
+    for _ in range(2):
+        halves.stopped_for_its_rows(app.run(("collect_split", ROWS, False)))
+    counted(app.run(("collect_split", ROWS, True)), ROWS)
 
 
 def sound_jobs_are_stopped(ordeal: Ordeal) -> None:
@@ -167,8 +210,7 @@ def same_rows_pass(ordeal: Ordeal) -> None:
 def actions_overlap(ordeal: Ordeal) -> None:
     """Two iterators are under way as rows move. Neither `first` nor a third lets one go on."""
     app = in_mid_iteration(ordeal, ["salted", "salted"])
-    halves.passed(app.run(("peek", 0)))
+    halves.stopped_for_its_rows(app.run(("peek", 0)))
     iterator_is_stopped(app, 0)
-    app.run(("iterate_again", 0))
+    require(app.run(("iterate_again", 0)).error, "a third iterator read the new rows")
     iterator_is_stopped(app, 1)
-    counted(app.run(("iterate_again", 0)), ROWS)

@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from fractions import Fraction
-from itertools import chain, islice
+from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -88,19 +88,21 @@ def by_key(numbers: Any) -> Any:
     return numbers.keyBy(int).partitionBy(WIDTH).values()
 
 
+def half(numbers: Any, odd: int) -> Any:
+    """The rows of every other partition."""
+    return numbers.mapPartitionsWithIndex(
+        lambda at, some: [n for n in some if at % 2 == odd]
+    )
+
+
 def forked(numbers: Any) -> Any:
-    """The rows of every other partition are shuffled once more, and come first."""
-
-    def half(odd: int) -> Any:
-        return numbers.mapPartitionsWithIndex(
-            lambda at, some: [n for n in some if at % 2 == odd]
-        )
-
-    return by_key(half(0).coalesce(1)).union(half(1))
+    """Half of the rows are shuffled once more, and come first."""
+    return by_key(half(numbers, 0).coalesce(1)).union(half(numbers, 1))
 
 
 class RowJobs(Jobs):
     _found: list[int]
+    _branches: list[Any]
     _begun: list[tuple[Any, Iterator[int]]]
 
     def _shuffled(self, kind: str, rows: int, padding: int) -> Any:
@@ -151,6 +153,7 @@ class RowJobs(Jobs):
             "split_whole": lambda: self._split_whole(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
             "sliced_lists": lambda: self._sliced_lists(mixed),
+            "combined": lambda: self._from_jvm("combined", rows),
             "used_up": lambda: self._from_jvm("usedUp", rows),
             "other_flags": lambda: self._other_flags(rows),
             "first_flags": lambda: self._first_flags(rows).rdd.keys(),
@@ -223,13 +226,43 @@ class RowJobs(Jobs):
             wait_at(gate, index)
             return False
 
+        held = self.spark.range(0, 3, 1, 3).where(f.udf(hold, "boolean")("id"))
+        both = held.union(self._split_by_broadcast(rows))
+        return each_once([n for (n,) in both.collect()])
+
+    def _split_by_broadcast(self, rows: int) -> Any:
         self._fix_width()
         # The join would add this filter to its own branch, and the two would share no shuffle.
         first = self._first_flags(rows).where("n is not null")
         some, rest = (first.where(it).select("n") for it in ("flag", "!flag"))
-        some = self.spark.range(rows).toDF("n").join(f.broadcast(some), "n")
-        held = self.spark.range(0, 3, 1, 3).where(f.udf(hold, "boolean")("id"))
-        return each_once([n for (n,) in held.union(some).union(rest).collect()])
+        return self.spark.range(rows).toDF("n").join(f.broadcast(some), "n").union(rest)
+
+    def collect_split(self, rows: int, is_new: bool) -> list[str]:
+        """A DataFrame that is collected again uses its old broadcast."""
+        if is_new:
+            self._kept = self._split_by_broadcast(rows)
+        return each_once([n for (n,) in self._kept.collect()])
+
+    def begin_before_later_shuffle(self, rows: int) -> list[str]:
+        """An iterator takes one half of random keys. It is to have the other from another shuffle."""
+        context, salted = self.spark.sparkContext, self._shuffled("salted", rows, 0)
+        parts = [half(salted, 0), context.parallelize([-1], 1), by_key(half(salted, 1))]
+        both = context.union(parts)
+        rest = both.toLocalIterator()
+        taken = list(takewhile(lambda n: n >= 0, rest))
+        self._begun = [(both, chain(taken, rest))]
+        return []
+
+    def fork_twice(self, rows: int) -> list[str]:
+        """Each half of random keys is to be shuffled again, by one map."""
+        numbers = self.spark.sparkContext.range(rows, numSlices=WIDTH)
+        salted = salt(numbers.mapPartitions(meeting(2)))
+        self._branches = [by_key(half(salted, odd).coalesce(1)) for odd in (0, 1)]
+        self._kept = self._branches[0].union(self._branches[1])
+        return []
+
+    def count_branch(self, number: int) -> list[str]:
+        return [str(self._branches[number].count())]
 
     def long_tuple(self, items: int) -> list[str]:
         one = self.spark.sparkContext.range(1, numSlices=1)
@@ -279,11 +312,13 @@ class RowJobs(Jobs):
         tasks.mapPartitions(meeting(executors)).count()
         return []
 
-    def salted_at_gate(self, rows: int, gate: str, shuffles_again: bool) -> list[str]:
-        """The later half of the tasks that read the random keys wait for `gate` to open."""
+    def salted_at_gate(
+        self, rows: int, gate: str, shuffles_again: bool, free: int = WIDTH // 2
+    ) -> list[str]:
+        """All but the first `free` tasks that read the random keys wait for `gate` to open."""
 
         def hold(index: int, numbers: Iterable[int]) -> Iterable[int]:
-            if index >= WIDTH // 2:
+            if index >= free:
                 wait_at(gate, index)
             return numbers
 

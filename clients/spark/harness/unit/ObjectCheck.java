@@ -4,13 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.serializer.JavaSerializer;
@@ -47,11 +45,6 @@ final class ObjectCheck {
     longTupleIsRead(15_000_000, new byte[] {'K', 0});
     longTupleIsRead(4_000_000, new byte[] {(byte) 0x8c, 1, 'a', (byte) 0x94});
     anyWordsAreHashed();
-    Comparator<String> javas = Comparator.comparing(String::length);
-    Supplier<Object> closure = () -> javas;
-    if (!Fields.captured(closure).toList().equals(List.of(closure, javas))) {
-      throw new AssertionError("a closure has captured something else");
-    }
   }
 
   /** The batch is the tuple, and then None. */

@@ -2,10 +2,8 @@ package tagflow.spark;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * On the driver: whether a shuffle's maps have changed it when they ran again.
@@ -19,21 +17,10 @@ final class Attempts {
   private final Map<Long, Tally> tallies = new HashMap<>();
   private final List<Rerun> unjudged = new ArrayList<>();
 
-  /** Those of the shuffles that its maps read. */
-  private final Set<Attempts> inputs = new HashSet<>();
-
   private long changedAt;
 
   synchronized void noteTally(long map, Tally tally) {
     tallies.put(map, tally);
-  }
-
-  synchronized void noteInput(Attempts input) {
-    inputs.add(input);
-  }
-
-  synchronized long inputsChangedAt() {
-    return inputs.stream().mapToLong(Attempts::changedAt).max().orElse(0);
   }
 
   synchronized void noteListed(int index, long map, long nextTask) {
@@ -51,14 +38,10 @@ final class Attempts {
         each.remove();
         Tally before = tallies.get(rerun.before);
         if (before == null || !tallies.get(rerun.after).hasRowsOf(before)) {
-          noteChange(rerun.nextTask);
+          changedAt = Math.max(changedAt, rerun.nextTask);
         }
       }
     }
-  }
-
-  synchronized void noteChange(long nextTask) {
-    changedAt = Math.max(changedAt, nextTask);
   }
 
   /** A task with a lower ID may have read other rows than it would now. Zero if none may. */

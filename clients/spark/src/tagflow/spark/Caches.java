@@ -1,60 +1,41 @@
 package tagflow.spark;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.storage.StorageStatus;
 
-/** On the driver: keeps a cached RDD from having partitions of two versions of a shuffle. */
+/** On the driver: whether a stage leaves a shuffle's rows in a cache. */
 final class Caches {
-  /** By RDD, the shuffle's latest change that none of its blocks is older than. */
-  private final Map<Integer, Long> clearedAt = new HashMap<>();
+  private Caches() {}
 
-  /**
-   * Is called before a task that computes {@code rdd} first reads the changed shuffle, so any block
-   * between the two is of the old version. Drops those, and returns whether there were any.
-   */
-  boolean clear(RDD<?> rdd, int shuffle, long changedAt) {
-    Map<RDD<?>, Boolean> readers = new IdentityHashMap<>();
-    reads(rdd, shuffle, readers);
-    var master = SparkEnv.get().blockManager().master();
-    boolean hadBlocks = false;
-    for (RDD<?> each : readers.keySet()) {
-      if (readers.get(each)
-          && each.getStorageLevel().isValid()
-          && clearedAt.getOrDefault(each.id(), 0L) < changedAt) {
-        if (Arrays.stream(master.getStorageStatus()).anyMatch(at -> has(at, each.id()))) {
-          // The task that is asking has locked a block, so a wait would never end.
-          master.removeRdd(each.id(), false);
-          hadBlocks = true;
-        }
-        clearedAt.put(each.id(), changedAt);
-      }
-    }
-    return hadBlocks;
+  /** Whether an RDD between the shuffle and the stage's {@code last} is persisted. */
+  static boolean canFill(RDD<?> last, int shuffle) {
+    Predicate<RDD<?>> isCached = rdd -> rdd.getStorageLevel().isValid();
+    var cached = withinStage(List.of(last)).stream().filter(isCached).toList();
+    return withinStage(cached).stream().anyMatch(rdd -> reads(rdd, shuffle));
   }
 
-  private static boolean has(StorageStatus executor, int rdd) {
-    return executor.rddBlocks().keysIterator().exists(id -> id.asRDDId().get().rddId() == rdd);
+  private static boolean reads(RDD<?> rdd, int shuffle) {
+    return rdd.dependencies()
+        .exists(it -> it instanceof ShuffleDependency<?, ?, ?> wide && wide.shuffleId() == shuffle);
   }
 
-  /** Whether it reads the shuffle within its own stage. */
-  private static boolean reads(RDD<?> rdd, int shuffle, Map<RDD<?>, Boolean> known) {
-    if (!known.containsKey(rdd)) {
-      boolean reads = false;
-      for (var inputs = rdd.dependencies().iterator(); inputs.hasNext(); ) {
+  /** These, and all that they are computed from with no shuffle. */
+  private static List<RDD<?>> withinStage(List<RDD<?>> some) {
+    List<RDD<?>> found = new ArrayList<>(some);
+    Set<Integer> seen = new HashSet<>();
+    for (int next = 0; next < found.size(); next++) {
+      for (var inputs = found.get(next).dependencies().iterator(); inputs.hasNext(); ) {
         var input = inputs.next();
-        reads |=
-            input instanceof ShuffleDependency<?, ?, ?> wide
-                ? wide.shuffleId() == shuffle
-                : reads(input.rdd(), shuffle, known);
+        if (!(input instanceof ShuffleDependency) && seen.add(input.rdd().id())) {
+          found.add(input.rdd());
+        }
       }
-      known.put(rdd, reads);
     }
-    return known.get(rdd);
+    return found;
   }
 }

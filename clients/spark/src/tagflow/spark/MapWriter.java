@@ -30,8 +30,8 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
   private final long map;
   private final Digests digests = Digests.ofOriginals();
 
-  /** Null once a row has come that must be {@link ReadBack read back}. */
-  private Tally tally = new Tally();
+  /** Null once it is known that the rows must be {@link ReadBack read back}. */
+  private Tally tally;
 
   /** The record that the writer has taken, until it asks for its partition. */
   private Product2<K, V> taken;
@@ -46,6 +46,8 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
     this.agent = agent;
     partitioner = of.partitioner();
     shuffle = of;
+    // The same rows in another order can combine to other values.
+    tally = of.mapSideCombine() ? null : new Tally();
     Fields.set(of, "partitioner", new Overheard());
     writer = sparks.get();
   }

@@ -98,10 +98,12 @@ final class Outputs extends StatusBase {
   final Ledger ledger;
   final Attempts attempts = new Attempts();
   final Readers readers = new Readers();
-  final Readings readings = new Readings();
-  final Caches caches = new Caches();
 
-  private long inputsChangedAt;
+  /** Tasks with lower IDs may have read other rows than its maps now do. */
+  private long outdatedBefore;
+
+  /** The value of that when the listed outputs were last checked. */
+  private long checkedBefore;
 
   private final Consumer<Deposit> release;
   private final Map<Long, Output> byMap = new HashMap<>();
@@ -139,17 +141,20 @@ final class Outputs extends StatusBase {
     dropOutdated(status.mapId());
   }
 
+  synchronized void outdateBefore(long task) {
+    outdatedBefore = Math.max(outdatedBefore, task);
+  }
+
   /**
    * No output is listed beside one that was made from another version of its input. Spark finds
    * them missing at the end of the stage, and runs them again.
    */
   private void dropOutdated(long newest) {
-    long changedAt = attempts.inputsChangedAt();
-    if (changedAt > inputsChangedAt || newest < changedAt) {
-      inputsChangedAt = changedAt;
+    if (outdatedBefore > checkedBefore || newest < outdatedBefore) {
+      checkedBefore = outdatedBefore;
       MapStatus[] maps = withMapStatuses(MapStatus[]::clone);
       for (int index = 0; index < maps.length; index++) {
-        if (maps[index] != null && maps[index].mapId() < changedAt) {
+        if (maps[index] != null && maps[index].mapId() < outdatedBefore) {
           drop(index, maps[index]);
         }
       }

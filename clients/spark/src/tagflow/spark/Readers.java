@@ -1,142 +1,163 @@
 package tagflow.spark;
 
 import java.io.Serializable;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.LongConsumer;
 import org.apache.spark.scheduler.ResultStage;
 import tagflow.spark.Messages.Admit;
 import tagflow.spark.Messages.Declined;
 import tagflow.spark.Messages.StageAttempt;
 
 /**
- * On the driver: keeps a job from joining results that come from two versions of a shuffle. Results
- * cannot be taken back, so such a job fails.
+ * On the driver: keeps an application to one version of a shuffle's rows.
  *
- * <p>A <em>pass</em> is the jobs of one action. {@code take} and {@code toLocalIterator} have many,
- * and Spark does not say which belong together. So a job answers for every pass that it may go on
- * with: each of the same kind of action that has taken none of its partitions.
+ * <p><b>Changed rows are read only to make again, whole, the only thing that was made from the
+ * earlier ones.</b> That is another shuffle, for which the rule then holds in turn, or the results
+ * of one RDD, in a job that has none of the old. A cache is never made again. So no answer has parts
+ * of two versions, whichever jobs, queries and actions its stages belong to.
+ *
+ * <p>An attempt is dated by its first task, since executors keep their lists of a shuffle's maps.
  */
 final class Readers {
-  private static final int STAGES_REMEMBERED = 100;
-  private static final int OPEN_PASSES_MAX = 100;
+  /** A stage attempt. It is whole if its job makes all of its product. */
+  private record Reading(Stage stage, long date, String product, boolean isWhole) {}
 
-  private static final class Pass {
-    final BitSet partitions = new BitSet();
-    final Map<StageAttempt, Stage> running = new HashMap<>();
+  private final Map<StageAttempt, Reading> running = new HashMap<>();
 
-    /** The lowest ID of a task that has given its result. */
-    long firstResult = Long.MAX_VALUE;
+  /** The first thing that was made from the shuffle, and when. */
+  private String product;
 
-    /** An attempt holds its shuffle, which Spark could then never clean. */
-    void forgetEnded() {
-      for (Stage stage : List.copyOf(running.values())) {
-        if (stage.hasEnded() && stage.unfinishedTasks().length == 0) {
-          firstResult = Math.min(firstResult, stage.firstResult());
-          running.remove(stage.attempt);
-        }
+  private long productSince = Long.MAX_VALUE;
+
+  /** When anything else was first made, or a cache could first be filled. */
+  private long othersSince = Long.MAX_VALUE;
+
+  /** The newest stage that has given results, and when it first did. */
+  private int resultStage = -1;
+
+  private long resultsSince = Long.MAX_VALUE;
+
+  /** The latest change that the product's maps have been told to run again for. */
+  private long redoneFor;
+
+  /**
+   * Answers an {@link Admit}. Null means to ask again.
+   *
+   * @param outdate discards what tasks below an ID have made of the stage's own shuffle
+   */
+  synchronized Serializable admit(Admit request, Stage stage, long changedAt, LongConsumer outdate) {
+    Reading reading = running.get(stage.attempt);
+    boolean fillsCache = false;
+    if (reading == null) {
+      var definition = stage.definition();
+      if (definition == null && !stage.hasEnded()) {
+        return null;
+      }
+      reading = reading(stage, definition);
+      fillsCache = definition != null && Caches.canFill(definition.rdd(), request.shuffle());
+    }
+    boolean isClear = changedAt == 0 || takeBackResults(changedAt, cause(request));
+    if (!mayRead(reading, changedAt)) {
+      return stage.hasEnded() ? new Declined(Messages.ENDED) : stop(request, stage);
+    } else if (!isClear) {
+      return null;
+    }
+    running.put(stage.attempt, reading);
+    if (fillsCache) {
+      othersSince = Math.min(othersSince, reading.date);
+    }
+    if (stage.output() != null) {
+      noteMade(reading);
+      if (productSince < changedAt && redoneFor < changedAt) {
+        redoneFor = changedAt;
+        outdate.accept(reading.date);
       }
     }
+    return true;
+  }
 
-    /** It then stops every job that either would. */
-    void absorb(Pass other) {
-      partitions.and(other.partitions);
-      running.putAll(other.running);
-      firstResult = Math.min(firstResult, other.firstResult);
+  private static Reading reading(Stage stage, org.apache.spark.scheduler.Stage definition) {
+    long date = stage.firstTask();
+    if (stage.output() != null) {
+      return new Reading(stage, date, "shuffle " + stage.output(), true);
+    } else if (definition instanceof ResultStage job) {
+      int partitions = job.rdd().getNumPartitions();
+      boolean isWhole = Arrays.stream(job.partitions()).distinct().count() == partitions;
+      return new Reading(stage, date, "RDD " + job.rdd().id(), isWhole);
+    }
+    return new Reading(stage, date, "stage " + stage.attempt, false);
+  }
+
+  private boolean mayRead(Reading reading, long changedAt) {
+    if (reading.date < changedAt || othersSince < changedAt) {
+      return false;
+    }
+    int own = reading.stage.attempt.stage();
+    boolean hasNoOldResult = own > resultStage || own == resultStage && resultsSince >= changedAt;
+    return productSince >= changedAt
+        || reading.product.equals(product) && reading.isWhole && hasNoOldResult;
+  }
+
+  private void noteMade(Reading reading) {
+    if (product == null || product.equals(reading.product)) {
+      product = reading.product;
+      productSince = Math.min(productSince, reading.date);
+    } else {
+      othersSince = Math.min(othersSince, reading.date);
     }
   }
 
-  /** The passes that each job answers for. It is counted in the first. */
-  private final Map<Integer, List<Pass>> byStage = new Newest<>(STAGES_REMEMBERED);
-
-  /** By kind of action, the passes whose jobs take only some partitions. The oldest is first. */
-  private final Map<List<String>, List<Pass>> open = new HashMap<>();
-
-  /** Answers an {@link Admit} of a result stage. */
-  synchronized Serializable admit(Admit request, Stage stage, ResultStage job, long changedAt) {
-    List<Pass> passes = byStage.computeIfAbsent(job.id(), id -> passesOf(job));
-    passes.get(0).running.putIfAbsent(stage.attempt, stage);
-    if (changedAt == 0) {
-      return true;
+  private void noteResults(Reading reading) {
+    noteMade(reading);
+    int stage = reading.stage.attempt.stage();
+    if (stage > resultStage || stage == resultStage && reading.date < resultsSince) {
+      resultStage = stage;
+      resultsSince = reading.date;
     }
+  }
+
+  /** Kills the tasks that could yet give results from older rows. True once there are none. */
+  private boolean takeBackResults(long changedAt, String cause) {
     boolean isClear = true;
-    for (Pass pass : passes) {
-      for (Stage each : pass.running.values()) {
-        isClear &= !each.killTasksBefore(changedAt, cause(request));
-        pass.firstResult = Math.min(pass.firstResult, each.firstResult());
+    for (Reading each : running.values()) {
+      if (each.date < changedAt && each.stage.output() == null) {
+        // One that has not ended would start its tasks again, on the rows that they had.
+        boolean hasEnded = each.stage.hasEnded();
+        isClear &= !(hasEnded && each.stage.killTasks(cause));
+        if (!hasEnded || each.stage.hasResult()) {
+          noteResults(each);
+        }
       }
     }
-    if (passes.stream().allMatch(pass -> pass.firstResult >= changedAt)) {
-      return isClear ? true : null;
-    }
-    close(job, passes);
-    return stop(request, stage, "some results were taken");
+    return isClear;
   }
 
   private static String cause(Admit request) {
     return "a map of shuffle " + request.shuffle() + " ran again, and its rows changed";
   }
 
-  static Declined stop(Admit request, Stage stage, String after) {
+  private static Declined stop(Admit request, Stage stage) {
     String reason =
         "Tagflow stopped this job, which could have lost some rows and doubled others: "
-            + "%s after %s. ".formatted(cause(request), after)
-            + "Run it again from its start. If this comes again, build its RDD or DataFrame again.";
+            + cause(request)
+            + " after they had been read. Unpersist any cache of them, and build their RDD or"
+            + " DataFrame again from its source.";
     stage.abort(reason);
     return new Declined(reason);
   }
 
-  private List<Pass> passesOf(ResultStage job) {
-    BitSet partitions = partitions(job);
-    if (partitions.cardinality() == job.rdd().getNumPartitions()) {
-      return List.of(new Pass());
-    }
-    List<Pass> alike = openLike(job);
-    var passes = alike.stream().filter(pass -> !pass.partitions.intersects(partitions)).toList();
-    if (passes.isEmpty()) {
-      passes = List.of(new Pass());
-      alike.addAll(passes);
-    }
-    passes.get(0).partitions.or(partitions);
-    if (alike.size() > OPEN_PASSES_MAX) {
-      alike.get(0).absorb(alike.remove(1));
-    }
-    return passes;
-  }
-
-  /**
-   * The stopped job ends one pass. Of those that had come equally far, that is taken to be the
-   * newest, so that one with older results is still stopped if it goes on.
-   */
-  private void close(ResultStage job, List<Pass> passes) {
-    BitSet taken = passes.get(0).partitions;
-    if (taken.intersects(partitions(job))) {
-      taken.andNot(partitions(job));
-      var level = passes.stream().filter(pass -> pass.partitions.equals(taken));
-      level.max(Comparator.comparingLong(pass -> pass.firstResult)).ifPresent(openLike(job)::remove);
-    }
-  }
-
-  /** An action is known by the closures of Spark's own that it runs. */
-  private List<Pass> openLike(ResultStage job) {
-    var closures = Fields.captured(job.func()).map(Object::getClass).filter(Class::isSynthetic);
-    var kind = closures.map(Class::getName).filter(name -> name.startsWith("org.apache.spark."));
-    return open.computeIfAbsent(kind.toList(), k -> new ArrayList<>());
-  }
-
-  private static BitSet partitions(ResultStage job) {
-    var partitions = new BitSet();
-    Arrays.stream(job.partitions()).forEach(partitions::set);
-    return partitions;
-  }
-
+  /** An attempt holds its shuffle, which Spark could then never clean. */
   synchronized void forgetEnded() {
-    var lists = Stream.concat(byStage.values().stream(), open.values().stream());
-    lists.flatMap(List::stream).distinct().forEach(Pass::forgetEnded);
+    for (var readings = running.values().iterator(); readings.hasNext(); ) {
+      Reading each = readings.next();
+      if (each.stage.hasEnded() && each.stage.unfinishedTasks().length == 0) {
+        if (each.stage.output() == null && each.stage.hasResult()) {
+          noteResults(each);
+        }
+        readings.remove();
+      }
+    }
   }
 }

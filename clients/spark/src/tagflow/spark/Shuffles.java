@@ -8,10 +8,8 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
-import org.apache.spark.scheduler.ResultStage;
 import scala.collection.JavaConverters;
 import tagflow.spark.Messages.Admit;
-import tagflow.spark.Messages.Declined;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Tallied;
@@ -92,26 +90,14 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
       return true;
     }
     input.attempts.judge();
-    if (stage.output() != null && get(stage.output()) instanceof Outputs output) {
-      output.attempts.noteInput(input.attempts);
+    return input.readers.admit(
+        request, stage, input.attempts.changedAt(), task -> outdate(stage.output(), task));
+  }
+
+  private void outdate(int shuffle, long task) {
+    if (get(shuffle) instanceof Outputs outputs) {
+      outputs.outdateBefore(task);
     }
-    long changedAt = input.attempts.changedAt();
-    var definition = stage.definition();
-    if (definition == null && changedAt == 0 && stage.hasEnded()) {
-      return true;
-    } else if (definition == null) {
-      return stage.hasEnded() ? new Declined(Messages.ENDED) : null;
-    } else if (!input.readings.agree(stage, definition, changedAt)) {
-      return Readers.stop(request, stage, "another stage had read them");
-    } else if (changedAt > 0 && input.caches.clear(definition.rdd(), request.shuffle(), changedAt)) {
-      // Other tasks have gone on reading the old rows from there.
-      Declined refusal = Readers.stop(request, stage, "some were cached");
-      input.attempts.noteChange(Scheduler.nextTask());
-      return refusal;
-    }
-    return definition instanceof ResultStage job
-        ? input.readers.admit(request, stage, job, changedAt)
-        : true;
   }
 
   void forgetEndedReaders() {

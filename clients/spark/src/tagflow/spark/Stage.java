@@ -61,21 +61,18 @@ final class Stage {
     return stage.isEmpty() ? null : stage.get();
   }
 
-  /** Whether one of its jobs depends on that shuffle, even if an earlier job has made it. */
-  boolean sharesJobWith(int shuffle) {
-    var maps = scheduler.dagScheduler().shuffleIdToMapStage().get(shuffle);
-    var own = definition();
-    return own != null && maps.isDefined() && own.jobIds().exists(maps.get().jobIds()::contains);
-  }
-
   /** Unlike {@link #runningTasks}, with those whose results the driver is still fetching. */
   long[] unfinishedTasks() {
     return select(task -> !task.finished());
   }
 
-  /** The lowest ID of a task that has succeeded. */
-  long firstResult() {
-    return Arrays.stream(select(TaskInfo::successful)).min().orElse(Long.MAX_VALUE);
+  /** The lowest ID of its tasks. */
+  long firstTask() {
+    return Arrays.stream(select(task -> true)).min().orElse(0);
+  }
+
+  boolean hasResult() {
+    return select(TaskInfo::successful).length > 0;
   }
 
   private long[] select(Predicate<TaskInfo> test) {
@@ -86,11 +83,11 @@ final class Stage {
     return ids.build().toArray();
   }
 
-  /** Returns whether there are any. Spark runs a killed task again, and counts no failure. */
-  boolean killTasksBefore(long id, String reason) {
-    long[] earlier = Arrays.stream(unfinishedTasks()).filter(task -> task < id).toArray();
-    Arrays.stream(earlier).forEach(task -> scheduler.killTaskAttempt(task, true, reason));
-    return earlier.length > 0;
+  /** Returns whether there are any. Spark counts no failure. */
+  boolean killTasks(String reason) {
+    long[] unfinished = unfinishedTasks();
+    Arrays.stream(unfinished).forEach(task -> scheduler.killTaskAttempt(task, true, reason));
+    return unfinished.length > 0;
   }
 
   void abort(String reason) {
