@@ -1,34 +1,39 @@
 #!/usr/bin/env python3
-"""`leave` does not end if a late disk brings flows that have meanwhile been moved off the host.
+"""`leave` ends although a late disk brings flows that have meanwhile been moved off the host.
 
 Promise (copies.md): the drain "returns when the host can be stopped". It waits for a disk "until that is mounted".
 
-Steps: host 0 has a complete coflow's flow, whose source stays. It starts with a new disk and without its old one, and is
-told to leave. Once another host alone holds the flow, the old disk is mounted, as the command asks.
-With --control the disk is mounted before the start. With --listed both disks have been in use before.
+Host 0 has a complete coflow's flow, whose source stays. It starts on a disk whose journal is older than the
+coflow, without the disk that has the flow, and is told to leave.
+Once another host alone holds the flow, the missing disk is mounted.
+With --control the disk is mounted before the start.
 """
 
-import sys
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 from pool import limits, until
 from rig import finish
-from rigs.copies import CONTROL, holders, submit
+from rigs.copies import CONTROL, holders, read, submit
 from rigs.second_disk import SecondDisk
 
 with SecondDisk(4) as c, ThreadPoolExecutor() as pool:
     disk = c.found_on_a()[0]
-    url = submit(c, [(1, 0)], at=1)[0]
+    c.outdate_b(0)
+    url, data, paths = submit(c, [(1, 0)], at=1)
     c.stop(0)
-    # It waits this long for stewards after such a start.
     c.edit(0, lambda text: limits(host_timeout_ms=8000)(0, text))
-    if "--listed" in sys.argv:
-        c.start_with(0, "ab")
-        c.stop(0)
+    c.mend_b(0)
     CONTROL or disk.detach()
     c.start_with(0, "ab")
     leaving = pool.submit(c.command, 0, "leave", seconds=90)
-    until(lambda: 0 not in (holders(c, url, 1) or [0]), 5)
+    assert until(lambda: 0 not in (holders(c, url, 1) or [0]), 60)
     CONTROL or disk.mount()
     has_left, states = leaving.result() is not None, holders(c, url, 1)
-finish(has_left, f"the host has left: {has_left}; the holders are {states}")
+    c.stop(0)
+    os.unlink(paths[0])
+    got = read(c, 1, url, 0, data, anywhere=True)
+finish(
+    has_left and got == "ok",
+    f"the host has left: {has_left}; the holders are {states}; a read gives {got}",
+)

@@ -3,7 +3,7 @@
 use tagflow_protocol::request::{Call, Code, HolderState, Response, Verdict};
 use tagflow_protocol::*;
 
-use crate::cluster::{FLOW_BYTES, locate, shuffle};
+use crate::cluster::{FLOW_BYTES, locate, shuffle, sums_of};
 use crate::promises::play;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
@@ -339,6 +339,35 @@ fn a_late_disks_second_copy_keeps_no_host_whose_flows_others_have() {
         assert!(w.may_stop(R), "{start:?}");
         w.c.kill(R);
         assert_eq!(w.check_copies(), Ok(()));
+    }
+}
+
+#[test]
+fn a_host_does_not_leave_with_a_failed_coflows_other_version() {
+    for (is_same, has_digest, is_moving) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+        let mut w = after(Independent, &[]);
+        let mut found = *w.c.disks[&R].flows.values().next().unwrap();
+        w.take(Cancel).unwrap();
+        found.key = found.key.with_copy(FlowKey::FIRST_SPARE);
+        if !is_same {
+            found.sums = Some(sums_of(1));
+        }
+        w.c.disks
+            .get_mut(&R)
+            .unwrap()
+            .flows
+            .insert(found.key, found);
+        if !has_digest {
+            found.sums = None;
+        }
+        if is_moving {
+            w.set_moving(R, true);
+        }
+        w.c.on(R, |it, now| it.handle_found(now, found));
+        if !is_moving {
+            w.set_moving(R, true);
+        }
+        assert_eq!(w.may_stop(R), is_same, "{has_digest} {is_moving}");
     }
 }
 

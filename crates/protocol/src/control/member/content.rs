@@ -157,10 +157,12 @@ impl Content {
 
 impl Doubts {
     /// Whether there are any but of copies that have proved unreadable, or that are spare.
-    pub fn are_open(&self, is_spare: impl Fn(FlowId) -> bool) -> bool {
+    pub fn are_open(&self, is_spare: impl Fn(FlowId, &Aside) -> bool) -> bool {
         let are_judged =
             self.unjudged.is_empty() && self.unproven.is_empty() && self.claims.is_empty();
-        !(are_judged && self.shelf.keys().all(|&it| is_spare(it)) && self.rereading.is_empty())
+        let are_spare =
+            || (self.shelf.iter()).all(|(&flow, all)| all.iter().all(|it| is_spare(flow, it)));
+        !(are_judged && are_spare() && self.rereading.is_empty())
     }
 
     /// The copies whose last read has proved nothing.

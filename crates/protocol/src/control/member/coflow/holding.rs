@@ -88,8 +88,7 @@ impl Member {
 
     /// See [`Report::held`](crate::control::message::Report::held).
     pub(super) fn held_sum(&self) -> Option<Digest> {
-        // A failed coflow never proves one copy against another, and serves the one that counts.
-        let is_spare = |flow| self.failure().is_some() && self.copy_of(flow).is_some();
+        let is_spare = |flow, other: &_| self.is_spare(flow, other);
         match self.saved {
             _ if (self.content.doubts.as_ref()).is_some_and(|it| it.are_open(is_spare)) => None,
             0 => Some(Digest::default()),
@@ -137,6 +136,10 @@ impl Member {
     /// Reads the saved flows that have no digest, and tries again those that could not be read.
     pub fn prepare_to_move(&mut self, cx: &mut Context) {
         self.reread_all(cx, |it| it.digest().is_none());
+        let shelved = self.content.doubts.iter().flat_map(|it| it.shelf.keys());
+        for flow in Vec::from_iter(shelved.copied()) {
+            self.digest_shelf(cx, flow);
+        }
         let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
         for flow in Vec::from_iter(aside.copied()) {
             self.retry_aside(cx, flow);

@@ -26,6 +26,24 @@ impl Member {
         copies.map_or(&[], Vec::as_slice)
     }
 
+    /// Whether a host may leave with this copy on its shelf. A failed coflow never clears the shelf, and has
+    /// no verdict to say which version is right. So the copy must have the bytes of the one that counts, or be lost.
+    pub(super) fn is_spare(&self, flow: FlowId, other: &Aside) -> bool {
+        let is_same = |it: FlowCopy| other.copy.digest().is_some() && !differs(other.copy, it);
+        let adds_nothing = |it| is_same(it) || other.last_read == LastRead::Damaged;
+        self.failure().is_some() && self.copy_of(flow).is_some_and(adds_nothing)
+    }
+
+    /// Reads the copies that could prove [spare](Self::is_spare) if they had their digests.
+    pub(super) fn digest_shelf(&mut self, cx: &mut Context, flow: FlowId) {
+        if cx.is_moving && self.failure().is_some() {
+            let copies = self.shelf_of(flow).iter().map(|it| it.copy);
+            for copy in Vec::from_iter(copies.filter(|it| it.digest().is_none())) {
+                self.reread(cx, flow, copy);
+            }
+        }
+    }
+
     /// A disk has returned with a copy that this boot never had.
     pub fn on_found(
         &mut self,
@@ -39,6 +57,7 @@ impl Member {
         };
         self.shelve(flow, Aside::new(copy, false, None));
         self.read_shelf_again();
+        self.digest_shelf(cx, flow);
         match self.content.aside(flow) {
             _ if self.incoming.get(&flow) != Some(&None) => {}
             Some(_) => _ = self.retry_aside(cx, flow),
