@@ -26,5 +26,11 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | The connectors' fixes, frames' headers and missed calls | ceb5b7e5 | 9 | At least 4. The rest are holes in fixes |
 | | Copies after rollbacks and restores, and given-up disks | 3aee7fa2 | 8 | 4, and 4 holes in fixes. One fix was undone |
 | | Late disks, leases beside silent holders, and `ready` | f697ba1c | 4 | 2 |
+| | The core, with a record checked against the promises | 59b18909 | 4 | 2 |
+| | The operator's tools | 59b18909 | 9 | At least 4 |
+| | Clients and connectors | 59b18909 | 6 | 2, and 4 holes in fixes |
+| | Damaged headers, `ready`, roots, waivers and accepted restores | 48162874 | 2 | 1, and a hole in a fix |
+| | Keepers that miss a disk | b1929237 | 5 | 4, and a hole in a fix |
+| | Leaves, removed disks, binds and the daemon's restart of itself | 612ef06e | 4 | All are holes in fixes |
 
 Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences. Some of those were [its own faults](bugs/walk-destroyed-last-copies.md). Once they and the others were mended, it passed all of 172,065.
