@@ -129,6 +129,13 @@ fn start_quorum_on_older_disks(hosts: HostId) -> (Cluster, Vec<CoflowId>, BTreeM
     (cluster, ids, away)
 }
 
+fn give_up_disk(cluster: &mut Cluster, host: HostId) {
+    cluster.on(host, |host, now| {
+        host.handle_lost_journal(now);
+        host.handle_all_disks_read(now);
+    });
+}
+
 #[test]
 fn a_quorum_whose_latest_disks_are_late_waits_for_them() {
     for hosts in [3, 4, 6] {
@@ -149,14 +156,50 @@ fn a_quorum_that_gives_up_its_latest_disks_gives_no_second_verdict() {
     for hosts in [3, 4, 6] {
         let (mut cluster, ids, away) = start_quorum_on_older_disks(hosts);
         for &host in away.keys() {
-            cluster.on(host, |host, now| {
-                host.handle_lost_journal(now);
-                host.handle_all_disks_read(now);
-            });
+            give_up_disk(&mut cluster, host);
         }
         let sealed = ask(&mut cluster, 0, &ids, Call::Seal);
         assert_eq!(sealed, vec![Err(Code::Conflict); 8]);
     }
+}
+
+#[test]
+fn the_last_of_a_quorums_late_disks_is_awaited_after_the_others_are_given_up() {
+    for (hosts, comes) in [(3, true), (4, true), (6, true), (3, false), (6, false)] {
+        let (mut cluster, ids, away) = start_quorum_on_older_disks(hosts);
+        for &host in away.keys().skip(1) {
+            give_up_disk(&mut cluster, host);
+            cluster.sleep(5 * SECOND);
+        }
+        let error = cluster.refusal(hosts - 1, ids[0], Call::Seal);
+        assert!(error.message.contains("Host 0 does not vote while /mnt/a"));
+        if comes {
+            return_disk(&mut cluster, 0, &away[&0]);
+            let verdicts = ask(&mut cluster, 1, &ids, Call::Status);
+            let is_cancelled = |it| matches!(it, &Ok(Some(Verdict::Failed(_))));
+            assert!(verdicts.iter().all(is_cancelled), "{verdicts:?}");
+        } else {
+            give_up_disk(&mut cluster, 0);
+            let sealed = ask(&mut cluster, 1, &ids, Call::Seal);
+            assert_eq!(sealed, vec![Err(Code::Conflict); 8]);
+        }
+    }
+}
+
+#[test]
+fn a_keeper_that_misses_a_disk_catches_up_soon_after_a_late_mate() {
+    let mut cluster = Cluster::new(3);
+    let ids = admit(&mut cluster, 0);
+    (0..3).for_each(|host| cluster.kill(host));
+    for host in 0..3 {
+        cluster.sleep(u64::from(host / 2) * 35 * SECOND);
+        cluster.missing_disk = (host == 0).then(|| "/mnt/a".into());
+        cluster.boot(host);
+    }
+    let began = cluster.now;
+    let sealed = ask(&mut cluster, 0, &ids, Call::Seal);
+    assert!(sealed.iter().all(Result::is_ok), "{sealed:?}");
+    assert!(cluster.now < began + 3 * SECOND);
 }
 
 #[test]

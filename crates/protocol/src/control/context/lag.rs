@@ -4,7 +4,7 @@
 //! run a generation that has long ended. So **a host that has any sign of a later move neither votes nor
 //! helps another to catch up,** until its chain has that move, or a later restore.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
@@ -46,6 +46,8 @@ pub struct Lag {
     /// The root has answered in this boot.
     pub has_heard_root: bool,
     pub roles: Roles,
+    /// The disks that mates wait for, and when each last said so.
+    mates_disks: BTreeMap<HostId, (String, Nanos)>,
 }
 
 /// An operator's word that the chain is to go on from here, until the root has recorded that.
@@ -99,9 +101,31 @@ impl Context {
 
     /// A missing disk, if the others know of no cluster. It may have all of this host's votes and promises, so
     /// the host is **silent, and not wiped,** until that disk is read or given up. It thus stores no chain
-    /// either, and a restart finds the same.
+    /// either, and a restart finds the same. A newcomer has no past.
     pub fn disk_with_past(&self) -> Option<&str> {
-        (self.missing_disk.as_deref()).filter(|_| self.chain.epoch() == 0)
+        (self.missing_disk.as_deref())
+            .filter(|_| self.chain.epoch() == 0 && !self.lag.roles.is_newcomer)
+    }
+
+    pub fn note_disk_of(&mut self, mate: HostId, missing: Option<String>) {
+        match missing {
+            Some(disk) => self.lag.mates_disks.insert(mate, (disk, self.now)),
+            None => self.lag.mates_disks.remove(&mate),
+        };
+    }
+
+    /// Sentences to add to an error, on those of these hosts that wait for a disk.
+    pub fn disk_advice(&self, hosts: &[HostId]) -> String {
+        let advice = |host: &HostId| {
+            let (disk, said_at) = self.lag.mates_disks.get(host)?;
+            (self.now < said_at + self.config.host_timeout).then(|| {
+                format!(
+                    ". Host {host} does not vote while {disk} cannot be read. Mount it, or run `tagflow disk \
+                     remove --give-up {disk}` there"
+                )
+            })
+        };
+        hosts.iter().filter_map(advice).collect()
     }
 
     /// The record that the chain has yet to get of an accepted restore.

@@ -10,7 +10,7 @@ use crate::Nanos;
 #[derive(Default)]
 pub struct Roles {
     /// It has joined the cluster in this boot, so its empty disk has lost nothing.
-    is_newcomer: bool,
+    pub(super) is_newcomer: bool,
     /// The stored chain says that they are awaited.
     pub is_stored: bool,
     known_at: Option<Nanos>,

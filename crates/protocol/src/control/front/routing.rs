@@ -230,6 +230,9 @@ impl Control {
                 ". Mend or remove any that `tagflow fleet {hosts}` finds silent or faulty"
             );
         }
+        if let Some(call) = call {
+            message += &self.cx.disk_advice(self.cx.keepers_of(call.id));
+        }
         let steward = call.and_then(|call| self.stewards.get(&call.id));
         let target = call.and_then(|call| call.target);
         if let Some(sender) = steward.and_then(|it| it.awaited_sender()) {

@@ -192,7 +192,7 @@ pub fn root_advice(cx: &Context) -> Option<String> {
     voters.sort_unstable();
     let silent = voters.iter().filter(|&&host| cx.link().is_suspect(host));
     let silent = Vec::from_iter(silent.map(|host| format!("host {host}")));
-    Some(match silent.is_empty() {
+    let advice = match silent.is_empty() {
         true => format!(
             "Start or mend any that `tagflow fleet {}` finds silent or faulty, or run `tagflow hosts \
              destroyed HOST` for one that will never run again",
@@ -202,7 +202,8 @@ pub fn root_advice(cx: &Context) -> Option<String> {
             "Start {}, or run `tagflow hosts destroyed HOST` for one that will never run again",
             silent.join(", ")
         ),
-    })
+    };
+    Some(advice + &cx.disk_advice(&voters))
 }
 
 pub fn no_chain() -> Error {

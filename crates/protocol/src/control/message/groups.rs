@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use crate::control::chain::{Epoch, GroupId, HostList, Voters};
 use crate::control::message::Mark;
 use crate::control::message::membership::RootCopy;
-use crate::control::register::{Ballot, Bonds, Holdings, Memory, Slot, Version};
+use crate::control::register::{Ballot, Bonds, Gap, Holdings, Memory, Slot, Version};
 use crate::{CoflowId, HostId};
 
 /// A generation as its predecessor chose it: the value of a `next` register.
@@ -51,6 +51,9 @@ pub struct RecallQuestion {
     /// For the groups that it has anything of.
     #[n(3)]
     pub summaries: BTreeMap<GroupId, Summary>,
+    /// The disk that the asker waits for, so that the mate's errors can name it.
+    #[n(4)]
+    pub missing_disk: Option<String>,
 }
 
 /// What an asker already has of a group, and so need not be sent.
@@ -109,6 +112,9 @@ pub struct GroupAnswer {
     /// Its slot of `next`, if it is sealed.
     #[n(2)]
     pub seal: Option<Slot<Successor>>,
+    /// As of when it began to send them. 0.5.0 neither says nor heeds it.
+    #[n(3)]
+    pub gap: Option<Gap>,
 }
 
 /// To the old and new voters of a group, about the move that ends the generation which comes with it.

@@ -22,7 +22,7 @@ use minicbor::{Decode, Encode};
 
 pub use self::census::{Census, Fate, Holding, Holdings};
 pub use self::proposer::Proposer;
-pub use self::recall::{Bonds, Recall, view};
+pub use self::recall::{Bonds, Gap, Recall, view};
 use crate::HostId;
 
 /// Names one steward's term. The nonce is random, so a host that forgot its past cannot use a
