@@ -6,6 +6,12 @@
 
 **Cause.** The removed directory keeps its journal as it was at the removal. That was later than the backup and showed no sign of a copy, so the plan took it for the original that vouches for the rest.
 
-**Open.**
+**Fix.** A start judges twice whether its journals are copies: with all of them, and without those whose disk no `reached-` file names, which is how a removal leaves one. Either finding makes it wait. To leave the removed journal out altogether would make a copy of a host that has only that directory at first.
 
-**Tests.** `removed_disk_hides_restore.py`.
+**Wrong guess.** That the file `removed` could tell. It is deleted before the survey.
+
+**Cost.** Such a host needs `tagflow restore accept` after a restore, as one with no removed directory does.
+
+**Open.** If the restored disk is mounted late, the store starts from the removed journal, and a mend trusts the running store. A directory that 0.5.0 removed keeps its `reached-` file, and by reading still vouches. Both need a record that a state stems from a removed journal, and no fix was tried.
+
+**Tests.** `removed_disk_hides_restore.py`, and `removed_disk_hides_late_restore.py`, which is expected to fail.

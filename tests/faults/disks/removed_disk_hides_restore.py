@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A removed directory vouches for a disk that is restored from an older backup, so one ID gets two verdicts.
+"""A removed directory must not vouch for a disk that is restored from an older backup, or one ID gets two verdicts.
 
 Promise (storage.md): a host whose directories were restored from files "notices by the `reached-` file, and waits". A removed
 path "stays out of use". guarantees.md: a verdict never changes.
 
 Steps: a lone host has disks a and b. a is backed up. b is removed, and stays listed. A coflow is opened, and completes.
 a is restored from the backup. Expected: the host waits for `tagflow restore accept`.
-With --control b is off the list at that start.
+With --control b is off the list at that start. With --late a is mounted after it.
 """
 
 import shutil
@@ -18,7 +17,7 @@ from rig import finish
 from rigs.second_disk import SecondDisk
 
 with SecondDisk(1) as c:
-    c.found_on_a()
+    [a] = c.found_on_a()
     home = c.home(0)
     c.stop(0)
     c.start_with(0, "ab")
@@ -38,8 +37,13 @@ with SecondDisk(1) as c:
     shutil.copytree(home + "/backup", home + "/a/d")
     if "--control" in sys.argv:
         c.edit(0, lambda it: it.replace(f', "{home}/b/d"', ""))
+    if "--late" in sys.argv:
+        a.detach()
     c.spawn(0)
     assert until(lambda: "epoch" in c.info(0), 60)
+    if "--late" in sys.argv:
+        a.mount()
+        until(lambda: c.outcome(0, url, 0) == "open", 30)
     first, other = c.outcome(0, url, 0), c.outcome(0, saved[0], 0)
     c.call(0, "POST", url + "/cancel")
     second = c.outcome(0, url, 0)

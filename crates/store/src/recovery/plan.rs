@@ -107,25 +107,14 @@ pub fn plan<'a>(
         let is_restored = |it: &&Tip| is_copy(&surveys[it.at], it.found, it.state) || is_marked(it);
         header.is_copy |= (tips.iter().filter(is_restored)).any(|it| !has_met(running, it.state));
     } else {
-        let is_original = |it: &Tip| {
-            let is_latest = |tip: &Tip| it.state.covers(tip.state.version);
-            tips.iter().any(is_latest) && !is_copy(&surveys[it.at], it.found, it.state)
+        // A removal takes a directory's marks away and leaves its journal, which is no witness of what came later.
+        let is_kept_up = |it: &Tip| {
+            let mut marks = surveys.iter().flat_map(|survey| &survey.marks);
+            let disk = it.found.name().map(|name| name.disk);
+            it.found.format_3.is_some() || marks.any(|mark| Some(mark.journal.disk) == disk)
         };
-        // Damage takes a journal back as a restore does, unless another directory has what it has lost.
-        let is_covered = |mark: &Mark| tips.iter().any(|tip| tip.state.covers(mark.version()));
-        let has_sound_tip = all.iter().any(|it| is_original(it) && !it.found.is_corrupt);
-        let has_gone_back = |survey: &Survey| {
-            self::damage(survey).is_some()
-                && !(has_sound_tip && survey.marks.iter().all(is_covered))
-        };
-        let lacks_witness = |tip: &Tip| {
-            !is_original(tip)
-                && !(all.iter()).any(|it| is_original(it) && has_met(it.state, tip.state))
-        };
-        header.is_copy = !all.is_empty()
-            && (!all.iter().any(is_original)
-                || tips.iter().any(lacks_witness)
-                || surveys.iter().any(has_gone_back));
+        let kept_up = Vec::from_iter(all.iter().copied().filter(is_kept_up));
+        header.is_copy = lacks_original(surveys, &all) || lacks_original(surveys, &kept_up);
         for word in surveys.iter().flat_map(|survey| &survey.words) {
             match word {
                 Restore::Marked => header.is_copy = true,
@@ -142,6 +131,28 @@ pub fn plan<'a>(
         is_doubted,
         damage,
     })
+}
+
+/// Whether `all` these journals may be behind what the store last wrote.
+fn lacks_original(surveys: &[Survey], all: &[Tip]) -> bool {
+    let tips = tips(all, None);
+    let is_original = |it: &Tip| {
+        let is_latest = |tip: &Tip| it.state.covers(tip.state.version);
+        tips.iter().any(is_latest) && !is_copy(&surveys[it.at], it.found, it.state)
+    };
+    // Damage takes a journal back as a restore does, unless another directory has what it has lost.
+    let is_covered = |mark: &Mark| tips.iter().any(|tip| tip.state.covers(mark.version()));
+    let has_sound_tip = all.iter().any(|it| is_original(it) && !it.found.is_corrupt);
+    let has_gone_back = |survey: &Survey| {
+        damage(survey).is_some() && !(has_sound_tip && survey.marks.iter().all(is_covered))
+    };
+    let lacks_witness = |tip: &Tip| {
+        !is_original(tip) && !(all.iter()).any(|it| is_original(it) && has_met(it.state, tip.state))
+    };
+    !all.is_empty()
+        && (!all.iter().any(is_original)
+            || tips.iter().any(lacks_witness)
+            || surveys.iter().any(has_gone_back))
 }
 
 /// Whether two journals have had a disk in common. One that began while all of the other's disks were away is no
