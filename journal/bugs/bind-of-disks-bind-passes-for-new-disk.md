@@ -6,6 +6,8 @@
 
 **Cause.** Of the other binds that show a store's directory, only those from the file system beneath were remembered.
 
-**Open.**
+**Fix.** Each is remembered, from whichever file system.
+
+**Cost.** As for the others: a new store under such a point, with nothing mounted there, takes a file `format-4`.
 
 **Tests.** `bind_of_disks_bind_passes_for_new_disk.py`.

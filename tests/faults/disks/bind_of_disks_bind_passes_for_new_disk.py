@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A bind mount that is made from a data disk's bind mount passes for a new disk when that one is missing.
+"""A bind mount that is made from a data disk's bind mount must not pass for a new disk when that one is missing.
 
 Promise (storage.md): the daemon remembers the mount points "that it has seen, bind mounts included", and "Nothing is
 written under them until a disk is mounted".

@@ -71,7 +71,7 @@ impl Mounts {
                 awaited.extend(path.ancestors().map(bind_marker));
             }
             if let Some(mount) = volume {
-                remembered.extend(mount.aliases().iter().filter_map(|it| nearest_bind(it)));
+                remembered.extend(mount.aliases().iter().filter_map(|it| bind_of(it)));
                 remembered.insert(volume_marker(&mount.point, &mount.root));
                 awaited.extend(deeper_markers(&mount));
             }
@@ -213,7 +213,13 @@ fn nearest_bind(path: &Path) -> Option<String> {
     (below_mount(path).find(|point| is_covered(point))).map(bind_marker)
 }
 
-/// Stands for a bind mount at `point` from the file system beneath. A disk's marker would not do:
+/// The marker of the bind mount that an alias lies in, from whichever file system.
+fn bind_of(alias: &Path) -> Option<String> {
+    let point = (alias.ancestors()).find(|point| is_mounted(point) || is_covered(point));
+    point.map(bind_marker)
+}
+
+/// Stands for a bind mount at `point`. A disk's marker would not do:
 /// such a bind may show an empty mount point, so it must not end the wait for a disk.
 fn bind_marker(point: &Path) -> String {
     marker(&point.join("\0bind"))
