@@ -10,6 +10,6 @@
 
 **Wrong guess.** That the disk would count as hung by then. A start gives up on a call without counting its ticks, so such calls are asked for as well.
 
-**Cost.** That directory stays out of use until the next restart, even if it answers or is replaced. The old boot's idle threads stay. A call that has hung for less than 10 s outside the store's jobs, or one on a disk that has been replaced, can still hold up `exec`.
+**Cost.** That directory stays out of use until the next restart, even if it answers or is replaced. The old boot's idle threads stay. A call that has hung for less than 10 s outside the store's jobs, or [one on a root](restart-hangs-on-replaced-hung-disk.md), can still hold up `exec`.
 
 **Tests.** `restart_hangs_on_hung_disk.py`, also with `--give-up`.

@@ -6,6 +6,10 @@
 
 **Cause.** The daemon avoided `exec` only for disks that hung as the store closed. A replaced disk's calls had been written off, though their threads still waited. Calls on roots are not counted at all.
 
-**Open.**
+**Fix.** Calls that are written off are counted until they end, and while there is one the daemon boots again without `exec`. The new disk stays in use.
 
-**Tests.** `restart_hangs_on_replaced_hung_disk.py`, also with `--late` and `--root`.
+**Cost.** The old boot's idle threads stay.
+
+**Open.** A call on a root that hangs still holds up `exec`. Those are made in many places, and no fix was tried.
+
+**Tests.** `restart_hangs_on_replaced_hung_disk.py`, also with `--late`, and `restart_hangs_on_hung_root.py`, which is expected to fail.

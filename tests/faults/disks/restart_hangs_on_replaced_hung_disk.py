@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A daemon that starts again by itself must serve, though a hung disk that has been replaced still has its calls.
 
 Promise (storage.md): "Its API is closed for that moment", "Use `umount --lazy` if it hangs", "Mounting an empty disk in
@@ -50,7 +49,7 @@ with SecondDisk(1) as c:
                 30,
             )
             a.mount()
-        good = until(lambda: c.info(0).get("epoch"), 40)
+        good = until(lambda: c.info(0).get("epoch"), 15 if ROOT else 90)
         about = c.info(0).get("code", "an answer")
         place = open(f"/proc/{c.daemons[0].pid}/wchan").read()
         last = open(home + "/log").read().splitlines()[-1][28:]

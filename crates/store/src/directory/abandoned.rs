@@ -7,8 +7,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 static PATHS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// How many calls still hang on disks that have been replaced. They bar no directory.
+pub static WRITTEN_OFF: AtomicUsize = AtomicUsize::new(0);
 
 pub fn add(directory: &Path) {
     (PATHS.lock().expect("no holder panics")).insert(directory.into());
@@ -25,5 +29,5 @@ pub fn check(directory: &Path) -> io::Result<()> {
 
 /// Whether a closed store has left calls on a disk that hangs. The process can neither exit nor `exec` before they end.
 pub fn has_abandoned_calls() -> bool {
-    !PATHS.lock().expect("no holder panics").is_empty()
+    WRITTEN_OFF.load(Relaxed) > 0 || !PATHS.lock().expect("no holder panics").is_empty()
 }

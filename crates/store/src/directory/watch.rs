@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::buffer::Pool;
+use crate::directory::abandoned::WRITTEN_OFF;
 use crate::disk::{Access, Disk, File};
 use crate::errand::{self, Errands};
 use crate::error::{Context, Error};
@@ -156,6 +157,7 @@ impl Watch {
         let mut calls = self.calls.lock();
         let all_hang = self.is_hung() && calls.of_jobs == jobs;
         if all_hang {
+            WRITTEN_OFF.fetch_add(calls.running.len(), Relaxed);
             (calls.era, calls.of_jobs, calls.running) = (calls.era + 1, 0, Vec::new());
             self.abandoned.store(false, Relaxed);
             self.judge(&calls);
@@ -179,6 +181,7 @@ impl Watch {
         let result = call();
         let mut calls = self.calls.lock();
         if calls.era != era {
+            WRITTEN_OFF.fetch_sub(1, Relaxed);
             drop(calls);
             if !is_job {
                 return result;
