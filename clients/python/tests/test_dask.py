@@ -1,6 +1,7 @@
 """Real Dask, with a worker process on each of three hosts."""
 
 import importlib
+import itertools
 import os
 import signal
 import subprocess
@@ -169,7 +170,30 @@ def test_no_map_runs_again_for_a_daemon_that_is_away_from_readers(
 
 
 def test_readers_go_on_without_a_daemon_that_stays_away(cluster, client, events):
-    disturbed(client, "reduce", lambda: without(cluster, 2))
+    is_dead = distributed.Event()
+
+    def hold_later_reads():
+        """Otherwise the worker may have read all its partitions before the fault."""
+        from tagflow.dask._worker import Run
+
+        read, count = Run._read, itertools.count()
+
+        def held(run, part):
+            if next(count):
+                is_dead.wait()
+                Run._read = read
+            return read(run, part)
+
+        Run._read = held
+
+    @contextmanager
+    def away():
+        with without(cluster, 2):
+            is_dead.set()
+            yield
+
+    client.run(hold_later_reads, workers=[client.cluster.workers[2].worker_address])
+    disturbed(client, "reduce", away)
     assert len([event for event in events() if "coflow" in event]) == 2
     assert any("fallback" in event for event in events())
 
