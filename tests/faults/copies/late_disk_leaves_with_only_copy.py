@@ -5,9 +5,13 @@ A transient host gets back a second disk, which has none of its flows. At that r
 coflows is paused. It is drained and told to leave, both before the disk is mounted and after.
 
 Expected: it waits for the disk and the steward. Came: it leaves at once, with the only copies.
+
+A host that has lost records stays for a host timeout in any case. --outwait makes its own so short that it passes during the first command.
 """
 
-from pool import until
+import sys
+
+from pool import limits, until
 from rig import finish
 from rigs.second_disk import SecondDisk
 
@@ -26,6 +30,8 @@ with SecondDisk(4) as c:
     c.stop(0)
     c.mend_b(0)
     old[0].detach()
+    if "--outwait" in sys.argv:
+        c.edit(0, lambda text: limits(host_timeout_ms=1000)(0, text))
     c.pause(1)
     c.start_with(0, "ab")
     assert until(lambda: c.info(0).get("epoch"), 60)

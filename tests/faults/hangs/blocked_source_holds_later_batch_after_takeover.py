@@ -8,7 +8,7 @@ Steps: an independent coflow has `await_senders`. Batch 0 names part of an open 
 that call. Two seconds after the takeover, another task adds a closed file of the same sender as batch 1.
 
 Expected: that call is answered, and does not give `unavailable` after its 20 s.
-With --control the steward lives.
+With --control the steward lives. With --promptly the call may take only 5 s.
 """
 
 import signal
@@ -47,6 +47,6 @@ with Cluster(4) as c:
     took = time.time() - began
     events = c.call(1, "GET", url + "/batches")[1]["events"]
 finish(
-    status == 200,
+    status == 200 and (took < 5 or "--promptly" not in sys.argv),
     f"batch 1 got {status} after {took:.1f} s: {answer.get('message')}. Events: {events}",
 )

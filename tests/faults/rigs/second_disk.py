@@ -23,15 +23,25 @@ class SecondDisk(Site):
         assert self.settled()
         return old
 
-    def outdate_b(self, host):
-        """Gives disk b a journal, and has it fail, so that it misses what follows."""
+    def give_b_a_journal(self, host):
         # The second stop leaves all records on both disks.
         for _ in range(2):
             self.stop(host)
             self.start_with(host, "ab")
             self.await_disks(host)
             assert self.settled()
+
+    def outdate_b(self, host):
+        """Gives disk b a journal, and has it fail, so that it misses what follows."""
+        self.give_b_a_journal(host)
         self.second[host].shut_down()
+
+    def unlist_b(self, host):
+        """Takes it off the list instead. That counts as lost records, so a move waits for a host timeout."""
+        self.give_b_a_journal(host)
+        self.stop(host)
+        self.start_with(host, "a")
+        assert self.settled()
 
     def mend_b(self, host):
         self.second[host].detach()

@@ -6,7 +6,7 @@ Two hosts are drained, one with `--wait`, and get back a second disk that has mi
 Expected: the one that was told that it may stop refuses coflows throughout, and the other once its disk is back.
 Came: both take them, also after another restart.
 
---control has the first disks mounted in time.
+--control has the first disks mounted in time. With --unlisted the second disks miss the drains by being off the list.
 """
 
 import sys
@@ -15,7 +15,7 @@ from pool import until
 from rig import finish
 from rigs.second_disk import SecondDisk
 
-control = "--control" in sys.argv
+control, unlisted = "--control" in sys.argv, "--unlisted" in sys.argv
 
 
 def answer(host):
@@ -28,10 +28,10 @@ def answer(host):
 with SecondDisk(4) as c:
     old, source, answers = c.found_on_a(), c.file("x", b"x"), []
     for host, options in enumerate([["--move", "--wait"], []]):
-        c.outdate_b(host)
-        assert c.command(host, "drain", *options)
+        c.unlist_b(host) if unlisted else c.outdate_b(host)
+        assert c.command(host, "drain", *options, seconds=120 if unlisted else 60)
         c.stop(host)
-        c.mend_b(host)
+        unlisted or c.mend_b(host)
         control or old[host].detach()
         c.start_with(host, "ab")
         assert c.settled()

@@ -320,33 +320,39 @@ fn random_numbers() -> Options {
 }
 
 /// Saves three frames that no journal has, and damages the second's header. Says which flows are then served.
-fn served_after_crash(damage: impl Fn(&mut [u8])) -> [bool; 3] {
+fn served_after_crash(
+    options: fn() -> Options,
+    segment: &str,
+    damage: impl Fn(&mut [u8]),
+) -> [bool; 3] {
     let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
     let disk = MemoryDisk::default();
-    let mut host = Host::on(&disk, random_numbers());
+    let mut host = Host::on(&disk, options());
     host.save(flows[0]);
     let mut image = disk.state().image();
     flows[1..].iter().for_each(|&flow| host.save(flow));
     drop(host);
-    let segment = disk.state().image()[RANDOM_SEGMENT].clone();
-    image.insert(RANDOM_SEGMENT.into(), segment);
+    image.insert(segment.into(), disk.state().image()[segment].clone());
     disk.mount(image);
-    disk.edit(RANDOM_SEGMENT, |bytes| damage(&mut bytes[BLOCK..]));
-    let host = Host::on(&disk, random_numbers());
+    disk.edit(segment, |bytes| damage(&mut bytes[BLOCK..]));
+    let host = Host::on(&disk, options());
     flows.map(|flow| host.serves(flow))
 }
 
 #[test]
 fn a_flipped_bit_in_a_header_does_not_pass_for_a_torn_write() {
     for byte in 0..48 {
-        let served = served_after_crash(|header| header[byte] ^= 1 << (byte % 8));
-        assert_eq!(served, [true; 3], "byte {byte}");
+        let flip = |header: &mut [u8]| header[byte] ^= 1 << (byte % 8);
+        let low = served_after_crash(Options::default, SEGMENT, flip);
+        let random = served_after_crash(random_numbers, RANDOM_SEGMENT, flip);
+        assert_eq!([low, random], [[true; 3]; 2], "byte {byte}");
     }
 }
 
 #[test]
 fn nor_does_a_wiped_header_cost_the_frames_after_it() {
-    let served = served_after_crash(|header| header[..512].fill(0));
+    let wipe = |header: &mut [u8]| header[..512].fill(0);
+    let served = served_after_crash(random_numbers, RANDOM_SEGMENT, wipe);
     assert_eq!(served, [true, false, true]);
 }
 
