@@ -168,12 +168,19 @@ public final class RddJobs {
 
   /** Each attempt of a map has its numbers in another order, and a partitioner deals them. */
   public static JavaRDD<String> ownPartitioner(JavaSparkContext spark, int rows, boolean hasState) {
+    return ownPartitioner(spark, rows, hasState, 0);
+  }
+
+  /** Each row's double is off by up to {@code noise}, anew in each attempt. */
+  public static JavaRDD<String> ownPartitioner(
+      JavaSparkContext spark, int rows, boolean hasState, double noise) {
     return spark
         .parallelize(IntStream.range(0, rows).boxed().toList(), 12)
         .mapPartitionsToPair(
             numbers -> {
               List<Tuple2<Boxed, Double>> pairs = new ArrayList<>();
-              numbers.forEachRemaining(n -> pairs.add(new Tuple2<>(new Boxed(n), 0.1)));
+              numbers.forEachRemaining(
+                  n -> pairs.add(new Tuple2<>(new Boxed(n), 0.1 + Math.random() * noise)));
               Collections.shuffle(pairs);
               return pairs.iterator();
             })

@@ -183,10 +183,17 @@ def old_broadcast_must_agree(ordeal: Ordeal) -> None:
 
 def sound_jobs_are_stopped(ordeal: Ordeal) -> None:
     """Each row stays in its partition, and the job never uses the value that has changed."""
-    app = in_mid_iteration(ordeal, ["first_flags", "null_lists"])
-    iterator_is_stopped(app, 0)
-    iterator_is_stopped(app, 1)
-    raise ExpectedFailure("two sound jobs were stopped")
+    kinds = ["first_flags", "null_lists", "keyed_lists", "own_noisy", "summed_lists"]
+    app = in_mid_iteration(ordeal, kinds)
+    for number in range(len(kinds) - 1):
+        iterator_is_stopped(app, number)
+    # Its rerun may fetch in the same order as before, and then gives the same rows.
+    last = app.run(("end_iterator", len(kinds) - 1))
+    if last.error:
+        require("Tagflow stopped this job" in last.log, last.error[:1000])
+    else:
+        counted(last, ROWS)
+    raise ExpectedFailure(f"{len(kinds) - (not last.error)} sound jobs were stopped")
 
 
 def long_tuple_fits(ordeal: Ordeal) -> None:
@@ -214,3 +221,16 @@ def actions_overlap(ordeal: Ordeal) -> None:
     iterator_is_stopped(app, 0)
     require(app.run(("iterate_again", 0)).error, "a third iterator read the new rows")
     iterator_is_stopped(app, 1)
+
+
+def new_rdd_passes_after_overlap(ordeal: Ordeal) -> None:
+    """As `actions_overlap`. It is Tagflow that stops the third iterator, and a new RDD has the right rows."""
+    app = in_mid_iteration(ordeal, ["salted", "salted"])
+    halves.stopped_for_its_rows(app.run(("peek", 0)))
+    iterator_is_stopped(app, 0)
+    third = app.run(("iterate_again", 0))
+    require(third.error, "a third iterator read the new rows")
+    require("Tagflow stopped this job" in third.log, third.error[:1000])
+    iterator_is_stopped(app, 1)
+    halves.first_half(app)
+    counted(app.run(("second_half",)), ROWS)

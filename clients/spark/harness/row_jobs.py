@@ -140,6 +140,7 @@ class RowJobs(Jobs):
             ).map(lambda number: int(number - 2.0**44)),
             "own_in_turn": lambda: self._from_jvm("ownPartitioner", rows, True),
             "own_keyed": lambda: self._from_jvm("ownPartitioner", rows, False),
+            "own_noisy": lambda: self._from_jvm("ownPartitioner", rows, False, 1e-14),
             "salted_lists": lambda: self._lists(mixed, f.floor(f.rand(1) * 99)),
             "keyed_lists": lambda: self._lists(mixed, f.col("id") % 99),
             "null_lists": lambda: (
@@ -152,6 +153,7 @@ class RowJobs(Jobs):
             "split_flags": lambda: self._split_flags(rows),
             "split_whole": lambda: self._split_whole(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
+            "summed_lists": lambda: self._summed_lists(rows),
             "sliced_lists": lambda: self._sliced_lists(mixed),
             "combined": lambda: self._from_jvm("combined", rows),
             "used_up": lambda: self._from_jvm("usedUp", rows),
@@ -213,6 +215,13 @@ class RowJobs(Jobs):
             for to in ("long", "int", "string")
         )
         lists = groups.agg(ids, f.count("id").alias("n"), *others, total)
+        return lists.orderBy("n").rdd.values().flatMap(list)
+
+    def _summed_lists(self, rows: int) -> Any:
+        """The order within its lists, and its sum's last digits, follow the order of the fetches."""
+        groups = self.spark.range(0, rows, 1, WIDTH).groupBy(f.hash("id") % 999)
+        total = f.struct(f.sum(1 + f.col("id") * 1e-17), f.lit("nested"))
+        lists = groups.agg(f.collect_list("id"), f.count("id").alias("n"), total)
         return lists.orderBy("n").rdd.values().flatMap(list)
 
     def _fix_width(self) -> None:
