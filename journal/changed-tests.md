@@ -153,6 +153,52 @@ A model that wrote none of them read the changes from 326b828a to 200035f5. It r
 
 ### What was done about it
 
-Spark's four loose retries were tightened as the table says, `driver_dies` lost its race, and the three dropped cases are in `unseen_moves`. `earlier_shuffle_must_agree` always loses a host.
-`unmounted_bind_passes_for_new_disk` waits 30 s in its set-up, as the reviewer asked, and must now pass. Nobody else has read these changes.
-The walk's longer wait for a lapse and the Dask test's early kill are still looser than they need be.
+Spark's four loose retries were tightened as the table says, except that `strangers_and_cancellation` does not check the rows of a job that had ended before its cancellation. `driver_dies` lost its race, and the three dropped cases are in `unseen_moves`. `earlier_shuffle_must_agree` always loses a host.
+`unmounted_bind_passes_for_new_disk` waits 30 s in its set-up, as the reviewer asked, and must now pass.
+The walk waits longer for a lapse only while a receiver or holder is down, and the Dask test has two cases with an early kill. The fourth review read these changes.
+
+## A fourth review
+
+A model that wrote none of them read the changes from 200035f5 to 75ea21ce, with those to scripts that were added in between. Where a row says "Run", it ran that case once, on a build of 2b80d0d1. It only read the rest.
+
+| Test | Verdict | Was the old test wrong? | What changed |
+|---|---|---|---|
+| `blocked_source_holds_later_batch_after_takeover` | Looser, and hides a regression | No | It must now pass, but has lost its limit of 5 s. Run: the call takes 11.6 s, and under 0.1 s on 0.5.0. The Rust test allows 16 s from the earlier call. `docs/sources.md` now allows the wait, but no known issue or changelog line has it. To restore: add a case with the 5 s limit that is expected to fail, and a known issue |
+| The root of `checks.local` and `checks.copies` | Looser, and hides the cost of a fix | No | It is `in/sources`, whose parent never changes. Run: after a missed call, one new entry in the root and one in its parent fail a sound file with `source_changed`, where 0.5.0 completes. The changelog says so, but no test shows it. To restore: give `missed_call_fails_sound_file` that case, also expected to fail |
+| `receipt_passes_for_fork`, `disks_in_turns_drop_saved_batch`, `returned_disk_loses_verdict`, `returned_disk_leaves_stale_share` | Looser, as the cost of a fix | They required a shortcut that gave wrong answers elsewhere | 0.5.0 takes the unlisted turns, so this release only merges what that wrote. Run: the old steps all fail now. The coflow answers `conflict` even with both disks back, and its saved flow is still read. The changelog has that cost. To restore: also take the turns under this release, and require `conflict`, no verdict, and the bytes of each flow that was saved before |
+| `late_disk_ends_drain` | As strict on the merge, looser in its workload | Yes: a host with only an empty disk is now silent | The second disk has an older journal, and misses the drain by failing. The assertions are the same. A first version took that disk off the list, and was changed when it timed out. Run: that drain takes 60.6 s, the recorded wait for stewards, and the rest passes. To restore: add that case with 120 s, and give `plain_drain_lapses_while_its_disk_is_away` a case with `--move --wait` and a last restart |
+| `late_disk_leaves_with_only_copy` | Slightly looser | Yes: the same | It has the same older disk. The new wait for stewards now holds `leave` and `drain --move --wait` for 60 s whatever else is true, so only `drain --wait` still tests the count of unknown flows. To restore: outwait a short host timeout before the first `may_stop` |
+| `exchange_fails_for_room_after_brief_pause` | Looser: its bug is open again | No | It is expected to fail, since its fix caused worse and was undone. The pause lasts until the write ends, and not 3 s, so that it always fails. It is a known issue. Only a new fix restores it |
+| Spark: `other_values_pass`, now `same_rows_pass` | Looser, as the cost of a fix | It required a shortcut that gave wrong rows elsewhere | `keyed_lists` must now be stopped. `sorted_lists` sorts its lists and sums decimals, and `own_keyed` has a constant double. So no job has a sum of doubles, and CI requires that two sound jobs are stopped. To restore: put the three old cases in `sound_jobs_are_stopped`, which CI does not run |
+| Spark: `moved_rows_fail_the_job`, `moved_rows_were_cached`, `actions_overlap`, `only_winning_attempts_count` | Looser on availability, as the cost of a fix | The same | A retry, a `first` or a new iterator on changed rows had to pass, and must now be stopped. In the first two, an RDD that is built again must pass. The last keeps one RDD for both jobs. `actions_overlap` takes any error from its third iterator, and no longer ends with right rows. To restore: require Tagflow's message there, and the rows of a new RDD |
+| `damage.rs`: `served_after_crash` | Slightly looser | No | Its segment has a random number, which the wiped header needs, and that test must now pass. But the flipped bits are no longer tried in a segment with a low number. By reading they are still mended. To restore: try both numbers |
+| Spark: `strangers_and_cancellation` | Stricter | Yes, as the third review said | A job that outlasts its cancellation fails the check. The rows of one that had ended before are still unchecked |
+| Spark: `labels`, `priorities`, `metrics_and_verdicts`. `walk/promises.rs`. `test_a_dask_query_gives_each_row_once` | Stricter | Yes, as the third review said | Each is tightened as that asked |
+| Spark: `driver_dies`, `earlier_shuffle_must_agree` | As strict | Yes: the job could have no transfer, and no host might be lost | A job with no transfer is checked and runs again. The maps wait for two executors |
+| Spark: `rows_alike_move_unseen`, now `alike_rows_stop_job`, `unseen_moves`, `harmless_reruns_pass`, the cases of `TallyCheck` | Stricter | No | The first must now pass, and each has more cases. Three pairs that are only alike now count as changed |
+| Spark: `ObjectCheck` | As strict | No | The case for `Fields.captured` went with that function |
+| `rig.back_up`, in `backup_just_before_crash_deletes_flows`, `backup_of_whole_cluster_before_power_cut_deletes_flows`, `copy_of_one_disk_hides_originals`, `restored_directory_hides_its_original` | As strict | Yes: the copy crashed if the daemon renamed a file | Only the copy is repeated, up to ten times, and nothing that is judged. The host still runs, and the second before the crash counts from the copy's end, as before |
+| `foreign_directory_is_accepted` | As strict | Yes: a new host with a dead disk no longer joins | It gives that disk up first. The assertions are the same, and `lone.rs` has the silence |
+| `plain_drain_lapses_while_its_disk_is_away` | Stricter | Yes: a silent host cannot answer `draining` | It must now pass: the coflow may not complete, and the next gets `draining`. Its old assertion is in `plain_drain_lapses_on_older_disk`, which is expected to fail |
+| `late_disks_give_second_verdict`, `late_disks_lose_complete_coflows_for_good`, `reboot_revives_stale_witness`, `unmounted_bind_passes_for_new_disk` | Stricter | Their waits were short for a busy machine | They must now pass. Waits of 5 to 20 s are 30 or 60. Each bug was lasting or a wrong answer, which no wait hides |
+| `ready_skips_open_late_source` | Stricter | Yes: it raced its own rewrite | It must now pass, with no 204 before the close, and with the bytes that the close flushes |
+| `new_entry_hides_root_swapped_back`, `root_from_after_start_is_swapped_unseen`, `root_remade_before_call_fails_sound_file`, `unlisted_disk_lets_forgotten_batch_through`, `disk_given_up_at_upgrade_gives_second_verdict`, `disk_removed_under_old_release_bars_open_coflows`, `punch_past_flipped_header_hides_flows`, `next_batch_ends_waiver`, `dead_former_receiver_delays_failure`, `no_wrong_record_keeps_its_hosts_busy` | Stricter | No | They must now pass, with the same steps |
+| `a_rerouted_receiver_leaves_an_open_ordinary_coflow`, the `--drain` of `exchange_at_quota_picks_full_stand_in` | Stricter | No | They must now pass, the second as `exchange_at_quota_names_draining_host`. A partly rerouted receiver is expected to fail |
+| `removal.rs`: `a_power_cut_at_any_step_of_a_removal_loses_nothing`, `a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up` | Stricter | The second: it let an unlisted disk go unmissed | The first cuts at 96 steps and not 64, as a removal has more, and keeps the old cuts and seeds. In the second, every disk must be back |
+| `refused_twin_passes_healthz`, `removed_disk_bars_open_coflows`, `given_up_disk_lets_forgotten_batch_through`, `rigs/older_sender.py`, `moves.rs`, `lone.rs`, `golden.rs`, the simulator's node | As strict | The first: its wait could give up silently | In turn: the wait is asserted, two new options, steps moved to a function, new arguments, new fields with the same expected bytes, a new argument |
+
+### What was done about it
+
+No product code changed, and nobody else has read these changes. Each new or changed fault script gave the same result in 12 runs of 12, six at once on three cores, on a build of 612ef06e.
+
+| Row | Its cover now |
+|---|---|
+| The blocked source | `blocked_source_delays_later_batch_after_takeover` has the 5 s limit, and is expected to fail: the call took 11 to 12 s. Its mark is not strict, since a slow takeover would use up the wait. It is a known issue |
+| The checks' root | `missed_call_fails_sound_file_in_busy_root` is expected to fail. The checks keep their quiet root |
+| The four scripts of disks in turns | One script, `unlisted_disks_in_turns_stop_coflow`, takes the turns under this release, in both orders, with a return by a restart and by a mount. It requires `conflict` from every call, and the saved bytes. It first restarts twice, so that both disks have the coflow's record. Without that, the disk that lacks it answers `not_found`, which is the known issue of a wiped quorum |
+| `late_disk_ends_drain` | `late_disk_ends_drain_beside_relisted_disk` allows 120 s. `awaited_drain_lapses_while_its_disk_is_away` has `--move --wait`, and it and the plain case end with a restart |
+| `late_disk_leaves_with_only_copy` | `late_disk_leaves_with_only_copy_after_host_timeout` gives the leaver a host timeout of 1 s. It failed four times of four on a build whose moves ignore unknown flows |
+| `served_after_crash` | The flipped bits are tried with both numbers, and are mended in both |
+| Spark's sound jobs | `sound_jobs_are_stopped` has `keyed_lists`, `own_noisy` and `summed_lists`. The last has one list where the old had three, and may pass, since a rerun can fetch in the same order. In one run all five of its jobs were stopped |
+| Spark's `actions_overlap` | It is unchanged. `new_rdd_passes_after_overlap` requires Tagflow's message and a new RDD's rows. It passed its one run, so CI leaves it out |
+| `exchange_fails_for_room_after_brief_pause`, and Spark's retries on changed rows | Not restored. Each needs a new fix, and is a known issue |

@@ -8,6 +8,6 @@
 
 **Fix.** A timer passes over a source that lies before the latest call, once its own wait has ended. Without a later call it does nothing, so a long check still holds its own.
 
-**Cost.** The later call still waits until the earlier one is 15 s old. It took 11 s in the script, whose limit of 5 s was dropped. To answer sooner, the sender would have to withdraw the trust that keeps a takeover from failing sound files, and it cannot tell a slow opening from a blocked one.
+**Cost.** The later call still waits until the earlier one is 15 s old. It took 11 s in the script. `blocked_source_delays_later_batch_after_takeover` has the limit of 5 s, and is expected to fail. To answer sooner, the sender would have to withdraw the trust that keeps a takeover from failing sound files, and it cannot tell a slow opening from a blocked one.
 
 **Tests.** `blocked_source_holds_later_batch_after_takeover`, and `nor_does_it_outlast_the_wait_of_a_later_steward` in Rust, which has the limit.
