@@ -235,3 +235,49 @@ fn a_deposed_steward_gives_no_second_verdict_with_a_wiped_quorum() {
         );
     }
 }
+
+/// A third host joins two. At each moment of its first steps, so many hosts restart, and host 0 on a copy.
+/// Returns the moments after which calls fail until that copy is accepted.
+pub fn waits_of_a_copy_beside_a_newcomer(restarts: HostId) -> Vec<u32> {
+    let waits = |&steps: &u32| {
+        let mut cluster = Cluster::new(2);
+        let ids = admit(&mut cluster, 0);
+        cluster.join(2, true);
+        cluster.boot(2);
+        for _ in 0..steps {
+            cluster.step(cluster.now + SECOND);
+        }
+        cluster.copies.push(0);
+        (0..restarts).for_each(|host| cluster.boot(host));
+        cluster.sleep(20 * SECOND);
+        let is_served = |cluster: &mut Cluster, call| {
+            let answers = ask(cluster, 1, &ids, call);
+            answers.iter().all(Result::is_ok)
+        };
+        let waits = !is_served(&mut cluster, Call::Status);
+        if waits {
+            accept(&mut cluster, 0);
+            cluster.sleep(20 * SECOND);
+        }
+        assert!(is_served(&mut cluster, Call::Seal), "step {steps}");
+        waits
+    };
+    (0..200).step_by(5).filter(waits).collect()
+}
+
+#[test]
+fn a_newcomer_that_the_root_has_moved_to_confirms_a_copy() {
+    assert_eq!(waits_of_a_copy_beside_a_newcomer(2), [0; 0]);
+}
+
+#[test]
+fn a_wiped_voter_confirms_no_copy() {
+    let mut cluster = Cluster::new(3);
+    cluster.copies.push(0);
+    cluster.disks.remove(&1);
+    (0..3).for_each(|host| cluster.boot(host));
+    cluster.sleep(20 * SECOND);
+    let tip = |host| cluster.hosts[&host].chain().tip();
+    assert_eq!(tip(0), tip(1));
+    assert!(cluster.hosts[&0].is_copy());
+}
