@@ -231,7 +231,10 @@ def test_the_example_joins_through_tagflow(cluster):
     )
 
 
-@pytest.mark.parametrize("plain, nullable", [("int64", "Int64"), ("uint64", "UInt64")])
+@pytest.mark.parametrize(
+    "plain, nullable",
+    [("int64", "Int64"), ("uint64", "UInt64"), ("int64", "int64[pyarrow]")],
+)
 def test_large_integers_keep_their_digits_beside_nulls(client, events, plain, nullable):
     def part(number):
         values = [2**60 + number, None if number else 2**60 + 9]
@@ -243,3 +246,19 @@ def test_large_integers_keep_their_digits_beside_nulls(client, events, plain, nu
     got = client.compute(parts.shuffle("key")).result(120)
     assert ["coflow" in event for event in events()] == [True]
     pd.testing.assert_frame_equal(got, pd.concat(map(part, range(4))))
+
+
+@pytest.mark.parametrize("objects", [[None, None], [4, None]])
+def test_nulls_from_objects_become_nan(client, events, objects):
+    """As on stock Dask. A filter would drop the row of an <NA>."""
+
+    def part(number):
+        values = pd.Series(objects, dtype=object) if number == 2 else [3, number]
+        return pd.DataFrame({"key": 0, "n": values})
+
+    with dask.config.set({"dataframe.convert-string": False}):
+        parts = dd.from_map(part, range(4), meta=part(0), enforce_metadata=False)
+        got = client.compute(parts.shuffle("key")).result(120)
+    assert ["coflow" in event for event in events()] == [True]
+    wanted = pd.concat(part(number).astype({"n": float}) for number in range(4))
+    pd.testing.assert_frame_equal(got, wanted)

@@ -109,7 +109,15 @@ def allocate(length: int) -> bytearray | pa.Buffer:
 
 def join(pieces: Iterable[bytearray | pa.Buffer]) -> pa.Table:
     """The pieces' rows, in order. With no piece, the table has no columns."""
-    tables = [pa.ipc.open_stream(stream).read_all() for stream in _streams(pieces)]
+    return concat(decode(pieces))
+
+
+def decode(pieces: Iterable[bytearray | pa.Buffer]) -> list[pa.Table]:
+    """Neighbours with the same schema and metadata may become one table."""
+    return [pa.ipc.open_stream(stream).read_all() for stream in _streams(pieces)]
+
+
+def concat(tables: list[pa.Table]) -> pa.Table:
     if any(table.num_columns for table in tables):
         # Promotion refuses two columns of one name.
         are_alike = all(it.schema == tables[0].schema for it in tables)

@@ -11,7 +11,7 @@ from dask.dataframe.dispatch import (
 )
 from pandas.core.dtypes.cast import find_common_type  # type: ignore[import-untyped]
 
-from .. import arrow
+from .. import _ipc, arrow
 
 
 def split(
@@ -28,7 +28,7 @@ def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
         return meta.copy()
     # Otherwise a column of strings would keep alive all the pieces that it came in.
     frame = from_pyarrow_table_dispatch(
-        meta, _with_nullable_integers(table).combine_chunks(), self_destruct=True
+        meta, table.combine_chunks(), self_destruct=True
     )
     changes = {}
     for column, wanted in meta.dtypes.items():
@@ -43,8 +43,9 @@ def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
     return frame.astype(changes) if changes else frame
 
 
-def _with_nullable_integers(table: pa.Table) -> pa.Table:
-    """The first piece names the pandas types. If a later one has nulls, its plain integers would be rounded to floats."""
+def join(pieces: list[pa.Table]) -> pa.Table:
+    """The first piece names the pandas types, except where it would round a later one's nullable integers to floats."""
+    table = _ipc.concat(pieces)
     described = table.schema.pandas_metadata
     with_nulls = {
         field.name: str(field.type)
@@ -53,10 +54,29 @@ def _with_nullable_integers(table: pa.Table) -> pa.Table:
     }
     if not (described and with_nulls):
         return table
-    for column in described["columns"]:
-        kind = with_nulls.get(column["field_name"])
-        if kind and re.fullmatch(r"u?int\d+", column["numpy_type"]):
-            column["numpy_type"] = kind.replace("u", "U").replace("i", "I")
+    plain = [
+        column
+        for column in described["columns"]
+        if column["field_name"] in with_nulls
+        and re.fullmatch(r"u?int\d+", column["numpy_type"])
+    ]
+    if not plain:
+        return table
+    # Nulls also come from objects. Dask makes those NaN, which compares unlike <NA>.
+    nullable = {
+        column["field_name"]: column["numpy_type"]
+        for piece in pieces
+        for column in piece.schema.pandas_metadata["columns"]
+        if re.fullmatch(r"U?Int\d+|u?int\d+\[pyarrow]", column["numpy_type"])
+    }
+    for column in plain:
+        if seen := nullable.get(column["field_name"]):
+            kind = with_nulls[column["field_name"]]
+            column["numpy_type"] = (
+                f"{kind}[pyarrow]"
+                if seen.endswith("[pyarrow]")
+                else kind.replace("u", "U").replace("i", "I")
+            )
     return table.replace_schema_metadata(
         table.schema.metadata | {b"pandas": json.dumps(described)}
     )

@@ -5,6 +5,7 @@ from those files over Dask's connections. So both transports give the same rows,
 """
 
 import asyncio
+import math
 import shutil
 import threading
 from collections import defaultdict
@@ -221,13 +222,14 @@ class Run(DataFrameShuffleRun):
                 # A read would wait for ever for a coflow that was finished in another cluster.
                 if self._open()._unless_failed(Deadline()).state != "complete":
                     raise ValueError("its daemon is in another cluster than the others")
-                return self._open().read_table(self._place[part])
+                saved = self._open()._read(self._place[part], _ipc.allocate, math.inf)
+                return _frames.join(_ipc.decode(saved))
         writers = self._find_writers()
         maps = defaultdict[str, list[int]](list)
         for map in range(self._spec.maps):
             maps[writers[map]].append(map)
         pieces = sync(self._loop, self._fetch, part, maps)
-        return _ipc.join(pieces[map] for map in range(self._spec.maps))
+        return _frames.join(_ipc.decode(pieces[map] for map in range(self._spec.maps)))
 
     async def _fetch(self, part: int, maps: dict[str, list[int]]) -> dict[int, Any]:
         async def from_worker(address: str) -> Any:
