@@ -202,3 +202,18 @@ No product code changed, and nobody else has read these changes. Each new or cha
 | Spark's sound jobs | `sound_jobs_are_stopped` has `keyed_lists`, `own_noisy` and `summed_lists`. The last has one list where the old had three, and may pass, since a rerun can fetch in the same order. In one run all five of its jobs were stopped |
 | Spark's `actions_overlap` | It is unchanged. `new_rdd_passes_after_overlap` requires Tagflow's message and a new RDD's rows. It passed its one run, so CI leaves it out |
 | `exchange_fails_for_room_after_brief_pause`, and Spark's retries on changed rows | Not restored. Each needs a new fix, and is a known issue |
+
+## A fifth review
+
+A model that wrote none of them read the changes from 75ea21ce to c7c22e04. It ran nothing. The wait in the Dask test has since been given a limit, and the rest is as it found it.
+
+| Test | Verdict | Was the old test wrong? | What changed |
+|---|---|---|---|
+| `late_disk_holds_leave_for_failed_batches`, `late_disk_holds_leave_for_moved_flows` | Stricter on their bug, slightly looser in their workload | Yes: a host with only an empty disk is silent, and the wait for the move gave up unnoticed after 5 s. So they passed without the fix | The host starts on an older journal. The move must come before the mount, within 60 s, and the flow must be read with the leaver stopped and the source deleted. The first allows `leave` 90 s and not 150, and gives the leaver a host timeout of 8 s, as the second did. That hides no hang that lasts until the release. Two cases are gone: a `leave` that is given to a silent host and must end once its disk comes, and `--listed`, which CI never ran. Neither script asserts that `leave` still waits at the mount, or that the disk is then read, so they could again miss their case unnoticed. To restore: keep the start on an empty disk as a case of its own, bring back `--listed`, and assert that `leave` has not returned before the mount |
+| `test_readers_go_on_without_a_daemon_that_stays_away` | As strict | Yes: the worker could read all its partitions before the kill, and then had no need to fall back | That worker's reads after its first wait until its daemon is dead. The assertions and limits are the same. The kill can now fall within only its first read. Both shuffles are written before any read, so a held read blocks no map. There are two weak points, and neither gives a false pass. If Dask first gives all reducers to that worker, and it starts with two of its own, both threads are held, and only work stealing, which is on, lets the others reach the fault. And the new wait has no limit: if the test fails before the kill, the threads stay held, and a later test hangs in `gather`. The older wait for `go` has that flaw too. To mend: set both events in a `finally` |
+| `plain_drain_lapses_while_its_disk_is_away` | Stricter | No | The drain must also outlast one more restart. `--wait` is a new case |
+| `damage.rs`: `a_flipped_bit_in_a_header_does_not_pass_for_a_torn_write` | Stricter | No | The bits are flipped in a segment with a low number too. The wiped header's case is the same |
+| Spark: `sound_jobs_are_stopped` | Stricter | No | Its two jobs must still be stopped, and so must two more. A fifth must be stopped by Tagflow or give the right rows. It is still expected to fail, and not in CI |
+| `blocked_source_holds_later_batch_after_takeover`, `missed_call_fails_sound_file`, `late_disk_ends_drain`, `late_disk_leaves_with_only_copy` | As strict | No | Each has a new option, for a new script. Without it the steps, limits and assertions are the same. The drain's 120 s are only for `--unlisted`, and its 60 s were the default before |
+| `rigs/second_disk.py`, `lone.rs`, `golden.rs`, Spark's `RddJobs.ownPartitioner` | As strict | No | In turn: steps moved to a function, the same, two new empty fields with the same expected bytes, and a new argument that is 0 for the old jobs |
+| `known_issues.rs`, `lost_quorums.rs`, `walk/stories.rs`, Spark's `ordeals.py` and `row_jobs.py` | As strict | No | They only gain tests and jobs |

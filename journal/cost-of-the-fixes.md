@@ -209,3 +209,10 @@ Real runs at d54ade5, on a machine whose cores were often taken away, from the s
 | `blocks`, CPU s/GB | 3.58, 3.58, 3.26 | 4.17, 3.95, 4.01 | 1.12 |
 
 A warm-up pair of `fast` was far slower there (558 and 220 ms).
+
+The fixes after 560c8e27 cost nothing that showed. It and 036ea718 ran in turn, on seed 11 and without link-time optimisation, with up to 2.9% of the time stolen. The warm-up pair of `fast` took 369 and 114 ms.
+
+| Mean, ms | 560c8e27 | 036ea718 |
+|---|---|---|
+| `fast` | 53.5, 59.4, 47.4 | 65.6, 46.5, 47.2 |
+| `blocks` | 61.7, 76.8, 74.7 | 62.2, 63.8, 58.9 |

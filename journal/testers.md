@@ -35,4 +35,4 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | Spark's rule for changed rows, the `Exchange` and Dask | 6fedc341 | 4 | 3, and a hole in the guard |
 
 Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences. Some of those were [its own faults](bugs/walk-destroyed-last-copies.md). Once they and the others were mended, it passed all of 172,065.
-At 4c0cc71b it passed all of 173,048. Seeds 0 to 2,999 of the soak then found [one more hang](bugs/copy-and-newcomer-wait-for-each-other.md).
+At f03a96c7 it passed all of 173,048. Seeds 0 to 2,999 of the soak then found [one more hang](bugs/copy-and-newcomer-wait-for-each-other.md).

@@ -180,7 +180,7 @@ def test_readers_go_on_without_a_daemon_that_stays_away(cluster, client, events)
 
         def held(run, part):
             if next(count):
-                is_dead.wait()
+                is_dead.wait(120)
                 Run._read = read
             return read(run, part)
 
