@@ -639,6 +639,7 @@ EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
     readers.corrupt_map_waits_for_its_copy: 4,
     reruns.long_tuple_fits: 4,
     reruns.sound_jobs_are_stopped: 4,
+    reruns.rows_move_to_unplanned_partition: 4,
     reruns.new_rdd_passes_after_overlap: 4,
 }
 EVERY_ORDEAL = EXTRA_ORDEALS | ORDEALS

@@ -27,7 +27,7 @@ def between_halves(bed: Testbed, app: Application, kind: str) -> Outcome:
     return app.run(("second_half",))
 
 
-def in_mid_stage(bed: Testbed, app: Application, job: str, *more: bool) -> Outcome:
+def in_mid_stage(bed: Testbed, app: Application, job: str, *more: int) -> Outcome:
     app.run(("summon", 3))
     gate = halves.new_gate(bed)
     app.start((job, ROWS, str(gate), *more))
@@ -181,19 +181,33 @@ def old_broadcast_must_agree(ordeal: Ordeal) -> None:
     counted(app.run(("collect_split", ROWS, True)), ROWS)
 
 
+def rows_move_to_unplanned_partition(ordeal: Ordeal) -> None:
+    """Stock shuffle loses them, since no task reads it. If the rows stay, the job goes on."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    halves.stopped_for_its_rows(in_mid_stage(bed, app, "rebalanced_at_gate", 1))
+    same = counted(in_mid_stage(bed, app, "rebalanced_at_gate", 0), ROWS)
+    require(same.events.maps_rerun, "no map ran again")
+
+
 def sound_jobs_are_stopped(ordeal: Ordeal) -> None:
     """Each row stays in its partition, and the job never uses the value that has changed."""
-    kinds = ["first_flags", "null_lists", "keyed_lists", "own_noisy", "summed_lists"]
-    app = in_mid_iteration(ordeal, kinds)
-    for number in range(len(kinds) - 1):
+    kinds = ["first_flags", "null_lists", "keyed_lists", "own_noisy"]
+    # These queries have one exact answer, but what they shuffle follows the order of their input.
+    kinds += ["sorted_late", "median", "null_intervals"]
+    # A rerun of these may happen to give the same rows.
+    by_chance = ["top_by_rank", "summed_lists"]
+    app = in_mid_iteration(ordeal, kinds + by_chance)
+    for number in range(len(kinds)):
         iterator_is_stopped(app, number)
-    # Its rerun may fetch in the same order as before, and then gives the same rows.
-    last = app.run(("end_iterator", len(kinds) - 1))
-    if last.error:
-        require("Tagflow stopped this job" in last.log, last.error[:1000])
-    else:
-        counted(last, ROWS)
-    raise ExpectedFailure(f"{len(kinds) - (not last.error)} sound jobs were stopped")
+    stopped = list(kinds)
+    for number, kind in enumerate(by_chance, len(kinds)):
+        outcome = app.run(("end_iterator", number))
+        if outcome.error:
+            require("Tagflow stopped this job" in outcome.log, outcome.error[:1000])
+            stopped.append(kind)
+        else:
+            counted(outcome, ROWS)
+    raise ExpectedFailure(f"sound jobs were stopped: {', '.join(stopped)}")
 
 
 def long_tuple_fits(ordeal: Ordeal) -> None:

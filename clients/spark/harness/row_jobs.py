@@ -154,6 +154,10 @@ class RowJobs(Jobs):
             "split_whole": lambda: self._split_whole(rows),
             "sorted_lists": lambda: self._sorted_lists(rows),
             "summed_lists": lambda: self._summed_lists(rows),
+            "sorted_late": lambda: self._exact(rows, "sort_array(collect_list(id))"),
+            "median": lambda: self._exact(rows, "median(id)"),
+            "top_by_rank": lambda: self._top_by_rank(rows),
+            "null_intervals": lambda: self._null_intervals(rows),
             "sliced_lists": lambda: self._sliced_lists(mixed),
             "combined": lambda: self._from_jvm("combined", rows),
             "used_up": lambda: self._from_jvm("usedUp", rows),
@@ -223,6 +227,29 @@ class RowJobs(Jobs):
         total = f.struct(f.sum(1 + f.col("id") * 1e-17), f.lit("nested"))
         lists = groups.agg(f.collect_list("id"), f.count("id").alias("n"), total)
         return lists.orderBy("n").rdd.values().flatMap(list)
+
+    def _reordered(self, rows: int) -> Any:
+        """Each attempt of a task has these in another order, as it may after any shuffle."""
+        numbers = self.spark.range(0, rows, 1, WIDTH).withColumn("now", now())
+        return numbers.sortWithinPartitions(f.hash("now")).select("id")
+
+    def _exact(self, rows: int, aggregate: str) -> Any:
+        """Each group's key gives its numbers back."""
+        groups = self._reordered(rows).groupBy(f.expr("id % 600 as key"))
+        keys = groups.agg(f.expr(aggregate)).rdd.keys()
+        return keys.flatMap(lambda key: range(key, rows, 600))
+
+    def _top_by_rank(self, rows: int) -> Any:
+        """Half of each group tie for the first rank, and stand for the other half too."""
+        rank = "rank() over (partition by id div 2 % 60 order by id % 2) as rank"
+        top = self._reordered(rows).selectExpr("id", rank).where("rank < 2")
+        return top.rdd.keys().flatMap(lambda n: (n, n + 1))
+
+    def _null_intervals(self, rows: int) -> Any:
+        days = "make_interval(0, 0, 0, if(id % 3 = 0, null, int(id))) as days"
+        spans = self._reordered(rows).selectExpr("id", days)
+        moved = spans.repartition(WIDTH, -f.col("id"))
+        return moved.selectExpr("id", "string(days)").rdd.keys()
 
     def _fix_width(self) -> None:
         self.spark.conf.set("spark.sql.shuffle.partitions", str(WIDTH))
@@ -333,6 +360,31 @@ class RowJobs(Jobs):
 
         held = self._shuffled("salted", rows, 0).mapPartitionsWithIndex(hold)
         return each_once((by_key(held) if shuffles_again else held).collect())
+
+    def rebalanced_at_gate(self, rows: int, gate: str, step: int) -> list[str]:
+        """All rows have one key, so Spark plans no task for the other partitions. It grows by `step` once they are read."""
+
+        def key(_: int) -> int:
+            return 11 + step * any(Path(gate).glob("*.waiting"))
+
+        def hold(number: int) -> int:
+            if not Path(gate, "open").exists():
+                wait_at(gate, TaskContext.get().partitionId())
+            return number
+
+        numbers = self.spark.sparkContext.range(rows, numSlices=WIDTH)
+        pairs = numbers.mapPartitions(meeting(2)).map(lambda n: (n, key(n)))
+        held = f.udf(hold, "long").asNondeterministic()
+        self._fix_width()
+        settings = {
+            "adaptive.coalescePartitions.enabled": "true",
+            "adaptive.advisoryPartitionSizeInBytes": "10k",
+        }
+        with self._sql_settings(settings):
+            pairs.toDF("id long, key long").createOrReplaceTempView("pairs")
+            read = self.spark.sql("select /*+ rebalance(key) */ * from pairs")
+            again = read.select(held("id").alias("id"), "key").repartition(3, "id")
+            return each_once([row.id for row in again.collect()])
 
     def barrier(self, rows: int, gate: str) -> list[str]:
         def train(numbers: Iterable[int]) -> list[int]:

@@ -19,13 +19,13 @@ final class Caches {
     return withinStage(cached).stream().anyMatch(rdd -> reads(rdd, shuffle));
   }
 
-  private static boolean reads(RDD<?> rdd, int shuffle) {
+  static boolean reads(RDD<?> rdd, int shuffle) {
     return rdd.dependencies()
         .exists(it -> it instanceof ShuffleDependency<?, ?, ?> wide && wide.shuffleId() == shuffle);
   }
 
   /** These, and all that they are computed from with no shuffle. */
-  private static List<RDD<?>> withinStage(List<RDD<?>> some) {
+  static List<RDD<?>> withinStage(List<RDD<?>> some) {
     List<RDD<?>> found = new ArrayList<>(some);
     Set<Integer> seen = new HashSet<>();
     for (int next = 0; next < found.size(); next++) {

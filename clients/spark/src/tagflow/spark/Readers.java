@@ -21,8 +21,8 @@ import tagflow.spark.Messages.StageAttempt;
  * <p>An attempt is dated by its first task, since executors keep their lists of a shuffle's maps.
  */
 final class Readers {
-  /** A stage attempt. It is whole if its job makes all of its product. */
-  private record Reading(Stage stage, long date, String product, boolean isWhole) {}
+  /** A stage attempt. It is whole if its job makes all of its product. See {@link Coverage} for gaps. */
+  private record Reading(Stage stage, long date, String product, boolean isWhole, boolean hasGap) {}
 
   private final Map<StageAttempt, Reading> running = new HashMap<>();
 
@@ -55,7 +55,7 @@ final class Readers {
       if (definition == null && !stage.hasEnded()) {
         return null;
       }
-      reading = reading(stage, definition);
+      reading = reading(stage, definition, request.shuffle());
       fillsCache = definition != null && Caches.canFill(definition.rdd(), request.shuffle());
     }
     boolean isClear = changedAt == 0 || takeBackResults(changedAt, cause(request));
@@ -78,20 +78,23 @@ final class Readers {
     return true;
   }
 
-  private static Reading reading(Stage stage, org.apache.spark.scheduler.Stage definition) {
+  private static Reading reading(
+      Stage stage, org.apache.spark.scheduler.Stage definition, int shuffle) {
     long date = stage.firstTask();
+    boolean hasGap = definition != null && Coverage.hasGap(definition.rdd(), shuffle);
     if (stage.output() != null) {
-      return new Reading(stage, date, "shuffle " + stage.output(), true);
+      return new Reading(stage, date, "shuffle " + stage.output(), true, hasGap);
     } else if (definition instanceof ResultStage job) {
       int partitions = job.rdd().getNumPartitions();
       boolean isWhole = Arrays.stream(job.partitions()).distinct().count() == partitions;
-      return new Reading(stage, date, "RDD " + job.rdd().id(), isWhole);
+      return new Reading(stage, date, "RDD " + job.rdd().id(), isWhole, hasGap);
     }
-    return new Reading(stage, date, "stage " + stage.attempt, false);
+    return new Reading(stage, date, "stage " + stage.attempt, false, hasGap);
   }
 
   private boolean mayRead(Reading reading, long changedAt) {
-    if (reading.date < changedAt || othersSince < changedAt) {
+    // Changed rows may be in a partition that the plan leaves out.
+    if (reading.date < changedAt || othersSince < changedAt || reading.hasGap && changedAt != 0) {
       return false;
     }
     int own = reading.stage.attempt.stage();
