@@ -33,6 +33,10 @@ Each tester was a model that had the code, the promises and the known bugs, and 
 | | Keepers that miss a disk | b1929237 | 5 | 4, and a hole in a fix |
 | | Leaves, removed disks, binds and the daemon's restart of itself | 612ef06e | 4 | All are holes in fixes |
 | | Spark's rule for changed rows, the `Exchange` and Dask | 6fedc341 | 4 | 3, and a hole in the guard |
+| | The core again, with a record of 3,938 coflows checked against the promises on bytes, verdicts, reads, leases, batches and copies. Ordering, scale, times, security, upgrades and the clients were not checked | 036ea718 | 4 | None |
 
 Full runs of CI found nine more faults of the fixes, and the soak four. The walk at four steps broke a promise in 24 of 145,292 sequences. Some of those were [its own faults](bugs/walk-destroyed-last-copies.md). Once they and the others were mended, it passed all of 172,065.
 At f03a96c7 it passed all of 173,048. Seeds 0 to 2,999 of the soak then found [one more hang](bugs/copy-and-newcomer-wait-for-each-other.md).
+
+The tester of 036ea718 also ran scaled `shelf` and Facebook stages twice on real daemons, through 13 leaves, 12 drains, 3 destroyed hosts and 29 kills and power cuts.
+All 674 stages completed, and all 618 MB were read back right. The first run repeated 19 attempts. Of those, 17 had failed with `source_changed`, probably for a busy root: none did once that was a mount point.

@@ -70,6 +70,8 @@ with Cluster(1) as c:
         time.sleep(4)
     else:
         c.start_on(*("abn" if "--added" in sys.argv else "ab"))
+        assert c.check(0, *kept[0]) == "unavailable", "a lone host awaits the operator"
+        c.restore()
     got = [c.check(0, *flow) for flow in kept]
     c.stop(0), c.start(0)
     got += [c.check(0, *flow) for flow in kept]

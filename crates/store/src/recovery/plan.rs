@@ -114,7 +114,14 @@ pub fn plan<'a>(
             it.found.format_3.is_some() || marks.any(|mark| Some(mark.journal.disk) == disk)
         };
         let kept_up = Vec::from_iter(all.iter().copied().filter(is_kept_up));
-        header.is_copy = lacks_original(surveys, &all) || lacks_original(surveys, &kept_up);
+        // The others may have been out of use while a directory that has gone back took its latest records.
+        let has_gone_back = |survey: &Survey| {
+            let mut journals = survey.states().peekable();
+            journals.peek().is_some() && journals.all(|it| shows_copy(survey, it.0, it.1))
+        };
+        header.is_copy = lacks_original(surveys, &all)
+            || lacks_original(surveys, &kept_up)
+            || surveys.iter().any(has_gone_back);
         for word in surveys.iter().flat_map(|survey| &survey.words) {
             match word {
                 Restore::Marked => header.is_copy = true,

@@ -110,10 +110,17 @@ fn a_backup_of_an_earlier_start_takes_nothing_from_the_journal_that_it_is_copied
 }
 
 #[test]
-fn one_original_disk_vouches_for_a_restored_one_unless_the_operator_marks_a_snapshot() {
+fn an_original_disk_does_not_vouch_for_a_restored_one() {
     let place = Place::new();
     place.start(&["a", "b"]).store.close();
     place.shell("cp -a b backup; rm -r b; mv backup b");
+    assert!(place.is_copy(&["a", "b"]) && place.is_copy(&["a", "b"]));
+}
+
+#[test]
+fn nor_for_one_that_the_operator_marks_as_a_snapshot() {
+    let place = Place::new();
+    place.start(&["a", "b"]).store.close();
     assert!(!place.is_copy(&["a", "b"]));
     place.say(Restore::Marked, "b");
     assert!(place.is_copy(&["a", "b"]) && place.is_copy(&["a", "b"]));
