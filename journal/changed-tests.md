@@ -217,3 +217,14 @@ A model that wrote none of them read the changes from 75ea21ce to c7c22e04. It r
 | `blocked_source_holds_later_batch_after_takeover`, `missed_call_fails_sound_file`, `late_disk_ends_drain`, `late_disk_leaves_with_only_copy` | As strict | No | Each has a new option, for a new script. Without it the steps, limits and assertions are the same. The drain's 120 s are only for `--unlisted`, and its 60 s were the default before |
 | `rigs/second_disk.py`, `lone.rs`, `golden.rs`, Spark's `RddJobs.ownPartitioner` | As strict | No | In turn: steps moved to a function, the same, two new empty fields with the same expected bytes, and a new argument that is 0 for the old jobs |
 | `known_issues.rs`, `lost_quorums.rs`, `walk/stories.rs`, Spark's `ordeals.py` and `row_jobs.py` | As strict | No | They only gain tests and jobs |
+
+## A sixth review
+
+A model that wrote none of them read the changes from c7c22e04 to 5cad676d. It ran nothing.
+
+| Test | Verdict | Was the old test wrong? | What changed |
+|---|---|---|---|
+| `restored_disk_loses_compacted_flows`, and its two cases | As strict | Yes: it took a lone host to serve at once after one disk's restore, which gave second verdicts | The first read must answer `unavailable`, and then `restore accept` is run. The rest is the same |
+| `copies.rs`: `one_original_disk_vouches_for_a_restored_one_unless_the_operator_marks_a_snapshot`, now two tests | As strict, with one assertion reversed | Yes: it required the unsafe rule | A restored disk beside an original must make the host a copy. The mark is tested on disks that were not restored |
+| `test_readers_go_on_without_a_daemon_that_stays_away` | As strict | Only in that a failure could hang later tests | Held reads wait at most 120 s |
+| `test_large_integers_keep_their_digits_beside_nulls`, Spark's `sound_jobs_are_stopped` | Stricter | No | They have more cases |

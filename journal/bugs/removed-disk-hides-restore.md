@@ -12,6 +12,6 @@
 
 **Cost.** Such a host needs `tagflow restore accept` after a restore, as one with no removed directory does.
 
-**Open.** If the restored disk is mounted late, the store starts from the removed journal, and a mend trusts the running store. A directory that 0.5.0 removed keeps its `reached-` file, and by reading still vouches. Both need a record that a state stems from a removed journal, and no fix was tried.
+**Open.** If the restored disk is mounted late, [a later fix](original-disk-vouches-for-restored-one.md) makes the coflow answer `conflict`. One that only the lost journal had is still `not_found`, as after any wipe of a quorum.
 
 **Tests.** `removed_disk_hides_restore.py`, and `removed_disk_hides_late_restore.py`, which is expected to fail.

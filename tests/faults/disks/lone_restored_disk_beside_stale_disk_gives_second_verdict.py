@@ -5,6 +5,7 @@ A lone host has disks a and b. a is backed up while a coflow is open. b fails, a
 a is restored from the backup, and b works again after the reboot. The host can see that a is a copy.
 
 Expected: `unavailable` or `conflict`, as when a is replaced by an empty disk (--control). With --no-journal a has lost its journal.
+With --late it is mounted after the start.
 """
 
 import glob
@@ -42,8 +43,13 @@ with SecondDisk(1) as c:
     else:
         shutil.rmtree(home + "/a/d")
         shutil.copytree(home + "/backup", home + "/a/d")
+    if "--late" in sys.argv:
+        a.detach()
     c.spawn(0)
     assert until(lambda: "epoch" in c.info(0), 60)
+    if "--late" in sys.argv:
+        a.mount(), c.await_disks(0)
+        until(lambda: c.outcome(0, url, 0) != "unavailable", 30)
     first = c.outcome(0, url, 0)
     c.call(0, "POST", url + "/cancel")
     second = c.outcome(0, url, 0)

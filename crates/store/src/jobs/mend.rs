@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::apply_queued;
 use crate::buffer::BUFFER_BYTES;
+use crate::catalog::history::UNNAMED_DISK;
 use crate::catalog::spare;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::{Context, Error};
@@ -16,7 +17,7 @@ use crate::journal::{Home, Journal};
 use crate::queue::seat::{Part, Seat};
 use crate::random::random;
 use crate::recovery::opening::{self, Files, mark_hold};
-use crate::recovery::plan::{Plan, Purpose, plan};
+use crate::recovery::plan::{Plan, Purpose, is_restored, plan};
 use crate::recovery::returned::News;
 use crate::recovery::survey::Survey;
 use crate::segment::blank::Allowance;
@@ -117,6 +118,10 @@ fn read(
     // Ahead of the records, on which the owner may stop at once and start again.
     if header.is_copy && !running.header.is_copy {
         storage.ledger.lock().amend(|header| header.is_copy = true);
+    }
+    if storage.volumes[volume].unread.load(Relaxed) && is_restored(&surveys[0]) {
+        // The start has missed this disk, and what only it had is now lost.
+        (storage.ledger.lock()).amend(|header| header.expect(UNNAMED_DISK));
     }
     let mut news = News::new(opening::holds(surveys[0].files.iter()));
     for tip in tips {

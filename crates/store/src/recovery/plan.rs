@@ -114,14 +114,9 @@ pub fn plan<'a>(
             it.found.format_3.is_some() || marks.any(|mark| Some(mark.journal.disk) == disk)
         };
         let kept_up = Vec::from_iter(all.iter().copied().filter(is_kept_up));
-        // The others may have been out of use while a directory that has gone back took its latest records.
-        let has_gone_back = |survey: &Survey| {
-            let mut journals = survey.states().peekable();
-            journals.peek().is_some() && journals.all(|it| shows_copy(survey, it.0, it.1))
-        };
         header.is_copy = lacks_original(surveys, &all)
             || lacks_original(surveys, &kept_up)
-            || surveys.iter().any(has_gone_back);
+            || surveys.iter().any(is_restored);
         for word in surveys.iter().flat_map(|survey| &survey.words) {
             match word {
                 Restore::Marked => header.is_copy = true,
@@ -138,6 +133,12 @@ pub fn plan<'a>(
         is_doubted,
         damage,
     })
+}
+
+/// Whether a directory shows that it has gone back. The others may have been out of use while it took its latest records.
+pub fn is_restored(survey: &Survey) -> bool {
+    let mut journals = survey.states().peekable();
+    journals.peek().is_some() && journals.all(|it| shows_copy(survey, it.0, it.1))
 }
 
 /// Whether `all` these journals may be behind what the store last wrote.
