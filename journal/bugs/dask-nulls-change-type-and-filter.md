@@ -9,6 +9,6 @@
 **Fix.** A column is read as nullable only if some piece's own metadata names a nullable integer type. `int64[pyarrow]` now stays that, too.
 
 **What is left.** The tester's comparison of 66 mixes of types now differs from stock Dask only where plain and nullable integers meet. There Dask's type follows the order of arrival, and ours is the exact one.
-An index of such a mix, or a column whose first piece holds objects, is still rounded as on stock Dask. `Int32` followed by larger `int64` values raised `ArrowInvalid` for the tester, as stock Dask did for the other order.
+An index of such a mix is still rounded as on stock Dask. `Int32` followed by larger `int64` values raised `ArrowInvalid` for the tester, as stock Dask did for the other order.
 
 **Tests.** `test_nulls_from_objects_become_nan`, and a third case of `test_large_integers_keep_their_digits_beside_nulls`.

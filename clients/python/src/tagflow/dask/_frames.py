@@ -58,7 +58,7 @@ def join(pieces: list[pa.Table]) -> pa.Table:
         column
         for column in described["columns"]
         if column["field_name"] in with_nulls
-        and re.fullmatch(r"u?int\d+", column["numpy_type"])
+        and re.fullmatch(r"u?int\d+|object", column["numpy_type"])
     ]
     if not plain:
         return table
