@@ -228,3 +228,6 @@ A model that wrote none of them read the changes from c7c22e04 to 5cad676d. It r
 | `copies.rs`: `one_original_disk_vouches_for_a_restored_one_unless_the_operator_marks_a_snapshot`, now two tests | As strict, with one assertion reversed | Yes: it required the unsafe rule | A restored disk beside an original must make the host a copy. The mark is tested on disks that were not restored |
 | `test_readers_go_on_without_a_daemon_that_stays_away` | As strict | Only in that a failure could hang later tests | Held reads wait at most 120 s |
 | `test_large_integers_keep_their_digits_beside_nulls`, Spark's `sound_jobs_are_stopped` | Stricter | No | They have more cases |
+
+Another model read one later change, to `saved_stays_readable` of `checks.copies`. The old rule was wrong beside 0.5.0, of which it [required a fix of this release](bugs/older-steward-hides-batch-of-refused-reroute.md).
+The new one is looser under `--roll-to` alone. The record does not say which release a steward ran, so an upgraded one is excused there too. The run without 0.5.0 and `stand_in_denies_saved_batch` still require that read.
