@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """A script must fail if a daemon has panicked, though a restart has hidden that from it."""
 
 from rig import Cluster, finish
