@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 from contextlib import contextmanager
+from decimal import Decimal
 
 import dask
 import dask.dataframe as dd
@@ -262,3 +263,18 @@ def test_nulls_from_objects_become_nan(client, events, objects):
     assert ["coflow" in event for event in events()] == [True]
     wanted = pd.concat(part(number).astype({"n": float}) for number in range(4))
     pd.testing.assert_frame_equal(got, wanted)
+
+
+@pytest.mark.parametrize("later", [2**60 + 1, Decimal("12345678901234567.89")])
+def test_a_column_that_cannot_be_joined_fails_its_query_and_blames_no_transport(
+    client, events, later
+):
+    def part(number):
+        return pd.DataFrame({"key": [0], "amount": later if number else 0.5})
+
+    with dask.config.set({"dataframe.convert-string": False}):
+        parts = dd.from_map(part, range(2), meta=part(0), enforce_metadata=False)
+        with pytest.raises(RuntimeError) as failure:
+            client.compute(parts.shuffle("key")).result(120)
+    assert "column 'amount' as double and" in str(failure.value.__cause__)
+    assert ["coflow" in event for event in events()] == [True]

@@ -13,7 +13,7 @@ from collections.abc import Callable, Generator, Sequence
 from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Any
 
-from . import _hold, _http, _retry
+from . import _buffers, _hold, _http, _retry
 from ._deadline import Deadline
 from ._errors import CoflowFailedError, RefusedError
 from ._http import coflow_path
@@ -234,9 +234,8 @@ class Client:
     ) -> str:
         """The same for up to 64 MiB that are in no file."""
         url = coflow_path(coflow, f"/batches/{batch}/bytes{_attempt(task)}")
-        return str(
-            self._call("PUT", url, timeout, memoryview(data).tobytes())["paths"][0]
-        )
+        body = memoryview(_buffers.plain(data)).tobytes()
+        return str(self._call("PUT", url, timeout, body)["paths"][0])
 
     def withdraw(self, coflow: str, batch: int, *, timeout: float = math.inf) -> Status:
         """Deletes a batch of an independent coflow, which goes on without it."""
@@ -482,11 +481,22 @@ class Client:
 
         A flow whose connection breaks may take a second buffer.
         """
+        return list(self._each_into(coflow, ranges, allocate, anywhere, timeout))
+
+    def _each_into(
+        self,
+        coflow: str,
+        ranges: Sequence[FlowRange],
+        allocate: Callable[[int], B],
+        anywhere: bool,
+        timeout: float,
+    ) -> Generator[B, None, None]:
         read = Read(self._daemon, coflow, anywhere, timeout)
         flows = read.flows(
             ranges, lambda length: CallersBuffer(allocate(length), length)
         )
-        return [buffer for (buffer, _), _ in flows]
+        with closing(flows):
+            yield from (buffer for (buffer, _), _ in flows)
 
     def _hold(self, coflow: str, until: ExitStack, timeout: float = math.inf) -> None:
         _hold.hold(self._daemon, coflow, until, Deadline(timeout))

@@ -11,7 +11,7 @@ import time
 import uuid
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _lost, _trial
@@ -62,6 +62,8 @@ _STALE_SECONDS = 3.0
 # Under `run`, how long a map waits for its own daemon, and how long the owner waits for any map that has one.
 _ABSENCE_SECONDS = 3.0
 _OUTAGE_SECONDS = 90.0
+# The daemon's limit for one read.
+_MOST_FLOWS_READ = 1 << 20
 
 
 class Written(NamedTuple):
@@ -104,6 +106,7 @@ class Exchange:
         self._client = client = client or Client()
         self._directory = pathlib.Path(directory).absolute() if directory else None
         self._spool: Spool | None = None
+        self._schema: pa.Schema | None = None
         self._parked_at: dict[int, _lost.Parking] = {}
         self._held = ExitStack()
         deadline = Deadline(timeout)
@@ -136,7 +139,7 @@ class Exchange:
             self.release()
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_spool": None, "_held": None}
+        return {**vars(self), "_spool": None, "_schema": None, "_held": None}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _held=ExitStack())
@@ -264,10 +267,40 @@ class Exchange:
         return self._read(partition, bytearray, timeout)
 
     def read_table(self, partition: int, *, timeout: float = math.inf) -> "pa.Table":
-        """The same for pieces that are Arrow tables, as one table in the order of the maps."""
+        """The same for pieces that are Arrow tables, as one table in the order of the maps.
+
+        It raises `ValueError` if the pieces' columns cannot be joined without changing a value.
+        A partition with no piece has the columns of the shuffle's first table.
+        """
+        from . import _columns, _ipc
+
+        deadline = Deadline(timeout)
+        pieces = self._read(partition, _ipc.allocate, timeout)
+        table = _columns.concat(_ipc.decode(pieces))
+        if table.num_columns or len(table):
+            return table
+        if self._schema is None:
+            self._schema = self._find_schema(deadline)
+        return _ipc.empty(self._schema)
+
+    def _find_schema(self, deadline: Deadline) -> "pa.Schema":
+        """It reads map by map, since most maps have some piece, and most partitions may have none."""
         from . import _ipc
 
-        return _ipc.join(self._read(partition, _ipc.allocate, timeout))
+        client, coflow = self._client, self.coflow
+        has_bytes = client.wait(coflow, timeout=deadline.left).bytes != 0
+        maps = range(self.maps if has_bytes else 0)
+        step, count = _MOST_FLOWS_READ, self.partitions
+        pieces = (
+            piece
+            for number, first in itertools.product(maps, range(0, count, step))
+            for flows in [FlowRange(first, min(step, count - first), batch=number)]
+            for piece in client._each_into(
+                coflow, [flows], _ipc.allocate, True, deadline.left
+            )
+        )
+        with refetching(client, coflow, None, self.maps, deadline), closing(pieces):
+            return _ipc.first_schema(pieces)
 
     def release(self, *, timeout: float = math.inf) -> None:
         """Ends the shuffle for every process, and frees its bytes and its files."""

@@ -10,6 +10,8 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, BinaryIO
 
+from . import _buffers
+
 # Arrow tables, or bytes of any kind: one for each partition, or some by their partition's number.
 Pieces = Iterable[Any] | Mapping[int, Any]
 
@@ -96,4 +98,4 @@ def _write_pieces(file: BinaryIO, groups: Iterable[Iterable[Any]]) -> Iterator[i
 
                 yield from _ipc.write(file, run)
             else:
-                yield from map(file.write, run)
+                yield from map(file.write, map(_buffers.plain, run))

@@ -7,6 +7,7 @@ piece's bytes do. So small pieces take as few calls as they can. See journal/pyt
 import itertools
 import struct
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import BinaryIO
 
 import pyarrow as pa  # type: ignore[import-untyped]
@@ -107,26 +108,29 @@ def allocate(length: int) -> bytearray | pa.Buffer:
     return bytearray(length) if length < _SMALL_BYTES else pa.allocate_buffer(length)
 
 
-def join(pieces: Iterable[bytearray | pa.Buffer]) -> pa.Table:
-    """The pieces' rows, in order. With no piece, the table has no columns."""
-    return concat(decode(pieces))
-
-
 def decode(pieces: Iterable[bytearray | pa.Buffer]) -> list[pa.Table]:
     """Neighbours with the same schema and metadata may become one table."""
-    return [pa.ipc.open_stream(stream).read_all() for stream in _streams(pieces)]
+    return [_read_stream(pa.BufferReader(stream)) for stream in _streams(pieces)]
 
 
-def concat(tables: list[pa.Table]) -> pa.Table:
-    if any(table.num_columns for table in tables):
-        # Promotion refuses two columns of one name.
-        are_alike = all(it.schema == tables[0].schema for it in tables)
-        return pa.concat_tables(
-            tables, promote_options="none" if are_alike else "permissive"
-        )
-    # That call would drop rows that have no columns.
-    batches = [batch for table in tables for batch in table.to_batches()]
-    return pa.Table.from_batches(batches, pa.schema([]))
+def _read_stream(source: pa.BufferReader) -> pa.Table:
+    table = pa.ipc.open_stream(source).read_all()
+    if source.tell() != source.size():
+        raise ValueError("a piece has more bytes after the end of its Arrow stream")
+    return table
+
+
+def first_schema(pieces: Iterable[bytearray | pa.Buffer]) -> pa.Schema:
+    """That of the first piece that is a table with columns. It reads no further."""
+    for piece in filter(len, pieces):
+        with suppress(pa.ArrowInvalid, OSError):
+            if schema := pa.ipc.open_stream(piece).schema:
+                return schema
+    return pa.schema([])
+
+
+def empty(schema: pa.Schema) -> pa.Table:
+    return pa.Table.from_batches([], schema)
 
 
 def _streams(

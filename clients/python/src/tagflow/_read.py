@@ -6,7 +6,7 @@ from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from http.client import HTTPResponse
 from typing import TYPE_CHECKING, Generic, Protocol, TypeVar
 
-from . import _http
+from . import _buffers, _http
 from ._crc32c import crc32c
 from ._deadline import Deadline
 from ._errors import DamagedError, TagflowError, UnreachableError
@@ -73,7 +73,9 @@ class CallersBuffer(Generic[B]):
 
     def __init__(self, buffer: B, length: int) -> None:
         self._buffer, self._length = buffer, length
-        self._view = memoryview(buffer).cast("B") if length else memoryview(bytearray())
+        self._view = memoryview(_buffers.plain(buffer) if length else bytearray()).cast(
+            "B"
+        )
         if self._view.readonly:
             raise TypeError("the buffer is read-only")
         if len(self._view) < length:

@@ -15,9 +15,12 @@ _LOOK_SECONDS = 2.0
 
 @contextmanager
 def refetching(
-    client: Client, coflow: str, partition: int, maps: int, deadline: Deadline
+    client: Client, coflow: str, partition: int | None, maps: int, deadline: Deadline
 ) -> Iterator[None]:
-    """Waits for the verdict. Then, and until the block ends, it has the partition sent again if that is lost."""
+    """Waits for the verdict. Then, and until the block ends, it has the partition sent again if that is lost.
+
+    With no partition, it does so for any.
+    """
     is_over = threading.Event()
     refused: set[int] = set()
 
@@ -42,7 +45,7 @@ def refetching(
 def _fetch_again(
     client: Client,
     status: Status,
-    partition: int,
+    partition: int | None,
     maps: int,
     refused: set[int],
     deadline: Deadline,
@@ -55,9 +58,10 @@ def _fetch_again(
     ]
     if not lost:
         return
-    stocks = client.inventory(status.id, timeout=deadline.left)
-    if len(_maps_at_hand(stocks, partition)) == maps:
-        return
+    if partition is not None:
+        stocks = client.inventory(status.id, timeout=deadline.left)
+        if len(_maps_at_hand(stocks, partition)) == maps:
+            return
     holders = [holder for holders in lost for holder in holders]
     refused |= {it.host for it in holders if it.state == "blocked"}
     hosts = client.hosts(available=True, timeout=deadline.left).keys()

@@ -69,6 +69,9 @@ class FlowRange:
         for name, value in vars(self).items():
             if type(value) is not int:
                 object.__setattr__(self, name, operator.index(value))
+        # It would take as many flows off a read's other ranges.
+        if self.count < 0:
+            raise ValueError(f"a range cannot have {self.count} flows")
 
 
 @dataclass(frozen=True)

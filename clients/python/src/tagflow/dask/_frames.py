@@ -2,6 +2,7 @@
 
 import json
 import re
+from typing import Any
 
 import pandas as pd  # type: ignore[import-untyped]
 import pyarrow as pa  # type: ignore[import-untyped]
@@ -11,7 +12,8 @@ from dask.dataframe.dispatch import (
 )
 from pandas.core.dtypes.cast import find_common_type  # type: ignore[import-untyped]
 
-from .. import _ipc, arrow
+from .. import _columns, arrow
+from . import _exact
 
 
 def split(
@@ -19,6 +21,7 @@ def split(
 ) -> list[pa.Table]:
     """A table for each partition that `column` can name."""
     table = to_pyarrow_table_dispatch(frame, preserve_index=True)
+    _exact.check_objects(frame, table)
     rest = table.drop_columns(column) if drop_column else table
     return arrow.split(rest, frame[column].to_numpy(), partitions)
 
@@ -26,10 +29,9 @@ def split(
 def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
     if not table.num_columns:
         return meta.copy()
-    # Otherwise a column of strings would keep alive all the pieces that it came in.
-    frame = from_pyarrow_table_dispatch(
-        meta, table.combine_chunks(), self_destruct=True
-    )
+    frame = _to_pandas(table, meta)
+    _exact.keep_digits(frame, table)
+    _exact.check_floats(frame, table)
     changes = {}
     for column, wanted in meta.dtypes.items():
         both = frame[column].dtype, wanted
@@ -40,12 +42,34 @@ def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
             continue
         is_text = all(isinstance(kind, pd.StringDtype) for kind in both)
         changes[column] = wanted if is_text else find_common_type(list(both))
-    return frame.astype(changes) if changes else frame
+    if changes:
+        frame = frame.astype(changes)
+        _exact.check_floats(frame, table)
+    return frame
+
+
+def _to_pandas(table: pa.Table, meta: pd.DataFrame) -> Any:
+    try:
+        # Otherwise a column of strings would keep alive all the pieces that it came in.
+        whole = table.combine_chunks()
+        return from_pyarrow_table_dispatch(meta, whole, self_destruct=True)
+    except pa.ArrowInvalid as error:
+        # Arrow's error names no column, so each is tried alone.
+        if table.num_columns > 1:
+            for number in range(table.num_columns):
+                _to_pandas(table.select([number]), meta)
+            raise
+        [field], described = table.schema, table.schema.pandas_metadata["columns"]
+        kinds = {it["field_name"]: it["numpy_type"] for it in described}
+        raise ValueError(
+            f"column {field.name!r} has {field.type}, which does not fit "
+            f"the {kinds[field.name]} of its first piece: {error}"
+        ) from error
 
 
 def join(pieces: list[pa.Table]) -> pa.Table:
     """The first piece names the pandas types, except where it would round a later one's nullable integers to floats."""
-    table = _ipc.concat(pieces)
+    table = _columns.concat(pieces)
     described = table.schema.pandas_metadata
     with_nulls = {
         field.name: str(field.type)

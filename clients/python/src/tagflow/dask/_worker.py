@@ -214,22 +214,23 @@ class Run(DataFrameShuffleRun):
         self, partition_id: int, key: Any, **_: Any
     ) -> pd.DataFrame:
         meta = self.meta.drop(columns=self.column) if self.drop_column else self.meta
-        return _frames.to_frame(self._read(partition_id), meta)
+        # An error in joining the pieces is the query's own, and no reason to fall back.
+        return _frames.to_frame(_frames.join(self._read(partition_id)), meta)
 
-    def _read(self, part: int) -> Any:
+    def _read(self, part: int) -> list[Any]:
         if not self._find_writers():
             with self._or_fall_back():
                 # A read would wait for ever for a coflow that was finished in another cluster.
                 if self._open()._unless_failed(Deadline()).state != "complete":
                     raise ValueError("its daemon is in another cluster than the others")
                 saved = self._open()._read(self._place[part], _ipc.allocate, math.inf)
-                return _frames.join(_ipc.decode(saved))
+                return _ipc.decode(saved)
         writers = self._find_writers()
         maps = defaultdict[str, list[int]](list)
         for map in range(self._spec.maps):
             maps[writers[map]].append(map)
         pieces = sync(self._loop, self._fetch, part, maps)
-        return _frames.join(_ipc.decode(pieces[map] for map in range(self._spec.maps)))
+        return _ipc.decode(pieces[map] for map in range(self._spec.maps))
 
     async def _fetch(self, part: int, maps: dict[str, list[int]]) -> dict[int, Any]:
         async def from_worker(address: str) -> Any:
