@@ -171,7 +171,7 @@ impl JoinToken {
         }
     }
 
-    pub fn whole(stored: [u8; 32]) -> Self {
+    fn whole(stored: [u8; 32]) -> Self {
         Self {
             id: id_of(b"", &stored),
             stored,

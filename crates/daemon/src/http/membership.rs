@@ -1,7 +1,7 @@
 //! The operator's calls about the cluster's hosts and tokens.
 
 use std::sync::LazyLock;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use aws_lc_rs::hmac;
 use axum::Json;
@@ -14,7 +14,6 @@ use tagflow_api::{Code, HostId, Member, Membership, NewToken, Standing, TokenInf
 use tagflow_protocol::CoflowId;
 use tagflow_protocol::control::membership::{self, Change, GroupId, Proposal, Seat, Token};
 use tagflow_protocol::request::{self, Call, Caller, Error, Request};
-use tokio::sync::Mutex;
 use utoipa::IntoParams;
 
 use super::auth::{Monitor, Operator};
@@ -249,12 +248,9 @@ pub async fn create_token(
     headers: HeaderMap,
     Query(Terms { stable, ttl_ms }): Query<Terms>,
 ) -> Result<Json<NewToken>, Refusal> {
-    let mut secret = headers
+    let secret = headers
         .get(REPEAT_HEADER)
         .map_or_else(JoinToken::generate, token_of_call);
-    if needs_whole_tokens(&app).await {
-        secret = JoinToken::whole(secret.stored);
-    }
     let now = SystemTime::now().duration_since(UNIX_EPOCH);
     let now_ms = now.unwrap_or_default().as_millis() as u64;
     let ttl_ms = ttl_ms.unwrap_or(DEFAULT_TOKEN_MS);
@@ -269,17 +265,6 @@ pub async fn create_token(
     let info = describe(app.engine.chain().token(token.id).unwrap_or(&token));
     let token = secret.to_string();
     Ok(Json(NewToken { token, info }))
-}
-
-/// Whether a host runs 0.5.0, whose machines can join only by a token that is stored whole. A round
-/// of questions waits for each dead host, so its "no" serves all calls of the next minute.
-async fn needs_whole_tokens(app: &App) -> bool {
-    static NONE_AT: Mutex<Option<Instant>> = Mutex::const_new(None);
-    let mut none_at = NONE_AT.lock().await;
-    if none_at.is_none_or(|at| at.elapsed() > Duration::from_secs(60)) {
-        *none_at = (!super::fleet::runs(app, "0.5.0").await).then(Instant::now);
-    }
-    none_at.is_none()
 }
 
 /// Each repeat of a call gets the same, since one that timed out may yet take effect.

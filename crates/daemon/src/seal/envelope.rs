@@ -17,7 +17,7 @@ pub use tagflow_protocol::transport::STRIPES;
 
 /// The version that brought this envelope and the handshake. Later ones keep both, and are agreed
 /// in the handshake.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 pub const HEADER_BYTES: usize = 14;
 pub const TAG_BYTES: usize = 16;
 /// Where the kind and the stripe are.
@@ -157,7 +157,7 @@ mod tests {
             session: 0x1112_1314,
             counter: 0x2122_2324,
         };
-        assert_eq!(hex::encode(header.encode()), "0201040304931413121124232221");
+        assert_eq!(hex::encode(header.encode()), "0201040305931413121124232221");
         let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
         let hello = Header {
@@ -166,7 +166,7 @@ mod tests {
             counter: 0,
             ..header
         };
-        assert_eq!(hex::encode(hello.encode()), "0201040304911413121106050000");
+        assert_eq!(hex::encode(hello.encode()), "0201040305911413121106050000");
         let datagram = [&hello.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(hello));
         assert_eq!(

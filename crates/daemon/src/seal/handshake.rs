@@ -10,18 +10,15 @@ use snow::{Builder, HandshakeState};
 use tagflow_protocol::control::membership::{Branch, Chain};
 use tagflow_protocol::{HostId, Nanos};
 
-use super::cipher::Mode;
 use super::curve::Resolver;
 use super::envelope::{HEADER_BYTES, Header, Kind, WIRE_VERSION};
 use crate::config::{HostEntry, PrivateKey, PrivateKeys};
 
 const PATTERN: &str = "Noise_KK_25519_AESGCM_SHA256";
 pub const MAX_MESSAGE_BYTES: usize = 1_200;
-/// Says that the sender knows [`Mode::Synthetic`].
-const SYNTHETIC: &[u8] = &[1];
 
 /// Either message: the header, an ephemeral key, and sealed, the sender's number for the session,
-/// its [`Versions`], its cluster, its [run](super::runs), its address, [`SYNTHETIC`] and its [`Branch`]. A later version may add to those.
+/// its [`Versions`], its cluster, its [run](super::runs), its address and its [`Branch`]. A later version may add to those.
 pub type Message = Vec<u8>;
 
 /// The wire versions that a host speaks.
@@ -68,7 +65,6 @@ pub struct Agreed {
     /// Where the peer listens, by its own word.
     pub address: SocketAddr,
     pub branch: Branch,
-    pub mode: Mode,
     pub sealing: [u8; 32],
     pub opening: [u8; 32],
 }
@@ -121,7 +117,6 @@ struct Payload {
     run: u32,
     address: SocketAddr,
     branch: Branch,
-    mode: Mode,
 }
 
 /// A handshake that this host has begun, once under each key that it has tried.
@@ -217,7 +212,6 @@ impl Identity {
             run: said.run,
             address: said.address,
             branch: said.branch,
-            mode: said.mode,
             version: self.versions.agree(said.versions)?,
             sealing,
             opening,
@@ -258,7 +252,6 @@ impl Identity {
             &self.run.to_le_bytes(),
             &length,
             address.as_bytes(),
-            SYNTHETIC,
             &self.chain.branch().to_bytes(),
             added,
         ]
@@ -311,17 +304,13 @@ fn parse(payload: &[u8]) -> Option<Payload> {
     let (&cluster, rest) = rest.split_first_chunk()?;
     let (&run, rest) = rest.split_first_chunk()?;
     let (&length, rest) = rest.split_first()?;
-    let added = rest.get(length.into()..)?.strip_prefix(SYNTHETIC);
+    let (address, rest) = rest.split_at_checked(length.into())?;
     Some(Payload {
-        branch: added.and_then(Branch::from_bytes).unwrap_or_default(),
-        mode: added.map_or(Mode::Counted, |_| Mode::Synthetic),
+        branch: Branch::from_bytes(rest)?,
         id: u32::from_le_bytes(id),
         versions: Versions { oldest, newest },
         cluster: u64::from_le_bytes(cluster),
         run: u32::from_le_bytes(run),
-        address: str::from_utf8(rest.get(..length.into())?)
-            .ok()?
-            .parse()
-            .ok()?,
+        address: str::from_utf8(address).ok()?.parse().ok()?,
     })
 }

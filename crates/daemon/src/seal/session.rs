@@ -70,8 +70,8 @@ impl Session {
             version: agreed.version,
             run: agreed.run,
             branch: agreed.branch,
-            sealing: Cipher::new(agreed.mode, &agreed.sealing),
-            opening: Cipher::new(agreed.mode, &agreed.opening),
+            sealing: Cipher::new(&agreed.sealing),
+            opening: Cipher::new(&agreed.opening),
             sealed: AtomicU64::new(0),
             // The header has four bytes for a datagram's number.
             limit: (2 * settings.rotate_datagrams).min(1 << 32),

@@ -102,7 +102,7 @@ fn a_disk_that_missed_the_upgrade_is_merged_and_ends_the_wait_for_it() {
     assert_eq!(host.found.moved_journal, None);
     for directory in ["moved-a", "moved-b"] {
         let has = |name: &str| root.path().join(directory).join(name).exists();
-        assert!(has("format-4") && !has("format-3"));
+        assert!(has("format-5") && !has("format-3"));
     }
 }
 

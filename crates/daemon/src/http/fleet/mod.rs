@@ -114,18 +114,6 @@ pub async fn answering(app: &App, hosts: &[HostId]) -> Vec<HostId> {
     heard.map(|(host, _)| host).collect()
 }
 
-/// Whether an active host answers that it runs this release.
-pub async fn runs(app: &App, version: &str) -> bool {
-    let (_turn, chain) = (ROUNDS.acquire().await, app.engine.chain());
-    let mut answers = pin!(ask_all::<Vitals>(app, chain.active(), &Question::Vitals));
-    while let Some((_, answer)) = answers.next().await {
-        if matches!(answer, Ok(Some((vitals, _))) if vitals.version == version) {
-            return true;
-        }
-    }
-    false
-}
-
 /// The active hosts that answer and would take a new coflow.
 pub async fn available(app: &App) -> Result<BTreeSet<HostId>, Refusal> {
     let (_turn, chain) = (TENANTS_ROUNDS.acquire().await, app.engine.chain());
