@@ -97,7 +97,6 @@ class Record:
     retention: float = 3600.0
     link_gbps: float = 0.1
     # Some hosts ran the last release, which can blame a host early, and deny a flow that it later finds.
-    is_mixed: bool = False
 
     def hindered(self, start: float, end: float, hosts: set[int] | None = None) -> bool:
         """Whether a fault in that time could hold up these hosts, or any."""
@@ -143,7 +142,6 @@ def read_record(paths: list[Path]) -> Record:
                 "lease",
                 "retention",
                 "link_gbps",
-                "is_mixed",
             ):
                 setattr(record, kind, entry)
             else:

@@ -42,9 +42,8 @@ def run(args: argparse.Namespace, faults: Faults) -> None:
         try:
             if args.plant:
                 plant(faults)
-            elif args.roll_to:
-                faults.roll(args.roll_to)
-                faults.roll(args.binary)
+            elif args.upgrade_to:
+                faults.upgrade(args.upgrade_to)
             else:
                 faults.run(args.seconds)
             client.give_up = time.time() + PATIENCE_S
@@ -88,9 +87,9 @@ def main() -> None:
         help=f"these need root: {', '.join(NEED_ROOT)}",
     )
     parser.add_argument(
-        "--roll-to",
+        "--upgrade-to",
         metavar="BINARY",
-        help="roll this release out and back, in place of the faults",
+        help="stop every host once for this release, in place of the faults",
     )
     args = parser.parse_args()
     if args.binary is None:
@@ -100,7 +99,6 @@ def main() -> None:
         machines.isolate()
     recorder = Recorder(args.record)
     recorder.write("host_timeout", HOST_TIMEOUT_S)
-    recorder.write("is_mixed", bool(args.roll_to))
     with tempfile.TemporaryDirectory(prefix="check-") as name:
         data = Path(name).resolve()
         # New entries in both a root and its parent would count against a missed call.

@@ -47,22 +47,19 @@ class Faults:
         self.await_keepers()
         time.sleep(self.rng.uniform(0.5, 1.5))
 
-    def roll(self, program: str) -> None:
-        """Gives each host this program in turn. Half-way a host is replaced, and at the end one is emptied."""
+    def upgrade(self, program: str) -> None:
+        """Stops every host, and starts it on this program. Before and after, a host is replaced and one is emptied."""
 
-        def restart(host: int) -> None:
-            self.note_exits()
-            self.fleet.upgraded[host] = program
-            with self.noted("down", [host], "change release"):
-                self.fleet.restart(host, program)
+        def restart_all(_: int) -> None:
+            with (
+                self.noted("down", self.client.hosts, "change release"),
+                self.dead(self.client.hosts),
+            ):
+                self.fleet.binary = program
 
-        for host in self.rng.sample(self.client.hosts, len(self.client.hosts) // 2):
-            self.make(restart, host)
-        self.make(self.replace, host)
-        for host in self.client.hosts:
-            if self.fleet.program(host) != program:
-                self.make(restart, host)
-        self.make(self.move, self.rng.choice(self.client.hosts))
+        for fault in self.replace, self.move, restart_all, self.replace, self.move:
+            time.sleep(2)
+            self.make(fault, self.rng.choice(self.client.hosts))
 
     def others(self, hosts: list[int]) -> list[int]:
         return [host for host in self.client.hosts if host not in hosts]
@@ -73,7 +70,7 @@ class Faults:
     def boot(self, host: int) -> None:
         if any(kind.startswith("power_cut") for kind in self.kinds):
             machines.make_disk(self.fleet.homes[host] / "data")
-        daemon = self.fleet.launch(self.fleet.homes[host], self.fleet.program(host))
+        daemon = self.fleet.launch(self.fleet.homes[host], self.fleet.binary)
         self.fleet.running.append(daemon)
 
     def until(self, call: Call, holds: Callable[[Json], bool]) -> None:
@@ -124,7 +121,7 @@ class Faults:
             yield
         finally:
             for host in hosts:
-                self.fleet.restart(host, self.fleet.program(host), keep_disk)
+                self.fleet.restart(host, self.fleet.binary, keep_disk)
 
     def kill(self, host: int) -> None:
         with self.noted("down", [host], "kill"), self.dead([host]):

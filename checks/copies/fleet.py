@@ -20,8 +20,6 @@ class Fleet(Daemons):
     def __init__(self, binary: str, data: Path, root: Path) -> None:
         super().__init__(binary, data, root, RACKS)
         self.binary = binary
-        # The hosts that run another release than they began with.
-        self.upgraded: dict[int, str] = {}
         for home in self.homes:
             text = (path := home / "tagflow.toml").read_text()
             for key, value in SETTINGS.items():
@@ -36,11 +34,8 @@ class Fleet(Daemons):
     def api(self, host: int) -> str:
         return f"{self.homes[host]}/api.sock"
 
-    def program(self, host: int) -> str:
-        return self.upgraded.get(host, self.binary)
-
     def command(self, host: int, *words: str) -> subprocess.Popen[str]:
-        line = [self.program(host), *words, f"--socket={self.api(host)}"]
+        line = [self.binary, *words, f"--socket={self.api(host)}"]
         return subprocess.Popen(
             line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )

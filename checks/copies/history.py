@@ -109,12 +109,6 @@ class History:
 
     def was_silent(self, host: int | None, since: float, by: float) -> bool:
         """Whether a fault had kept the host away for most of the host timeout. A cut has two sides to blame."""
-        if self.record.is_mixed:
-            timeout = self.record.host_timeout
-            faults = self.faults(since - timeout, by)
-            return any(
-                host in it.hosts and it.end - it.start > timeout / 4 for it in faults
-            )
         return any(
             host in it.hosts and min(it.end + NOTICE_S, by) - it.start > self.patience
             for it in self.faults(since - NOTICE_S, by)

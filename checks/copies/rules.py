@@ -9,7 +9,7 @@ from pathlib import Path
 from ..coflow import Finding, Findings
 from ..judge import hosts_end_clean, print_findings
 from ..record import Call, Json, Record, read_record
-from .history import KEPT, MOVES, NOTICE_S, RACKS, Flow, History, histories_of
+from .history import KEPT, MOVES, RACKS, History, histories_of
 
 # The states that a batch may go through.
 PATHS = [
@@ -95,33 +95,14 @@ def is_its_hosts_doing(history: History, read: Call) -> bool:
         faults = history.faults(history.calls[0].start, read.end)
         has_moved = any(it.how in MOVES and read.host in it.hosts for it in faults)
         return has_moved and read.answer.get("host") != read.host
-    if history.record.is_mixed and read.code == "host_lost":
-        faults = history.faults(read.start - NOTICE_S, read.end)
-        return any(read.host in it.hosts for it in faults)
     return read.code == "host_lost" and history.was_silent(
         read.host, read.start, read.end
     )
 
 
-def is_hidden_by_older_steward(history: History, read: Call, flows: list[Flow]) -> bool:
-    """A steward with 0.5.0 serves no former copy of a batch that is lost to a stand-in's drain."""
-    host = read.answer.get("host")
-    lost = {
-        event["batch"]
-        for event in history.events
-        if event["state"] == "lost"
-        and (event["cause"]["code"], event["cause"].get("host")) == ("draining", host)
-    }
-    return (history.record.is_mixed and read.code == "draining") and any(
-        flow[0] in lost
-        and host in history.hosts(flow, "receivers") - {history.flows[flow]["to"]}
-        for flow in flows
-    )
-
-
 def losses_are_final(history: History) -> Findings:
     """No source is put right here, and no destroyed disk returns."""
-    for call in [] if history.record.is_mixed else history.reads:
+    for call in history.reads:
         flows = [call.answer["flow"]] if "flow" in call.answer else call.asked
         if call.code == "data_lost" and len(flows) == 1:
             later = (
@@ -148,8 +129,6 @@ def saved_stays_readable(history: History) -> Findings:
         if call.code in failures and any(
             history.may_lack_copy(it, call.end) for it in flows
         ):
-            continue
-        if is_hidden_by_older_steward(history, call, flows):
             continue
         excusable = history.copies == 1 and call.code in ("data_lost", "host_lost")
         if not (

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Upgrades from 2b4d0621
+# Upgrades from 495d06da
 """Promise (docs/sources.md): "A coflow completes only with the bytes that its files had during their call".
 
 A file is submitted while its sender is down for its upgrade. A directory is then bound over the file's, or its root is
@@ -7,8 +7,8 @@ swapped and gets a marker file. Both coflows must fail. It needs root and tests/
 
 from rig import Cluster, finish
 from rigs.field import own_mounts
-from rigs.older_sender import miss_call_during_upgrade
 from rigs.operating import sh
+from rigs.upgrading import miss_call_during_upgrade
 
 own_mounts()
 got = []

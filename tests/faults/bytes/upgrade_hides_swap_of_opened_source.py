@@ -8,8 +8,8 @@ A sender with 0.5.0 opens a source, and stops for its upgrade. The source's dire
 marker file. The coflow should fail, and completes with the other directory's bytes."""
 
 from rig import Cluster, finish
-from rigs.older_sender import upgrade_sender
 from rigs.operating import sh
+from rigs.upgrading import upgrade_sender
 
 with Cluster(4) as c:
     c.file("next/part", b"two" * 1000)

@@ -8,8 +8,8 @@ should fail, and completes with the file that lay beneath. It needs root and tes
 
 from rig import Cluster, finish
 from rigs.field import own_mounts
-from rigs.older_sender import miss_call_during_upgrade
 from rigs.operating import sh
+from rigs.upgrading import miss_call_during_upgrade
 
 own_mounts()
 with Cluster(4) as c:

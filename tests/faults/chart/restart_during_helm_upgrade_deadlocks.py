@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-# Upgrades from 2b4d0621
-"""docs/kubernetes.md: "`helm upgrade` takes one voter at a time, and keeps every host and its flows".
+# Upgrades from 495d06da
+"""docs/upgrades.md: on Kubernetes, `helm upgrade` and a restart of all pods keep every host and its flows.
 
-Three stable pods run 0.5.0's chart and image. After `helm upgrade`, the first pod's container restarts before its turn, on its old image
-and with what its secret now has. It must return, and the last pod must be ready once it is replaced.
+Three stable pods run 0.6.0's chart and image. After `helm upgrade`, the first pod's container restarts early, on its old image
+and with what its secret now has. It must return. All pods are then replaced, and each must get ready.
 """
 
 import os
@@ -50,7 +50,7 @@ def use_image(program):
 
 
 with Chart() as c:
-    sh(f"git archive 2b4d0621 packaging/helm | tar x -C {c.dir}")
+    sh(f"git archive 495d06da packaging/helm | tar x -C {c.dir}")
     old = apply(c.dir)
     mount(SECRETS[old]), use_image(os.environ["TAGFLOW_OLD"])
     c.install("stable-1", "stable-2")
@@ -60,12 +60,15 @@ with Chart() as c:
     mount(SECRETS[old])
     c.kill(FIRST)
     is_back = c.schedule(FIRST) or c.schedule(FIRST)
+    pods = list(c.daemons)
+    for pod in pods:
+        c.stop(pod)
     mount(SECRETS[new]), use_image(BINARY)
-    c.stop("stable-2")
-    assert c.schedule("stable-2")
-    is_ready = until(lambda: c.exec("stable-2", "sh", "/run/tagflow-config/ready"), 40)
+    assert all(map(c.schedule, pods))
+    ready = "sh", "/run/tagflow-config/ready"
+    is_ready = until(lambda: all(c.exec(pod, *ready) for pod in pods), 40)
     status, words = c.outcome("stable-1", url, 0), is_back or c.last_words(FIRST)
 finish(
-    is_back and is_ready,
-    f"first pod back: {words}; upgraded pod ready: {is_ready}; a coflow is {status}",
+    is_back and is_ready and status == "complete",
+    f"first pod back: {words}; upgraded pods ready: {is_ready}; a coflow is {status}",
 )

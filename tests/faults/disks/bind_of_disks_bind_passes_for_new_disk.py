@@ -39,5 +39,5 @@ with SecondDisk(1) as c:
     bind(home + "/mid/x", home + "/var/vol")
     c.start(0)
     got = c.check(0, *saved) if c.daemons[0].poll() is None else "no daemon"
-    made = os.path.exists(home + "/mid/x/d/format-4")
+    made = os.path.exists(home + "/mid/x/d/format-5")
 finish(not made, f"a new store was made: {made}; the saved flow gives {got}")

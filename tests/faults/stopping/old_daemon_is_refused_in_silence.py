@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Upgrades from b0b15fdf
-"""docs/upgrades.md: a daemon that was left on 0.4.0 cannot talk to the others, and both sides say why."""
+# Upgrades from 495d06da
+"""docs/upgrades.md: a daemon that was left on 0.6.0 cannot talk to the others, and both sides say why."""
 
 import os
 import time
@@ -29,6 +29,6 @@ with rig.Cluster(4) as c:
     c.start(3)
     read = c.check(1, url, data)
 rig.finish(
-    "host 3 and wire version 3" in new and "wire version 4" in old and read == "ok",
+    "host 3 and wire version 4" in new and "wire version 5" in old and read == "ok",
     f"the upgraded hosts say {new!r}, the other says {old!r}, and then a read gives {read}",
 )

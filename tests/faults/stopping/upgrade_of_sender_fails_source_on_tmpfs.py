@@ -1,17 +1,15 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
-# Upgrades from 2b4d0621
-"""Promise (docs/upgrades.md): upgrades go one host at a time under load.
+# Upgrades from 495d06da
+"""docs/upgrades.md: an unfinished coflow resumes if the old release has logged its sources' sums.
 
-A sender with 0.5.0 opens a source on tmpfs, which is read once, and is then upgraded. The file never changes. The coflow
-should complete, and fails with `source_changed`. It needs root and tests/faults/isolate."""
+A sender with 0.6.0 opens a source on tmpfs, which is read once, and is then upgraded. The file never changes. It needs
+root and tests/faults/isolate."""
 
 from pathlib import Path
 
 from rig import Cluster, finish
 from rigs.field import own_mounts, run
-from rigs.older_sender import upgrade_sender
+from rigs.upgrading import upgrade_sender
 
 own_mounts()
 with Cluster(4) as c:

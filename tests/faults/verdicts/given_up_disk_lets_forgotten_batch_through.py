@@ -10,11 +10,9 @@ Expected: `conflict` for both. Came: `complete` with A's bytes, and `cancelled` 
 With --control the operator also runs `tagflow restore mark` and `accept`. It needs root and loop devices.
 """
 
-import os
 import sys
 import time
 
-import rig
 from addressed import Site
 from device import Image
 from pool import limits, until
@@ -30,9 +28,8 @@ def add(url, number, name, data):
     return said(c.call(0, "PUT", f"{url}/batches/{number}", {"flows": [flow]}))
 
 
-NEW = rig.BINARY
-if "--upgrade" in sys.argv:
-    rig.BINARY = os.environ["TAGFLOW_OLD"]
+if UPGRADES := "--upgrade" in sys.argv:
+    from rigs.upgrading import upgrade
 with Site(1) as c:
     c.found(limits(call_timeout_ms=3_000), only=[])
     a, b = (Image(f"{c.home(0)}/{it}.image", f"{c.home(0)}/{it}", 1024) for it in "ab")
@@ -48,7 +45,8 @@ with Site(1) as c:
     assert said(c.call(0, "POST", other + "/seal?wait_ms=10000")) == "complete"
 
     c.kill(0)
-    rig.BINARY = NEW
+    if UPGRADES:
+        upgrade(c)
     a.shut_down(), b.detach(), b.mount()
     if "--unlist" in sys.argv:
         c.edit(0, lambda text: text.replace('"a/d", ', "")), c.start(0)

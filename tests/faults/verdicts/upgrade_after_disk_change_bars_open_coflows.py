@@ -10,7 +10,6 @@ With --late, b is instead replaced in place under 0.5.0, and at the upgrade the 
 Expected: the coflow can be sealed. Came: `conflict`. With --control no disk is added (or late) at that start.
 """
 
-import os
 import sys
 
 import rig
@@ -19,8 +18,8 @@ from pool import until
 from rigs.mishaps import CONTROL, join, said
 from rigs.open_coflows import open_with_flow
 from rigs.second_disk import SecondDisk
+from rigs.upgrading import upgrade
 
-NEW, rig.BINARY = rig.BINARY, os.environ["TAGFLOW_OLD"]
 LATE = "--late" in sys.argv
 with SecondDisk(1) as c:
     c.found(only=[])
@@ -35,7 +34,7 @@ with SecondDisk(1) as c:
         c.await_disks(0)
     url, data, _ = open_with_flow(c, 0, 1, 2)
     c.stop(0)
-    rig.BINARY = NEW
+    upgrade(c)
     if LATE:
         CONTROL or b.detach()
         c.start(0)

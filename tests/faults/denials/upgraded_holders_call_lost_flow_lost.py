@@ -1,21 +1,17 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from 2b4d0621
-"""Beside a holder that runs 0.5.0, a lost flow gives a passing `unavailable` that blames a sound disk.
+"""With copy and source gone, a read gives `data_lost`.
 
-Promise: with copy and source gone, a read gives `data_lost`. upgrades.md: two releases may run together.
-
-Steps: a coflow with two copies completes. Its source is deleted, and both holders return with empty disks.
-The second runs 0.5.0. With --control it runs this release.
+A coflow with two copies completes under 0.5.0. Its source is deleted, and both holders return from the upgrade with empty disks.
 """
 
 import os
 import shutil
-import sys
 
 import rig
 from pool import Pool, until
 from rigs.open_coflows import holders
+from rigs.upgrading import upgrade
 
 with Pool(6) as c:
     c.boot()
@@ -28,10 +24,7 @@ with Pool(6) as c:
     for host in 1, second:
         c.kill(host)
         shutil.rmtree(c.home(host) + "/data")
-    for host in 1, second:
-        if host == second and "--control" not in sys.argv:
-            rig.BINARY = os.environ["TAGFLOW_OLD"]
-        c.start(host)
+    upgrade(c, also=[1, second])
 
     def read():
         return c.call(1, "GET", url + "/flows/0/0", timeout=10)[1]

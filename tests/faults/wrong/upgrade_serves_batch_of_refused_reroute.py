@@ -1,17 +1,16 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Upgrades from 2b4d0621
+# Upgrades from 495d06da
 """batches.md: the saved batches of a refused reroute "can be read with `anywhere=true`".
 
-The steward runs 0.5.0, and a saved batch is rerouted to a host that may stop, and has refused another batch.
-With --control the steward runs this release."""
+Under 0.6.0, a saved batch is rerouted to a host that may stop, and has refused another batch. It is read after the upgrade.
+"""
 
 import os
-import sys
 
 import rig
 from addressed import Site
 from pool import limits
+from rigs.upgrading import upgrade
 from streams import Stream
 
 with Site(3) as c:
@@ -20,11 +19,6 @@ with Site(3) as c:
         c.machine(host, c.token(), [0], True)
         c.start(host)
     assert c.settled()
-    if "--control" not in sys.argv:
-        new, rig.BINARY = rig.BINARY, os.environ["TAGFLOW_OLD"]
-        c.stop(0), c.start(0)
-        rig.BINARY = new
-        assert c.settled()
     s, data = Stream(c), os.urandom(100_000)
     path = c.file("part", data)
     s.add(0, [(1, 3, path)])
@@ -34,5 +28,7 @@ with Site(3) as c:
     s.call("PUT", "/reroutes/0", {"receivers": [{"from": 3, "to": 4}]})
     assert s.fate(0, 1) == "lost"
     os.unlink(path)
+    upgrade(c)
+    assert c.settled()
     got = s.call("GET", "/flows/0/0?anywhere=true", host=2)
 rig.finish(got == data, f"a read gives {'ok' if got == data else got}")
