@@ -1,8 +1,8 @@
 //! A silent host fails a coflow exactly when the verdict waits for it, and a fault only with its work.
 
 use tagflow_protocol::control::Config;
-use tagflow_protocol::request::{Call, Code, Trouble, Verdict};
-use tagflow_protocol::{MILLISECOND, SECOND};
+use tagflow_protocol::request::{Call, Code, Error, Fate, Following, Response, Trouble, Verdict};
+use tagflow_protocol::{CoflowId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
 use crate::reroutes::*;
@@ -37,6 +37,95 @@ fn it_is_awaited_again_when_a_receiver_loses_one() {
     cluster.replace(3);
     cluster.ok(5, id, Call::Seal);
     assert_eq!(fails(&mut cluster, id), Code::HostLost);
+}
+
+/// Every host watches host 7 for a coflow of its own, and so has counted all its silence.
+fn watching_host_7() -> Cluster {
+    let mut cluster = Cluster::new(8);
+    for host in 0..7 {
+        cluster.submit(host, shuffle(&[1], &[7]));
+    }
+    cluster.sleep(SECOND);
+    cluster
+}
+
+#[test]
+fn a_takeover_leaves_a_silent_host_its_whole_timeout() {
+    for (is_independent, returns) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut cluster = watching_host_7();
+        cluster.kill(7);
+        cluster.sleep(55 * SECOND);
+        cluster.caller.is_independent = is_independent;
+        let (id, batch) = (cluster.id(), shuffle(&[1], &[7]));
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.ok(0, id, Call::Seal);
+        cluster.kill(0);
+        cluster.sleep(58 * SECOND);
+        assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);
+        if returns {
+            cluster.boot(7);
+        }
+        cluster.sleep(12 * SECOND);
+        let status = cluster.ok(5, id, Call::Status);
+        assert!(status.verdict.is_some());
+        assert_eq!(status.flows_saved, returns.into());
+    }
+}
+
+fn cause_of_drop(cluster: &mut Cluster, id: CoflowId) -> Option<Error> {
+    let follow = Call::Follow(Following {
+        after: 0,
+        waits: false,
+        watch: None,
+    });
+    let Response::Batches(news) = cluster.call(5, id, follow) else {
+        panic!("no news")
+    };
+    news.events.into_iter().find_map(|event| match event.fate {
+        Fate::Saved => None,
+        Fate::Lost(cause) | Fate::Dropped(cause) => Some(cause),
+    })
+}
+
+#[test]
+fn a_takeover_blames_a_dead_receiver_and_never_the_sender_that_had_finished() {
+    for is_independent in [false, true] {
+        for down in [25, 58, 60, 61, 62, 63, 64, 100] {
+            let case = format!("independent: {is_independent}, down for {down} s");
+            let mut cluster = Cluster::new(8);
+            // So that each has counted all of the sender's silence.
+            (0..8).for_each(|host| _ = cluster.submit(host, shuffle(&[2], &[1])));
+            cluster.caller.is_independent = is_independent;
+            let (id, mut batch) = (cluster.id(), shuffle(&[1, 2], &[3]));
+            batch.groups[0].senders[1].late = true;
+            cluster.sleep(SECOND);
+            cluster.files.insert("data-2".into(), None);
+            cluster.ok(3, id, open());
+            cluster.ok(3, id, Call::Add { number: 0, batch });
+            cluster.sleep(3 * SECOND);
+            cluster.kill(1);
+            cluster.sleep(70 * SECOND);
+            cluster.kill(3);
+            cluster.sleep(down * SECOND);
+            cluster.boot(3);
+            cluster.sleep(70 * SECOND);
+            let verdict = cluster.ok(5, id, Call::Status).verdict;
+            let blamed = match verdict {
+                Some(Verdict::Failed(error)) => Some(*error),
+                _ if is_independent => cause_of_drop(&mut cluster, id),
+                _ => None,
+            };
+            match blamed.map(|it| (it.code, it.host)) {
+                None => assert!(down < 100, "{case}"),
+                Some(it) => assert_eq!(
+                    (it, down >= 60),
+                    ((Code::HostLost, Some(3)), true),
+                    "{case}"
+                ),
+            }
+        }
+    }
 }
 
 #[test]

@@ -29,14 +29,35 @@ pub struct Round {
 /// By receiver, and then by sender.
 type Flows = BTreeMap<HostId, BTreeMap<HostId, Vec<FlowId>>>;
 
+impl Round {
+    /// The receivers that it waits for, if all of them were too silent to be asked.
+    fn unasked(&self) -> impl Iterator<Item = HostId> {
+        let is_stuck = self.awaited.values().all(Option::is_none);
+        self.awaited.keys().copied().filter(move |_| is_stuck)
+    }
+}
+
 impl Crew {
+    /// Whether only silent receivers could say that a sender has work left. They are blamed in its place.
+    pub(super) fn may_have_finished(&self, cx: &Context, sender: &MemberView) -> bool {
+        let round = self.rounds.get(&sender.host);
+        let mut unasked = round.into_iter().flat_map(Round::unasked);
+        sender.has_content()
+            && unasked.any(|host| {
+                (self.member(host)).is_some_and(|it| !it.has_content() && self.waits_for(cx, it, 0))
+            })
+    }
+
     /// Begins a round for each silent sender whose time has come, or for all of them `at_once`.
     pub fn ask_after_senders(&mut self, cx: &mut Context, log: &Log, at_once: bool) {
         let is_due = |member: &&MemberView| {
             let last = self.rounds.get(&member.host).filter(|_| !at_once);
             !member.has_sent()
                 && cx.link().is_suspect(member.host)
-                && last.is_none_or(|round| round.again_at <= cx.now())
+                && last.is_none_or(|round| {
+                    round.again_at <= cx.now()
+                        || round.unasked().any(|it| !cx.link().is_suspect(it))
+                })
         };
         let senders = Vec::from_iter(self.members.iter().filter(is_due).map(|it| it.host));
         if senders.is_empty() {
