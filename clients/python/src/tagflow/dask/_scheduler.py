@@ -16,7 +16,6 @@ from distributed.shuffle._core import (
 from distributed.shuffle._scheduler_plugin import ShuffleSchedulerPlugin
 from distributed.shuffle._shuffle import DataFrameShuffleSpec
 
-from .._client import new_id
 from ._worker import HOST_METRIC, Spec
 
 logger = logging.getLogger("distributed.shuffle.tagflow")
@@ -28,6 +27,7 @@ _MOST_FLOWS = 4_000_000
 def install(scheduler: Scheduler) -> None:
     scheduler.remove_plugin("shuffle")
     scheduler.extensions["shuffle"] = plugin = Plugin(scheduler)
+    scheduler.handlers["tagflow_coflow"] = plugin.coflow
     scheduler.handlers["tagflow_failed"] = plugin.failed
     scheduler.handlers["tagflow_wrote"] = plugin.wrote
     scheduler.handlers["tagflow_writers"] = plugin.writers
@@ -37,6 +37,7 @@ def install(scheduler: Scheduler) -> None:
 class _Run:
     # The worker whose attempt at each map counts, on either transport.
     writers: dict[int, str] = field(default_factory=dict)
+    coflow: str | None = None
     has_failed: bool = False
 
 
@@ -76,13 +77,10 @@ class Plugin(ShuffleSchedulerPlugin):
                 part: self.scheduler.workers[address].metrics[HOST_METRIC]
                 for part, address in run.worker_for.items()
             }
-            spec = Spec(**vars(run.spec), coflow=new_id(), maps=maps, host_for=host_for)
+            spec = Spec(**vars(run.spec), maps=maps, host_for=host_for)
             run = ShuffleRunSpec(spec, run.worker_for, run.span_id)
             self.active_shuffles[shuffle_id].run_spec = run
             self._runs[self.active_shuffles[shuffle_id]] = _Run()
-            self.scheduler.log_event(
-                "tagflow", {"shuffle": shuffle_id, "coflow": spec.coflow}
-            )
             return run
         self._log_fallback(shuffle_id, reason)
         return run
@@ -96,6 +94,15 @@ class Plugin(ShuffleSchedulerPlugin):
         return self._runs[shuffle] if shuffle and shuffle.run_id == run_id else None
 
     # Each of these answers None if the run is over.
+
+    def coflow(self, id: ShuffleId, run_id: int, issued: str) -> str | None:
+        """The first ID that a worker's daemon has issued for the run. The scheduler may have no daemon."""
+        if not (run := self._run(id, run_id)):
+            return None
+        if run.coflow is None:
+            run.coflow = issued
+            self.scheduler.log_event("tagflow", {"shuffle": id, "coflow": issued})
+        return run.coflow
 
     def wrote(
         self, id: ShuffleId, run_id: int, map: int, worker: str

@@ -6,6 +6,7 @@ from those files over Dask's connections. So both transports give the same rows,
 
 import asyncio
 import math
+import secrets
 import shutil
 import threading
 from collections import defaultdict
@@ -67,7 +68,6 @@ async def install(worker: Worker) -> None:
 
 @dataclass(frozen=True)
 class Spec(DataFrameShuffleSpec):
-    coflow: str
     maps: int
     # The host of each output partition that the query needs.
     host_for: dict[int, int]
@@ -82,7 +82,7 @@ class Spec(DataFrameShuffleSpec):
         worker = plugin.worker
         return Run(
             self,
-            Path(worker.local_directory, f"tagflow.{self.coflow}"),
+            Path(worker.local_directory, f"tagflow.{secrets.token_hex(16)}"),
             column=self.column,
             meta=self.meta,
             drop_column=self.drop_column,
@@ -124,14 +124,19 @@ class Run(DataFrameShuffleRun):
     def _open(self) -> Exchange:
         with self._opening:
             self.raise_if_closed()
-            self._opened = self._opened or Exchange(
-                self._spec.maps,
-                len(self._place),
-                hosts=list(self._spec.host_for.values()),
-                client=Client(patience=_PATIENCE_SECONDS),
-                coflow=self._spec.coflow,
-                label=f"dask {self.id}",
-            )
+            if self._opened is None:
+                client = Client(patience=_PATIENCE_SECONDS)
+                coflow = self._ask(
+                    self.scheduler.tagflow_coflow, issued=client.new_id()
+                )
+                self._opened = Exchange(
+                    self._spec.maps,
+                    len(self._place),
+                    hosts=list(self._spec.host_for.values()),
+                    client=client,
+                    coflow=coflow,
+                    label=f"dask {self.id}",
+                )
             return self._opened
 
     @contextmanager
