@@ -1,10 +1,12 @@
 """Arrow tables as a shuffle's pieces. It needs `pyarrow` and `numpy`."""
 
-import itertools
+from contextlib import suppress
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa  # type: ignore[import-untyped]
+
+from . import _rows
 
 
 def split(
@@ -25,6 +27,37 @@ def split(
         )
     # NumPy sorts integers of up to 16 bits in linear time.
     numbers = numbers.astype(np.min_scalar_type(partitions - 1))
-    ordered = table.take(np.argsort(numbers, kind="stable"))
-    counts = np.bincount(numbers, minlength=partitions).tolist()
-    return list(map(ordered.slice, itertools.accumulate(counts, initial=0), counts))
+    order = np.argsort(numbers, kind="stable")
+    columns = []
+    for field, column in zip(table.schema, table.columns):
+        try:
+            columns.append(_sorted(column, numbers, order))
+        except pa.ArrowException as error:
+            message = f"column {field.name!r} of {field.type} cannot be split: {error}"
+            raise ValueError(message) from error
+    ordered = pa.Table.from_arrays(columns, schema=table.schema) if columns else table
+    return list(map(ordered.slice, *_spans(numbers, partitions)))
+
+
+def _sorted(
+    column: pa.ChunkedArray, numbers: _rows.Rows, order: _rows.Rows
+) -> pa.ChunkedArray:
+    """One chunk if Arrow can make it, and otherwise one for each partition of each chunk."""
+    with suppress(pa.ArrowInvalid, pa.ArrowCapacityError, pa.ArrowNotImplementedError):
+        # It would fail late, after copying all that fits.
+        if column.num_chunks == 1 or column.nbytes < 2**31:
+            return column.take(order)
+    start, pieces = 0, []
+    for chunk in column.chunks:
+        own, start = numbers[start : start + len(chunk)], start + len(chunk)
+        ordered = _rows.take(chunk, np.argsort(own, kind="stable"))
+        spans = enumerate(zip(*_spans(own, 0)))
+        pieces += [(p, ordered.slice(*span)) for p, span in spans if span[1]]
+    pieces.sort(key=lambda it: it[0])
+    return pa.chunked_array([piece for _, piece in pieces], column.type)
+
+
+def _spans(numbers: _rows.Rows, partitions: int) -> tuple[list[int], list[int]]:
+    """Each partition's first row and its count, once the rows are sorted."""
+    counts = np.bincount(numbers, minlength=partitions)
+    return (np.cumsum(counts) - counts).tolist(), counts.tolist()
