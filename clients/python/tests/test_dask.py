@@ -15,6 +15,7 @@ import dask.dataframe as dd
 import distributed
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 import tagflow.dask
 from tagflow import Client
@@ -113,6 +114,42 @@ def test_each_partition_is_what_dasks_own_shuffle_gives(
     assert "over 0 pieces" in events()[-1]["fallback"]
     for our, their in zip(ours, dasks, strict=True):
         pd.testing.assert_frame_equal(our, their)
+
+
+@pytest.mark.parametrize("falls_back", [False, True])
+def test_categories_survive_and_go_once_to_each_host(client, events, falls_back):
+    names = pd.Index([f"shop number {n}" for n in draw.permutation(5000)])
+    kinds = {
+        "shop": pd.CategoricalDtype(names),
+        "rank": pd.CategoricalDtype(names, True),
+    }
+    given = pd.DataFrame(
+        {"id": range(3000), "shop": names[:3000], "rank": names[2000:]}
+    )
+    given = given.astype(kinds).set_index(given.shop.astype(kinds["shop"]).rename("at"))
+    go = distributed.Event()
+
+    def hold(frame, partition_info=None):
+        if falls_back and partition_info["number"] == 1:
+            go.wait()
+        return frame
+
+    maps = dd.from_pandas(given, 2, sort=False).map_partitions(hold, meta=given[:0])
+    query = client.persist(maps.shuffle("id", npartitions=30))
+    until(events)
+    coflow = events()[0]["coflow"]
+    if falls_back:
+        until(lambda: files(coflow))
+        Client().cancel(coflow)
+    go.set()
+    got = partitions(client, query)
+    for part in got:
+        pd.testing.assert_frame_equal(part, given.iloc[part.id])
+    assert sum(map(len, got)) == len(given)
+    assert any("fallback" in event for event in events()) == falls_back
+    if not falls_back:
+        # Two maps each send two lists of categories to three hosts.
+        assert Client().status(coflow).bytes < 14 * pa.array(names).nbytes + 300_000
 
 
 def disturbed(client, phase, fault):

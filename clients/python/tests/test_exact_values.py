@@ -317,8 +317,10 @@ def test_split_keeps_rows_that_have_no_columns():
 
 def through_dask(*frames, meta=None):
     """What a reducer of the plug-in makes of these maps."""
-    pieces = [_frames.split(it.assign(to=0), "to", True, 1)[0] for it in frames]
     meta = frames[0][:0] if meta is None else meta
+    pieces = [
+        _frames.split(it.assign(to=0), meta, "to", True, 1)[0][0] for it in frames
+    ]
     return _frames.to_frame(_frames.join(pieces), meta)
 
 

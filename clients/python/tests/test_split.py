@@ -1,4 +1,4 @@
-"""`split` takes any table that Arrow can write."""
+"""`split` takes any table that Arrow can write, and a piece costs about as much as its own rows."""
 
 import io
 import random
@@ -6,7 +6,8 @@ import random
 import numpy as np
 import pandas as pd
 import pyarrow as pa
-from tagflow import _ipc
+import pytest
+from tagflow import _ipc, _rows
 from tagflow.arrow import split
 
 
@@ -105,3 +106,49 @@ def test_more_text_than_one_array_holds_is_split():
     pieces = split(pa.table({"text": pa.chunked_array(chunks)}), [0, 1] * 34, 2)
     for piece in pieces:
         assert [it.as_buffer()[-1] for it in piece["text"]] == list(b"ab" * 17)
+
+
+def test_a_trimmed_piece_has_the_same_rows_and_types(monkeypatch):
+    monkeypatch.setattr(_rows, "_SMALL_DICTIONARY_BYTES", 0)
+    for table in tables(2, 600, [0, 9, 20]):
+        for piece in table[1:4], table[5:], table[:0]:
+            [got] = _ipc.decode(written([piece]))
+            got.validate(full=True)
+            assert got.to_pylist() == piece.to_pylist()
+            # Arrow's format has no dictionary of an extension type.
+            assert got.schema == pa.ipc.read_schema(piece.schema.serialize())
+
+
+@pytest.mark.parametrize("outer", [None, *NESTS])
+@pytest.mark.parametrize(
+    "inner",
+    [
+        [pa.DictionaryArray, pa.string()],
+        [pa.ListViewArray, pa.string()],
+        [pa.string_view()],
+    ],
+)
+def test_a_piece_costs_about_as_much_as_its_rows(outer, inner):
+    shape = [outer, *inner] if outer else inner
+    table = pa.table({"value": drawn(random.Random(1), shape, 2000)})
+    [whole], [framing] = written([table]), written([table[:0]])
+    for pieces in (
+        split(table, np.arange(2000) % 20, 20),
+        [table.slice(100 * p, 100) for p in range(20)],
+    ):
+        assert sum(len(it) - len(framing) for it in written(pieces)) < 3 * len(whole)
+
+
+def test_small_or_ordered_dictionaries_stay_whole():
+    for count, ordered in (20, False), (2000, True):
+        sizes = pd.Categorical([5], range(count, 0, -1), ordered)
+        [got] = _ipc.decode(written([pa.table({"size": sizes})]))
+        assert got.to_pandas()["size"].array.equals(sizes)
+
+
+def test_views_of_one_long_value_are_not_copied_apart():
+    text = _rows.take(pa.array(["x" * 100_000], pa.string_view()), np.zeros(100, int))
+    lists = pa.ListViewArray.from_arrays([0] * 100, [10_000] * 100, np.arange(10_000))
+    for column in text, lists:
+        [piece] = written([pa.table({"value": column})])
+        assert len(piece) < 110_000

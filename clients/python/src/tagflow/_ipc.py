@@ -12,6 +12,8 @@ from typing import BinaryIO
 
 import pyarrow as pa  # type: ignore[import-untyped]
 
+from . import _rows
+
 _SMALL_ROWS = 1 << 13
 _RUN_ROWS = 1 << 16
 _SMALL_BYTES = 1 << 16
@@ -23,7 +25,7 @@ _MESSAGE_HEADER, _MESSAGE_BODY_LENGTH, _BATCH_LENGTH = 2, 3, 0
 def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterator[int]:
     """Appends the pieces, and gives each one's size."""
     run: list[pa.Table] = []
-    rows, schema, is_plain = 0, None, False
+    rows, schema, is_plain, shares_values = 0, None, False, False
     for piece in tables:
         table = piece if isinstance(piece, pa.Table) else pa.Table.from_batches([piece])
         is_like = schema is not None and schema.equals(
@@ -31,7 +33,8 @@ def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterat
         )
         if not is_like:
             schema = table.schema
-            is_plain = bool(schema) and not any(map(_has_dictionary, schema.types))
+            shares_values = any(map(_rows.shares_values, schema.types))
+            is_plain = bool(schema) and not shares_values
         is_small = is_plain and len(table) <= _SMALL_ROWS
         if run and not (is_like and is_small and rows < _RUN_ROWS):
             yield from _write_run(file, run)
@@ -41,7 +44,7 @@ def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterat
             rows += len(table)
         else:
             before = file.tell()
-            _write_stream(file, table)
+            _write_stream(file, _rows.trim(table) if shares_values else table)
             yield file.tell() - before
     if run:
         yield from _write_run(file, run)
@@ -95,13 +98,6 @@ def _field(data: memoryview, table: int, number: int) -> int:
 def _long_field(data: memoryview, table: int, number: int) -> int:
     at = _field(data, table, number)
     return at and int(_INT64(data, at)[0])
-
-
-def _has_dictionary(kind: pa.DataType) -> bool:
-    if isinstance(kind, pa.BaseExtensionType):
-        return _has_dictionary(kind.storage_type)
-    children = (kind.field(n).type for n in range(kind.num_fields))
-    return pa.types.is_dictionary(kind) or any(map(_has_dictionary, children))
 
 
 def allocate(length: int) -> bytearray | pa.Buffer:

@@ -1,4 +1,7 @@
-"""Takes rows from Arrow arrays of any type. Arrow's own `take` lacks views and runs, at any depth."""
+"""Takes rows from Arrow arrays of any type. Arrow's own `take` lacks views and runs, at any depth.
+
+Its writer sends a slice's whole dictionary, and all that is behind its views, so those are trimmed here too.
+"""
 
 from collections.abc import Callable
 
@@ -12,6 +15,9 @@ Take = Callable[[pa.Array, Rows], pa.Array]
 
 # By their names, since an older Arrow lacks them.
 _VIEWS = {"string_view": pa.large_string(), "binary_view": pa.large_binary()}
+_VIEW = np.dtype([("length", np.int32), ("rest", "V12")])
+# A dictionary of this size costs about as much as the rest of a piece's framing.
+_SMALL_DICTIONARY_BYTES = 1 << 10
 
 
 def take(values: pa.Array, rows: Rows) -> pa.Array:
@@ -22,14 +28,77 @@ def take(values: pa.Array, rows: Rows) -> pa.Array:
         return _rebuild(values, rows, take)
 
 
+def trim(table: pa.Table) -> pa.Table:
+    """The same rows and types, without the values that only other rows use."""
+    for number, (field, column) in enumerate(zip(table.schema, table.columns)):
+        if shares_values(field.type):
+            chunks = [_trimmed(it, np.arange(len(it))) for it in column.chunks]
+            table = table.set_column(
+                number, field, pa.chunked_array(chunks, field.type)
+            )
+    return table
+
+
+def shares_values(kind: pa.DataType) -> bool:
+    """Whether it has a dictionary or views, at any depth."""
+    if isinstance(kind, pa.BaseExtensionType):
+        return shares_values(kind.storage_type)
+    children = (kind.field(n).type for n in range(kind.num_fields))
+    is_shared = types.is_dictionary(kind) or str(kind) in _VIEWS or _is_list_view(kind)
+    return is_shared or any(map(shares_values, children))
+
+
+def is_large(dictionary: pa.Array) -> bool:
+    return bool(dictionary.get_total_buffer_size() > _SMALL_DICTIONARY_BYTES)
+
+
+def _is_list_view(kind: pa.DataType) -> bool:
+    return type(kind).__name__.endswith("ListViewType")
+
+
+def _views(values: pa.Array) -> npt.NDArray[np.void]:
+    end = values.offset + len(values)
+    return np.frombuffer(values.buffers()[1] or b"", _VIEW, end)[values.offset :]
+
+
+def _trimmed(values: pa.Array, rows: Rows) -> pa.Array:
+    """Views that overlap may be smaller as they are, and then stay so."""
+    kind = values.type
+    if not shares_values(kind):
+        return take(values, rows)
+    if types.is_dictionary(kind):
+        taken = values.take(rows)
+        # Readers could not merge parts of an order.
+        if kind.ordered or not is_large(values.dictionary):
+            return taken
+        codes = taken.indices.fill_null(0).to_numpy()
+        is_null = taken.indices.is_null().to_numpy(zero_copy_only=False)
+        used = np.unique(codes[~is_null]).astype(np.intp)
+        indices = pa.array(
+            np.searchsorted(used, codes) * ~is_null, kind.index_type, mask=is_null
+        )
+        return pa.DictionaryArray.from_arrays(
+            indices, _trimmed(values.dictionary, used)
+        )
+    if plain := _VIEWS.get(str(kind)):
+        taken = take(values, rows)
+        shared = sum(it.size for it in taken.buffers()[2:])
+        own = _views(taken)["length"][taken.is_valid().to_numpy(zero_copy_only=False)]
+        return taken.cast(plain).cast(kind) if own.sum() < min(shared, 2**31) else taken
+    if _is_list_view(kind) and values.sizes.to_numpy()[rows].sum() > len(values.values):
+        return values.take(rows)
+    return _rebuild(values, rows, _trimmed)
+
+
 def _rebuild(values: pa.Array, rows: Rows, take: Take) -> pa.Array:
     """Those rows in buffers of their own, over children that `take` gives."""
     kind, count = values.type, len(rows)
     if isinstance(kind, pa.BaseExtensionType):
         return pa.ExtensionArray.from_storage(kind, take(values.storage, rows))
-    if plain := _VIEWS.get(str(kind)):
-        first, end = (rows.min(), rows.max() + 1) if count else (0, 0)
-        return values[first:end].cast(plain).take(rows - first).cast(kind)
+    if str(kind) in _VIEWS:
+        views = pa.py_buffer(_views(values)[rows])
+        valid = values.is_valid().take(rows).buffers()[1]
+        return _array(kind, count, [valid, views, *values.buffers()[2:]], [])
     if types.is_run_end_encoded(kind):
         runs = np.searchsorted(values.run_ends, rows + values.offset, side="right")
         lasts = np.flatnonzero(np.diff(runs, append=-1))
@@ -46,7 +115,7 @@ def _rebuild(values: pa.Array, rows: Rows, take: Take) -> pa.Array:
         inner = ((rows + values.offset)[:, None] * size + np.arange(size)).ravel()
         return _array(kind, count, valid.buffers()[1:], [take(values.values, inner)])
     offsets = values.offsets.to_numpy()
-    is_view = hasattr(values, "sizes")
+    is_view = _is_list_view(kind)
     sizes = (values.sizes.to_numpy() if is_view else np.diff(offsets))[rows]
     sizes = sizes * valid.to_numpy(zero_copy_only=False)
     starts = np.concatenate([[0], np.cumsum(sizes, dtype=np.intp)])
@@ -61,9 +130,8 @@ def _rebuild_union(values: pa.UnionArray, rows: Rows, take: Take) -> pa.Array:
     kind = values.type
 
     def own(buffer: int, dtype: type) -> Rows:
-        return np.frombuffer(values.buffers()[buffer] or b"", dtype)[
-            values.offset + rows
-        ]
+        whole: Rows = np.frombuffer(values.buffers()[buffer] or b"", dtype)
+        return whole[values.offset :][rows]
 
     codes = own(1, np.int8)
     if kind.mode == "sparse":
@@ -81,4 +149,4 @@ def _rebuild_union(values: pa.UnionArray, rows: Rows, take: Take) -> pa.Array:
 def _array(
     kind: pa.DataType, count: int, buffers: list[pa.Buffer], children: list[pa.Array]
 ) -> pa.Array:
-    return pa.Array.from_buffers(kind, count, buffers, children=children)
+    return pa.Array.from_buffers(kind, count, buffers, children=children or None)

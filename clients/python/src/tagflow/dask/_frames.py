@@ -13,17 +13,24 @@ from dask.dataframe.dispatch import (
 from pandas.core.dtypes.cast import find_common_type  # type: ignore[import-untyped]
 
 from .. import _columns, arrow
-from . import _exact
+from . import _categories, _exact
 
 
 def split(
-    frame: pd.DataFrame, column: str, drop_column: bool, partitions: int
-) -> list[pa.Table]:
-    """A table for each partition that `column` can name."""
+    frame: pd.DataFrame,
+    meta: pd.DataFrame,
+    column: str,
+    drop_column: bool,
+    partitions: int,
+) -> tuple[list[pa.Table], pa.Table | None]:
+    """A table for each partition that `column` can name. If `meta` has categories, the large ones come apart."""
     table = to_pyarrow_table_dispatch(frame, preserve_index=True)
     _exact.check_objects(frame, table)
     rest = table.drop_columns(column) if drop_column else table
-    return arrow.split(rest, frame[column].to_numpy(), partitions)
+    rest, categories = (
+        _categories.detach(rest) if _categories.are_in(meta) else (rest, None)
+    )
+    return arrow.split(rest, frame[column].to_numpy(), partitions), categories
 
 
 def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:

@@ -33,7 +33,7 @@ from .._deadline import Deadline
 from .._errors import TagflowError
 from .._exchange import Exchange
 from .._files import MapFiles, Pieces
-from . import _frames
+from . import _categories, _frames
 
 # In each heartbeat: the worker's host, or None while it has no daemon that takes new coflows.
 HOST_METRIC = "tagflow_host"
@@ -71,6 +71,12 @@ class Spec(DataFrameShuffleSpec):
     maps: int
     # The host of each output partition that the query needs.
     host_for: dict[int, int]
+
+    @property
+    def places(self) -> dict[int, int]:
+        """The same, and then for the categories that host h needs, as the partition ~h."""
+        hosts = self.host_for.values() if _categories.are_in(self.meta) else ()
+        return self.host_for | {~host: host for host in hosts}
 
     def create_run_on_worker(
         self,
@@ -110,7 +116,9 @@ class Run(DataFrameShuffleRun):
     def __init__(self, spec: Spec, scratch: Path, **dasks: Any) -> None:
         super().__init__(**dasks)
         self._spec = spec
-        self._place = {part: place for place, part in enumerate(spec.host_for)}
+        self._place = {part: place for place, part in enumerate(spec.places)}
+        self._categories: dict[int, dict[bytes, Any]] = {}
+        self._reading_categories = threading.Lock()
         self._opening = threading.Lock()
         self._opened: Exchange | None = None
         # An operator or the lease may release the coflow while readers still need its files.
@@ -132,7 +140,7 @@ class Run(DataFrameShuffleRun):
                 self._opened = Exchange(
                     self._spec.maps,
                     len(self._place),
-                    hosts=list(self._spec.host_for.values()),
+                    hosts=list(self._spec.places.values()),
                     client=client,
                     coflow=coflow,
                     label=f"dask {self.id}",
@@ -183,15 +191,18 @@ class Run(DataFrameShuffleRun):
         if self.transferred:
             raise RuntimeError(f"Cannot add more partitions to {self}")
         self.validate_data(data)
-        tables = _frames.split(
-            data, self.column, self.drop_column, self._spec.npartitions
+        tables, categories = _frames.split(
+            data, self.meta, self.column, self.drop_column, self._spec.npartitions
         )
         # As in Dask, a piece with no rows has no say in its columns' types.
         pieces = {
             place: tables[part]
             for part, place in self._place.items()
-            if len(tables[part])
+            if part >= 0 and len(tables[part])
         }
+        if categories is not None:
+            needs = (it for it in self._spec.host_for.items() if len(tables[it[0]]))
+            pieces |= {self._place[~host]: categories for _, host in needs}
         files = self._maps.setdefault(partition_id, self._save(partition_id, pieces))
         answer = self._ask(
             self.scheduler.tagflow_wrote, map=partition_id, worker=self.local_address
@@ -219,8 +230,14 @@ class Run(DataFrameShuffleRun):
         self, partition_id: int, key: Any, **_: Any
     ) -> pd.DataFrame:
         meta = self.meta.drop(columns=self.column) if self.drop_column else self.meta
+        pieces, home = self._read(partition_id), ~self._spec.host_for[partition_id]
+        if home in self._place:
+            with self._reading_categories:
+                if home not in self._categories:
+                    self._categories[home] = _categories.by_digest(self._read(home))
+            pieces = [_categories.attach(it, self._categories[home]) for it in pieces]
         # An error in joining the pieces is the query's own, and no reason to fall back.
-        return _frames.to_frame(_frames.join(self._read(partition_id)), meta)
+        return _frames.to_frame(_frames.join(pieces), meta)
 
     def _read(self, part: int) -> list[Any]:
         if not self._find_writers():
