@@ -1,5 +1,6 @@
 """Real Dask, with a worker process on each of three hosts."""
 
+import errno
 import importlib
 import itertools
 import os
@@ -248,6 +249,43 @@ def test_dask_shuffles_by_itself_while_a_worker_has_no_daemon(cluster, client, e
     pd.testing.assert_frame_equal(pd.concat(parts).sort_index(), FRAME)
     [event] = events()
     assert "no daemon answers" in event["fallback"]
+
+
+def test_a_map_on_a_full_disk_has_another_shuffles_copies_freed(client, events):
+    go = distributed.Event()
+
+    def hold(frame, partition_info=None):
+        if partition_info["number"] == 1:
+            go.wait()
+        return frame
+
+    def fill_disk(coflow):
+        """It has room again only once that coflow is released."""
+        from tagflow import _files
+
+        synced = _files._synced
+
+        def on_full_disk(path):
+            if not Client().status(coflow).released:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            _files._synced = synced
+            return synced(path)
+
+        _files._synced = on_full_disk
+
+    frame = dd.from_pandas(FRAME, 2)
+    first = client.compute(frame.map_partitions(hold, meta=frame._meta).shuffle("key"))
+    try:
+        until(events)
+        coflow = events()[0]["coflow"]
+        until(lambda: files(coflow) and Client().status(coflow).flows_saved)
+        client.run(fill_disk, coflow)
+        second = client.compute(frame.shuffle("id")).result(60)
+        assert Client().status(coflow).released
+    finally:
+        go.set()
+    for got in first.result(60), second:
+        pd.testing.assert_frame_equal(got.sort_index(), FRAME)
 
 
 def test_an_untested_version_is_refused(monkeypatch):

@@ -28,6 +28,7 @@ def install(scheduler: Scheduler) -> None:
     scheduler.remove_plugin("shuffle")
     scheduler.extensions["shuffle"] = plugin = Plugin(scheduler)
     scheduler.handlers["tagflow_coflow"] = plugin.coflow
+    scheduler.handlers["tagflow_crowded"] = plugin.crowded
     scheduler.handlers["tagflow_failed"] = plugin.failed
     scheduler.handlers["tagflow_wrote"] = plugin.wrote
     scheduler.handlers["tagflow_writers"] = plugin.writers
@@ -121,6 +122,16 @@ class Plugin(ShuffleSchedulerPlugin):
             run.has_failed = True
             self._log_fallback(id, f"its run on Tagflow failed: {reason}")
         return {}
+
+    def crowded(self, id: ShuffleId, run_id: int, reason: str) -> list[str] | None:
+        """Has every run go on without Tagflow, and gives their coflows."""
+        if not self._run(id, run_id):
+            return None
+        live = [(it, self._runs.get(it)) for it in self.active_shuffles.values()]
+        for shuffle, run in live:
+            if run:
+                self.failed(shuffle.id, shuffle.run_id, reason)
+        return [run.coflow for _, run in live if run and run.coflow]
 
     def writers(self, id: ShuffleId, run_id: int) -> dict[str, Any] | None:
         """Each map's worker, if the run has failed on Tagflow."""

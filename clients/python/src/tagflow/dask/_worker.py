@@ -5,10 +5,12 @@ from those files over Dask's connections. So both transports give the same rows,
 """
 
 import asyncio
+import errno
 import math
 import secrets
 import shutil
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -40,6 +42,9 @@ HOST_METRIC = "tagflow_host"
 _PROBE_SECONDS = 2.0
 # After this long without its daemon, a shuffle is better off on Dask's own transport.
 _PATIENCE_SECONDS = 5.0
+# How long a map tries again on a full disk, while the daemons free their copies.
+_FREEING_SECONDS = 15.0
+_PAUSE_SECONDS = 0.5
 
 
 async def install(worker: Worker) -> None:
@@ -64,6 +69,14 @@ async def install(worker: Worker) -> None:
     worker.periodic_callbacks["tagflow"] = PeriodicCallback(
         probe, _PROBE_SECONDS * 1000
     )
+
+
+def _free_copies(coflows: list[str]) -> None:
+    """Of runs that have fallen back. Their maps' files are pinned, and stay."""
+    with Client(patience=0) as client:
+        for coflow in coflows:
+            with suppress(TagflowError, TimeoutError):
+                client.release(coflow, timeout=_PATIENCE_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -155,7 +168,9 @@ class Run(DataFrameShuffleRun):
         except (TagflowError, OSError, ValueError) as error:
             reason = f"{self.local_address}: {error}"
             self._ask(self.scheduler.tagflow_failed, reason=reason)
-            self._has_failed = True
+            had_failed, self._has_failed = self._has_failed, True
+            if self._opened and not had_failed:
+                _free_copies([self._opened.coflow])
 
     def _ask(self, question: Any, **details: Any) -> Any:
         if not self.closed:
@@ -183,8 +198,18 @@ class Run(DataFrameShuffleRun):
                         shuffle._find_spool(Deadline()).pin(shuffle.coflow, pin)
                         self._pin = pin
                 return shuffle._save(map, pieces, Deadline())
-        self._scratch.mkdir(0o700, exist_ok=True)
-        return MapFiles(self._scratch, map, pieces, len(self._place))
+        freeing = Deadline(_FREEING_SECONDS)
+        while True:
+            try:
+                self._scratch.mkdir(0o700, exist_ok=True)
+                return MapFiles(self._scratch, map, pieces, len(self._place))
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not freeing.left:
+                    raise
+            # A store may share this disk, and stock Dask would have no copies there.
+            reason = f"{self.local_address} needs the room that its copies may take"
+            _free_copies(self._ask(self.scheduler.tagflow_crowded, reason=reason))
+            time.sleep(_PAUSE_SECONDS)
 
     def add_partition(self, data: pd.DataFrame, partition_id: int) -> int:
         self.raise_if_closed()
