@@ -19,7 +19,7 @@ Two wiped voters of three, beside one that missed the growth, see what they woul
 
 The first was tried, in about ten lines. A voter said so if it had lost state, was unconfirmed and had no acceptance. The tests of the old generation and of `not_found` then ceased to show their bugs.
 Seven other tests of the control plane failed, and were not worked through. `any_number_may_forget_while_one_keeper_remembers` expects the recovery with no operator. But `founders_may_restart_at_any_point_of_declaring_one_that_never_ran`
-wipes no disk, so the rule also stops a cluster that has lost nothing. It is left out until that is solved.
+wipes no disk, so the rule also stops a cluster that has lost nothing. [wiped-root.md](wiped-root.md) has the rule that was built.
 
 The cost is that such a cluster stops, where in 0.5.0 it recovers by itself. After the acceptance the ID is still `not_found`.
 To refuse every ID from before the loss instead needs that loss's date, and a fast clock at that moment would then shut out clients' new IDs.

@@ -9,11 +9,10 @@ If the older voters then restart, the root needs the copies' votes, and the copi
 
 **Fix.** A host that is sure of the root confirms a copy, answered or not. The generation names its boot, or a chosen write has caught it up, so it has forgotten nothing there. A wiped voter is not sure, and still confirms nobody.
 
-**Still open.** A newcomer that also restarts before the root has answered it is no longer sure, and is taken for a wiped voter. The wait then lasts until `tagflow restore accept` on a copy, which the copy's errors ask for. No record is lost.
-To tell the two apart, the disk would have to record that a generation has named it. That was not tried.
+**Left open at first.** A newcomer that also restarted before the root had answered it was no longer sure, and was taken for a wiped voter. Its disk does show the difference: [it has the root's register](../wiped-root.md).
 
 **Wrong guess.** The wiped hosts and the corrupt disk of that seed looked like the cause. The wiped hosts had caught up long before, and the host with the corrupt disk did confirm the copies. The trace does not show which hosts start on copies.
 
 **Cost.** None. No message or record changes.
 
-**Tests.** In `control/lost_quorums.rs`, `a_newcomer_that_the_root_has_moved_to_confirms_a_copy` and `a_wiped_voter_confirms_no_copy`. `a_newcomer_that_has_restarted_confirms_a_copy` is expected to fail.
+**Tests.** In `control/lost_quorums.rs`, `a_newcomer_that_the_root_has_moved_to_confirms_a_copy`, `a_newcomer_that_has_restarted_confirms_a_copy` and `a_wiped_voter_confirms_no_copy`.

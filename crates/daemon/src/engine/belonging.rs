@@ -25,10 +25,6 @@ const LONGEST_PAUSE: Nanos = 30 * SECOND;
 /// One search knocks at no more seeds than this.
 const SEEDS_AT_ONCE: usize = 16;
 
-pub const AS_COPY: &str = "this host runs on copies of its directories or a damaged journal, so it does not \
-    vote. Start the voters whose disks are sound. If most were restored, and no later state is to be expected, run \
-    `tagflow restore accept` here";
-
 /// What the host's other threads know of its cluster.
 #[derive(Clone, Default)]
 pub struct View {
@@ -386,11 +382,6 @@ impl Node {
         })
     }
 
-    /// Why the host does not vote on the state that it has.
-    pub fn wait_for_peers(&self) -> Option<&'static str> {
-        (self.plane.while_behind()).or(self.plane.is_copy().then_some(AS_COPY))
-    }
-
     /// What an operator should know of the host's place in its cluster.
     pub fn belonging_warnings(&self) -> impl Iterator<Item = String> {
         let view = self.environment.view.read().unwrap().clone();
@@ -418,8 +409,8 @@ impl Node {
             stale.map(|it| founder::advice(&self.environment.config().key_file, it.last)),
             view.dismissal.or(called).or(waiting).or(self.solitude()),
             view.may_found_again,
-            self.plane.while_bare().map(String::from),
-            self.wait_for_peers().map(String::from),
+            self.plane.while_bare(),
+            self.plane.loss_advice(),
             (identity.check_keys(&view.chain).err()).map(|error| error.to_string()),
         ];
         all.into_iter().flatten()

@@ -155,7 +155,7 @@ impl Node {
             downlink: downlink.into_iter().map(entry).collect(),
             disk_bound,
             disk_fault: self.disk.fault().cloned(),
-            as_copy: self.wait_for_peers(),
+            as_copy: self.plane.loss_advice(),
             stalls,
             sent,
             received,

@@ -23,8 +23,8 @@ pub struct Snapshot {
     pub disk_failures: u64,
     /// Why the host can write no flow bytes.
     pub disk_fault: Option<String>,
-    /// What it waits for, if it runs on copies of its directories.
-    pub as_copy: Option<&'static str>,
+    /// What it waits for, if it has lost state.
+    pub as_copy: Option<String>,
     pub stalls: super::Stalls,
     pub sent: Traffic,
     pub received: Traffic,

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use super::Control;
 use super::chain::{Chain, Machine, Progress, Proposal};
 use super::context::Pump;
-use super::context::lag::WHILE_BEHIND;
-use super::keeper::Keeper;
+use super::membership::seconding;
 use crate::io::{Boot, Footing, Output, SourceInfo, SourceNews, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
@@ -173,7 +172,7 @@ impl Plane {
     /// An operator has said that no later state of this host's disks is to be expected.
     pub fn handle_restore_accepted(&mut self, now: Nanos) {
         self.control(now, |control, net| {
-            Keeper::accept_restore(&mut control.cx);
+            seconding::accept_restore(&mut control.cx);
             control.on_accepted(net);
         });
     }
@@ -224,9 +223,9 @@ impl Plane {
         self.control.cx.heeds_calls()
     }
 
-    /// What to tell an operator while the host knows that its chain is an old one.
-    pub fn while_behind(&self) -> Option<&'static str> {
-        self.control.cx.is_behind().then_some(WHILE_BEHIND)
+    /// What to tell an operator while the host does not vote on the state that it has.
+    pub fn loss_advice(&self) -> Option<String> {
+        self.control.cx.loss_advice()
     }
 
     /// The voters of a later chain that the host has yet to take. It needs sessions with them.
@@ -235,8 +234,8 @@ impl Plane {
     }
 
     /// What to tell an operator while this machine stands in for one that had another disk.
-    pub fn while_bare(&self) -> Option<&'static str> {
-        (self.control.cx.is_bare).then_some(super::context::substitute::WHILE_BARE)
+    pub fn while_bare(&self) -> Option<String> {
+        self.control.cx.bareness_advice()
     }
 
     /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.

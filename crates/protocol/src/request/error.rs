@@ -4,6 +4,9 @@ use minicbor::{Decode, Encode};
 
 use crate::HostId;
 
+/// Ends each error and warning that only the procedure for a lost quorum can end.
+pub const SEE_RECOVERY: &str = "See \"After a larger loss\" in docs/failures.md";
+
 /// Why a call was refused or a coflow failed.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
 #[error("{message}")]

@@ -32,9 +32,9 @@ fn reinstall(cluster: &mut Cluster, host: HostId) {
     cluster.unstarted.insert(host);
 }
 
-fn admit_issued(cluster: &mut Cluster) -> CoflowId {
-    let id = issue(cluster, 0);
-    cluster.ok(0, id, open());
+pub fn admit_issued(cluster: &mut Cluster, host: HostId) -> CoflowId {
+    let id = issue(cluster, host);
+    cluster.ok(host, id, open());
     id
 }
 
@@ -43,12 +43,12 @@ fn a_quorum_of_founders_takes_issued_ids_and_the_rest_may_come_later() {
     for (hosts, absent) in [(3, 1), (4, 1), (5, 1), (6, 1), (6, 2), (7, 2), (20, 2)] {
         let (mut cluster, absent) = without(hosts, absent);
         let began = cluster.now;
-        let mut ids = vec![admit_issued(&mut cluster)];
+        let mut ids = vec![admit_issued(&mut cluster, 0)];
         assert!(cluster.now - began < SECOND, "{hosts} hosts");
         for host in Vec::from_iter(cluster.hosts.keys().copied()) {
             cluster.boot(host);
         }
-        ids.push(admit_issued(&mut cluster));
+        ids.push(admit_issued(&mut cluster, 0));
         absent.iter().for_each(|&host| cluster.boot(host));
         ids.extend(admit(&mut cluster, absent[0]));
         change_list(&mut cluster, 1..hosts + 2);
@@ -60,7 +60,7 @@ fn a_quorum_of_founders_takes_issued_ids_and_the_rest_may_come_later() {
 #[test]
 fn a_clients_own_id_names_the_founder_that_it_waits_for() {
     let (mut cluster, absent) = without(6, 1);
-    let (issued, own) = (admit_issued(&mut cluster), cluster.id());
+    let (issued, own) = (admit_issued(&mut cluster, 0), cluster.id());
     let message = cluster.refusal(0, own, open()).message;
     let advice = format!("Start host {}, or run `tagflow hosts destroyed", absent[0]);
     assert!(message.contains(&advice), "{message}");
@@ -77,7 +77,7 @@ fn a_founder_may_die_at_any_point_of_the_first_exchange() {
             cluster.sleep(step * step * MILLISECOND / 50);
             let has_met = cluster.total(|it| it.handovers_left) == 0;
             cluster.kill(1 + step as HostId % (hosts - 1));
-            admit_issued(&mut cluster);
+            admit_issued(&mut cluster, 0);
             if has_met {
                 admit(&mut cluster, 0);
             }

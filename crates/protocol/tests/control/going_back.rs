@@ -88,11 +88,7 @@ fn check(fates: &[Fate]) {
 fn check_all(size: u32) {
     for number in 0..FATES.len().pow(size) {
         let fate = |host| FATES[number / FATES.len().pow(host) % FATES.len()];
-        let fates = Vec::from_iter((0..size).map(fate));
-        let wiped = fates.iter().filter(|&&it| it == Fate::Empty).count();
-        if wiped + 1 < fates.len() || !fates.contains(&Fate::Late) {
-            check(&fates);
-        }
+        check(&Vec::from_iter((0..size).map(fate)));
     }
 }
 
@@ -102,13 +98,12 @@ fn up_to_three_first_hosts_neither_deny_nor_decide_again() {
 }
 
 #[test]
-#[should_panic(expected = "host 0 says")] // Expected to fail
-fn nor_do_empty_disks_beside_one_that_missed_the_growth() {
+fn empty_disks_beside_one_that_missed_the_growth_run_no_old_generation() {
     check(&[Fate::Empty, Fate::Empty, Fate::Late]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn nor_do_four() {
+fn four_first_hosts_neither_deny_nor_decide_again() {
     check_all(4);
 }

@@ -13,6 +13,8 @@ use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND, Ticket};
 
 use crate::cluster::*;
+use crate::founding::root_voters;
+use crate::lost_quorums::accept;
 use crate::membership::change_list;
 use crate::moves::ask;
 use crate::restored::submit_issued;
@@ -742,6 +744,14 @@ fn a_release_whose_tombstones_are_gone_is_not_undone() {
         old.start(&keepers[1..]);
         old.cluster.sleep(5 * SECOND);
         keepers[1..].iter().for_each(|&host| old.cluster.boot(host));
+        // The hosts that the list has just gained have empty disks, and are all of the root's voters.
+        if hosts_before == 3 {
+            let root = root_voters(&old.cluster);
+            assert!(root.iter().all(|it| !before.contains(it)), "{root:?}");
+            assert_eq!(old.cluster.refusal(0, id, open()).code, Code::Unavailable);
+            assert!(!old.cluster.hosts[&root[0]].is_confirmed());
+            accept(&mut old.cluster, root[0]);
+        }
         let refusal = if has_value {
             Code::Unavailable
         } else {

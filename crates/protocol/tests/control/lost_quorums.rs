@@ -8,7 +8,7 @@ use crate::cluster::*;
 use crate::membership::await_handovers;
 use crate::moves::{admit, ask, isolate};
 
-fn accept(cluster: &mut Cluster, host: HostId) {
+pub fn accept(cluster: &mut Cluster, host: HostId) {
     cluster.on(host, |host, now| host.handle_restore_accepted(now));
 }
 
@@ -59,9 +59,7 @@ fn no_restart_hides_that_a_forgotten_verdict_may_exist() {
             false => cluster.copies = vec![0, 1],
         }
         (0..3).for_each(|host| cluster.boot(host));
-        if !is_wiped {
-            accept(&mut cluster, 2);
-        }
+        accept(&mut cluster, 2);
         for _ in 0..steps {
             cluster.step(cluster.now + SECOND);
         }
@@ -222,6 +220,7 @@ fn a_deposed_steward_gives_no_second_verdict_with_a_wiped_quorum() {
         let verdicts = ask(&mut cluster, size - 1, &ids, Call::Cancel);
         assert!(verdicts.iter().all(Result::is_ok));
         (size / 3..size).for_each(|host| cluster.replace(host));
+        accept(&mut cluster, 0);
         cluster.network.cuts.clear();
         if let Some(steps) = dies_after {
             (0..steps).for_each(|_| _ = cluster.step(cluster.now + SECOND));
@@ -238,7 +237,7 @@ fn a_deposed_steward_gives_no_second_verdict_with_a_wiped_quorum() {
 
 /// A third host joins two. At each moment of its first steps, so many hosts restart, and host 0 on a copy.
 /// Returns the moments after which calls fail until that copy is accepted.
-pub fn waits_of_a_copy_beside_a_newcomer(restarts: HostId) -> Vec<u32> {
+fn waits_of_a_copy_beside_a_newcomer(restarts: HostId) -> Vec<u32> {
     let waits = |&steps: &u32| {
         let mut cluster = Cluster::new(2);
         let ids = admit(&mut cluster, 0);
@@ -268,6 +267,11 @@ pub fn waits_of_a_copy_beside_a_newcomer(restarts: HostId) -> Vec<u32> {
 #[test]
 fn a_newcomer_that_the_root_has_moved_to_confirms_a_copy() {
     assert_eq!(waits_of_a_copy_beside_a_newcomer(2), [0; 0]);
+}
+
+#[test]
+fn a_newcomer_that_has_restarted_confirms_a_copy() {
+    assert_eq!(waits_of_a_copy_beside_a_newcomer(3), [0; 0]);
 }
 
 #[test]

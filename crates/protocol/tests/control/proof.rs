@@ -167,8 +167,9 @@ fn bytes_whose_every_keeper_is_lost_stay_until_an_operator_releases_them() {
         (0..12).for_each(|host| cluster.kill(host));
         (0..12).filter(|&h| h != 1).for_each(|h| cluster.replace(h));
         cluster.sleep(20 * SECOND);
-        // Empty disks found no cluster, so they wait for this host's chain.
+        // Empty disks found no cluster, so they wait for this host's chain, and for an operator's word.
         cluster.boot(1);
+        crate::lost_quorums::accept(&mut cluster, 1);
         if old {
             raise_marks(&mut cluster);
         }

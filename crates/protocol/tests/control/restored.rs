@@ -125,6 +125,10 @@ fn any_number_may_forget_while_one_keeper_remembers() {
         cluster.sleep(200 * SECOND);
         assert_eq!(cluster.refusal(1, id, open()).code, Code::Unavailable);
         cluster.boot(0);
+        if empty {
+            assert_eq!(cluster.refusal(1, id, Call::Cancel).code, Code::Unavailable);
+            crate::lost_quorums::accept(&mut cluster, 0);
+        }
         let verdict = cluster.ok(1, id, Call::Cancel).verdict;
         assert_eq!(verdict, Some(Verdict::Complete));
     }

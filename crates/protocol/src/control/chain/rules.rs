@@ -9,7 +9,7 @@ use super::state::MAX_TOKENS;
 use super::{Chain, Change, Epoch, GroupId, Machine, Seat, Standing, Token, TokenId, Voters};
 use crate::HostId;
 use crate::control::register::Keepers;
-use crate::request::{Code, Error};
+use crate::request::{Code, Error, SEE_RECOVERY};
 
 const MAX_RACK_BYTES: usize = 128;
 
@@ -233,7 +233,7 @@ impl Chain {
             {
                 return Err(conflict(format!(
                     "hosts {voters:?} are all the voters of {group}. Start one of them again, if need be \
-                     with an empty disk and `tagflow restore accept`"
+                     with an empty disk and `tagflow restore accept`. {SEE_RECOVERY}"
                 )));
             }
         }
@@ -258,7 +258,7 @@ impl Chain {
             Some(voters) if voters.could_go_on_alone(is_lost) => Err(conflict(format!(
                 "hosts {hosts:?} are most or the leading half of those that keep the membership, and could go on by \
                  themselves if they are only cut off. Make sure that they never run again. Then run \
-                 `tagflow restore accept` and `tagflow reload` on one of the other half, and repeat this there"
+                 `tagflow restore accept` and `tagflow reload` on one of the other half, and repeat this there. {SEE_RECOVERY}"
             ))),
             _ => Ok(()),
         }
@@ -278,7 +278,7 @@ impl Chain {
         Err(conflict(format!(
             "hosts {lost:?} are a quorum of {group}, and may hold its only copies of a verdict. \
              Start one of them again. If none can ever run, give that up: run `tagflow restore accept` \
-             and `tagflow reload` on a remaining voter, and repeat this there"
+             and `tagflow reload` on a remaining voter, and repeat this there. {SEE_RECOVERY}"
         )))
     }
 

@@ -10,12 +10,20 @@ use super::{Context, Records};
 use crate::control::chain::GroupId;
 use crate::control::disk::Key;
 use crate::control::register::{Memory, Substitute};
-
-pub const WHILE_BARE: &str = "this machine has a host's key, but a new address, and may be a second machine. It votes \
-    only together with all other voters, until its groups have moved. If most voters are new in this way, they \
-    wait: make sure that the old machines never run again, and run `tagflow restore accept` on each new one";
+use crate::request::SEE_RECOVERY;
 
 impl Context {
+    pub fn bareness_advice(&self) -> Option<String> {
+        self.is_bare.then(|| {
+            format!(
+                "this machine has a host's key, but a new address, and may be a second machine. It votes only \
+                 together with all other voters, until its groups have moved. If most voters are new in this way, \
+                 they wait: make sure that the old machines never run again, and run `tagflow restore accept` on \
+                 each new one. {SEE_RECOVERY}"
+            )
+        })
+    }
+
     /// Whether the chain has yet to record this machine's address.
     pub fn is_away_from_seat(&self) -> bool {
         let seat = self.chain().seat(self.host());

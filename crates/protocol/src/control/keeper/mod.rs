@@ -141,14 +141,13 @@ impl Keeper {
         for (id, chain) in batches.into_keys() {
             cx.erase(Key::Batch(id, chain));
         }
-        cx.lag.has_lost_state = keeper.starts_with_loss(cx);
+        cx.lag.has_lost_state |= keeper.starts_with_loss(cx);
         keeper.on_epoch(cx);
         if founding {
             for group in Vec::from_iter(keeper.groups()) {
                 keeper.become_sure(cx, group);
             }
         }
-        Self::ask_to_confirm(cx);
         keeper.check_stewards(cx, |_| true);
         keeper
     }

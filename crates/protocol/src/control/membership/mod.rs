@@ -9,7 +9,8 @@
 //! 2. **Nothing but a change waits for the root.** A host acts on the chain that it has, and takes
 //!    later epochs from any peer. Only an empty disk must first be *confirmed* by the root, since it
 //!    cannot tell how old a peer's chain is. In a [new cluster](founding) a quorum's word does that.
-//! 3. **Suspicion changes no quorum.** An eviction only changes which voters a group wants.
+//! 3. **A root whose quorum has lost its state waits for an operator.** See [`seconding`].
+//! 4. **Suspicion changes no quorum.** An eviction only changes which voters a group wants.
 
 mod founding;
 mod neighbours;
@@ -17,6 +18,7 @@ mod proposals;
 mod pull;
 mod replica;
 mod role;
+pub(super) mod seconding;
 mod steward;
 #[cfg(test)]
 mod tests;

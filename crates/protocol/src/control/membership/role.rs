@@ -12,14 +12,14 @@ use super::steward::RootSteward;
 use super::upgrade::{Seconders, lacks_hosts};
 use super::{
     Chain, Change, Entry, GroupId, Machine, Proposal, Replica, Seat, Snapshot, Standing, Tip,
-    replica,
+    replica, seconding,
 };
 use crate::control::context::{Clients, Context, Epochs, Records, Timer, root};
 use crate::control::disk::{self, Key, StoredLists};
 use crate::control::keeper::Keeper;
 use crate::control::message::membership::{Head, Message, ToVoter};
 use crate::control::mover::Movers;
-use crate::request::{Error, RequestId, Response};
+use crate::request::{Error, RequestId, Response, SEE_RECOVERY};
 use crate::transport::Port;
 use crate::{HostId, Nanos, earlier};
 
@@ -35,8 +35,8 @@ pub struct Membership {
     seconders: Option<Seconders>,
     /// The hosts that such a disk last ran with, and that the host list lacks.
     unlisted: Vec<HostId>,
-    /// The last write to the root that this host's chain was too short for.
-    early_write: Option<(HostId, ToVoter)>,
+    /// The root's last request that this host's chain was too short for, or that came while it waited as wiped.
+    held_request: Option<(HostId, ToVoter)>,
     /// What the driver says of this machine, and whether the latest epoch has been seen to say the same.
     machine: Option<Machine>,
     is_seated: bool,
@@ -58,6 +58,12 @@ pub enum News {
     Anything,
 }
 
+fn hasten_seconding(cx: &mut Context) {
+    if cx.waits_as_wiped() {
+        cx.hasten_timer(Timer::Restored, cx.now());
+    }
+}
+
 impl Membership {
     pub fn boot(cx: &mut Context, replica: Replica, contacts: Vec<HostId>) -> Self {
         let mut pull = Pull::default();
@@ -71,7 +77,7 @@ impl Membership {
             founding: None,
             seconders: None,
             unlisted: Vec::new(),
-            early_write: None,
+            held_request: None,
             machine: None,
             is_seated: false,
             leads: Vec::new(),
@@ -139,8 +145,8 @@ impl Membership {
             let advice = root_advice(cx).filter(|_| !cx.is_confirmed() || cx.is_provisional)?;
             return Some(format!(
                 "this host's disk was empty, and it votes on no older ID until the hosts that keep the \
-                 membership have answered. {advice}. If those and the empty disks are a quorum, and the cluster \
-                 runs nowhere else, also run `tagflow restore accept` here"
+                 membership have answered. {advice}. If a quorum of them is gone or has empty disks, and the \
+                 cluster runs nowhere else, first run `tagflow restore accept` here. {SEE_RECOVERY}"
             ));
         };
         match cx.chain().epoch() {
@@ -158,6 +164,7 @@ impl Membership {
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         self.proposals.on_reset(peer);
         self.steward.on_reset(cx, peer);
+        hasten_seconding(cx);
         if let Some(founding) = &self.founding {
             founding.on_reset(cx, peer);
         }
@@ -286,10 +293,16 @@ impl Membership {
         let is_sound = fits && chain.groups() == cx.groups() && chain.check().is_ok();
         (is_sound && self.may_take(cx, from, &chain)).then(|| {
             // No sooner, since one of the host's own disks may yet bring a chain that is confirmed.
-            if cx.chain().epoch() == 0 && !cx.is_confirmed() {
+            let is_first = cx.chain().epoch() == 0;
+            if is_first && !cx.is_confirmed() {
                 cx.store(Key::Unconfirmed, &());
             }
             self.replica.replace(cx, Arc::new(chain));
+            // The operator's word came before there was a chain to give it for.
+            if is_first && cx.is_accepted {
+                cx.accept_chain();
+                self.replica.store_snapshot(cx, cx.chain().epoch(), None);
+            }
             News::Anything
         })
     }
@@ -318,7 +331,7 @@ impl Membership {
         // Until the root has answered, the seat may be of an old epoch.
         let is_unchecked = claim.is_some() && !cx.lag.has_heard_root;
         self.is_seated |= claim == Some(&seat.machine) && !is_unchecked;
-        let is_voter = (cx.generation(GroupId::ROOT)).is_some_and(|it| it.hosts.contains(&host));
+        let is_voter = cx.votes_in_root();
         let proposal = if let Some(record) = cx.acceptance() {
             Proposal::Change(Change::AddToken(record.clone()))
         } else if is_stale || seat.standing == Standing::Evicted {
@@ -403,10 +416,7 @@ impl Membership {
                     let whole = self.replica.since(cx.chain(), Tip::default());
                     cx.send(from, whole.into());
                 }
-                let tenure = keeper.office(GroupId::ROOT);
-                let is_open = tenure.is_some_and(|it| !it.is_sealed())
-                    && !cx.is_copy
-                    && cx.substitute(GroupId::ROOT).is_none();
+                let is_open = seconding::has_open_office(cx, keeper);
                 let answer = match &self.founding {
                     Some(founding) => Message::Testimony(founding.testify(cx, number, is_open)),
                     None => Message::At(cx.chain().tip()),
@@ -420,6 +430,8 @@ impl Membership {
                         && !std::mem::replace(&mut cx.lag.has_lost_state, true)
                     {
                         keeper.on_epoch(cx);
+                        cx.lag.began_with_loss = true;
+                        seconding::ask(cx);
                     }
                 }
                 return self.handle(cx, keeper, from, Message::At(testimony.tip));
@@ -466,10 +478,12 @@ impl Membership {
             && !head.follows(cx.chain())
         {
             self.pull.hear(cx, from, head.base());
-            self.early_write = Some((from, request));
+            self.held_request = Some((from, request));
         } else if keeper.admits(cx, from, GroupId::ROOT, request.ballot().generation) {
             let bonds = keeper.bonds(cx, GroupId::ROOT);
             root::vote(cx, from, request, bonds);
+        } else if cx.waits_as_wiped() {
+            self.held_request = Some((from, request));
         } else {
             cx.send(from, Message::Beat(cx.chain().tip()).into());
         }
@@ -481,6 +495,7 @@ impl Membership {
         cx.publish_chain();
         cx.review_bareness();
         self.steward.forget_defeats(cx);
+        hasten_seconding(cx);
         for steward in std::mem::take(&mut self.put_off) {
             cx.ask_again(steward);
         }
@@ -499,9 +514,9 @@ impl Membership {
         cx.hasten_timer(Timer::Membership, cx.now());
     }
 
-    /// Call it once the keeper has followed a longer chain.
-    pub fn retry_early_write(&mut self, cx: &mut Context, keeper: &mut Keeper) {
-        if let Some((from, request)) = self.early_write.take() {
+    /// Call it once the keeper has followed a longer chain, or the host may have been seconded.
+    pub fn retry_held_request(&mut self, cx: &mut Context, keeper: &mut Keeper) {
+        if let Some((from, request)) = self.held_request.take() {
             self.vote_on_root(cx, keeper, from, request);
         }
     }
