@@ -117,7 +117,7 @@ impl Control {
         true
     }
 
-    /// The steward holds the loan for the verdict. That of the release before this one does so even to a source's.
+    /// The steward holds the loan for the verdict, or for an independent batch to be saved.
     pub(in crate::control) fn on_loan_held(&mut self, number: u64) {
         if let Some(loan) = self.loans.all.get_mut(&number)
             && loan.caller.waits_idly
@@ -153,7 +153,6 @@ impl Control {
             profile: loan.profile,
             needs_share,
             priority: loan.caller.priority,
-            takes_unproven: Some(true),
             flows,
         };
         loan.is_calling = true;

@@ -304,7 +304,7 @@ impl Members {
         may_borrow: bool,
     ) -> Option<Standing> {
         let receives = |it: &&Member| it.incoming.contains_key(&flow) && it.is_seen_by(caller);
-        let must_borrow = |it: &Member| it.sends_on(cx, flow, may_borrow);
+        let must_borrow = |it: &Member| may_borrow && it.sends_on(cx, flow);
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())

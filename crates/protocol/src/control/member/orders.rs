@@ -57,10 +57,8 @@ impl Members {
                     member.on_excused(from, excuse)
                 });
             }
-            ToMember::AskAgain(silent) => {
-                self.with(cx, net, ticket, |member, cx, _, _| {
-                    member.ask_again(cx, silent)
-                });
+            ToMember::AskAgain => {
+                self.with(cx, net, ticket, |member, cx, _, _| member.ask_again(cx));
             }
             ToMember::Order(serial, order) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {

@@ -147,9 +147,6 @@ pub struct Borrowing {
     /// What the reader's tenant gets when it asks for none.
     #[n(4)]
     pub priority: i8,
-    /// It takes a failed coflow's flows from any holder. The release before this one would wait for their proof.
-    #[n(5)]
-    pub takes_unproven: Option<bool>,
 }
 
 /// Saved flows that a receiver would give to readers, though it knows of no verdict.

@@ -50,9 +50,9 @@ pub enum ToMember {
     /// Send no more saved flows under this ticket.
     #[n(9)]
     Unsupply(#[n(0)] Ticket),
-    /// Ask for the flows that are missing. This other holder, if any, may have them and is out of reach.
+    /// Ask for the flows that are missing.
     #[n(10)]
-    AskAgain(#[n(0)] Option<HostId>),
+    AskAgain,
     /// The host no longer has a part in this copy.
     #[n(11)]
     Dropped,
@@ -171,9 +171,6 @@ pub struct Brief {
     /// Set if the coflow is independent. The share then has no part of a dropped batch.
     #[cbor(n(16), decode_with = "codec::strict")]
     pub fates: Option<Box<Fates>>,
-    /// The steward answers [`ToSteward::Seek`](super::ToSteward::Seek).
-    #[n(17)]
-    pub seeks: Option<bool>,
     /// The `decision` is only that of saved batches, and the coflow has no verdict.
     #[n(18)]
     pub is_undecided: Option<bool>,

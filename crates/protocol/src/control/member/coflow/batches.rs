@@ -107,10 +107,6 @@ impl Batches {
             .is_some_and(|it| it.state == State::Saved)
     }
 
-    pub fn is_heir(&self, number: u32) -> bool {
-        self.all.get(&number).is_some_and(|it| it.is_heir)
-    }
-
     pub fn is_dropped(&self, number: u32) -> bool {
         self.all
             .get(&number)
@@ -382,13 +378,9 @@ impl Member {
         self.sources.complete(cx, (net, &mut all.tokens));
     }
 
-    /// Whether it fetches a saved batch's lost flows as such. After a failure, that takes a steward that searches.
+    /// Whether it fetches a saved batch's lost flows as such.
     pub(super) fn repairs(&self, batch: u32) -> bool {
-        self.is_saved_batch(batch) && self.repairs_batches()
-    }
-
-    fn repairs_batches(&self) -> bool {
-        !self.is_decided() || (self.failure().is_some() && self.steward_seeks)
+        self.is_saved_batch(batch) && !self.is_complete()
     }
 
     /// Deletes every copy of a flow, and takes no more of it.
@@ -417,7 +409,7 @@ impl Member {
             return;
         };
         let mut stirred = std::mem::take(&mut batches.stirred);
-        if !self.repairs_batches() {
+        if self.is_complete() {
             stirred.clear();
         }
         let words = stirred
@@ -436,9 +428,7 @@ impl Member {
         let batches = self.batches.as_mut()?;
         let batch = batches.all.get_mut(&number)?;
         if batch.state != State::Saved || batch.lacking == 0 {
-            if batches.wanting.remove(&number) && batches.wanting.is_empty() {
-                self.silent_holder = None;
-            }
+            batches.wanting.remove(&number);
             batch.fault.take_if(|_| batch.state != State::Moving);
         } else if batches.wanting.insert(number) {
             batches.repair_at = Some(cx.now());
@@ -492,7 +482,7 @@ impl Member {
 
     /// Asks for the flows of saved batches that this host lacks, when it is time.
     pub(super) fn repair_batches(&mut self, cx: &mut Context, all: &mut Resources, net: &Port) {
-        let repairs = self.repairs_batches();
+        let repairs = !self.is_complete();
         let Some(batches) = &mut self.batches else {
             return;
         };

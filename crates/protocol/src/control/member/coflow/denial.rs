@@ -12,7 +12,6 @@ use super::repair::refetch_interval;
 use crate::control::context::Context;
 use crate::control::member::resources::Resources;
 use crate::control::message::{Shortage, ToSteward, Whereabouts};
-use crate::control::record::holdings::out_of_reach;
 use crate::control::shares::routes::wrong_host;
 use crate::request::{Code, Error};
 use crate::transport::Port;
@@ -141,22 +140,13 @@ impl Member {
             && flows
                 .iter()
                 .all(|&it| self.other_copies(it).next().is_none());
-        match self.term().filter(|_| self.steward_seeks && !is_known) {
+        match self.term().filter(|_| !is_known) {
             Some(term) => {
                 let seek = ToSteward::Seek(self.ticket, question, Run::cover(flows), claims);
                 cx.tell_steward(term.host, self.id, seek);
             }
-            None => self.on_sought(cx, all, net, question, self.guess_whereabouts(flows)),
+            None => self.on_sought(cx, all, net, question, Vec::new()),
         }
-    }
-
-    /// A steward of the release before this one does not search. It only names a holder that is silent.
-    fn guess_whereabouts(&self, flows: Vec<FlowId>) -> Vec<(Vec<Run>, Whereabouts)> {
-        let silence = self
-            .silent_holder
-            .filter(|_| !self.steward_seeks)
-            .map(out_of_reach);
-        Vec::from_iter(silence.map(|it| (Run::cover(flows), Whereabouts::Unknown(it))))
     }
 
     pub fn on_sought(

@@ -163,7 +163,7 @@ impl Member {
         if asked.is_none_or(|it| it.0 != of.number) {
             if self.is_complete() {
                 // No word on a source counts that is older than the departure.
-                self.ask_again(cx, self.silent_holder);
+                self.ask_again(cx);
             }
             for flow in flows.into_iter().flat_map(Run::flows) {
                 self.copy_of(flow)
@@ -196,28 +196,10 @@ impl Member {
 
     /// Whether a reader must turn to the steward, for a flow that some other place may serve. The coflow has
     /// failed without it, or this host has refused it.
-    pub fn sends_on(&self, cx: &Context, flow: FlowId, may_borrow: bool) -> bool {
-        let is_not_coming =
-            self.failure().is_some() || (self.steward_seeks && self.refusal_of(cx, flow).is_some());
+    pub fn sends_on(&self, cx: &Context, flow: FlowId) -> bool {
+        let is_not_coming = self.failure().is_some() || self.refusal_of(cx, flow).is_some();
         let may_be_served = self.batches.is_none() || self.is_saved_batch(flow.batch);
-        // A steward of the release before this one does not search. It names a fuller holder to a copy, and lends to an heir.
-        let is_helped = || {
-            let is_heir = self
-                .batches
-                .as_ref()
-                .is_some_and(|it| it.is_heir(flow.batch));
-            (self.copy_of.is_some() || (is_heir && may_borrow))
-                && self.other_copies(flow).next().is_none()
-                && self.doubt(cx).is_none()
-        };
-        is_not_coming
-            && may_be_served
-            && self.copy_of(flow).is_none()
-            && if self.steward_seeks {
-                may_borrow
-            } else {
-                is_helped()
-            }
+        is_not_coming && may_be_served && self.copy_of(flow).is_none()
     }
 
     /// Whether it waits for its disk to read the flow.
@@ -332,8 +314,8 @@ impl Member {
     }
 
     /// The other holders have changed, so what could not be had before is worth asking for at once.
-    pub fn ask_again(&mut self, cx: &Context, silent_holder: Option<HostId>) {
-        (self.silent_holder, self.given_up) = (silent_holder, None);
+    pub fn ask_again(&mut self, cx: &Context) {
+        self.given_up = None;
         self.forget_answers();
         self.fetch_at = Some(cx.now());
     }

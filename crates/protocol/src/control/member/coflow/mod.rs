@@ -64,10 +64,6 @@ pub struct Member {
     pub ticket: Ticket,
     /// The coflow's own ticket, if this one names a [copy](crate::control::record::holdings) or a loan.
     pub copy_of: Option<Box<Ticket>>,
-    /// See [`ToMember::AskAgain`](crate::control::message::ToMember::AskAgain).
-    silent_holder: Option<HostId>,
-    /// See [`Brief::seeks`](crate::control::message::Brief::seeks).
-    pub steward_seeks: bool,
     denials: Option<Box<Denials>>,
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
@@ -131,7 +127,7 @@ pub struct Member {
     pub is_stranded: bool,
     given_up: Option<Box<GivenUp>>,
     check_at: Nanos,
-    /// At how many checks in a row the readers of a failed coflow or of a source's loan have waited, and nothing had come.
+    /// At how many checks in a row the readers of a source's loan have waited, and nothing had come.
     checks_in_vain: u8,
     /// The bytes stored by the last check.
     stored_bytes: u64,
@@ -154,8 +150,6 @@ impl Member {
             excuse: None,
             prepared: None,
             vouchings: Sparse::default(),
-            silent_holder: None,
-            steward_seeks: false,
             denials: None,
             since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },

@@ -54,7 +54,6 @@ impl Member {
         );
         self.excuse = None;
         self.vouchings.clear();
-        self.steward_seeks = brief.seeks == Some(true);
         self.seek_again();
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
         (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);

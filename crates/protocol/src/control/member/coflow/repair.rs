@@ -157,15 +157,7 @@ impl Member {
         });
         if let Some(term) = self.term().filter(|_| !flows.is_empty()) {
             let terms = self.ask_by_terms(&flows);
-            let silent_holder = self.silent_holder;
-            let fetch = ToSteward::Fetch(
-                self.ticket,
-                Wanted {
-                    flows,
-                    terms,
-                    silent_holder,
-                },
-            );
+            let fetch = ToSteward::Fetch(self.ticket, Wanted { flows, terms });
             cx.tell_steward(term.host, self.id, fetch);
             self.fetching = true;
             // Asking is also how a member that has all its flows hears of a verdict.
@@ -205,25 +197,22 @@ impl Member {
             self.fetch_missing(cx, all, net);
         }
         if stalled && self.is_stranded && self.is_decided() {
-            self.refuse_lost(cx, all, "too few of the coflow's keepers answer it");
+            self.refuse_lost(cx, all);
         }
-        // A sender of the release before this one ignores a failed coflow's requests.
-        // Nor does an open coflow's receiver answer a loan for a flow that it lacks.
-        let is_for_sources = self.loan.as_ref().is_some_and(|it| it.is_for_sources);
-        let may_be_ignored =
-            self.failure().is_some() || (is_for_sources && !net.is_queued_behind(self.ticket));
-        let is_in_vain = stalled && may_be_ignored && !self.awaited(cx, all).is_empty();
+        // An open coflow's receiver does not answer a loan for a flow that it lacks.
+        let is_in_vain = stalled
+            && self.loan.as_ref().is_some_and(|it| it.is_for_sources)
+            && !net.is_queued_behind(self.ticket)
+            && !self.awaited(cx, all).is_empty();
         self.checks_in_vain = if is_in_vain {
             self.checks_in_vain.saturating_add(1)
         } else {
             0
         };
-        if self.checks_in_vain > 2 && is_for_sources {
+        if self.checks_in_vain > 2 {
             for flow in all.readers.flows(self.ticket) {
                 all.readers.serve(cx, self.key_of(flow), &Response::Stalled);
             }
-        } else if self.checks_in_vain > 3 {
-            self.refuse_lost(cx, all, "its sender has not sent it");
         }
         let mut before = self.unanswered.take();
         if self.term().is_some_and(|it| cx.link().is_suspect(it.host)) && !self.is_decided() {
@@ -276,8 +265,11 @@ impl Member {
     }
 
     /// Only a steward passes on a request for flows, or says that their sender is lost.
-    fn refuse_lost(&mut self, cx: &mut Context, all: &mut Resources, cause: &str) {
-        let message = format!("host {} must fetch the flow again, and {cause}", cx.host());
+    fn refuse_lost(&mut self, cx: &mut Context, all: &mut Resources) {
+        let message = format!(
+            "host {} must fetch the flow again, and too few of the coflow's keepers answer it",
+            cx.host()
+        );
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
         self.refuse_unheld(cx, all, &error);
     }

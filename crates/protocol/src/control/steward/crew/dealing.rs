@@ -427,7 +427,6 @@ impl Crew {
             sealed: record.sealed,
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
-            seeks: Some(true),
             is_undecided: None,
             is_retired: None,
             has_gone_back: record.has_gone_back().then_some(true),

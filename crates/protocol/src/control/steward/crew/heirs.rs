@@ -55,12 +55,8 @@ impl Reach {
 
     /// If a former receiver has lately failed to reach an heir, whether that has lasted for the host timeout.
     pub(super) fn cut(&self, cx: &Context, link: (HostId, HostId)) -> Option<bool> {
-        let (_, last) = self.cuts.get(&link)?;
-        (cx.now() < last + cx.config().host_timeout / 2).then(|| !self.is_newly_cut(cx, link))
-    }
-
-    fn is_newly_cut(&self, cx: &Context, link: (HostId, HostId)) -> bool {
-        (self.cuts.get(&link)).is_some_and(|(first, _)| cx.now() < first + cx.config().host_timeout)
+        let ((first, last), timeout) = (self.cuts.get(&link)?, cx.config().host_timeout);
+        (cx.now() < last + timeout / 2).then(|| first + timeout <= cx.now())
     }
 }
 
@@ -153,8 +149,7 @@ impl Crew {
         }
     }
 
-    /// Whether the heirs have read their batches back. A former receiver of the release before this one deletes
-    /// its copies at the verdict.
+    /// Whether the heirs have read their batches back. Their sources may be gone, and an index proves no bytes.
     pub fn confirm_heirs(&mut self, cx: &mut Context) -> bool {
         let Some(batches) = &mut self.batches else {
             return true;
@@ -250,19 +245,6 @@ impl Crew {
         {
             former.order(cx, ticket, Order::Fates(fates.clone().into()));
         }
-    }
-
-    /// A former receiver that may have flows which this heir lacks, and has been silent or cut off from it for under the host timeout.
-    /// An heir of the release before this one goes by that, and does not search.
-    pub fn silent_former(&self, cx: &Context, heir: HostId) -> Option<HostId> {
-        let batches = self.batches.as_ref()?;
-        let moved = batches.moved.values();
-        let owed = moved.filter(|it| it.heirs.get(&heir).is_some_and(|it| !it.has_all));
-        owed.flat_map(|it| it.formers.iter().copied())
-            .filter(|&host| !cx.is_lost(host))
-            .find(|&host| {
-                cx.link().is_suspect(host) || batches.reach.is_newly_cut(cx, (host, heir))
-            })
     }
 
     /// Takes the flows of moved batches out of those that a receiver asks for, and finds them a supplier.

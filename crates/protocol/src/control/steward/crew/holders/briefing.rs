@@ -175,7 +175,6 @@ impl Crew {
             sums: Vec::new(),
             role: Some(role),
             fates: None,
-            seeks: Some(true),
             is_retired: None,
             has_gone_back: record.has_gone_back().then_some(true),
         })

@@ -81,16 +81,11 @@ impl Crew {
         mut wanted: Wanted,
     ) {
         let found = (self.holding(host, ticket)).zip(self.supply_to(record, host, ticket));
-        let Some(((name, _), mut supply)) = found else {
+        let Some((_, mut supply)) = found else {
             return;
         };
         if ticket == self.ticket() {
             self.confirm_member(cx, record, host);
-        }
-        // It must know of a silent holder before a sender can tell it that a flow is lost.
-        let silent = self.silent_holder(cx, record, name, host);
-        if silent != wanted.silent_holder {
-            return cx.tell_member(host, ticket, ToMember::AskAgain(silent));
         }
         wanted.flows.sort_unstable();
         wanted.flows.dedup();
@@ -101,27 +96,6 @@ impl Crew {
     fn can_feed(&self, name: HostId, supplier: &Holder, to: HostId) -> bool {
         let mut cuts = self.lot(name).into_iter().flat_map(|lot| &lot.cuts);
         supplier.answers() && !cuts.any(|it| (it.0, it.1) == (supplier.host, to))
-    }
-
-    /// Another holder of a complete coflow's lot, which cannot feed this one now and may later. A host of the release
-    /// before this one goes by that, and does not [search](super::search).
-    fn silent_holder(
-        &self,
-        cx: &Context,
-        record: &Record,
-        name: HostId,
-        to: HostId,
-    ) -> Option<HostId> {
-        let holders = self.holders_of(cx, record, name).into_iter();
-        let mut others = holders.map(|it| it.0).filter(|it| it.host != to);
-        let is_silent =
-            |it: &Holder| it.condition != Condition::Gone && !self.can_feed(name, it, to);
-        Some(
-            others
-                .find(is_silent)
-                .filter(|_| record.verdict.is_some())?
-                .host,
-        )
     }
 
     /// Gives an order to the best holder that has not had it, or else to the senders.
@@ -248,10 +222,8 @@ impl Crew {
             let lacks =
                 (holder.stock == Stock::Some && record.failure().is_none()) || !holder.is_whole;
             let is_fed_by_holders = ticket != record.ticket || record.verdict.is_some();
-            let silent = self.silent_holder(cx, record, name, holder.host);
-            let is_fed = fed.contains(&holder.host) && silent.is_none();
-            if lacks && is_fed_by_holders && holder.answers() && !is_fed {
-                cx.tell_member(holder.host, ticket, ToMember::AskAgain(silent));
+            if lacks && is_fed_by_holders && holder.answers() && !fed.contains(&holder.host) {
+                cx.tell_member(holder.host, ticket, ToMember::AskAgain);
             }
         }
     }

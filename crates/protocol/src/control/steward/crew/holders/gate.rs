@@ -340,12 +340,6 @@ impl Crew {
             Stage::Reading(serial) if holder.heard >= serial && !holder.is_reading => {
                 Stage::Listing
             }
-            // The release before this one does not always report when it has done.
-            Stage::Reading(_) if age >= cx.link().patience() => {
-                question.asked_at = cx.now();
-                self.order_holder(cx, host, ticket, Order::Poll(Vec::new()));
-                return;
-            }
             Stage::Lacking if has_changed || age >= 4 * cx.link().patience() => Stage::Looking,
             Stage::Sworn(_) if has_changed && (flows.is_empty() || holder.saved < Some(listed)) => {
                 Stage::Looking

@@ -204,7 +204,7 @@ impl Review<'_> {
     }
 
     /// A failed coflow's retired copy may have all that is left. It is then made a whole copy of the lot that its
-    /// flows are in now, since only such a one can be handed over, and the release before this one keeps no other.
+    /// flows are in now, since only such a one can be handed over.
     fn reinstate_one(&mut self, lot: &Lot) -> Option<()> {
         let (crew, cx, record) = (self.crew, self.cx, self.record);
         let mut retired = lot

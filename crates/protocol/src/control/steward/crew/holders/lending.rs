@@ -26,12 +26,6 @@ impl Crew {
         (to, asked): (HostId, &Borrowing),
         mut lots: BTreeMap<HostId, Vec<FlowId>>,
     ) -> Answer {
-        if let Some(failure) = record
-            .failure()
-            .filter(|_| self.batches.is_none() && asked.takes_unproven.is_none())
-        {
-            return Answer::Error(failure.clone());
-        }
         let is_at_hand = |name| {
             (self.holders_of(cx, record, name).iter())
                 .any(|it| it.0.host == to && it.0.condition != Condition::Stuck)

@@ -309,9 +309,8 @@ impl Crew {
                 continue;
             };
             if formers.is_none() {
-                let message = format!(
-                    "host {host} may have the flow on a disk that it cannot read now, or runs a release that cannot tell"
-                );
+                let message =
+                    format!("host {host} may have the flow on a disk that it cannot read now");
                 unknown.push((flows.clone(), passing(host, message), false));
                 if cx.now() < self.holders_mut().awaits_disks_until {
                     flows.iter().for_each(|it| _ = lacking.remove(it));
