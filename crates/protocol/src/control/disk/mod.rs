@@ -22,7 +22,7 @@ use crate::control::record::Value;
 use crate::control::register::Slot;
 use crate::{CoflowId, FlowId, Ticket};
 
-/// Starts every key of format 4. Those of earlier formats start with a lower byte.
+/// Starts every key of formats 4 and 5. Those of earlier formats start with a lower byte.
 const KEY_MARK: u8 = 0x40;
 
 /// Pages of last records are numbered from 1, which leaves room for `None` in a keeper's index.
@@ -149,17 +149,6 @@ pub struct Stored<T> {
     /// The [running time](crate::control::context::running) at which the host got it, if its age matters.
     #[n(1)]
     pub since_ms: Option<u64>,
-}
-
-/// A [`Stored`] ID that is only for the release before this one, which does not see the true one.
-#[derive(Encode, Decode)]
-pub struct StoredAlias {
-    #[n(0)]
-    pub alias: CoflowId,
-    #[n(1)]
-    pub since_ms: u64,
-    #[n(2)]
-    pub id: CoflowId,
 }
 
 pub fn encode(value: &impl Encode<()>) -> Vec<u8> {

@@ -2,9 +2,8 @@
 
 use super::Members;
 use super::state::Admission;
-use crate::codec;
 use crate::control::context::{Context, Records, Timer};
-use crate::control::disk::{self, Key, StoredAlias, StoredCharge};
+use crate::control::disk::{self, Key, StoredCharge};
 use crate::control::shares::footprint::Weights;
 use crate::io::StoredFlow;
 
@@ -16,9 +15,7 @@ impl Members {
             if let Key::Member(ticket) | Key::Admitted(ticket) = *key
                 && let Some(id) = disk::decode(bytes)
             {
-                let retired = codec::decode::<StoredAlias>(bytes).map(|it| it.id);
-                let member = this.enrol(cx, retired.unwrap_or(id), ticket);
-                member.is_retired = retired.is_some();
+                let member = this.enrol(cx, id, ticket);
                 member.since_ms = cx.running.since_ms(*key);
                 if *key == Key::Admitted(ticket) {
                     member.admission = Admission::Restored;

@@ -32,7 +32,6 @@ mod readers;
 mod reserves;
 mod resources;
 mod restart;
-mod retired;
 mod room;
 mod shared_files;
 mod shortfall;

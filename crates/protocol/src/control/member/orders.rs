@@ -23,11 +23,6 @@ impl Members {
         match message {
             ToMember::Join(brief, share) => self.join(cx, net, ticket, *brief, share),
             ToMember::Leave => self.leave(cx, net, ticket),
-            ToMember::Dropped if !self.may_drop(from, ticket) => {
-                // A later steward lists it again.
-                let soon = cx.now() + 2 * cx.link().patience();
-                self.with(cx, net, ticket, |member, _, _, _| member.tie.seek(soon));
-            }
             ToMember::Dropped => self.leave_for(cx, net, ticket, &moved_away(cx)),
             ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
             ToMember::Unsupply(to) => self.all.supplies.stop(cx, net, (to, ticket)),

@@ -174,9 +174,6 @@ pub struct Brief {
     /// The `decision` is only that of saved batches, and the coflow has no verdict.
     #[n(18)]
     pub is_undecided: Option<bool>,
-    /// See [`LotCopy::is_retired`](crate::control::record::holdings::LotCopy::is_retired).
-    #[n(19)]
-    pub is_retired: Option<bool>,
     /// See [`Record::has_gone_back`](crate::control::record::Record::has_gone_back).
     #[n(20)]
     pub has_gone_back: Option<bool>,

@@ -3,93 +3,58 @@
 //! The flows of one receiver are its *lot*, which is named by that host. A further *copy* of a lot is
 //! kept by a member on another host, under a ticket of its own. `docs/copies.md` has the invariants.
 
-use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
+use minicbor::{Decode, Decoder, Encode, decode};
 
 use crate::control::chain::Epoch;
 use crate::control::record::Record;
 use crate::request::{Code, Error};
 use crate::{HostId, Ticket};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode)]
 pub struct Holdings {
     /// See [`Caller::spare_copies`](crate::request::Caller::spare_copies).
+    #[n(0)]
     pub spares: u8,
     /// In order of lot, and then of age.
+    #[n(1)]
     pub copies: Vec<LotCopy>,
     /// The time in the last ticket that a copy was given. No ticket is given twice.
+    #[n(2)]
     pub issued: u64,
     /// In order, the receivers that have given up their lots. None ever takes its lot back as a receiver.
+    #[n(3)]
     pub relieved: Vec<HostId>,
     /// The number and digest of each reroute that came after the verdict.
+    #[n(4)]
     pub reroutes: Vec<(u32, u64)>,
 }
 
-/// The holdings as they are sent and stored. The release before this one would take retired copies for current ones,
-/// so they are apart. It leaves those out, and their holders then have them listed again.
-#[derive(Encode, Decode)]
-struct Written {
-    #[n(0)]
-    spares: u8,
-    #[n(1)]
-    current: Vec<LotCopy>,
-    #[n(2)]
-    issued: u64,
-    #[n(3)]
-    relieved: Vec<HostId>,
-    #[n(4)]
-    reroutes: Vec<(u32, u64)>,
-    #[n(5)]
-    retired: Option<Vec<LotCopy>>,
-}
-
-impl<C> Encode<C> for Holdings {
-    fn encode<W: encode::Write>(
-        &self,
-        encoder: &mut Encoder<W>,
-        context: &mut C,
-    ) -> Result<(), encode::Error<W::Error>> {
-        let Self {
-            spares,
-            copies,
-            issued,
-            relieved,
-            reroutes,
-        } = self.clone();
-        let (retired, current): (Vec<_>, _) = copies.into_iter().partition(LotCopy::is_retired);
-        let retired = Some(retired).filter(|it| !it.is_empty());
-        Written {
-            spares,
-            current,
-            issued,
-            relieved,
-            reroutes,
-            retired,
-        }
-        .encode(encoder, context)
-    }
-}
+/// The same fields, and a sixth in which disk format 4 has the retired copies.
+#[derive(Decode)]
+struct Written(
+    #[n(0)] u8,
+    #[n(1)] Vec<LotCopy>,
+    #[n(2)] u64,
+    #[n(3)] Vec<HostId>,
+    #[n(4)] Vec<(u32, u64)>,
+    #[n(5)] Option<Vec<LotCopy>>,
+);
 
 impl<'b, C> Decode<'b, C> for Holdings {
     fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, decode::Error> {
-        let Written {
-            spares,
-            current: mut copies,
-            issued,
-            relieved,
-            reroutes,
-            retired,
-        } = Written::decode(decoder, context)?;
-        if let Some(retired) = retired {
-            copies.extend(retired);
-            copies.sort_by_key(|it| (it.lot, it.micros));
-        }
-        Ok(Self {
+        let Written(spares, copies, issued, relieved, reroutes, retired) =
+            Written::decode(decoder, context)?;
+        let mut holdings = Self {
             spares,
             copies,
             issued,
             relieved,
             reroutes,
-        })
+        };
+        for copy in retired.into_iter().flatten() {
+            holdings.add_retired(copy);
+        }
+        Ok(holdings)
     }
 }
 
@@ -106,8 +71,9 @@ pub struct LotCopy {
     #[n(3)]
     pub epoch: Epoch,
     /// Which flows the lot had then: see [`Finish::moved`](crate::control::record::receipt::Finish::moved).
+    /// A retired copy has none.
     #[n(4)]
-    pub moved: u32,
+    pub moved: Option<u32>,
     /// Its holder has had all the lot's flows synced, with the verdict's sum. In a coflow that is not complete,
     /// it has had all that it is to get from a host that leaves.
     #[n(5)]
@@ -117,13 +83,10 @@ pub struct LotCopy {
     pub is_home: bool,
 }
 
-/// No position in a log is so late.
-const RETIRED: u32 = u32::MAX;
-
 impl LotCopy {
     /// A retired copy is fed no more and counts for nothing. It keeps what it has until others prove to have that.
     pub fn is_retired(&self) -> bool {
-        self.moved == RETIRED
+        self.moved.is_none()
     }
 
     /// A copy that the verdict waits for has the coflow's place in the order. A later one has a newcomer's.
@@ -134,7 +97,7 @@ impl LotCopy {
             host,
             micros: now.max(record.ticket.micros + 1),
             epoch,
-            moved: 0,
+            moved: Some(0),
             is_whole: false,
             is_home: false,
         }
@@ -181,7 +144,7 @@ impl Holdings {
     /// Lists a copy under the ticket that it has.
     pub fn add_retired(&mut self, copy: LotCopy) {
         self.issued = self.issued.max(copy.micros);
-        let moved = RETIRED;
+        let moved = None;
         let at = (self.copies).partition_point(|it| (it.lot, it.micros) < (copy.lot, copy.micros));
         self.copies.insert(at, LotCopy { moved, ..copy });
     }
@@ -192,7 +155,7 @@ impl Holdings {
 
     pub fn retire(&mut self, lot: HostId, host: HostId) {
         for copy in self.current_mut(lot).filter(|it| it.host == host) {
-            (copy.moved, copy.is_whole) = (RETIRED, false);
+            (copy.moved, copy.is_whole) = (None, false);
         }
     }
 
@@ -202,7 +165,7 @@ impl Holdings {
             return;
         }
         for copy in self.copies.iter_mut().filter(|it| **it == retired) {
-            (copy.lot, copy.moved, copy.is_whole) = (lot, moved, true);
+            (copy.lot, copy.moved, copy.is_whole) = (lot, Some(moved), true);
         }
         self.copies.sort_by_key(|it| (it.lot, it.micros));
     }

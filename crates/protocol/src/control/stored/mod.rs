@@ -16,6 +16,7 @@ mod upgrades;
 mod v1;
 mod v2;
 mod v3;
+mod v4;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, btree_map};
@@ -69,7 +70,8 @@ impl Converted {
         let mut converted = Self::default();
         for (stored_key, value) in records {
             if let Some(key) = Key::from_bytes(&stored_key) {
-                converted.found.named.insert(key, value);
+                let renewed = v4::renew(key, &value).inspect(|_| converted.renewed.push(key));
+                converted.found.named.insert(key, renewed.unwrap_or(value));
             } else if let Some((key, value)) = upgrade(&stored_key, &value) {
                 if let btree_map::Entry::Vacant(place) = converted.found.named.entry(key) {
                     place.insert(value);

@@ -68,8 +68,6 @@ pub struct Member {
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
-    /// See [`retired`](super::retired).
-    pub is_retired: bool,
     /// Its disks may have flows that a restored record does not name.
     may_have_forgotten_flows: bool,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
@@ -145,7 +143,6 @@ impl Member {
             copy_of: None,
             loan: None,
             is_relieved: false,
-            is_retired: false,
             may_have_forgotten_flows: false,
             excuse: None,
             prepared: None,
@@ -292,7 +289,8 @@ impl Member {
             && !self.incoming.is_empty()
         {
             self.admission = Admission::Stored(key);
-            self.store_admission(cx);
+            cx.store_since(Key::Admitted(self.ticket), &self.id, self.since_ms);
+            cx.erase(Key::Member(self.ticket));
         }
     }
 

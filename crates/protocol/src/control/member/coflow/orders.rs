@@ -29,7 +29,6 @@ impl Member {
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
-        self.set_retired(cx, brief.is_retired == Some(true));
         self.room.was_whole |= brief.again && matches!(brief.role, Some(Role::Copy(_)));
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {

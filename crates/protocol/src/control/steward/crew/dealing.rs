@@ -428,7 +428,6 @@ impl Crew {
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
             is_undecided: None,
-            is_retired: None,
             has_gone_back: record.has_gone_back().then_some(true),
             role: record.is_relieved(host).then_some(Role::Relieved),
             fates: self.batches.is_some().then(|| Box::new(hand.fates)),

@@ -72,7 +72,7 @@ impl Crew {
     pub(super) fn is_outdated(&self, record: &Record, view: &CopyView) -> bool {
         let moved = self.member(view.copy.lot).map(|it| it.moved);
         view.copy.is_retired()
-            || (record.verdict != Some(Verdict::Complete) && moved != Some(view.copy.moved))
+            || (record.verdict != Some(Verdict::Complete) && moved != view.copy.moved)
     }
 
     /// A copy ranks as a coflow of its own size, which is as wide as this one until the verdict.
@@ -132,7 +132,6 @@ impl Crew {
         );
         let mut brief = self.brief(record, profile, decision, Role::Copy(record.ticket));
         brief.again = copy.is_whole || copy.is_retired();
-        brief.is_retired = copy.is_retired().then_some(true);
         let holders = self.holders_mut();
         if let (Some(read), lot) = (&holders.read, &holders.lots[&copy.lot]) {
             brief.read = of_flows(&lot.parts, read);
@@ -175,7 +174,6 @@ impl Crew {
             sums: Vec::new(),
             role: Some(role),
             fates: None,
-            is_retired: None,
             has_gone_back: record.has_gone_back().then_some(true),
         })
     }

@@ -328,7 +328,7 @@ impl Review<'_> {
 
     pub fn place(&mut self, lot: HostId, host: HostId) {
         let copy = LotCopy {
-            moved: self.crew.member(lot).map_or(0, |it| it.moved),
+            moved: Some(self.crew.member(lot).map_or(0, |it| it.moved)),
             ..LotCopy::new(
                 self.record,
                 lot,

@@ -187,7 +187,7 @@ impl Crew {
     /// Before the verdict, whether a copy has synced all that its lot's receiver has, which is everything.
     pub(super) fn is_level(&self, view: &CopyView) -> bool {
         let member = self.member(view.copy.lot);
-        let member = member.filter(|it| it.has_content() && it.moved == view.copy.moved);
+        let member = member.filter(|it| it.has_content() && Some(it.moved) == view.copy.moved);
         (member.zip(view.report.as_ref())).is_some_and(|(member, report)| {
             (report.saved, report.content) == (member.receives, member.content)
         })
