@@ -5,7 +5,7 @@
 #     write.sh TAGFLOW ARCHIVE.tar.gz
 set -euo pipefail
 tagflow=$(realpath "$1") archive=$(realpath "$2") dir=$(mktemp -d /tmp/disks.XXXXXX)
-trap 'kill -9 $(jobs -p) 2>/dev/null; rm -rf "$dir"' EXIT
+trap 'kill -9 $(jobs -p) 2>/dev/null || true; rm -rf "$dir"' EXIT
 cd "$dir"
 
 id() { printf '018f0000-%04x-7000-8000-000000000000' "$1"; }
@@ -15,10 +15,11 @@ put() { call 0 PUT "coflows/$(id "$1")${3:-}" -d "$2" "${@:4}"; }
 finish() { call 0 GET "coflows/$(id "$1")?wait_ms=20000" "${@:2}"; }
 start() {
     "$tagflow" daemon --config "host-$1/tagflow.toml" --log-level error ${switches:-} &
-    until call "$1" GET host >/dev/null 2>&1; do sleep 0.1; done
+    until call "$1" GET host 2>/dev/null | grep -q version; do sleep 0.1; done
 }
 hosts() {
-    seq -f '127.0.0.1:%g' 27400 $((27399 + $1)) >addresses
+    # From format 4 on, the disks know their hosts' addresses, so each release's archive has others.
+    seq -f "127.$("$tagflow" --version | cut -d' ' -f2 | cut -d. -f1,2).1:%g" 27400 $((27399 + $1)) >addresses
     [ -z "${racks:-}" ] || sed -i '1,2s/$/ rack=r0/; 3s/$/ rack=r1/' addresses
     "$tagflow" init addresses --dir . --root in --in-place --gbps 1 >/dev/null
 }
@@ -33,6 +34,7 @@ offsets 0 10 26 >in/index
 flow='{"from": 0, "to": 1, "path": "'$dir'/in/letters"}'
 one='{"flows": ['$flow']}'
 
+switches=$("$tagflow" daemon --fault-switches --help >/dev/null 2>&1 && echo --fault-switches || true)
 hosts 2
 sed -i 's/^retention_ms = .*/retention_ms = 1000/' host-*/tagflow.toml
 start 0 && start 1
@@ -40,9 +42,7 @@ start 0 && start 1
 put 1 "$one" && finish 1 && call 0 DELETE "coflows/$(id 1)"
 sleep 3
 
-if since_format 2; then
-    racks=1 switches=--fault-switches
-fi
+since_format 2 && racks=1
 # Leaves a previous host list.
 hosts 3
 sed -i 's/^retention_ms = .*/retention_ms = 3600000/' host-*/tagflow.toml
@@ -97,16 +97,38 @@ if since_format 2; then
     for number in $(seq 100 140); do put "$number" '{"open": true}' && call 0 DELETE "coflows/$(id "$number")"; done
     sleep 6
 fi
+if since_format 4; then
+    own='{"flows": [{"from": 1, "to": 1, "path": "'$dir'/in/letters"}]}'
+    # Complete, with a second copy on host 2.
+    put 17 '{"copies": 2, "flows": ['"$flow"']}' && finish 17
+    # Independent and open, with a saved batch and a withdrawn one.
+    put 18 '{"open": true, "independent": true}' && put 18 "$one" /batches/0 && put 18 "$one" /batches/1
+    call 1 GET "coflows/$(id 18)/flows/0/0" && call 0 DELETE "coflows/$(id 18)/batches/1"
+    # Open, with a second copy on host 2 that is retired below.
+    call 1 PUT "coflows/$(id 19)" -d '{"open": true, "copies": 2}'
+    put 19 "$own" /batches/0 && call 1 GET "coflows/$(id 19)/flows/0/0" && sleep 1
+fi
 call 2 PUT host/drain
 sleep 2
 # The crash leaves this flow in its segment, and not yet in the journal's index.
 put 10 "$one" && finish 10
 if since_format 2; then
     # Running, with a part of its flow saved.
-    mkdir -p host-0/data/faults && echo 8000000 >host-0/data/faults/slow
+    mkdir -p host-0/data/faults && echo 2000000 >host-0/data/faults/slow
     put 16 '{"flows": [{"from": 1, "to": 0, "path": "'$dir'/in/lines", "bytes": 3500000}]}'
-    until [ "$(du -sk host-0/data | cut -f1)" -gt 1000 ]; do sleep 0.01; done
+    until call 0 GET "coflows/$(id 16)" | grep -q '"bytes_saved":[1-9]'; do sleep 0.01; done
 fi
-kill -9 $(jobs -p) && wait
+if since_format 4; then
+    kill -9 "$(jobs -p | head -1)"
+    call 1 PUT "coflows/$(id 19)/reroutes/0" -d '{"receivers": [{"from": 1, "to": 0}]}' && sleep 2
+fi
+kill -9 $(jobs -p) || true
+wait
 rm -rf host-*/data/faults
-tar --owner 0 --group 0 --numeric-owner -czf "$archive" host-*/data
+files=(host-*/data)
+if since_format 4; then
+    files+=(hosts.txt host-*/host.key)
+    # As on a file system with no times of birth. Otherwise the extracted disks would count as restored.
+    for mark in host-*/data/reached-*; do mv "$mark" "${mark%-*}-0"; done
+fi
+tar --owner 0 --group 0 --numeric-owner -czf "$archive" "${files[@]}"

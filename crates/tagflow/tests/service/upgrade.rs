@@ -1,6 +1,7 @@
 //! Disks that released versions wrote, by `disks/write.sh`. Every later version opens them whole.
 
 use std::process::Command;
+use std::sync::Mutex;
 
 use rustix::process::Signal;
 use tagflow_api::{Batch, Client, Code, CoflowId, Flow, FlowId, HostId, State, Submission};
@@ -136,6 +137,55 @@ fn a_disk_of_format_3_opens_whole() {
 #[test]
 fn a_disk_of_release_0_4_0_opens_whole() {
     assert_opens_with_later_states("format-3-of-0.4.0.tar.gz");
+}
+
+#[test]
+fn a_disk_of_release_0_5_0_opens_whole() {
+    assert_opens_with_copies("format-4-of-0.5.0.tar.gz");
+}
+
+#[test]
+fn a_disk_of_release_0_6_0_opens_whole() {
+    assert_opens_with_copies("format-4-of-0.6.0.tar.gz");
+}
+
+#[test]
+fn a_copy_that_0_6_0_has_retired_is_kept_under_its_coflows_id() {
+    let _addresses = ARCHIVED_ADDRESSES.lock();
+    let mut site = site_with("format-4-of-0.6.0.tar.gz", Some(2));
+    // No steward can name the copy meanwhile.
+    for _ in 0..2 {
+        site.start(2);
+        let listed = site.run(2, "list").unwrap();
+        let mut ids = listed
+            .split_whitespace()
+            .filter(|it| it.parse::<CoflowId>().is_ok());
+        assert!(listed.contains(&id(19).to_string()), "{listed}");
+        assert!(ids.all(|it| it.starts_with("018f0000-")), "{listed}");
+        site.stop(2, Signal::TERM);
+    }
+}
+
+/// From format 4 on, an archive has its hosts' keys and addresses.
+static ARCHIVED_ADDRESSES: Mutex<()> = Mutex::new(());
+
+fn assert_opens_with_copies(archive: &str) {
+    let _addresses = ARCHIVED_ADDRESSES.lock();
+    assert_opens(site_with(archive, Some(2)), async |site| {
+        assert_whole(site).await;
+        assert_later_states(site).await;
+        // A second copy, and a saved batch.
+        for (host, coflow) in [(2, 17), (1, 18)] {
+            assert_eq!(read(&site.client(host), coflow, 0, 0).await, LETTERS);
+        }
+        // Its flow had two copies when it was rerouted, and its source is gone.
+        site.run(0, &format!("cancel {}", id(19))).unwrap();
+        let rerouted = site.run(0, &format!("read {} 0 --anywhere", id(19)));
+        assert_eq!(rerouted.unwrap().as_bytes(), LETTERS);
+        let flow = FlowId { batch: 1, index: 0 };
+        let withdrawn = site.client(1).read(id(18), flow).await.err();
+        assert_eq!(withdrawn.unwrap().code(), Some(Code::Withdrawn));
+    });
 }
 
 fn assert_opens_with_later_states(archive: &str) {

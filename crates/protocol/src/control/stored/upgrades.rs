@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::golden::{self, BALLOT, ID, TICKET, VERSION, error, roster, unhex};
 use super::*;
 use crate::control::positional;
+use crate::control::record::holdings::Holdings;
 use crate::manifest::Batch;
 use crate::request::Verdict;
 
@@ -216,4 +217,34 @@ fn no_lease_of_format_1_deletes_a_complete_coflow() {
     let record = disk::decode::<Final>(&value).unwrap().record;
     assert_eq!(record.verdict, Some(Verdict::Complete));
     assert_eq!((record.lease.ms, record.lease.complete_ms), (6_000, None));
+}
+
+#[test]
+fn a_retired_copy_of_format_4_gets_its_coflows_id() {
+    let key = Key::Admitted(TICKET).to_bytes();
+    let aliased = crate::codec::encode(&(CoflowId([7; 16]), 116, ID));
+    let mut history = History(vec![[(key.clone(), aliased)].into()]);
+    let loaded = Converted::new(history.0[0].clone()).load(&mut history, 7);
+    let plain = disk::encode_since(&ID, 116);
+    assert_eq!(loaded, [(Key::Admitted(TICKET), plain.clone())]);
+    assert_eq!(history.0[1..], [[(key, plain)].into()]);
+}
+
+#[test]
+fn the_retired_copies_of_a_record_of_format_4_join_the_others() {
+    let copy = |micros: u64, moved: u32| (1, 2, micros, 3, moved, false, false);
+    let none = Vec::<u32>::new;
+    let written = (1, [copy(6, 0)], 6, none(), none(), [copy(5, u32::MAX)]);
+    let holdings: Holdings = crate::codec::decode(&crate::codec::encode(&written)).unwrap();
+    let copies = Vec::from_iter(
+        holdings
+            .copies
+            .iter()
+            .map(|it| (it.micros, it.is_retired())),
+    );
+    assert_eq!(copies, [(5, true), (6, false)]);
+    assert_eq!(
+        crate::codec::decode(&crate::codec::encode(&holdings)),
+        Some(holdings)
+    );
 }
