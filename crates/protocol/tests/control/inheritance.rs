@@ -627,13 +627,26 @@ fn a_cluster_may_be_stopped_in_the_middle_of_a_change_of_its_list() {
         let (before, after) = (Vec::from_iter(before), Vec::from_iter(after));
         // No register has moved yet.
         old.deal(&before, |_| true);
+        let mut behind = 0;
         for &host in &after {
-            match host > 0 && before.contains(&host) && old.rng.bool() {
-                true => old.store_lists(&[host], &before, None),
-                false => old.store_lists(&[host], &after, Some(&before)),
+            if host > 0 && before.contains(&host) && old.rng.bool() {
+                old.store_lists(&[host], &before, None);
+                behind += 1;
+            } else {
+                old.store_lists(&[host], &after, Some(&before));
             }
         }
         old.give_file(&after, &after);
+        if after.len() < before.len() && 2 * behind >= after.len() {
+            // Too few have seen the removal, so the operator is told to put the lines back.
+            old.start(&[]);
+            let waiting = old.probe(0);
+            assert!(waiting.len() >= old.unreleased());
+            old.give_file(&before, &before);
+            old.start(&[]);
+            old.finish();
+            continue;
+        }
         // Among many new hosts, some IDs have no old one for a voter, or for a keeper under the new list.
         let late = if before.len() == 3 {
             &before
@@ -789,16 +802,27 @@ fn coflows_older_than_every_tombstone_come_through() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn stale_lists_and_one_stale_disk_leave_out_no_newer_host() {
-    let (mut old, all) = (Old::settled(12, None, 0), Vec::from_iter(0..12));
-    old.store_lists(&[5], &all[..6], None);
-    old.give_file(&all, &all[..6]);
-    old.start(&[]);
-    old.cluster.sleep(30 * SECOND);
-    let host = &old.cluster.hosts[&0];
-    assert!(
-        !host.is_confirmed() || host.chain().is_active(11),
-        "a known issue"
-    );
+    for (listed, stale) in [(6, 5), (6, 0), (3, 2), (2, 1)] {
+        let (mut old, all) = (Old::settled(12, None, 0), Vec::from_iter(0..12));
+        old.store_lists(&[stale], &all[..listed], None);
+        old.give_file(&all, &all[..listed]);
+        old.start(&[]);
+        old.cluster.sleep(30 * SECOND);
+        assert!(!old.cluster.hosts.values().any(|it| it.is_confirmed()));
+        assert!(old.probe(stale).len() >= old.unreleased());
+        old.give_file(&all, &all);
+        old.start(&[]);
+        old.finish();
+    }
+}
+
+#[test]
+fn a_disk_from_before_a_removal_follows_the_hosts_that_have_seen_it() {
+    let (mut old, longer) = (Old::settled(6, None, 0), Vec::from_iter(0..12));
+    old.store_lists(&[5], &longer, None);
+    old.start(&[5]);
+    old.cluster.sleep(10 * SECOND);
+    old.cluster.boot(5);
+    old.finish();
 }

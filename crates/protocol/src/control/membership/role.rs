@@ -120,7 +120,6 @@ impl Membership {
         self.seconders = Some(Seconders::default());
         self.unlisted = lists.current.hosts.clone();
         (self.unlisted).retain(|&host| first.as_ref().is_some_and(|it| it.seat(host).is_none()));
-        // They may have the only copy of a register, so only a disk that has seen them go begins without them.
         let first = first.filter(|_| self.unlisted.is_empty());
         let first = first.map(|first| Arc::new(Arc::unwrap_or_clone(first).upgraded()));
         if cx.chain().epoch() == 0 {
@@ -291,7 +290,9 @@ impl Membership {
             false => chain.epoch() > own.epoch() || chain.tip() == own.tip() && chain != **own,
         };
         let is_sound = fits && chain.groups() == cx.groups() && chain.check().is_ok();
-        (is_sound && self.may_take(cx, from, &chain)).then(|| {
+        let is_vouched_for = own.epoch() > 0
+            || (self.seconders.as_ref()).is_none_or(|it| it.vouch_for(&chain, &self.unlisted));
+        (is_sound && is_vouched_for && self.may_take(cx, from, &chain)).then(|| {
             // No sooner, since one of the host's own disks may yet bring a chain that is confirmed.
             let is_first = cx.chain().epoch() == 0;
             if is_first && !cx.is_confirmed() {
