@@ -153,3 +153,18 @@ fn other_receivers_prove_the_unchanged_part_of_a_failed_coflows_source() {
         assert_eq!(answer, expected.map(|()| sums_of(0).digest), "{case}");
     }
 }
+
+#[test]
+fn a_missing_source_waits_for_a_former_receivers_disk_only_for_the_host_timeout() {
+    let mut w = after(Open, &[Unmount(Receiver)]);
+    w.c.files.insert(format!("data-{S}"), None);
+    w.c.start(0, w.id, reroute(0, R, STAND_IN));
+    w.c.sleep(30 * SECOND);
+    assert_eq!(w.c.ok(0, w.id, Call::Seal).verdict, None);
+    w.c.sleep(60 * SECOND);
+    let verdict = w.c.ok(0, w.id, Call::Status).verdict;
+    assert!(
+        matches!(&verdict, Some(Verdict::Failed(it)) if it.code == Code::SourceMissing),
+        "{verdict:?}"
+    );
+}

@@ -91,6 +91,8 @@ pub struct Holders {
     needs_relays: bool,
     /// Until then, a place that cannot be sure of its list may yet stand in for that.
     awaits_disks_until: Nanos,
+    /// When to ask such a place again.
+    relays_due_at: Option<Nanos>,
     /// The silent places that may yet stand in for a missing source.
     awaited: BTreeSet<Place>,
     /// The receivers for which the last such search has found some flow nowhere.

@@ -193,8 +193,16 @@ impl Crew {
         }
     }
 
-    /// Has the search repeated once a silent place that it has counted on is back, or lost.
+    /// Has the search repeated once a silent place that it has counted on is back or lost, and while it counts on a disk.
     pub(super) fn review_awaited(&mut self, cx: &Context, record: &Record) {
+        let holders = self.holders_mut();
+        holders.needs_relays |= holders
+            .relays_due_at
+            .take_if(|at| *at <= cx.now())
+            .is_some();
+        if holders.relays_due_at.is_some() {
+            (holders.review_at).get_or_insert(cx.now() + cx.link().patience() / 2);
+        }
         for place in std::mem::take(&mut self.holders_mut().awaited) {
             if record.verdict.is_some() {
                 return;
@@ -314,6 +322,11 @@ impl Crew {
                 unknown.push((flows.clone(), passing(host, message), false));
                 if cx.now() < self.holders_mut().awaits_disks_until {
                     flows.iter().for_each(|it| _ = lacking.remove(it));
+                    if search.question.is_none() {
+                        let holders = self.holders_mut();
+                        (holders.relays_due_at).get_or_insert(cx.now() + cx.link().patience());
+                        holders.look_again(cx, place.lot);
+                    }
                 }
             }
             let listed = BTreeSet::from_iter(
