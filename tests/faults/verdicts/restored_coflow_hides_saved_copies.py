@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """failures.md, of a coflow whose keepers went back: "Its receivers still serve saved flows." guarantees.md: "With two copies, the
 sources and any one host or rack may be destroyed after the verdict."
 

@@ -75,6 +75,8 @@ pub enum Key {
     Moving,
     /// The disk is that of a [bare](crate::control::register::Substitute::Bare) substitute.
     Bare,
+    /// What the verdict of a complete coflow says of this holder.
+    Completed(Ticket),
 }
 
 impl Key {

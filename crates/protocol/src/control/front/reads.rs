@@ -6,7 +6,7 @@ use super::{Origin, Pending, Reader};
 use crate::control::Control;
 use crate::control::context::Clients;
 use crate::control::message::{Op, Standing};
-use crate::request::{Caller, Code, RequestId, Response};
+use crate::request::{Caller, Code, Error, RequestId, Response};
 use crate::transport::Port;
 use crate::{CoflowId, FlowId};
 
@@ -74,7 +74,15 @@ impl Control {
     ) {
         let id = call.id;
         let unavailable = matches!(&response, Response::Error(e) if e.code == Code::Unavailable);
-        if let Response::Error(error) = &response {
+        let is_early =
+            matches!(call.op, Op::Locate(flow, ..) if self.members.awaits_share_for(id, flow));
+        if is_early
+            && matches!(&response, Response::Error(e) if matches!(e.code, Code::WrongHost | Code::Conflict))
+        {
+            let message = "this host has the flow, and has yet to rejoin its coflow";
+            let error = Error::new(Code::Unavailable, message).retry_after(1_000);
+            self.cx.reply(request, Response::Error(error));
+        } else if let Response::Error(error) = &response {
             // A failed coflow's share may have come meanwhile, and revived a former copy.
             let is_taken = matches!(call.op, Op::Locate(flow, ..) if error.code == Code::WrongHost
                 && (self.try_read(net, request, id, &call.caller, flow).is_none()

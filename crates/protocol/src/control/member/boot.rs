@@ -37,6 +37,11 @@ impl Members {
                     Some((member, page)) => member.restore_proofs(number, page),
                     None => cx.erase(*key),
                 }
+            } else if let Key::Completed(ticket) = *key {
+                match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
+                    Some((member, completion)) => member.restore_completion(completion),
+                    None => cx.erase(*key),
+                }
             } else if let Key::Notes(ticket, number) = *key {
                 match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
                     Some((member, page)) => member.sources.notes().restore_page(number, page),

@@ -50,7 +50,7 @@ use std::ops::RangeBounds;
 use smallvec::SmallVec;
 
 use self::coflow::Member;
-pub use self::coflow::{Borrowed, ProofPage};
+pub use self::coflow::{Borrowed, Completion, ProofPage};
 #[cfg(test)]
 pub use self::notes::Note;
 pub use self::notes::NotePage;
@@ -307,6 +307,7 @@ impl Members {
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.lease.bars_reads())
+            .filter(|member| !member.turns_away(flow))
             .filter(|member| !must_borrow(member) && member.admission.key().is_some())
             // It may hold the flow's lot and a retired copy, or have borrowed the flow.
             .min_by_key(|member| (member.incoming.get(&flow) == Some(&None), !member.is_loan()))
@@ -314,6 +315,7 @@ impl Members {
         let Some((ticket, owner_key)) = ready else {
             let standing = |member: &Member| match member.tie {
                 Tie::Unbriefed { .. } => Standing::Outside,
+                _ if member.turns_away(flow) => Standing::Lacks,
                 _ if receives(&member) && must_borrow(member) => Standing::Lacks,
                 _ if receives(&member) && !member.lease.bars_reads() => Standing::Receives,
                 _ => Standing::Joined,
@@ -336,6 +338,11 @@ impl Members {
             member.note_reader(cx);
         });
         None
+    }
+
+    /// Whether this host may have the flow by a verdict that the record lacks, and cannot tell yet.
+    pub fn awaits_share_for(&self, id: CoflowId, flow: FlowId) -> bool {
+        self.of(id).any(|it| it.awaits_share_for(flow))
     }
 
     /// Returns the coflow's ID, if it has readings to record.

@@ -171,7 +171,7 @@ pub enum Standing {
     /// It has a share without this flow.
     #[n(1)]
     Joined,
-    /// It holds the flow's lot, in a failed coflow, and is without the flow.
+    /// It holds the flow's lot, in a failed or restored coflow, and has no copy to serve.
     #[n(3)]
     Lacks,
     /// It receives the flow, and needs only to hear that the ticket was admitted.

@@ -171,6 +171,9 @@ pub struct Brief {
     /// Set if the coflow is independent. The share then has no part of a dropped batch.
     #[cbor(n(16), decode_with = "codec::strict")]
     pub fates: Option<Box<Fates>>,
+    /// The coflow was submitted without its flows.
+    #[n(17)]
+    pub was_open: bool,
     /// The `decision` is only that of saved batches, and the coflow has no verdict.
     #[n(18)]
     pub is_undecided: Option<bool>,

@@ -25,7 +25,7 @@ pub use self::returned::missed_records;
 use super::context::Records;
 use super::disk::{self, Found, Key, StoredCharge, StoredLists, StoredSlot, since_ms};
 use super::keeper::{LastPage, StoredTenure, TombstonePage};
-use super::member::{Fingerprint, NotePage, ProofPage};
+use super::member::{Completion, Fingerprint, NotePage, ProofPage};
 use super::message::membership::RootCopy;
 use super::message::{Final, Mark};
 use super::record::Entry;
@@ -132,6 +132,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Charge(_) => is::<StoredCharge>(value),
         Key::Notes(..) => is::<NotePage>(value),
         Key::Stamp(..) => is::<Fingerprint>(value),
+        Key::Completed(_) => is::<Completion>(value),
         Key::Proofs(..) => is::<ProofPage>(value),
     }
 }

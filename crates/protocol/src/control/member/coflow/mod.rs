@@ -17,6 +17,7 @@ mod repair;
 mod replace;
 mod report;
 mod reroute;
+mod restored;
 mod room;
 mod shelf;
 mod sizes;
@@ -36,6 +37,8 @@ pub use self::proofs::ProofPage;
 use self::proofs::Proofs;
 use self::readings::Read;
 use self::reroute::Rerouted;
+pub use self::restored::Completion;
+use self::restored::Remembrance;
 use self::terms::Terms;
 use super::content::Content;
 use super::ledger::Charge;
@@ -70,6 +73,7 @@ pub struct Member {
     pub is_relieved: bool,
     /// Its disks may have flows that a restored record does not name.
     may_have_forgotten_flows: bool,
+    remembrance: Remembrance,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
     /// The number of the last departure that it has read its flows for.
@@ -144,6 +148,7 @@ impl Member {
             loan: None,
             is_relieved: false,
             may_have_forgotten_flows: false,
+            remembrance: Remembrance::default(),
             excuse: None,
             prepared: None,
             vouchings: Sparse::default(),
@@ -365,6 +370,7 @@ impl Member {
         net.close(self.ticket);
         self.sources.close_all(cx, (net, &mut all.tokens));
         self.sources.erase(cx);
+        self.erase_completion(cx);
         self.erase_proofs(cx);
         all.stored.remove(&self.ticket);
         all.damaged.remove(&self.ticket);

@@ -21,7 +21,7 @@ impl Member {
         cx: &mut Context,
         all: &mut Resources,
         net: &mut Port,
-        brief: Brief,
+        mut brief: Brief,
         share: Share,
     ) {
         match brief.role {
@@ -29,14 +29,17 @@ impl Member {
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
+        self.remembrance.was_open = brief.was_open;
+        let has_gone_back = brief.has_gone_back == Some(true);
+        if has_gone_back {
+            brief.decision = self.note_gone_back(cx, all, &share);
+        }
         self.room.was_whole |= brief.again && matches!(brief.role, Some(Role::Copy(_)));
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
             self.tenant = all.ledger.name(&brief.tenant);
             self.batches = brief.fates.is_some().then(Box::default);
             self.sources.are_independent = brief.fates.is_some();
-            self.may_have_forgotten_flows = brief.has_gone_back == Some(true)
-                && (all.stored.contains_key(&self.ticket) || self.doubt(cx).is_some());
             net.open(brief.profile);
             self.restore(cx, all, net);
             self.keep_room(all, net);
@@ -100,6 +103,9 @@ impl Member {
                 self.takes_no_more(cx)
             };
         self.take_on(cx, all, net, share, undecided.then_some(again));
+        if has_gone_back {
+            self.hold_verdicts_flows(cx, all, net);
+        }
         if let Some(batches) = self.batches.as_ref().filter(|_| is_closed) {
             self.refuse_batches(batches.newcomers(), &draining(cx));
         } else if let Some(error) = &refusal {
@@ -287,21 +293,8 @@ impl Member {
             (self.declared).edit(|all| all.extend(declared.map(|run| (part.batch, *run))));
             self.incoming.reserve(part.flows_in() as usize);
             for index in part.incoming() {
-                let flow = FlowId {
-                    batch: part.batch,
-                    index,
-                };
-                let known = self.incoming.len();
-                self.incoming.get_or_insert(flow, None);
-                if self.incoming.len() > known
-                    && let Some(copy) = net.take_saved(self.key_of(flow))
-                {
-                    self.receive(flow, copy);
-                    let key = self.key_of(flow).with_copy(copy.number);
-                    if all.take_damage(key) {
-                        self.on_damage(cx, key);
-                    }
-                }
+                let batch = part.batch;
+                self.expect_flow(cx, all, net, FlowId { batch, index });
             }
             let again = send != Some(false);
             let start = (send.is_some() && !self.is_saved_batch(part.batch)).then_some(self.upto);
@@ -312,6 +305,27 @@ impl Member {
         self.upto = self.upto.max(share.upto);
         self.recharge(cx, all, net);
         self.check_declared(cx);
+    }
+
+    /// The flow is this host's to receive, and may be on its disk already.
+    pub(super) fn expect_flow(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+    ) {
+        let known = self.incoming.len();
+        self.incoming.get_or_insert(flow, None);
+        if self.incoming.len() > known
+            && let Some(copy) = net.take_saved(self.key_of(flow))
+        {
+            self.receive(flow, copy);
+            let key = self.key_of(flow).with_copy(copy.number);
+            if all.take_damage(key) {
+                self.on_damage(cx, key);
+            }
+        }
     }
 
     fn learn(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, decision: Decision) {
@@ -343,6 +357,7 @@ impl Member {
         } else {
             self.sources.complete(cx, (net, &mut all.tokens));
             self.content.hear(&decision);
+            self.store_completion(cx);
             if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }

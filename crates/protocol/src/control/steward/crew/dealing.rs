@@ -275,6 +275,9 @@ impl Crew {
                 }
             }
         }
+        for &host in self.rejoined.iter().filter(|&&it| wanted(it)) {
+            hands.entry(host).or_default();
+        }
         let read = self.readings(log, self.shared, record);
         for hand in hands.values_mut() {
             hand.read = of_flows(&hand.parts, &read);
@@ -427,6 +430,7 @@ impl Crew {
             sealed: record.sealed,
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
+            was_open: record.whole.is_none(),
             is_undecided: None,
             has_gone_back: record.has_gone_back().then_some(true),
             role: record.is_relieved(host).then_some(Role::Relieved),

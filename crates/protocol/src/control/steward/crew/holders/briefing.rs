@@ -146,7 +146,7 @@ impl Crew {
         brief
     }
 
-    /// Before the verdict a copy is not given the owner's key, so it serves no reader.
+    /// Before the verdict a copy is not given the owner's key, so it serves no reader, unless none is to come.
     pub(super) fn brief(
         &self,
         record: &Record,
@@ -161,8 +161,9 @@ impl Crew {
             profile,
             tenant: record.tenant.clone(),
             label: record.label.clone(),
-            key: decision.is_some().then_some(record.key),
+            key: (decision.is_some() || record.has_gone_back()).then_some(record.key),
             lease_ms: record.lease.shortest_ms(),
+            was_open: record.whole.is_none(),
             is_undecided: (decision.is_some() && record.verdict.is_none()).then_some(true),
             kept: decision.is_some() && record.lease.keeps_flows(),
             decision,

@@ -74,7 +74,7 @@ pub struct Holders {
     heard_since: Option<Nanos>,
     /// When all were last asked for a status.
     polled_at: Nanos,
-    /// What readers have had of a failed coflow, once a copy has needed that.
+    /// What readers have had of a failed or restored coflow, once a copy has needed that.
     read: Option<BTreeMap<FlowId, Digest>>,
     /// The members that ask to go.
     leavers: BTreeMap<HostId, Leaver>,
@@ -358,7 +358,9 @@ impl Crew {
             && log.reroutes().is_empty()
         {
             return;
-        } else if (record.failure().is_some() || (is_complete && self.batches.is_some()))
+        } else if (record.failure().is_some()
+            || record.has_gone_back()
+            || (is_complete && self.batches.is_some()))
             && self.holders_mut().read.is_none()
         {
             self.holders_mut().read = Some(self.readings(log, self.shared, record));
