@@ -13,3 +13,5 @@
 **What is left.** A disk that leaves the list at the upgrade itself goes unnoticed: `disk_unlisted_at_upgrade_gives_second_verdict.py`. The journal of 0.5.0 names it just as it does one that was properly replaced in its last run, so refusing would bar the open coflows of a sound host. So does a disk that 0.5.0 had already missed, if an empty one takes its place.
 
 **Tests.** `disk_given_up_at_upgrade_gives_second_verdict.py` and `a_disk_that_no_journal_names_is_missed_if_it_is_given_up_unread`.
+
+**Since 0.7.0** [the roster of disks](../roster-of-disks.md) has replaced this mechanism and ended what was left, and the tests pass.

@@ -1,4 +1,4 @@
-# An original disk vouched for a restored one (partly open)
+# An original disk vouched for a restored one
 
 **Found by** the tester who checked the last record against the promises. 0.5.0 has it too.
 
@@ -16,3 +16,5 @@ The reviewer of the tests saw that this missed a restored disk that is mounted l
 It needs the wait that a missing disk has. We did not try that.
 
 **Tests.** `restored_keeper_beside_late_disk_gives_second_verdict.py`, `lone_restored_disk_beside_stale_disk_gives_second_verdict.py`, its `late_restored_` case and `an_original_disk_does_not_vouch_for_a_restored_one`. `deleted_journal_beside_late_disk_gives_second_verdict.py` is expected to fail.
+
+**Since 0.7.0** [the roster of disks](../roster-of-disks.md) has replaced this mechanism and ended what was left, and the tests pass.

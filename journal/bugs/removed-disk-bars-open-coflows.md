@@ -13,3 +13,5 @@
 **Cost.** A disk that is dead when it is given up keeps its ID, so the same steps still give `conflict` there (`given_up_dead_disk_bars_open_coflows.py`, which is expected to fail).
 
 **Tests.** `removed_disk_bars_open_coflows.py`, `a_removed_disk_is_not_missed_for_one_that_was_away_until_it_is_added`.
+
+**Since 0.7.0** [the roster of disks](../roster-of-disks.md) has replaced this mechanism and ended what was left, and the tests pass.

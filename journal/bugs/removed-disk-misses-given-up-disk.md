@@ -9,3 +9,5 @@
 **Open.** No fix was tried. To retire the ID of a disk that cannot be written would hide that disk's loss if it were added again, which is worse than a needless `conflict`. To drop an expectation that a later journal lacks needs a new rule for merging headers, in mends too, and after 0.5.0.
 
 **Tests.** `removed_disk_misses_given_up_disk.py`, which is expected to fail, also with `--kill`.
+
+**Since 0.7.0** [the roster of disks](../roster-of-disks.md) has replaced this mechanism and ended what was left, and the tests pass.

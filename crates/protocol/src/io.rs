@@ -228,7 +228,7 @@ pub struct Boot {
     pub founding: bool,
     /// One of its disks that could not be read, and so may have later records than these.
     pub missing_disk: Option<String>,
-    /// The files of a journal that has left its directory, and may have gone on elsewhere.
+    /// Words for an error on a journal that is on no listed disk, and may have later records too.
     pub moved_journal: Option<String>,
     /// Its directories are copies, so the cluster may have had later host lists than they know.
     pub is_copy: bool,

@@ -30,7 +30,8 @@ pub enum Event {
     Found(Vec<StoredFlow>),
     /// It has also brought these records. The store has written them, perhaps under a later write of the owner's.
     Records(Vec<(Vec<u8>, Vec<u8>)>),
-    /// No disk that was [missing](crate::Recovered::missing_disk) has any more records to bring.
+    /// No disk that was [missing](crate::Recovered::missing_disk) has any more records to bring. What is [lost](crate::Store::has_lost_journal)
+    /// or [awaited](crate::Store::awaited_journal) may have changed.
     AllRead,
     /// An operator has [accepted](crate::Restore::Accepted) the store as it is, for this start or since.
     Accepted,

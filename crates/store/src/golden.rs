@@ -7,7 +7,8 @@ use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 
 use crate::catalog::history::{Header, Name, Version};
 use crate::catalog::owner::Owner;
-use crate::catalog::{Change, Departure};
+use crate::catalog::roster::{self, Claim, Roster};
+use crate::catalog::{Change, Departure, format_4};
 use crate::disk::BLOCK;
 use crate::frame::{self, HEADER_BYTES};
 use crate::index::{Extent, Target};
@@ -83,7 +84,7 @@ fn changes_keep_their_bytes() {
         disks: 31,
     };
     let (start, count) = (32, 33);
-    let header = Header {
+    let format_4 = || format_4::Header {
         owner: Owner {
             host: Some(34),
             keys: ["k".into()].into(),
@@ -98,6 +99,24 @@ fn changes_keep_their_bytes() {
         awaited: vec![Name { disk: 40, start }],
         is_copy: true,
     };
+    let (since, claims) = (
+        Version { start, count },
+        [Claim::Due, Claim::Unsure, Claim::Excused, Claim::GivenUp],
+    );
+    let header = Header {
+        roster: Roster {
+            entries: claims
+                .map(|claim| roster::Entry {
+                    disk: 41,
+                    since,
+                    claim,
+                })
+                .into(),
+            excused_paths: ["a".into()].into(),
+            has_unnamed_loss: true,
+        },
+        ..format_4().renew(since, None)
+    };
     for (change, golden) in [
         (
             Change::Version(Version { start, count }),
@@ -105,6 +124,13 @@ fn changes_keep_their_bytes() {
         ),
         (
             Change::Header(Cow::Owned(header)),
+            "0c012201016b0123012324012000000000000000210000000000000025012601272001282001\
+             04292000000000000000210000000000000000292000000000000000210000000000000001\
+             292000000000000000210000000000000002292000000000000000210000000000000003\
+             01016101",
+        ),
+        (
+            Change::Format4Header(Box::new(format_4())),
             "0a012201016b0123012324012000000000000000210000000000000025012601272001282001",
         ),
         (record, "00016b010176"),

@@ -33,6 +33,8 @@ pub struct Options {
     pub keys: Vec<String>,
     /// Those that its store had at earlier starts. [`crate::Store::open`] reads them from the state directories.
     pub remembered_keys: Vec<String>,
+    /// The names of the machine's starts that no later one has accounted for. It also reads those there.
+    pub last_starts: Vec<u64>,
     /// Directories on the system's own disk, which remember where the others are mounted, and their keys.
     pub state_directories: Vec<PathBuf>,
     /// Obey each directory's [`Switches`](crate::faults::Switches), which can destroy data.
@@ -81,6 +83,7 @@ impl Default for Options {
             host: 0,
             keys: Vec::new(),
             remembered_keys: Vec::new(),
+            last_starts: Vec::new(),
             state_directories: Vec::new(),
             fault_switches: false,
             buffer_bytes: 96 << 20,

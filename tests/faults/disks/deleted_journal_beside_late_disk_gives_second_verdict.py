@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of restored_keeper_beside_late_disk_gives_second_verdict.py in which the disk has lost its journal, and was not restored."""
 
 import runpy

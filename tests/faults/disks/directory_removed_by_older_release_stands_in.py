@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from 2b4d0621
 """As removed_directory_stands_in_for_late_disk, but 0.5.0 removes the directory, and the host is then upgraded.
 

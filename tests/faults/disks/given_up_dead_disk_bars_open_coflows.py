@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A disk that died and was given up in one boot counts as a lost journal, for a third that was away."""
 
 import runpy

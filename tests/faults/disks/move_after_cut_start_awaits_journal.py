@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """storage.md: a host whose `segment-*` files were moved "merges them with what is there", and a lone one waits only
 "until it starts with the files back, or with their new directory listed".
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """storage.md: `tagflow restore accept` ends a host's wait, and a removed path "stays out of use".
 
 Steps: a lone host has disks a and b. b's files are replaced by a copy of themselves, and b is read-only. The operator

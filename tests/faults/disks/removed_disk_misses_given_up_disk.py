@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Open coflows answer `conflict` for good, though no record is lost, after a start that reads only a removed disk.
 
 Promise (storage.md): "disks may leave and return in any order", and a removal "survives a crash".

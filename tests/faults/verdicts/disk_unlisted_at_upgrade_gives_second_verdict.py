@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 # Upgrades from 2b4d0621
 """The case of unlisted_disk_lets_forgotten_batch_through.py in which the restart is the upgrade from 0.5.0."""
 

@@ -7,7 +7,7 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tagflow_protocol::control::Plane;
 use tagflow_protocol::request::{Code, Error, Response};
 use tagflow_protocol::{HostId, Nanos, SECOND};
-use tagflow_store::{Doubt, Store};
+use tagflow_store::{DiskStats, Doubt, Removal, Store};
 
 use super::RETRY_MS;
 
@@ -25,6 +25,8 @@ pub struct DiskHealth {
     /// Either may hang while the other goes on.
     pieces: Lane,
     records: Lane,
+    /// Counts for how long the host has done without a journal that is away or out of use.
+    absence: Lane,
     next_look: Nanos,
     watching: bool,
 }
@@ -76,6 +78,18 @@ impl DiskHealth {
         plane.handle_disk_reserve(now, stats.reserve_bytes);
         plane.handle_free_space(now, stats.free_bytes);
 
+        let is_out = |disk: &DiskStats| disk.fault.is_some() && disk.removal != Some(Removal::Done);
+        let lacks_journal = plane.awaits_journal() || stats.disks.iter().any(is_out);
+        // The wait spares a disk that is only late, and a journal that is about to be listed.
+        if self.absence.look(lacks_journal, 0) > host_timeout {
+            self.absence = Lane::default();
+            let is_vouched_for = plane.is_vouched_for();
+            store.excuse_absent_journals(is_vouched_for);
+            if is_vouched_for {
+                plane.handle_awaited_journal(None);
+            }
+        }
+
         let waiting = (stats.unsaved || stats.fault.is_some()) && !stats.full;
         let unsynced = stats.changes_queued > stats.changes_synced;
         let stuck_for = (self.pieces.look(waiting, stats.progress))
@@ -95,7 +109,7 @@ impl DiskHealth {
             }
             plane.handle_disk_fault(now, self.fault.clone());
         }
-        self.watching = waiting || unsynced;
+        self.watching = waiting || unsynced || lacks_journal;
     }
 }
 

@@ -164,6 +164,26 @@ impl Plane {
         });
     }
 
+    /// What [`Boot::moved_journal`] said has changed. Give it just before [`Self::handle_all_disks_read`], or once the
+    /// host is [vouched for](Self::is_vouched_for).
+    pub fn handle_awaited_journal(&mut self, journal: Option<String>) {
+        self.control.cx.moved_journal = journal;
+    }
+
+    pub fn awaits_journal(&self) -> bool {
+        self.control.cx.moved_journal.is_some()
+    }
+
+    /// Whether its mates have made up for every journal that is away. The disks may then stop awaiting those.
+    pub fn is_vouched_for(&self) -> bool {
+        self.control.keeper.is_vouched_for(&self.control.cx)
+    }
+
+    /// The disks that are missing have no record that the others lack. Give it before any other event.
+    pub fn handle_excused_disks(&mut self) {
+        self.control.cx.disks.are_excused = true;
+    }
+
     /// The host's key was made in this start, so no coflow can have named it. Give it before any other event.
     pub fn handle_first_start(&mut self) {
         self.control.cx.note_newcomer();

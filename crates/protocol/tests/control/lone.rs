@@ -223,6 +223,30 @@ fn a_minority_of_missing_disks_holds_up_nothing_after_a_power_cut() {
 }
 
 #[test]
+fn a_quorum_whose_journals_have_moved_waits_and_a_minority_is_vouched_for() {
+    for (hosts, lacking, is_vouched_for) in [(3, 1, true), (3, 2, false), (1, 1, false)] {
+        let mut cluster = Cluster::new(hosts);
+        let ids = admit(&mut cluster, 0);
+        (0..hosts).for_each(|host| cluster.kill(host));
+        for host in 0..hosts {
+            cluster.moved_journal = (host < lacking).then(|| "segment-journal-1-2-*".into());
+            cluster.boot(host);
+        }
+        cluster.sleep(10 * SECOND);
+        assert_eq!(
+            cluster.on(0, |host, _| host.is_vouched_for()),
+            is_vouched_for
+        );
+        let status = if is_vouched_for {
+            Ok(None)
+        } else {
+            Err(Code::Unavailable)
+        };
+        assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), vec![status; 8]);
+    }
+}
+
+#[test]
 fn copies_with_an_old_chain_deny_no_coflow_even_beside_an_empty_disk() {
     for copies in [6, 5] {
         let mut cluster = brisk(6);

@@ -8,26 +8,14 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::owner::Owner;
+use crate::catalog::roster::{Claim, Entry, Roster};
 use crate::index::SegmentId;
 
-/// A header remembers this many ancestors, and as many journals that it has taken or awaits. To forget
+/// A header remembers this many ancestors, and as many of each kind of journal. To forget
 /// an ancestor is safe, since its journal is then merged again.
 const MOST_REMEMBERED: usize = 1_024;
 
 pub type StartId = u64;
-
-/// In [`Header::taken`], it marks an [expected](Header::expect) directory. Format 4 has no field for those, and
-/// 0.5.0 passes such a name on without using it.
-const EXPECTED: StartId = u64::MAX;
-
-/// In the same way it marks the start that [keeps](Header::keep_expectations) those, whose name is in the disk's place.
-const KEEPS_EXPECTATIONS: StartId = u64::MAX - 1;
-
-/// And this marks a [retired](Header::retire) ID.
-const RETIRED: StartId = u64::MAX - 2;
-
-/// Stands for a directory that may have had a journal, and that no journal at hand names.
-pub const UNNAMED_DISK: DiskId = u64::MAX;
 
 /// Names a directory, for as long as it keeps its own journal and is not copied.
 pub type DiskId = u64;
@@ -76,11 +64,16 @@ pub struct Header {
     pub awaited: Vec<Name>,
     /// The store was started from copies of its directories, and nobody has vouched for it since.
     pub is_copy: bool,
+    pub roster: Roster,
 }
 
 impl Header {
     /// Names another journal as an ancestor, with all of its own.
     pub fn absorb(&mut self, other: &State) {
+        let we_know = |entry: &Entry| self.ancestors.iter().any(|it| it.includes(entry.since));
+        // A disk that is here may have gained changes since they struck it off.
+        let they_know = |it: &Entry| other.covers(it.since) && !self.disks.contains(&it.disk);
+        (self.roster).merge(&other.header.roster, we_know, they_know);
         for &version in other.header.ancestors.iter().chain([&other.version]) {
             let mut known = self.ancestors.iter_mut();
             match known.find(|known| known.start == version.start) {
@@ -90,57 +83,75 @@ impl Header {
         }
         self.depth = self.depth.max(other.header.depth + 1);
         for &name in &other.header.taken {
-            if name.start != KEEPS_EXPECTATIONS {
-                self.take(name);
-            }
+            self.take(name);
         }
         for &name in &other.header.awaited {
             self.wait_for(name);
         }
     }
 
+    pub fn knows(&self, start: StartId) -> bool {
+        self.ancestors.iter().any(|it| it.start == start)
+    }
+
     pub fn take(&mut self, name: Name) {
-        self.awaited.retain(|&awaited| awaited != name);
+        (self.awaited).retain(|&awaited| !continues(&self.ancestors, name, awaited));
         remember(&mut self.taken, name);
     }
 
     pub fn wait_for(&mut self, name: Name) {
-        if !self.taken.contains(&name) {
+        if !(self.taken.iter()).any(|&taken| continues(&self.ancestors, taken, name)) {
             remember(&mut self.awaited, name);
         }
     }
 
-    /// Has later starts look for this directory's journal, which may come to be the only one with some change.
-    pub fn expect(&mut self, disk: DiskId) {
-        let start = EXPECTED;
-        remember(&mut self.taken, Name { disk, start });
+    /// The disks with this claim that are neither here nor known to have had their journals moved.
+    pub fn absent(&self, claim: Claim) -> BTreeSet<DiskId> {
+        let entries = self.roster.entries.iter().filter(|it| it.claim == claim);
+        let is_moved = |disk| self.awaited.iter().any(|it| it.disk == disk);
+        let is_absent = |disk: &DiskId| !self.disks.contains(disk) && !is_moved(*disk);
+        entries.map(|it| it.disk).filter(is_absent).collect()
     }
 
-    /// Says that this start adds and drops expected directories as they come and go, which one of 0.5.0 does not.
-    pub fn keep_expectations(&mut self, start: StartId) {
-        remember(&mut self.taken, mark_of(start));
-    }
-
-    pub fn stop_expecting(&mut self, is_settled: impl Fn(DiskId) -> bool) {
-        (self.taken).retain(|it| it.start != EXPECTED || !is_settled(it.disk));
-    }
-
-    /// Says that this journal has all of that directory's, and that no directory will have the ID again. So a
-    /// journal that expects it is wrong, whenever it is merged.
-    pub fn retire(&mut self, disk: DiskId) {
-        let start = RETIRED;
-        remember(&mut self.taken, Name { disk, start });
-    }
-
-    /// Whether an expected directory is not among this start's.
+    /// Whether records are lost, unless a directory that has yet to be read has them.
     pub fn lacks_journal(&self) -> bool {
-        let marked = |mark| self.taken.iter().filter(move |it| it.start == mark);
-        let is_retired = |disk| marked(RETIRED).any(|it| it.disk == disk);
-        marked(EXPECTED).any(|it| !self.disks.contains(&it.disk) && !is_retired(it.disk))
+        self.roster.has_unnamed_loss || !self.absent(Claim::Due).is_empty()
     }
 
-    /// The operator has said that no later state is to be expected. It stays a copy until its owner has recorded that.
+    /// Whether every disk on the roster is here or excused.
+    pub fn is_whole(&self) -> bool {
+        !self.lacks_journal() && self.awaited.is_empty() && self.absent(Claim::Unsure).is_empty()
+    }
+
+    /// The owner has noted that records are lost.
+    pub fn give_up(&mut self) {
+        for claim in [Claim::Due, Claim::Unsure] {
+            let absent = self.absent(claim);
+            (self.roster).change(&[claim], Claim::GivenUp, |it| absent.contains(&it));
+        }
+        self.roster.has_unnamed_loss = false;
+    }
+
+    /// The operator has said that no later state is to be expected, so what was awaited is lost. It stays a copy until
+    /// its owner has recorded that.
     pub fn accept(&mut self) {
+        self.roster.has_unnamed_loss |= !self.awaited.is_empty();
+        self.end_waits();
+        self.roster.change(&[Claim::Unsure], Claim::Due, |_| true);
+    }
+
+    /// Excuses the disks that this start has read, besides the `working` ones. If the owner `is_vouched_for`, all
+    /// others are excused too.
+    pub fn excuse(&mut self, working: &[DiskId], is_vouched_for: bool) {
+        if is_vouched_for {
+            self.end_waits();
+            self.roster.has_unnamed_loss = false;
+        }
+        let is_out = |it| !working.contains(&it) && (is_vouched_for || self.disks.contains(&it));
+        (self.roster).change(&[Claim::Due, Claim::Unsure], Claim::Excused, is_out);
+    }
+
+    fn end_waits(&mut self) {
         for name in self.awaited.clone() {
             self.take(name);
         }
@@ -149,18 +160,19 @@ impl Header {
     /// The most that it takes when encoded.
     pub fn most_bytes(&self) -> u64 {
         let lists = self.ancestors.len() + self.disks.len() + self.taken.len() + self.awaited.len();
-        64 + 20 * lists as u64 + self.owner.most_bytes()
+        64 + 20 * lists as u64 + self.owner.most_bytes() + self.roster.most_bytes()
     }
 }
 
-fn mark_of(start: StartId) -> Name {
-    Name {
-        disk: start,
-        start: KEEPS_EXPECTATIONS,
-    }
+/// Whether a journal is `earlier`, or what a later start has made of that. A start that is cut short can rename a
+/// journal and not its mark.
+fn continues(ancestors: &[Version], journal: Name, earlier: Name) -> bool {
+    let place = |name: Name| ancestors.iter().position(|it| it.start == name.start);
+    let is_later = || place(earlier).is_some() && place(journal) > place(earlier);
+    journal == earlier || (journal.disk == earlier.disk && is_later())
 }
 
-fn remember<T: PartialEq>(list: &mut Vec<T>, item: T) {
+pub fn remember<T: PartialEq>(list: &mut Vec<T>, item: T) {
     if !list.contains(&item) {
         list.push(item);
         list.drain(..list.len().saturating_sub(MOST_REMEMBERED));
@@ -179,10 +191,6 @@ impl State {
     pub fn covers(&self, other: Version) -> bool {
         let mut known = self.header.ancestors.iter().chain([&self.version]);
         known.any(|version| version.includes(other))
-    }
-
-    pub fn has_kept_expectations(&self) -> bool {
-        self.header.taken.contains(&mark_of(self.version.start))
     }
 
     /// A state ranks at least as high as any that it covers.

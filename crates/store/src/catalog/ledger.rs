@@ -6,7 +6,7 @@ use std::mem::take;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::Ticket;
 
-use crate::catalog::history::{DiskId, Header};
+use crate::catalog::history::{DiskId, Header, Version};
 use crate::catalog::space::Reclaim;
 use crate::catalog::update::Update;
 use crate::catalog::{Catalog, Change};
@@ -81,7 +81,7 @@ impl Ledger {
         self.catalog.apply(change);
     }
 
-    /// Changes the header, and so has every copy start again from a snapshot. No piece is reported until
+    /// Changes the header, and so has every copy start again from a snapshot. No piece or record is reported until
     /// every working copy has that, since a start from one that did not could miss a disk unawares.
     pub fn amend(&mut self, change: impl FnOnce(&mut Header)) {
         let before = self.catalog.header.clone();
@@ -95,6 +95,30 @@ impl Ledger {
             self.count_pieces(self.catalog.next_piece);
             self.unshared_header = Some(self.catalog.version.count);
         }
+    }
+
+    /// Puts a volume's disk on the roster, or renews an entry of an earlier start.
+    pub fn enter(&mut self, volume: VolumeId, path: &str) {
+        let Version { start, count } = self.catalog.version;
+        let since = Version {
+            start,
+            count: count + 1,
+        };
+        let roster = &self.catalog.header.roster;
+        let is_renewed =
+            |disk| (roster.entries.iter()).any(|it| it.disk == disk && it.since.start == start);
+        if let Some(disk) = self.disk_ids[volume]
+            && !(roster.has_in_use(disk, path) && is_renewed(disk))
+        {
+            self.amend(|header| header.roster.enter(disk, path, since));
+        }
+    }
+
+    /// Strikes off the disks that this start has read and no longer uses, since it has all that they do.
+    pub fn strike_off_former(&mut self) {
+        let mut former = self.catalog.header.disks.clone();
+        former.retain(|&disk| !self.disk_ids.contains(&Some(disk)));
+        self.amend(|header| header.roster.strike_off(|it| former.contains(&it)));
     }
 
     /// Notes that every piece with a lower number is indexed, or never will be.
@@ -178,20 +202,23 @@ impl Ledger {
     pub fn synced(&mut self, count: u64) -> Vec<Event> {
         self.changes_synced = self.changes_synced.max(count);
         let mut events = Vec::new();
-        while let Some((_, token)) = self.tokens.pop_front_if(|(awaits, _)| *awaits <= count) {
+        let is_due =
+            |it: &mut (u64, u64)| it.0 <= self.changes_synced && self.unshared_header.is_none();
+        while let Some((_, token)) = self.tokens.pop_front_if(is_due) {
             events.push(Event::Persisted(token));
         }
         events
     }
 
-    /// The pieces that can be reported now that every working copy has the version with `count`.
+    /// What can be reported now that every working copy has the version with `count`.
     pub fn shared(&mut self, count: u64) -> Vec<Event> {
         self.unshared.retain(|_, unshared| *unshared > count);
         self.unshared_header.take_if(|unshared| *unshared <= count);
-        let synced = self.changes_synced;
+        let (mut events, synced) = (self.synced(0), self.changes_synced);
         let is_due = |held: &mut (u64, u64, _)| held.0 <= synced && held.1 <= count;
         let due = self.held_back.extract_if(.., is_due);
-        due.flat_map(|(.., events)| events).collect()
+        events.extend(due.flat_map(|(.., events)| events));
+        events
     }
 
     /// The count of the version that something waits for every working copy to have.

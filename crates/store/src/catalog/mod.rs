@@ -2,10 +2,12 @@
 //! and a recovering one change it through the same [`Catalog::apply`].
 
 pub mod format_3;
+pub mod format_4;
 pub mod history;
 pub mod ledger;
 pub mod owner;
 pub mod records;
+pub mod roster;
 pub mod salvage;
 pub mod space;
 pub mod spare;
@@ -88,12 +90,13 @@ pub enum Change<'a> {
     },
     /// Starts each frame of the journal, with the state that the frame leads to.
     Version(Version),
-    Header(Cow<'a, Header>),
+    Format4Header(Box<format_4::Header>),
     /// Begins, advances or ends the [removal](crate::storage::removal) of the disk with this name.
     Departure {
         disk: String,
         departure: Option<Departure>,
     },
+    Header(Cow<'a, Header>),
 }
 
 impl Change<'_> {
@@ -190,7 +193,10 @@ impl Catalog {
                 self.tombstones.shrink_to(2 * self.tombstones.len());
             }
             // A journal's reader takes these for itself.
-            Change::Format3Version(_) | Change::Version(_) | Change::Header(_) => {}
+            Change::Format3Version(_)
+            | Change::Format4Header(_)
+            | Change::Version(_)
+            | Change::Header(_) => {}
             Change::Move {
                 key,
                 from,

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use super::apply_queued;
 use crate::buffer::BUFFER_BYTES;
-use crate::catalog::history::UNNAMED_DISK;
 use crate::catalog::spare;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::{Context, Error};
@@ -17,7 +16,7 @@ use crate::journal::{Home, Journal};
 use crate::queue::seat::{Part, Seat};
 use crate::random::random;
 use crate::recovery::opening::{self, Files, mark_hold};
-use crate::recovery::plan::{Plan, Purpose, is_restored, plan};
+use crate::recovery::plan::{Plan, Purpose, plan};
 use crate::recovery::returned::News;
 use crate::recovery::survey::Survey;
 use crate::segment::blank::Allowance;
@@ -75,7 +74,15 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     }
     let (copying, in_memory) = (disk.writes_by_copying(), disk.is_memory());
 
-    let mut queue = storage.settle(storage.ledger.lock());
+    if journal.is_ok() {
+        // First, so that it is not excused once it has been entered.
+        storage.queue.lock().seats[volume].faults[Part::Journal as usize] = None;
+    }
+    let (path, mut ledger) = (disk.name(), storage.ledger.lock());
+    if journal.is_ok() {
+        ledger.enter(volume, &path);
+    }
+    let mut queue = storage.settle(ledger);
     queue.commit_within(Duration::ZERO);
     let (now, seat) = (Instant::now(), &mut queue.seats[volume]);
     (seat.mending, seat.mend_at, seat.faults) = (false, None, [None, None]);
@@ -118,10 +125,6 @@ fn read(
     // Ahead of the records, on which the owner may stop at once and start again.
     if header.is_copy && !running.header.is_copy {
         storage.ledger.lock().amend(|header| header.is_copy = true);
-    }
-    if storage.volumes[volume].unread.load(Relaxed) && is_restored(&surveys[0]) {
-        // The start has missed this disk, and what only it had is now lost.
-        (storage.ledger.lock()).amend(|header| header.expect(UNNAMED_DISK));
     }
     let mut news = News::new(opening::holds(surveys[0].files.iter()));
     for tip in tips {
@@ -177,13 +180,9 @@ fn take_up(
         }
     }
     let home = plan.homes.remove(0).expect("it can be read");
-    // The running store has all that it wrote to any other disk in this place.
-    let replaced = ledger.disk_ids[volume].replace(home.name.disk);
-    plan.header.stop_expecting(|disk| Some(disk) == replaced);
-    if storage.volumes.len() > 1 {
-        plan.header.expect(home.name.disk);
-    }
+    ledger.disk_ids[volume] = Some(home.name.disk);
     ledger.amend(|header| *header = plan.header);
+    ledger.strike_off_former();
     storage.post(Vec::from_iter(
         (!spares.is_empty()).then_some(Event::Found(spares)),
     ));

@@ -184,6 +184,12 @@ impl Journal {
         }
     }
 
+    /// Whether its files' names have its disk's ID, which those that it takes over from another lack until it is written.
+    pub fn bears_id(&self) -> bool {
+        let name = stem_of(&self.names[0]).and_then(parse_stem);
+        name.is_some_and(|it| it.disk == self.name.disk)
+    }
+
     fn take_name(&mut self, disk: &dyn Disk) -> io::Result<()> {
         for file in [self.current, 1 - self.current] {
             let name = file_name(&stem(self.name), file);

@@ -7,7 +7,7 @@ use twox_hash::XxHash3_128;
 use zerocopy::IntoBytes;
 
 use crate::buffer::Pool;
-use crate::catalog::history::{Name, State};
+use crate::catalog::history::{Name, State, Version};
 use crate::catalog::{Catalog, Change};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
@@ -26,6 +26,8 @@ pub struct Found {
     pub format_3: Option<format_3::Version>,
     /// A later state was lost.
     pub is_corrupt: bool,
+    /// The latest state that a sound frame past the damage leads to.
+    pub lost: Option<Version>,
     /// Its last frame is unsound, which a crash explains as well as damage does.
     pub is_torn: bool,
     /// The generation that has the state.
@@ -69,7 +71,7 @@ impl Found {
     /// Takes the state of a generation, if that has a sound frame.
     fn read(&mut self, file: &dyn File, pool: &Pool, at: usize, stream: u64) -> Result<(), Error> {
         let (mut state, mut old) = (None::<State>, format_3::Version::of_stream(stream));
-        let name = journal::file_name(&self.stem, at);
+        let (name, mut format_4) = (journal::file_name(&self.stem, at), None);
         let (frames, digest) = walk(file, &name, pool, stream, |change| {
             let is_first = state.is_none();
             match change {
@@ -80,11 +82,15 @@ impl Found {
                 Change::Header(header) => {
                     state.get_or_insert_default().header = header.into_owned()
                 }
+                Change::Format4Header(header) => format_4 = Some(header),
                 Change::Format3Version(version) => old = version,
                 _ => {}
             }
             false
         })?;
+        if let (Some(state), Some(header)) = (&mut state, format_4) {
+            state.header = header.renew(state.version, self.name().map(|it| it.disk));
+        }
         if frames > 0 {
             self.format_3 = state.is_none().then_some(old);
             self.state = state.or_else(|| Some(old.state(digest)));
@@ -102,7 +108,7 @@ impl Found {
     fn look_for_damage(&mut self, file: &dyn File, pool: &Pool) -> io::Result<()> {
         // The walk has read its last frame and what follows that, so these sectors hide no later state.
         let mut scanner = Scanner::new(file, pool).skipping_bad_sectors(true);
-        let read = self.generation;
+        let (read, mut last) = (self.generation, None);
         for offset in (0..file.size()?).step_by(BLOCK) {
             let Some(header) = scanner.header(offset)? else {
                 continue;
@@ -116,6 +122,13 @@ impl Found {
             self.is_torn |= stream >= read.stream && sequence == torn;
             if stream >= read.stream && sequence > torn {
                 (self.is_corrupt, self.last_stream) = (true, self.last_stream.max(stream));
+                let frame = scanner.bytes(offset, header.frame_bytes())?;
+                let first = (header.split(frame)).and_then(|it| postcard::from_bytes(it.1).ok());
+                if let Some(Change::Version(version)) = first
+                    && last < Some((stream, sequence))
+                {
+                    (last, self.lost) = (Some((stream, sequence)), Some(version));
+                }
             }
         }
         self.is_torn &= !self.is_corrupt;
@@ -144,7 +157,7 @@ pub fn find(disk: &dyn Disk, pool: &Pool, stem: &str, files: &[String]) -> Resul
             found.read(&**file, pool, *at, stream)?;
         }
     }
-    for (_, at, file) in &halves {
+    for (_, at, file) in halves.iter().rev() {
         (found.look_for_damage(&**file, pool)).to("read", &journal::file_name(stem, *at))?;
     }
     Ok(found)

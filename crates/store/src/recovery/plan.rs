@@ -4,9 +4,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use crate::catalog::history::{DiskId, Header, Name, StartId, State};
 use crate::catalog::owner;
+use crate::catalog::roster::Claim;
 use crate::error::Error;
 use crate::journal::reached::{self, Mark};
 use crate::journal::replay::Found;
@@ -42,8 +44,6 @@ pub struct Plan<'a> {
     pub homes: Vec<Option<Home>>,
     /// A directory that a tip has used is not at hand, and may have bytes that no journal here knows.
     pub lacks_disk: bool,
-    /// The directories that a tip has used, and whose journals are not at hand.
-    pub unmet: Vec<DiskId>,
     /// More may have happened than the first tip knows, besides the last moments before a crash.
     pub is_doubted: bool,
     /// For the log.
@@ -73,6 +73,12 @@ pub fn plan<'a>(
         header.absorb(tip.state);
     }
 
+    if !tips.is_empty() && !options.last_starts.iter().all(|&it| header.knows(it)) {
+        // A start that no journal here knows may have had an excused disk, and none of the others.
+        (header.roster).change(&[Claim::Excused], Claim::Due, |_| true);
+        header.roster.excused_paths.clear();
+    }
+
     let (mut homes, mut ids) = (Vec::new(), BTreeSet::new());
     for (survey, &unused) in surveys.iter().zip(unused) {
         let kept = own_id(survey).filter(|id| !ids.contains(id));
@@ -81,9 +87,7 @@ pub fn plan<'a>(
         homes.push((survey.is_readable).then(|| home(survey, Name { disk, start })));
     }
     let is_bereft = note_absent_journals(&mut header, surveys, &homes, start);
-    let found = (surveys.iter().flat_map(|it| &it.journals)).filter_map(Found::name);
-    let traced = BTreeSet::from_iter(found.chain(header.awaited.clone()).map(|it| it.disk));
-    header.stop_expecting(|disk| traced.contains(&disk));
+    call_roll(&mut header, surveys, &ids, running);
 
     let used = || tips.iter().flat_map(|tip| &tip.state.header.disks);
     // Format 3 counted its disks and did not name them.
@@ -99,7 +103,6 @@ pub fn plan<'a>(
         || tips.len() > 1
         || !damage.is_empty()
         || surveys.iter().any(has_returned);
-    let unmet = Vec::from_iter(used().copied().filter(|disk| !traced.contains(disk)));
     header.disks.extend(ids);
 
     if let Some(running) = running {
@@ -114,31 +117,81 @@ pub fn plan<'a>(
             it.found.format_3.is_some() || marks.any(|mark| Some(mark.journal.disk) == disk)
         };
         let kept_up = Vec::from_iter(all.iter().copied().filter(is_kept_up));
+        // A copy may stand in for any disk that is not here, which may have taken records while the others were out of use.
         header.is_copy = lacks_original(surveys, &all)
             || lacks_original(surveys, &kept_up)
-            || surveys.iter().any(is_restored);
+            || (!header.is_whole() && surveys.iter().any(is_restored));
         for word in surveys.iter().flat_map(|survey| &survey.words) {
             match word {
                 Restore::Marked => header.is_copy = true,
                 Restore::Accepted => header.accept(),
             }
         }
+        tidy_roster(&mut header, surveys);
     }
     Ok(Plan {
         tips,
         header,
         homes,
         lacks_disk,
-        unmet,
         is_doubted,
         damage,
     })
 }
 
-/// Whether a directory shows that it has gone back. The others may have been out of use while it took its latest records.
-pub fn is_restored(survey: &Survey) -> bool {
+/// Strikes off the disks whose own journals are here under other IDs than these `kept` ones. Notes a loss if a disk
+/// is here and its journal has gone back.
+fn call_roll(
+    header: &mut Header,
+    surveys: &[Survey],
+    kept: &BTreeSet<DiskId>,
+    running: Option<&State>,
+) {
+    let merged = State {
+        version: running.map(|it| it.version).unwrap_or_default(),
+        header: header.clone(),
+    };
+    // A running store has all that any disk which it has read can have.
+    let mut met = header.disks.clone();
+    for survey in surveys {
+        let own = (survey.journals.iter()).filter(|it| is_all_there(survey, it, &merged));
+        met.extend(own.filter_map(Found::name).map(|it| it.disk));
+    }
+    let roster = &mut header.roster;
+    roster.has_unnamed_loss |= kept.difference(&met).any(|&disk| roster.awaits(disk));
+    roster.strike_off(|it| met.contains(&it) && !kept.contains(&it) && !header.disks.contains(&it));
+}
+
+/// Whether a journal is no copy, and the `merged` one has all that it is known to have had.
+fn is_all_there(survey: &Survey, found: &Found, merged: &State) -> bool {
+    let disk = found.name().map(|name| name.disk);
+    let mut marks = (survey.marks.iter()).filter(|it| Some(it.journal.disk) == disk);
+    match &found.state {
+        Some(state) if shows_copy(survey, found, state) => false,
+        // Only a first write that was cut short leaves no sign of any state.
+        None if found.lost.is_none() => !found.is_corrupt && marks.next().is_none(),
+        _ => (marks.map(Mark::version).chain(found.lost)).all(|it| merged.covers(it)),
+    }
+}
+
+/// Whether a directory shows that it has gone back.
+fn is_restored(survey: &Survey) -> bool {
     let mut journals = survey.states().peekable();
     journals.peek().is_some() && journals.all(|it| shows_copy(survey, it.0, it.1))
+}
+
+/// Drops what a start has made pointless.
+fn tidy_roster(header: &mut Header, surveys: &[Survey]) {
+    let roster = &mut header.roster;
+    if surveys.iter().all(|it| it.is_readable) {
+        (roster.entries).retain(|it| it.claim != Claim::Excused);
+    }
+    let is_listed =
+        |path: &String| (surveys.iter()).any(|it| Path::new(&it.directory) == Path::new(path));
+    roster.excused_paths.retain(is_listed);
+    if header.is_copy {
+        roster.change(&[Claim::Unsure], Claim::Due, |_| true);
+    }
 }
 
 /// Whether `all` these journals may be behind what the store last wrote.

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use crate::catalog::history::{DiskId, UNNAMED_DISK};
+use crate::catalog::history::{DiskId, Header};
 use crate::catalog::ledger::Ledger;
 use crate::catalog::{Change, Departure};
 use crate::directory::REMOVED;
@@ -82,8 +82,8 @@ enum Stage {
         told: usize,
         obstacle: Option<Obstacle>,
     },
-    /// Until its directory is closed. That gives the ID which it has lost, if any.
-    Retiring(Receiver<Option<DiskId>>),
+    /// Until its directory is closed.
+    Retiring(Receiver<()>),
     /// Until the other copies of the journal have the version with this count.
     Closing(u64),
     Done,
@@ -276,10 +276,7 @@ pub fn advance(storage: &Arc<Storage>, number: VolumeId) {
         }
         Stage::Retiring(ref closed) => match closed.try_recv() {
             Err(TryRecvError::Empty) if !volume.watch.is_hung() => {}
-            retired => {
-                if let Ok(Some(id)) = retired {
-                    ledger.amend(|header| header.retire(id));
-                }
+            _ => {
                 let now = Instant::now();
                 (queue.seats.iter_mut()).for_each(|seat| seat.catch_up_at = Some(now));
                 leave.stage = Stage::Closing(ledger.catalog.version.count);
@@ -366,7 +363,7 @@ fn let_go(
     number: VolumeId,
     ledger: &mut Ledger,
     queue: &mut Queue,
-) -> Receiver<Option<DiskId>> {
+) -> Receiver<()> {
     let volume = &storage.volumes[number];
     let id = ledger.disk_ids[number].filter(|_| volume.is_up());
     volume.gone.store(true, Relaxed);
@@ -382,11 +379,13 @@ fn let_go(
         storage.post(vec![Event::Lost(lost)]);
     }
     ledger.unjournaled[number] = None;
-    if let Some(read) = ledger.disk_ids[number].take() {
-        ledger.amend(|header| header.stop_expecting(|disk| disk == read));
-    } else if volume.unread.load(Relaxed) {
-        ledger.amend(|header| header.expect(UNNAMED_DISK));
-    }
+    ledger.disk_ids[number] = None;
+    ledger.strike_off_former();
+    ledger.amend(|Header { roster, .. }| {
+        let path = volume.disk.name();
+        roster.has_unnamed_loss |= volume.unread.load(Relaxed) && !roster.excuses(&path);
+        roster.excused_paths.insert(path);
+    });
     record(ledger, volume.disk.name(), Some(Departure::Gone));
     let now = Instant::now();
     (queue.seats.iter_mut()).for_each(|seat| seat.catch_up_at = Some(now));
@@ -397,25 +396,29 @@ fn let_go(
     storage.gauges.run(move || {
         drop(files);
         let volume = &shared.volumes[number];
-        let retired =
-            id.filter(|&id| volume.gone.load(Relaxed) && retire(&*volume.disk, id).is_ok());
+        if let Some(id) = id.filter(|_| volume.gone.load(Relaxed)) {
+            let _ = retire(&*volume.disk, id);
+        }
         // One that hangs stays locked, since its write may yet land.
         if !volume.watch.is_hung() && volume.gone.load(Relaxed) {
             volume.disk.detach();
         }
-        retired
     })
 }
 
-/// Without the format's marker a directory overrules no mount point, and without its marks it gets a new ID
-/// from whichever release uses it again.
+/// Without the format's marker a directory overrules no mount point, and without its marks it vouches for no copy.
 fn retire(disk: &dyn Disk, id: DiskId) -> io::Result<()> {
-    for file in disk.list()? {
-        if file.starts_with(FORMAT_PREFIX) {
-            disk.rename(&file, REMOVED)?;
-        } else if Mark::read(disk, &file)?.is_some_and(|it| it.journal.disk == id) {
-            disk.remove(&file)?;
+    // The fixed mark goes first, since by itself it shows a copy.
+    for is_fixed in [true, false] {
+        for file in disk.list()? {
+            let is_due = |mark: Mark| mark.journal.disk == id && (mark.count == 0) == is_fixed;
+            if file.starts_with(FORMAT_PREFIX) {
+                disk.rename(&file, REMOVED)?;
+            } else if Mark::read(disk, &file)?.is_some_and(is_due) {
+                disk.remove(&file)?;
+            }
         }
+        disk.sync()?;
     }
-    disk.sync()
+    Ok(())
 }

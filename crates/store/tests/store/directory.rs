@@ -422,8 +422,9 @@ fn a_directory_knows_that_its_journal_is_away_until_one_returns_or_is_given_up()
     let run = |directory: &tempfile::TempDir| {
         let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
         host.set("key", Some(b"value"));
+        let awaited = host.store.awaited_journal();
         host.store.close();
-        host.found.moved_journal
+        awaited
     };
     let carry = |from: &tempfile::TempDir, to: &tempfile::TempDir| {
         for name in fs::read_dir(from)

@@ -171,7 +171,9 @@ fn after_a_clean_stop_any_copy_has_every_record_and_damage_is_told() {
         host.set("verdict", Some(b"complete"));
         assert_eq!(host.store.close(), [""; 0]);
         // The last frame of all.
-        disks[left].edit(&disks[left].journals()[0], |bytes| {
+        let generation = |name: &String| disks[left].contents(name)[12];
+        let current = disks[left].journals().into_iter().max_by_key(generation);
+        disks[left].edit(&current.unwrap(), |bytes| {
             let mut blocks = bytes.chunks_mut(BLOCK);
             blocks.rfind(|it| it.starts_with(b"Tagflow")).unwrap()[50] ^= 1;
         });

@@ -17,6 +17,7 @@ mod recent;
 mod removal;
 mod returns;
 mod reuse;
+mod roster;
 mod several;
 mod space;
 mod threads;
@@ -177,7 +178,7 @@ impl Host {
                 Event::Lost(keys) => self.lost.extend(keys),
                 Event::Found(flows) => self.found.flows.extend(flows),
                 Event::Records(records) => self.found.records.extend(records),
-                Event::Accepted => (self.found.is_copy, self.found.moved_journal) = (false, None),
+                Event::Accepted => self.found.is_copy = false,
                 Event::AllRead => self.found.missing_disk = None,
                 Event::Salvaged(_, ranges) => self.salvaged.extend(ranges),
                 Event::Notice(notice) => self.notices.push(notice),

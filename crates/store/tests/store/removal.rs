@@ -383,7 +383,7 @@ fn a_disk_whose_journal_cannot_be_read_is_emptied_when_it_is_given_up() {
     host.store.close();
     assert_eq!(disks[0].journals(), journals);
     let host = open(&disks[1..]);
-    assert_eq!(host.found.moved_journal, None);
+    assert_eq!(host.store.awaited_journal(), None);
     assert_whole(&host, &flows);
 }
 
@@ -391,14 +391,14 @@ fn a_disk_whose_journal_cannot_be_read_is_emptied_when_it_is_given_up() {
 fn a_disk_that_goes_unread_is_missed_until_its_journal_is_given_up() {
     let all = disks::<4>();
     let listed = |at: &[usize]| open(&Vec::from_iter(at.iter().map(|&it| all[it].clone())));
-    let lacks_journal = |at: &[usize]| listed(at).store.lacks_journal();
+    let lacks_journal = |at: &[usize]| listed(at).store.has_lost_journal();
     assert!(!lacks_journal(&[0, 1]));
     assert!(lacks_journal(&[2, 1]) && lacks_journal(&[1]));
     assert!(lacks_journal(&[0, 1]) && !lacks_journal(&[0, 1, 2]));
     let host = listed(&[3, 1]);
-    assert!(host.store.lacks_journal());
+    assert!(host.store.has_lost_journal());
     host.store.give_up_journals();
-    while host.store.lacks_journal() {
+    while host.store.has_lost_journal() {
         std::thread::yield_now();
     }
     host.store.close();
@@ -411,11 +411,11 @@ fn a_disk_that_no_journal_names_is_missed_if_it_is_given_up_unread() {
     open(&disks[1..]).store.close();
     disks[0].state().dead = true;
     let mut host = open(&disks);
-    assert!(host.found.missing_disk.is_some() && !host.store.lacks_journal());
+    assert!(host.found.missing_disk.is_some() && !host.store.has_lost_journal());
     remove(&host, true).unwrap();
     await_removal(&mut host);
     host.store.close();
-    assert!(open(&disks[1..]).store.lacks_journal());
+    assert!(open(&disks[1..]).store.has_lost_journal());
 }
 
 #[test]
@@ -426,7 +426,7 @@ fn a_removed_disk_is_not_missed() {
         remove(&host, gives_up).unwrap();
         await_removal(&mut host);
         host.store.close();
-        assert!(!open(&disks[1..]).store.lacks_journal());
+        assert!(!open(&disks[1..]).store.has_lost_journal());
     }
 }
 
@@ -442,11 +442,10 @@ fn a_removed_disk_is_not_missed_for_one_that_was_away_until_it_is_added() {
     disks[2].state().recover();
     open(&disks[2..]).store.close();
     let host = open(&disks[1..]);
-    assert!(!host.store.lacks_journal());
+    assert!(!host.store.has_lost_journal());
     host.store.close();
     open(&disks).store.close();
-    disks[0].state().dead = true;
-    assert!(open(&disks).store.lacks_journal());
+    assert!(open(&disks[1..]).store.has_lost_journal());
 }
 
 #[test]
@@ -468,5 +467,30 @@ fn a_removal_outlasts_a_start_that_misses_the_disks_which_record_it() {
         eventually("it is known", || removal(&host).is_some());
         disks[0].state().recover();
         await_removal(&mut host);
+    }
+}
+
+#[test]
+fn a_late_disk_that_has_lost_its_journal_is_awaited_or_lost() {
+    let losses: [(fn(&MemoryDisk), _); 2] = [
+        (MemoryDisk::lose_journal, (false, true)),
+        (
+            |disk| disk.edit_journal(|bytes| bytes.fill(0)),
+            (true, false),
+        ),
+    ];
+    for (lose, standing) in losses {
+        let disks = disks::<2>();
+        open(&disks).store.close();
+        lose(&disks[0]);
+        disks[0].state().dead = true;
+        let mut host = open(&disks);
+        disks[0].state().recover();
+        host.wait(|host| host.found.missing_disk.is_none());
+        let store = &host.store;
+        assert_eq!(
+            (store.has_lost_journal(), store.awaited_journal().is_some()),
+            standing
+        );
     }
 }

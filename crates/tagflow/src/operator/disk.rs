@@ -95,7 +95,14 @@ async fn find(client: &Client, directory: &Path) -> Result<Disk> {
 }
 
 async fn remove(client: &Client, directory: &Path, give_up: bool) -> Result<()> {
-    let mut last = find(client, directory).await?;
+    let (found, name) = (find(client, directory).await, directory.to_string_lossy());
+    // The daemon gives such a name to a disk that 0.5.0 had, and whose path it does not know.
+    if found.is_err() && name.starts_with("disk-") {
+        client.remove_disk(&name, give_up).await?;
+        println!("{} is no longer awaited.", plain(&name));
+        return Ok(());
+    }
+    let mut last = found?;
     client.remove_disk(&last.path, give_up).await?;
     let name = plain(&last.path).to_string();
     let (mut changed_at, mut shown_at) = (Instant::now(), Instant::now());

@@ -11,6 +11,8 @@ pub type DiskDoubts = Box<dyn Fn(Ticket) -> Option<(String, String)> + Send>;
 pub struct Disks {
     /// None of them works.
     pub are_broken: bool,
+    /// Those that are missing have no vote that the others lack.
+    pub are_excused: bool,
     pub doubts: Option<DiskDoubts>,
 }
 

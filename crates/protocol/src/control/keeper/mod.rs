@@ -10,6 +10,7 @@
 //! 4. **A register goes only for what stands in its place:** a last record, a tombstone, a mark, or
 //!    a later generation that has its copy.
 
+mod absent;
 mod archive;
 mod by_group;
 mod copy;
