@@ -30,10 +30,8 @@
 
 ## What is left
 
-**An unrecorded read at a receiver that stays cut off until its eviction.** To the steward, it is the same as a dead one. Recording each read before its answer would refuse such reads, and the flows would be deleted all the same. Only waiting would do, at the cost above.
+**An unrecorded read at a receiver that stayed cut off until its eviction** was left too, and is [ended by permits](../lease-permits.md).
 
 **A call at a cut-off host that has none of the flows** (`a_hold_outlasts_a_cut_of_over_a_host_timeout`). Take two runs. In one, that host dies at some time and the owner has gone. In the other, it is cut off at that time and the owner then calls it. Every other host gets the same messages in both, so it deletes in both or in neither. Any host can be that one, so to delete in neither means that no lease lapses while one of 4,000 machines is down. Syncing tells no other host. Refusing is what happens: the call gets no status, no byte and no `held: true`.
 
 **A TCP reader whose connection has broken** [sends what a dead one does](../holds.md#what-cannot-be-mended), so the same argument holds with the client in place of the host. The Python client copies such flows to a file before it yields them.
-
-Members that restart or die in turn still delay a lapse: each may have served a read that it could not tell of.

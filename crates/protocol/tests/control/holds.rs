@@ -103,7 +103,7 @@ fn a_read_that_a_receiver_serves_during_a_long_cut_renews_the_lease() {
 }
 
 #[test]
-fn a_dead_receiver_keeps_the_lease_until_it_restarts_or_is_evicted_or_removed() {
+fn a_dead_receiver_keeps_the_lease_until_its_permit_ends_or_it_restarts_or_is_removed() {
     let ends: [fn(&mut Cluster); 3] = [
         |cluster| cluster.sleep(100 * SECOND),
         |cluster| cluster.boot(11),

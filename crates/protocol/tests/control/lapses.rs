@@ -11,12 +11,21 @@ pub const LEASE: Nanos = 8 * SECOND;
 const END: Nanos = 9 * SECOND;
 
 pub fn complete(hosts: HostId, steward: HostId, receivers: &[HostId]) -> (Cluster, CoflowId) {
+    complete_under(LEASE, hosts, steward, receivers)
+}
+
+pub fn complete_under(
+    lease: Nanos,
+    hosts: HostId,
+    steward: HostId,
+    receivers: &[HostId],
+) -> (Cluster, CoflowId) {
     let mut cluster = Cluster::new(hosts);
     let id = cluster.id();
     let call = Call::Submit {
         whole: Some(shuffle(&[1], receivers)),
         estimate: None,
-        lease_ms: Some(LEASE / MILLISECOND),
+        lease_ms: Some(lease / MILLISECOND),
     };
     cluster.ok(steward, id, call);
     cluster.ok(steward, id, Call::Wait);
@@ -61,7 +70,7 @@ fn a_read_during_the_roll_call_is_served_if_its_host_reaches_the_steward() {
 }
 
 #[test]
-fn reads_need_no_keeper_again_once_a_roll_call_has_come_to_nothing() {
+fn after_a_roll_call_that_came_to_nothing_only_the_first_read_needs_the_keepers() {
     let upsets: [fn(&mut Cluster, CoflowId); 4] = [
         |cluster, id| _ = cluster.ok(5, id, Call::Status),
         |cluster, _| cluster.kill(0),
@@ -73,7 +82,9 @@ fn reads_need_no_keeper_again_once_a_roll_call_has_come_to_nothing() {
         cluster.sleep(END + 25 * MILLISECOND);
         upset(&mut cluster, id);
         cluster.sleep(LEASE);
+        assert!(is_served(&mut cluster, id), "upset {number}");
         cut_off(&mut cluster, 2);
+        cluster.sleep(LEASE);
         assert!(is_served(&mut cluster, id), "upset {number}");
     }
 }
@@ -99,9 +110,9 @@ fn in_a_large_cluster_a_lapse_asks_no_bystander_and_waits_for_their_calls() {
     }
 }
 
-/// Has a receiver fail at every `gap`, for five minutes.
+/// Has a receiver fail at every `gap`, for seven minutes. A lapse waits five for a permit, and one for hosts that are not asked.
 fn assert_lapses_among(gap: Nanos, fault: fn(&mut Cluster, HostId)) {
-    let receivers = Vec::from_iter(2..2 + 1 + (300 * SECOND / gap) as HostId);
+    let receivers = Vec::from_iter(2..2 + 1 + (420 * SECOND / gap) as HostId);
     let (mut cluster, _) = complete(100, 0, &receivers);
     cluster.sleep(LEASE - SECOND);
     for &host in &receivers[1..] {
@@ -112,13 +123,11 @@ fn assert_lapses_among(gap: Nanos, fault: fn(&mut Cluster, HostId)) {
 }
 
 #[test]
-#[should_panic(expected = "it has not lapsed")] // Expected to fail
 fn a_lease_lapses_while_its_receivers_restart_in_turn() {
     assert_lapses_among(6 * SECOND, Cluster::boot);
 }
 
 #[test]
-#[should_panic(expected = "it has not lapsed")] // Expected to fail
-fn so_it_does_while_they_die_in_turn() {
+fn a_lease_lapses_while_its_receivers_die_in_turn() {
     assert_lapses_among(30 * SECOND, Cluster::kill);
 }

@@ -146,13 +146,14 @@ fn a_read_renews_the_lease_though_its_host_stops_before_it_says_so() {
         }
         cluster.sleep(LEASE - SECOND);
         assert_eq!(cluster.stored_bytes(3), FLOW_BYTES);
-        cluster.sleep(LEASE / 6);
+        // A silent receiver may go on serving for a lease.
+        cluster.sleep(LEASE / 6 + if returns { 0 } else { LEASE });
         assert_eq!(cluster.stored_bytes(3), 0);
     }
 }
 
 #[test]
-fn so_does_a_read_at_a_host_that_is_cut_off_until_it_restarts() {
+fn a_read_at_a_host_that_is_cut_off_until_it_restarts_renews_the_lease() {
     let mut cluster = Cluster::new(12);
     for id in [(); 10].map(|()| cluster.id()) {
         cluster.ok(0, id, leased(48_000));
@@ -576,7 +577,7 @@ fn a_lease_starts_when_its_answer_has_come_through_a_backlog() {
 }
 
 #[test]
-fn a_reader_that_is_cut_off_keeps_the_lease_until_its_host_is_evicted() {
+fn a_reader_that_is_cut_off_keeps_the_lease_for_the_eviction_time() {
     for (seconds, left) in [
         (3, FLOW_BYTES),
         (50, FLOW_BYTES),
@@ -730,9 +731,9 @@ fn a_read_that_begins_while_the_roll_call_waits_for_a_dead_host_keeps_the_lease(
         cluster.sleep(28 * SECOND);
         cluster.kill(dead);
         cluster.sleep(47 * SECOND);
-        cut_off(&mut cluster, 2);
         let read = cluster.call(2, id, locate(0, 0));
         assert!(matches!(read, Response::Located { .. }), "{read:?}");
+        cut_off(&mut cluster, 2);
         let hold = cluster.start(2, id, Call::Hold);
         cluster.sleep(25 * SECOND);
         cluster.network.cuts.clear();

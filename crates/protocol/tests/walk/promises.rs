@@ -133,7 +133,7 @@ impl World {
                 self.c.list = (0..3).collect();
                 self.c.propose(Change::Leave(R));
             }
-            // A receiver or holder that is still down is awaited until its eviction.
+            // A receiver or holder that is still down is awaited for its permit, which lasts the eviction time.
             let chain = self.c.hosts[&0].chain();
             let is_down = |host| !self.c.hosts.contains_key(&host) && chain.is_active(host);
             if (R..STEWARD).any(is_down) {

@@ -80,6 +80,18 @@ impl Holds {
         holding.map(|(_, hold)| &hold.caller)
     }
 
+    /// Whether every steward waits for this host, and will hear of the hold again before it ends.
+    pub fn has_recorded(&self, id: CoflowId) -> bool {
+        (self.of(id)).any(|(_, it)| it.is_recorded && it.stage == Stage::Holding)
+    }
+
+    /// A steward that has this host's answer no longer waits for it.
+    pub fn doubt_spent(&mut self, id: CoflowId) {
+        for (_, hold) in self.all.range_mut((id, 0)..=(id, RequestId::MAX)) {
+            hold.is_recorded &= hold.stage == Stage::Holding;
+        }
+    }
+
     fn shared_by(&self, id: CoflowId, caller: &Caller) -> Option<(&HoldId, &Hold)> {
         (self.of(id)).find(|(_, hold)| hold.caller == *caller && hold.stage != Stage::Ending)
     }

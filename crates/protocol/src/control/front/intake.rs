@@ -30,6 +30,7 @@ impl Control {
         let free = matches!(
             call,
             Call::Hold
+                | Call::ReadOn
                 | Call::Borrow { .. }
                 | Call::Spend(_)
                 | Call::Announce
@@ -41,6 +42,10 @@ impl Control {
         self.cx
             .open_request(request, (!free).then_some(&caller.tenant));
         let now = self.cx.now();
+        let is_held = self.front.holds.has_recorded(id);
+        if is_held {
+            self.members.note_renewal(&self.cx, id, now);
+        }
         let waiter = |wait_ms| Origin::Waiter(request, now + wait_ms * MILLISECOND);
         let (call, origin, watch) = match call {
             Call::Borrow { flows, in_order } => {
@@ -48,7 +53,10 @@ impl Control {
             }
             Call::Spend(flows) => return self.spend_loan(&caller, flows),
             Call::Hold => return self.start_hold(request, id, caller),
-            Call::Renew if let Some(hold) = self.unrecorded_hold(id, &caller) => {
+            Call::ReadOn if is_held || self.members.may_read_on(now, id) => {
+                return self.cx.reply(request, Response::Renewed);
+            }
+            Call::Renew | Call::ReadOn if let Some(hold) = self.unrecorded_hold(id, &caller) => {
                 return self.record_hold(hold, request);
             }
             Call::Renew if self.members.renew_here(&mut self.cx, &caller, id) => {
@@ -56,7 +64,7 @@ impl Control {
             }
             Call::Announce => {
                 self.front.announced.insert(request, (id, caller));
-                return self.renew_here_for_announced(id);
+                return;
             }
             Call::Look(flows) => {
                 let sights = self.members.look(&mut self.cx, net, &caller, id, &flows);
@@ -220,7 +228,7 @@ impl Control {
             Call::Follow(following) => Op::Follow(following),
             Call::Partitions(query) => Op::Partitions(query),
             Call::Seal => Op::Seal,
-            Call::Renew => Op::Renew,
+            Call::Renew | Call::ReadOn => Op::Renew,
             Call::Status => Op::Status,
             Call::Wait => Op::Wait,
             Call::Watch(known) => Op::Watch(known),

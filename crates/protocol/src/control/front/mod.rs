@@ -41,7 +41,7 @@ enum Origin {
     /// A client that also wants the verdict, if it comes by this time.
     Waiter(RequestId, Nanos),
     /// A reader, and those parked behind it.
-    Reader(RequestId),
+    Reader(RequestId, FlowId),
     Member(Ticket),
     Lease(Ticket),
     Hold(HoldId),
@@ -64,10 +64,19 @@ struct Pending {
     via: Option<Ballot>,
     avoid: Option<Ballot>,
     hops: u32,
+    /// Unless this host has since given up its permits.
+    began: Option<Nanos>,
     deadline: Nanos,
 }
 
 impl Pending {
+    /// Whether its status shows that a steward which still led has renewed the lease.
+    fn earns_permit(&self) -> bool {
+        let is_written =
+            matches!(self.op, Op::Locate(_, standing, None) if standing != Standing::Receives);
+        (is_written || matches!(self.op, Op::Renew)) && !self.caller.waits_idly
+    }
+
     /// When its client stops waiting for the verdict, if that is what it now does.
     fn waits_until(&self) -> Option<Nanos> {
         match (self.origin, &self.op) {
@@ -149,7 +158,7 @@ impl Front {
         let reads = self
             .calls
             .values()
-            .filter(|call| matches!(call.origin, Origin::Reader(_)));
+            .filter(|call| matches!(call.origin, Origin::Reader(..)));
         let mut ids: Vec<_> = reads.map(|call| call.id).collect();
         ids.sort_unstable();
         assert!(
@@ -199,13 +208,18 @@ impl Control {
         {
             self.members.release_unknown(&mut self.cx, net, call.id);
         }
+        if matches!(&response, Response::Status(it) if !it.released)
+            && let Some(began) = call.began.filter(|_| call.earns_permit())
+        {
+            self.members.note_renewal(&self.cx, call.id, began);
+        }
         match (call.origin, response) {
             (Origin::Client(request), response) => self.cx.reply(request, response),
             (Origin::Waiter(request, until), response) => {
                 self.end_step(*call, (request, until), response)
             }
-            (Origin::Reader(request), response) => {
-                self.end_read(net, (number, call), request, response)
+            (Origin::Reader(request, flow), response) => {
+                self.end_read(net, (number, call), (request, flow), response)
             }
             (Origin::Member(ticket), Response::Error(error)) => {
                 self.members

@@ -30,11 +30,22 @@ impl Control {
 
     /// All that would renew the lease goes ahead of the answer.
     fn answer_roll_call(&mut self, id: CoflowId, term: Ballot) {
+        self.give_up_permits(id);
         for ticket in self.members.start_owed_renewals(id) {
             self.renew(id, ticket);
         }
         self.redirect_calls(id, term);
         self.renew_for_calls(id, term.host);
-        self.cx.send(term.host, Message::Present(id, term));
+        let uptime = self.cx.now() - self.cx.link().born_at;
+        self.cx.send(term.host, Message::Present(id, term, uptime));
+    }
+
+    /// The next read must renew the lease, and the answer to no earlier call will do for that.
+    fn give_up_permits(&mut self, id: CoflowId) {
+        self.members.give_up_permits(id);
+        self.front.holds.doubt_spent(id);
+        for (_, number) in self.front.numbers.range((id, 0)..=(id, u64::MAX)) {
+            (self.front.calls.entry(*number)).and_modify(|call| call.began = None);
+        }
     }
 }

@@ -6,6 +6,7 @@ use super::{Origin, Pending, Reader};
 use crate::control::Control;
 use crate::control::context::Clients;
 use crate::control::message::{Op, Standing};
+use crate::control::record;
 use crate::request::{Caller, Code, Error, RequestId, Response};
 use crate::transport::Port;
 use crate::{CoflowId, FlowId};
@@ -39,12 +40,15 @@ impl Control {
             });
         } else {
             self.front.parked.insert(id, VecDeque::new());
-            self.start_call(
-                id,
-                caller,
-                Op::Locate(flow, standing, None),
-                Origin::Reader(request),
-            );
+            let op = self.question_for(id, &caller, flow, standing);
+            self.start_call(id, caller, op, Origin::Reader(request, flow));
+        }
+    }
+
+    fn question_for(&self, id: CoflowId, caller: &Caller, flow: FlowId, standing: Standing) -> Op {
+        match self.members.need_permit(self.cx.now(), caller, id, flow) {
+            true => Op::Renew,
+            false => Op::Locate(flow, standing, None),
         }
     }
 
@@ -69,13 +73,16 @@ impl Control {
         &mut self,
         net: &mut Port,
         (number, mut call): (u64, Box<Pending>),
-        request: RequestId,
+        (request, flow): (RequestId, FlowId),
         response: Response,
     ) {
         let id = call.id;
+        let response = match response {
+            Response::Status(status) if status.released => Response::Error(record::released()),
+            response => response,
+        };
         let unavailable = matches!(&response, Response::Error(e) if e.code == Code::Unavailable);
-        let is_early =
-            matches!(call.op, Op::Locate(flow, ..) if self.members.awaits_share_for(id, flow));
+        let is_early = self.members.awaits_share_for(id, flow);
         if is_early
             && matches!(&response, Response::Error(e) if matches!(e.code, Code::WrongHost | Code::Conflict))
         {
@@ -84,18 +91,24 @@ impl Control {
             self.cx.reply(request, Response::Error(error));
         } else if let Response::Error(error) = &response {
             // A failed coflow's share may have come meanwhile, and revived a former copy.
-            let is_taken = matches!(call.op, Op::Locate(flow, ..) if error.code == Code::WrongHost
-                && (self.try_read(net, request, id, &call.caller, flow).is_none()
-                    || self.borrow_for(request, &call.caller, flow)));
+            let is_taken = error.code == Code::WrongHost
+                && (self
+                    .try_read(net, request, id, &call.caller, flow)
+                    .is_none()
+                    || self.borrow_for(request, &call.caller, flow));
             if !is_taken {
                 self.cx.reply(request, response.clone());
             }
-        } else if let Op::Locate(flow, ..) = call.op
-            && let Some(standing) = self.try_read(net, request, id, &call.caller, flow)
+        } else if let Some(standing) = self.try_read(net, request, id, &call.caller, flow)
             && !(standing == Standing::Lacks && self.borrow_for(request, &call.caller, flow))
         {
-            // The steward's word did not reach the member, which follows another term.
-            (call.op, call.target) = (Op::Locate(flow, Standing::Outside, None), None);
+            let standing = match call.op {
+                Op::Renew => standing,
+                // The steward's word did not reach the member, which follows another term.
+                _ => Standing::Outside,
+            };
+            (call.op, call.target) = (self.question_for(id, &call.caller, flow, standing), None);
+            call.began = Some(self.cx.now());
             self.front.insert(number, call);
             return self.retry_call(number);
         }

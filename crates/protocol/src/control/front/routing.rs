@@ -41,6 +41,7 @@ impl Control {
             via: self.members.steward_of(id),
             avoid: None,
             hops: 0,
+            began: Some(self.cx.now()),
             deadline: 0,
         };
         pending.renew_deadline(&self.cx);
@@ -185,16 +186,6 @@ impl Control {
                 cut: None,
             };
             self.cx.send(steward, Message::Ask(id, ask));
-        }
-    }
-
-    /// A steward's own host answers no roll call, and all its other calls reach the steward at once.
-    pub(in crate::control) fn renew_here_for_announced(&mut self, id: CoflowId) {
-        if self.stewards.contains_key(&id)
-            && (self.front.announced.values().any(|it| it.0 == id)
-                || self.front.holds.callers(id).next().is_some())
-        {
-            self.renew_for_calls(id, self.cx.host());
         }
     }
 

@@ -306,7 +306,7 @@ impl Members {
         let must_borrow = |it: &Member| may_borrow && it.sends_on(cx, flow);
         let ready = self
             .of(id)
-            .filter(|member| receives(member) && !member.lease.bars_reads())
+            .filter(|member| receives(member) && !member.needs_permit(cx.now(), caller))
             .filter(|member| !member.turns_away(flow))
             .filter(|member| !must_borrow(member) && member.admission.key().is_some())
             // It may hold the flow's lot and a retired copy, or have borrowed the flow.
@@ -317,7 +317,7 @@ impl Members {
                 Tie::Unbriefed { .. } => Standing::Outside,
                 _ if member.turns_away(flow) => Standing::Lacks,
                 _ if receives(&member) && must_borrow(member) => Standing::Lacks,
-                _ if receives(&member) && !member.lease.bars_reads() => Standing::Receives,
+                _ if receives(&member) => Standing::Receives,
                 _ => Standing::Joined,
             };
             return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));

@@ -94,9 +94,6 @@ pub enum Order {
         /// As [`Brief::kept`].
         #[n(1)]
         kept: bool,
-        /// The lease may lapse at any moment, so a read must first renew it.
-        #[n(2)]
-        is_closing: bool,
     },
     #[n(3)]
     Decided(#[n(0)] Decision),

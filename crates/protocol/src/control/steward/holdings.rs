@@ -1,5 +1,7 @@
 //! Writes the changes to who holds the coflow's lots: those that the crew wants, and a client's.
 
+use std::collections::BTreeSet;
+
 use super::Steward;
 use super::receivers::Receivers;
 use crate::control::config::MAX_REROUTES;
@@ -13,6 +15,13 @@ use crate::request::{Code, Error};
 use crate::{FlowId, HostId, Ticket};
 
 impl Record {
+    /// Under a lease that deletes, the hosts that would cease to have any copy.
+    fn hosts_dropped_by(&self, next: &Holdings) -> BTreeSet<HostId> {
+        let hosts = |it: &Holdings| BTreeSet::from_iter(it.copies.iter().map(|copy| copy.host));
+        let last = self.holdings.as_ref().filter(|_| !self.lease.keeps_flows());
+        last.map_or_else(BTreeSet::new, |last| &hosts(last) - &hosts(next))
+    }
+
     /// A verdict has just been set, which drops no copy. `complete` has counted every second copy of its lots. One
     /// that was handed over has yet to show the verdict's sum.
     pub(super) fn settle_copies(&mut self) {
@@ -57,7 +66,23 @@ impl Steward {
     }
 
     fn write_holdings(&mut self, holdings: Holdings) {
-        self.change(|record| record.holdings = Some(Box::new(holdings)));
+        let dropped = self
+            .term
+            .value
+            .iter()
+            .flat_map(|it| it.hosts_dropped_by(&holdings));
+        let has_nothing = |host| {
+            self.crew
+                .as_ref()
+                .is_some_and(|it| it.has_only_empty_copies(host))
+        };
+        let formers = Vec::from_iter(dropped.filter(|&it| !has_nothing(it)));
+        self.change(|record| {
+            for host in formers {
+                record.former_holders.get_or_insert_default().insert(host);
+            }
+            record.holdings = Some(Box::new(holdings));
+        });
         if let Some(crew) = &mut self.crew {
             crew.await_holdings(self.term.latest_write());
         }

@@ -1,5 +1,10 @@
 //! When a coflow's lease runs out. It counts only time in which its steward could have heard the
 //! owner, so a pause of the steward, a lack of keepers or a backlog lapses nothing.
+//!
+//! **No flow is deleted sooner than a lease after a call that was answered.** Only reads are answered without the steward.
+//! A holder does that under a *permit*, which lasts a [fixed span](permit_span) from a renewal that this or an
+//! earlier term has had. So the lease lapses once each holder has given its permit up in a roll call, or that span
+//! and a lease have passed.
 
 use std::collections::BTreeMap;
 
@@ -7,10 +12,10 @@ use super::Steward;
 use super::calls::Hold;
 use super::crew::Crew;
 use super::holds::Review;
-use super::roll_call::{RollCall, has_hold, is_gone, time_for_unasked};
+use super::roll_call::{Claims, RollCall, has_hold, is_gone, may_serve_reads, time_for_unasked};
 use super::term::Term;
 use crate::control::context::Context;
-use crate::control::record::{Record, renewal_period};
+use crate::control::record::{Record, permit_span, renewal_period};
 use crate::control::register::Ballot;
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -25,6 +30,9 @@ const PATIENCES_TO_BE_FOUND: u64 = 6;
 
 #[derive(Default)]
 pub struct Lease {
+    /// No permit is from a later time.
+    renewed_at: Nanos,
+    /// No earlier than that.
     began: Nanos,
     looked_at: Nanos,
     /// How long the next roll call may take, since the last was late. So steady delay ends no
@@ -60,6 +68,12 @@ impl Lease {
     /// Starts it afresh.
     pub fn renew(&mut self, now: Nanos) {
         (self.began, self.looked_at, self.excused) = (now, now, 0);
+        self.renewed_at = now;
+    }
+
+    fn permits_end(&self, cx: &Context, term: &Term) -> Nanos {
+        let ms = term.value.as_ref().map_or(0, |it| it.lease.shortest_ms());
+        self.renewed_at + permit_span(cx.config(), ms)
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, term: &Term, peer: HostId) {
@@ -84,17 +98,17 @@ impl Lease {
     }
 
     fn end_roll_call(&mut self, cx: &mut Context) {
-        if let Some(mut roll_call) = self.roll_call.take() {
-            roll_call.give_up(cx, |_| true);
+        if let Some(roll_call) = self.roll_call.take() {
+            roll_call.end(cx);
         }
     }
 
-    /// It lapses only on a roll call that began after its end, and that was answered promptly and lately.
+    /// It lapses only on a roll call that began after its end, and that was answered promptly.
     fn has_lapsed(
         &mut self,
         cx: &mut Context,
         id: CoflowId,
-        (term, crew): (&mut Term, &mut Crew),
+        (term, crew): (&mut Term, &Crew),
         length: Nanos,
     ) -> bool {
         let (now, stretch) = (cx.now(), last_stretch(cx, length));
@@ -102,21 +116,19 @@ impl Lease {
             (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host)));
         }
         let counts = self.is_closing(length);
-        if let Some(roll_call) = &mut self.roll_call
-            && let Some(took) = roll_call.took(cx, term, crew)
-        {
-            let slack = slack(cx, stretch);
-            if !counts {
-                self.end_roll_call(cx);
-            } else if took > slack.max(self.excused) || !term.hears_quorum(cx) {
-                self.end_roll_call(cx);
+        let reads_until = self.permits_end(cx, term) + length;
+        let claims = Claims {
+            term,
+            crew,
+            reads_until,
+        };
+        if let Some(took) = self.roll_call.as_mut().and_then(|it| it.took(cx, claims)) {
+            self.end_roll_call(cx);
+            if counts && took <= slack(cx, stretch).max(self.excused) && term.hears_quorum(cx) {
+                return true;
+            } else if counts {
                 (self.began, self.looked_at) = (now, now);
                 self.excused = self.excused.max(2 * took);
-            } else if roll_call.is_recent(now, slack) && crew.is_closing() {
-                self.end_roll_call(cx);
-                return true;
-            } else {
-                roll_call.repeat(cx, term, crew, took);
             }
         }
         let due = self.next_look(cx, length);
@@ -145,13 +157,6 @@ impl Lease {
         (self.roll_call.as_ref()).is_some_and(|it| self.began + length <= it.began)
     }
 
-    /// Whether it may yet lapse on the answers that have been asked for.
-    fn rests_on_answers(&self, cx: &Context, length: Nanos) -> bool {
-        let slack = slack(cx, last_stretch(cx, length));
-        self.is_closing(length)
-            && (self.roll_call.as_ref()).is_some_and(|it| it.is_recent(cx.now(), slack))
-    }
-
     fn next_look(&self, cx: &Context, length: Nanos) -> Nanos {
         let (end, stretch) = (self.began + length, last_stretch(cx, length));
         if self.looked_at + stretch < end {
@@ -159,9 +164,7 @@ impl Lease {
         } else if self.looked_at < end {
             end.min(self.looked_at + stretch / STEPS)
         } else {
-            let answers_due = self.roll_call.as_ref().map(|it| it.earliest_end());
-            (answers_due.filter(|&at| self.looked_at < at))
-                .unwrap_or(self.looked_at + cx.link().patience())
+            self.looked_at + cx.link().patience()
         }
     }
 }
@@ -182,19 +185,9 @@ fn is_prompt(cx: &mut Context, term: &Term, slack: Nanos) -> bool {
 }
 
 impl Steward {
-    /// Receivers that wait for the outcome of a roll call go on waiting if it is a release.
     pub(super) fn review_lease(&mut self, cx: &mut Context) {
         self.review_holds(cx);
         self.end_if_abandoned(cx);
-        let is_released = self.term.value.as_ref().is_some_and(|it| it.released);
-        let is_closing =
-            (self.lease_length(cx)).is_some_and(|it| self.lease.rests_on_answers(cx, it));
-        if !is_released
-            && !is_closing
-            && let (Some(crew), Some(record)) = (&mut self.crew, &self.term.chosen.value)
-        {
-            crew.set_closing(cx, record, false);
-        }
     }
 
     fn lease_length(&self, cx: &Context) -> Option<Nanos> {
@@ -216,13 +209,11 @@ impl Steward {
                 (self.lease.callers).edit(|all| all.insert(held.from, position));
             }
         }
-        // A member that needs its share again may have forgotten a read.
-        let is_renewed = (self.held.iter()).any(|it| it.renews || matches!(it.hold, Hold::Rejoin));
+        let is_renewed = self.held.iter().any(|it| it.renews);
         // A term that takes over gathers its crew once its first write is chosen.
         let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(length);
-        let is_found =
-            |crew: &&mut Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
-        let Some(crew) = self.crew.as_mut().filter(is_found).filter(|_| !is_renewed) else {
+        let is_found = |crew: &&Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
+        let Some(crew) = self.crew.as_ref().filter(is_found).filter(|_| !is_renewed) else {
             return self.lease.renew(cx.now());
         };
         if (self.lease).has_lapsed(cx, self.id, (&mut self.term, crew), length) {
@@ -240,10 +231,20 @@ impl Steward {
         Some((self.lease.review.as_ref()).map_or(look, |it| it.due.min(look)))
     }
 
-    /// A host has answered the roll call of this term.
-    pub fn on_present(&mut self, cx: &mut Context, host: HostId, term: Ballot) {
-        let is_ours = term == self.ballot();
-        if let Some(roll_call) = self.lease.roll_call.as_mut().filter(|_| is_ours) {
+    /// A host has answered a roll call, and has run for so long.
+    pub fn on_present(&mut self, cx: &mut Context, host: HostId, term: Ballot, uptime: Nanos) {
+        if term != self.ballot() {
+            return;
+        }
+        let lease = &mut self.lease;
+        // Its last boot may have served a read that it never told of.
+        if (self.crew.as_ref()).is_some_and(|it| may_serve_reads(&self.term, it, host)) {
+            let read_at = lease
+                .permits_end(cx, &self.term)
+                .min(cx.now().saturating_sub(uptime));
+            lease.began = lease.began.max(read_at);
+        }
+        if let Some(roll_call) = &mut lease.roll_call {
             roll_call.on_answer(cx, host);
         }
     }

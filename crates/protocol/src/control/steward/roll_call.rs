@@ -2,11 +2,10 @@
 //! own hosts. A host renews for the calls that it has, ahead of its answer. The owner may call at any other
 //! host too, and **each of those is either asked, or given a host timeout** for its calls to arrive.
 //!
-//! A member serves reads without the steward, so its answer must also be recent, and it serves none
-//! by itself while that is so.
+//! A host's answer gives up its [permit](super::lease) to serve reads, so it stays true however long the others take.
 //!
-//! **A host with a recorded hold is waited for until it answers or has left the cluster.** One that
-//! may serve reads is waited for until its eviction, if the lapse would delete flows.
+//! **A host with a recorded hold is waited for until it answers or has left the cluster.** So is one that may have
+//! a permit, until a lease has passed since that ran out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,27 +45,48 @@ pub fn has_hold(term: &Term, host: HostId) -> bool {
     term.value.as_ref().is_some_and(|it| it.is_held_at(host))
 }
 
-/// Whether to do without the host's answer.
-fn is_excused(cx: &Context, term: &Term, crew: &Crew, host: HostId) -> bool {
-    let deletes = term.value.as_deref().is_some_and(Record::lapse_deletes);
-    let holds = || has_hold(term, host) && cx.chain().is_peer(host);
-    let serves = || deletes && cx.chain().is_active(host) && crew.may_serve_reads(host);
-    is_gone(cx, host) && !holds() && !serves()
+pub fn may_serve_reads(term: &Term, crew: &Crew, host: HostId) -> bool {
+    let formers = term
+        .value
+        .as_ref()
+        .and_then(|it| it.former_holders.as_ref());
+    // Such a record may not name all the holders.
+    let has_gone_back = term.value.as_deref().is_some_and(Record::has_gone_back);
+    has_gone_back || crew.may_serve_reads(host) || formers.is_some_and(|it| it.contains(&host))
+}
+
+/// What says whom a roll call must wait for.
+#[derive(Clone, Copy)]
+pub struct Claims<'a> {
+    pub term: &'a Term,
+    pub crew: &'a Crew,
+    /// Until then, a read under a permit may be less than a lease old.
+    pub reads_until: Nanos,
+}
+
+impl Claims<'_> {
+    /// Whether flows could be deleted under a reader, if the lease lapsed without this host's answer.
+    fn has_any(self, cx: &Context, host: HostId) -> bool {
+        let deletes = self
+            .term
+            .value
+            .as_deref()
+            .is_some_and(Record::lapse_deletes);
+        let serves = || cx.now() < self.reads_until && may_serve_reads(self.term, self.crew, host);
+        cx.chain().is_peer(host) && (has_hold(self.term, host) || (deletes && serves()))
+    }
 }
 
 pub struct RollCall {
     id: CoflowId,
-    /// When its latest round did.
     pub began: Nanos,
     /// When the latest answer came.
     heard_at: Nanos,
     /// Until it is chosen.
     write: Option<u32>,
-    /// Each with whether it was asked again after a reset. Their links are watched, so that none is
+    /// Each with how often its link has been reset since. Those links are watched, so that none is
     /// forgotten with the question in it, and one that is lost is not waited for twice.
-    awaited: BTreeMap<HostId, bool>,
-    /// In a round of the members alone, how long it may take, since they were slow in the last.
-    excused: Option<Nanos>,
+    awaited: BTreeMap<HostId, u32>,
 }
 
 impl RollCall {
@@ -75,62 +95,35 @@ impl RollCall {
         cx: &mut Context,
         id: CoflowId,
         term: &mut Term,
-        crew: &mut Crew,
+        crew: &Crew,
     ) -> Option<Box<Self>> {
-        let mut roll_call = Self {
-            id,
-            began: 0,
-            heard_at: 0,
-            write: None,
-            awaited: BTreeMap::new(),
-            excused: None,
-        };
-        let hosts = match asks_all(cx) {
-            true => cx.chain().peers().collect(),
-            false => {
-                let holding = term.value.iter().flat_map(|it| it.hosts_with_holds());
-                Vec::from_iter(BTreeSet::from_iter(holding.chain(crew.hosts_to_ask())))
-            }
-        };
-        (roll_call.begin_round(cx, term, crew, &hosts)).then(|| Box::new(roll_call))
-    }
-
-    /// Asks the members again, if it is this host's turn. At any other host a call succeeds only
-    /// through the steward, so no trouble there can draw the roll call out any further.
-    pub fn repeat(&mut self, cx: &mut Context, term: &mut Term, crew: &mut Crew, took: Nanos) {
-        let members = crew.hosts_to_ask();
-        if self.begin_round(cx, term, crew, &members) {
-            self.give_up(cx, |host| members.binary_search(&host).is_err());
-            self.excused = Some(self.excused.map_or(0, |before| before.max(2 * took)));
+        let mut hosts = BTreeSet::from([cx.host()]);
+        if asks_all(cx) {
+            hosts.extend(cx.chain().peers());
+        } else if let Some(record) = &term.value {
+            hosts.extend(record.hosts_with_holds().chain(crew.hosts_to_ask()));
+            hosts.extend(record.former_holders.iter().flatten());
         }
-    }
-
-    fn begin_round(
-        &mut self,
-        cx: &mut Context,
-        term: &mut Term,
-        crew: &mut Crew,
-        hosts: &[HostId],
-    ) -> bool {
         let now = cx.now();
         let (turns, pace) = cx.turns();
-        let record = term.chosen.value.as_deref();
-        let Some(record) = record.filter(|_| turns.take_roll_call(now, pace, hosts.len())) else {
-            return false;
-        };
-        crew.set_closing(cx, record, true);
-        (self.began, self.heard_at, self.write) = (now, now, Some(term.touch()));
-        // This one gets no answer. It has this host renew for calls that are not yet parsed.
-        cx.send(cx.host(), Message::Check(self.id, term.ballot()));
-        for &host in hosts {
-            // Only one that is gone is left from the last round, and it still has that question.
-            if host != cx.host() && !is_excused(cx, term, crew, host) {
-                self.awaited.insert(host, false);
-                cx.rewatch(None, Some(host), Watch::Loose);
-                cx.send(host, Message::RollCall(self.id, term.ballot()));
-            }
+        turns.take_roll_call(now, pace, hosts.len()).then_some(())?;
+        hosts.retain(|&it| {
+            it == cx.host()
+                || !is_gone(cx, it)
+                || has_hold(term, it)
+                || may_serve_reads(term, crew, it)
+        });
+        for &host in &hosts {
+            cx.rewatch(None, Some(host), Watch::Loose);
+            cx.send(host, Message::RollCall(id, term.ballot()));
         }
-        true
+        Some(Box::new(Self {
+            id,
+            began: now,
+            heard_at: now,
+            write: Some(term.touch()),
+            awaited: hosts.into_iter().map(|it| (it, 0)).collect(),
+        }))
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, host: HostId) {
@@ -140,49 +133,37 @@ impl RollCall {
         }
     }
 
-    /// The question or its answer may be lost. A host that never stays up for long enough to answer
-    /// is never silent for long either, but gets no more time than one that is.
+    /// The question or its answer may be lost.
     pub fn on_reset(&mut self, cx: &mut Context, term: &Term, host: HostId) {
-        let Some(was_reset) = self.awaited.get_mut(&host) else {
-            return;
-        };
-        if std::mem::replace(was_reset, true)
-            && self.began + cx.config().host_timeout <= cx.now()
-            && !has_hold(term, host)
-        {
-            self.give_up(cx, |it| it == host);
-        } else {
+        if let Some(resets) = self.awaited.get_mut(&host) {
+            *resets += 1;
             cx.send(host, Message::RollCall(self.id, term.ballot()));
         }
     }
 
-    pub fn give_up(&mut self, cx: &mut Context, on: impl Fn(HostId) -> bool) {
-        for (host, _) in self.awaited.extract_if(.., |&host, _| on(host)) {
+    pub fn end(self, cx: &mut Context) {
+        for host in self.awaited.into_keys() {
             cx.rewatch(Some(host), None, Watch::Loose);
         }
     }
 
-    /// The steward gives its own host's calls as long to come in as any other host does.
-    pub fn earliest_end(&self) -> Nanos {
-        self.began + ANSWER_PAUSE
-    }
-
-    /// How much later than that its answers came, once it waits for no more.
-    pub fn took(&mut self, cx: &Context, term: &Term, crew: &Crew) -> Option<Nanos> {
-        if (self.write.take_if(|write| *write <= term.chosen.number)).is_some() {
+    /// How late its answers came, once it waits for no more.
+    pub fn took(&mut self, cx: &Context, claims: Claims) -> Option<Nanos> {
+        if (self
+            .write
+            .take_if(|write| *write <= claims.term.chosen.number))
+        .is_some()
+        {
             self.heard_at = cx.now();
         }
-        let is_over = self.write.is_none()
-            && self
-                .awaited
-                .keys()
-                .all(|&host| is_excused(cx, term, crew, host));
-        (is_over && self.earliest_end() <= cx.now())
-            .then(|| self.heard_at.saturating_sub(self.earliest_end()))
-    }
-
-    /// Whether even its first answers still say who is reading.
-    pub fn is_recent(&self, now: Nanos, slack: Nanos) -> bool {
-        now <= self.earliest_end() + slack.max(self.excused.unwrap_or(0))
+        // A host that never stays up for long enough to answer is never silent for long either, but gets no
+        // more time than one that is.
+        let is_overdue = self.began + cx.config().host_timeout <= cx.now();
+        let is_excused = |(&host, &resets): (&HostId, &u32)| {
+            let is_absent = is_gone(cx, host) || (is_overdue && resets > 1);
+            host != cx.host() && is_absent && !claims.has_any(cx, host)
+        };
+        (self.write.is_none() && self.awaited.iter().all(is_excused))
+            .then(|| self.heard_at.saturating_sub(self.began + ANSWER_PAUSE))
     }
 }

@@ -37,6 +37,7 @@ impl Member {
         self.room.was_whole |= brief.again && matches!(brief.role, Some(Role::Copy(_)));
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
+            let lease = Lease::new(cx, &brief);
             self.tenant = all.ledger.name(&brief.tenant);
             self.batches = brief.fates.is_some().then(Box::default);
             self.sources.are_independent = brief.fates.is_some();
@@ -44,9 +45,9 @@ impl Member {
             self.restore(cx, all, net);
             self.keep_room(all, net);
             self.label = brief.label.into();
-            self.lease = Lease::new(cx, brief.lease_ms, brief.again);
+            self.lease = lease;
         }
-        (self.lease.keeps_flows, self.lease.is_closing) = (brief.kept, false);
+        self.lease.keeps_flows = brief.kept;
         self.lease.is_undecided = brief.is_undecided == Some(true);
         let old = std::mem::replace(&mut self.tie, Tie::Led(brief.ballot)).term();
         cx.rewatch(
@@ -130,6 +131,7 @@ impl Member {
         if let Some(decision) = brief.decision {
             self.doubt_restored(&decision);
             self.learn(cx, all, net, decision);
+            self.seek_permit(cx);
             // The verdict may have called off a check of its sources, which a report would wait for.
             self.report_now(cx);
         }
@@ -234,13 +236,10 @@ impl Member {
                 self.retell();
                 self.report_at = Some(cx.now());
             }
-            Order::Confirm {
-                key,
-                kept,
-                is_closing,
-            } => {
-                (self.lease.keeps_flows, self.lease.is_closing) = (kept, is_closing);
+            Order::Confirm { key, kept } => {
+                self.lease.keeps_flows = kept;
                 self.admission.hear(key);
+                self.seek_permit(cx);
             }
             Order::Decided(decision) => {
                 // The verdict may rest on a receipt from before this host took other bytes, or an old disk.
@@ -248,7 +247,8 @@ impl Member {
                 if self.past == Past::Replayed || !has_same {
                     self.doubt_restored(&decision);
                 }
-                self.learn(cx, all, net, decision)
+                self.learn(cx, all, net, decision);
+                self.seek_permit(cx);
             }
             Order::ReadBack => {
                 self.reread_all(cx, |_| true);

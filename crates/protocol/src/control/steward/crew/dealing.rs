@@ -443,6 +443,5 @@ impl Crew {
             record.ticket,
             ToMember::Join(Box::new(brief), Share { upto, parts }),
         );
-        member.set_closing(cx, record, self.closing);
     }
 }

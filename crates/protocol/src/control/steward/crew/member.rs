@@ -36,8 +36,6 @@ pub(super) struct MemberView {
     /// It knows that the ticket is admitted, and the verdict. With both it serves readers unaided.
     pub confirmed: bool,
     pub knows_verdict: bool,
-    /// It has been told that the lease may lapse at any moment.
-    pub closing: bool,
     pub saved: u32,
     pub opened: u32,
     pub content: Option<Digest>,
@@ -148,7 +146,6 @@ impl MemberView {
             let order = Order::Confirm {
                 key: record.key,
                 kept: record.lease.keeps_flows(),
-                is_closing: self.closing,
             };
             self.order(cx, record.ticket, order);
         }

@@ -165,7 +165,7 @@ impl Crew {
             lease_ms: record.lease.shortest_ms(),
             was_open: record.whole.is_none(),
             is_undecided: (decision.is_some() && record.verdict.is_none()).then_some(true),
-            kept: decision.is_some() && record.lease.keeps_flows(),
+            kept: record.lease.keeps_flows(),
             decision,
             again: true,
             replayed: false,
@@ -215,14 +215,11 @@ impl Crew {
             brief.profile.ticket,
             ToMember::Join(brief, share),
         );
-        if self.closing {
-            self.confirm_copy(cx, record, name, at);
-        }
     }
 
-    /// Lets a copy of a complete coflow serve readers, as far as the lease allows.
+    /// Lets a copy of a complete coflow serve readers.
     fn confirm_copy(&mut self, cx: &mut Context, record: &Record, name: HostId, at: usize) {
-        let (copy, is_closing) = (self.holders_mut().lots[&name].copies[at].copy, self.closing);
+        let copy = self.holders_mut().lots[&name].copies[at].copy;
         let Some(decision) = self.decision_for(record, &copy) else {
             return;
         };
@@ -235,7 +232,6 @@ impl Crew {
         let confirm = Order::Confirm {
             key: record.key,
             kept: record.lease.keeps_flows(),
-            is_closing,
         };
         holders.order(cx, copy.host, ticket, confirm);
     }

@@ -531,6 +531,16 @@ impl Crew {
         Vec::from_iter(views.map(|(at, it)| (it.copy.lot, at)))
     }
 
+    /// Whether the host has said of each of its copies that it has no flow, and will get none.
+    pub fn has_only_empty_copies(&self, host: HostId) -> bool {
+        let is_empty = |it: &CopyView| {
+            let is_stopped = it.copy.is_retired() || it.fault.is_some();
+            it.has_refused || (is_stopped && it.report.as_ref().is_some_and(|it| it.saved == 0))
+        };
+        let views = self.holders.iter().flat_map(|it| it.views());
+        views.filter(|it| it.copy.host == host).map(is_empty).min() == Some(true)
+    }
+
     pub fn hosts_with_copies(&self) -> impl Iterator<Item = HostId> {
         let views = self.holders.iter().flat_map(|it| it.views());
         views.map(|it| it.copy.host)
