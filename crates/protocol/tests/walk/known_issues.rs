@@ -72,23 +72,6 @@ fn a_coflow_completes_though_its_finished_receiver_dies_with_the_steward() {
     assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
 }
 
-#[test]
-#[should_panic = "it leaves with the last source"]
-fn a_sender_without_its_journal_stays_while_its_coflow_has_no_steward() {
-    let mut w = after(Complete, &[]);
-    w.c.disks.get_mut(&R).unwrap().flows.pop_first();
-    assert_eq!(w.holders_of(*w.saved.first().unwrap()), []);
-    w.c.kill(STEWARD);
-    w.c.replace(S);
-    // The root answers it, and then the keepers lose their quorum.
-    w.c.sleep(200 * MILLISECOND);
-    (0..2).for_each(|keeper| w.c.kill(keeper));
-    w.set_moving(S, true);
-    let leaves = (0..3).any(|_| w.may_stop(S));
-    let is_saved = !w.holders_of(*w.saved.first().unwrap()).is_empty();
-    assert!(is_saved || !leaves, "it leaves with the last source");
-}
-
 /// A former copy has stood in for the source of `S`, which then gets these batches.
 fn completes_without_old_source(add_batches: fn(&mut World)) {
     let mut w = after(Open, &[]);

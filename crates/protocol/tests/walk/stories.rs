@@ -44,6 +44,26 @@ fn a_sender_that_has_lost_its_journal_does_not_leave_before_a_steward_tells_it()
 }
 
 #[test]
+fn a_sender_without_its_journal_stays_while_its_coflow_has_no_steward() {
+    let mut w = after(Complete, &[]);
+    w.c.disks.get_mut(&R).unwrap().flows.pop_first();
+    assert_eq!(w.holders_of(*w.saved.first().unwrap()), []);
+    w.c.kill(STEWARD);
+    w.c.replace(S);
+    // The root answers it, and then the keepers lose their quorum.
+    w.c.sleep(200 * MILLISECOND);
+    (0..2).for_each(|keeper| w.c.kill(keeper));
+    w.set_moving(S, true);
+    let leaves = (0..3).any(|_| w.may_stop(S));
+    let is_saved = !w.holders_of(*w.saved.first().unwrap()).is_empty();
+    assert!(is_saved || !leaves, "it leaves with the last source");
+    (0..2).for_each(|keeper| w.c.boot(keeper));
+    w.c.boot(STEWARD);
+    assert!((0..3).any(|_| w.may_stop(S)));
+    assert_eq!(w.check_copies(), Ok(()));
+}
+
+#[test]
 fn an_open_coflows_sender_does_not_leave_on_a_dead_receivers_word() {
     let mut w = after(Open, &[]);
     w.set_moving(S, true);

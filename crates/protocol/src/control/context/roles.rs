@@ -1,38 +1,46 @@
 //! Whether a host may be a sender of coflows that it has no record of.
 //!
-//! A source may be its flow's last copy, and nothing on a sender's disk but its journal says so. Stewards brief a
-//! host that has restarted, and keepers replace those that are silent. So **a host that has lost records does not
-//! say that it may stop until they have had a host timeout for that,** over any restart.
+//! A source may be its flow's last copy, and nothing on a sender's disk but its journal says so. So **a host that
+//! has lost records does not say that it may stop until it has found its roles again,** over any restart.
 
 use super::{Context, Timer};
-use crate::Nanos;
 
 #[derive(Default)]
 pub struct Roles {
     /// It has joined the cluster in this boot, so its empty disk has lost nothing.
     pub(super) is_newcomer: bool,
-    /// The stored chain says that they are awaited.
+    /// The stored chain says that they are in doubt.
     pub is_stored: bool,
-    known_at: Option<Nanos>,
+    /// While they are in doubt, a number that is new for each loss. Only a search under it ends the doubt.
+    doubt: Option<u32>,
 }
 
 impl Context {
     pub fn may_lack_roles(&self) -> bool {
-        self.lag.roles.known_at.is_some_and(|at| self.now < at) || self.has_lost_roles()
+        self.lag.roles.doubt.is_some() || self.has_lost_roles()
     }
 
+    /// While this holds, its chain may be an old one too.
     pub(super) fn has_lost_roles(&self) -> bool {
         self.lag.has_lost_state && !self.lag.roles.is_newcomer
     }
 
     pub fn note_newcomer(&mut self) {
-        (self.lag.roles.is_newcomer, self.lag.roles.known_at) = (true, None);
+        (self.lag.roles.is_newcomer, self.lag.roles.doubt) = (true, None);
     }
 
-    /// The wait begins, or begins again.
+    /// The doubt that a search could end now.
+    pub fn doubt_of_roles(&self) -> Option<u32> {
+        self.lag.roles.doubt.filter(|_| !self.has_lost_roles())
+    }
+
+    pub fn end_doubt_of_roles(&mut self, doubt: u32) {
+        self.lag.roles.doubt.take_if(|it| *it == doubt);
+    }
+
     pub fn await_roles(&mut self) {
-        let at = self.now + self.config.host_timeout;
-        self.lag.roles.known_at = Some(at);
-        self.set_timer(Timer::Roles, at);
+        let doubt = self.lag.roles.doubt.unwrap_or(self.link.boot());
+        self.lag.roles.doubt = Some(doubt.wrapping_add(1));
+        self.hasten_timer(Timer::Roles, self.now);
     }
 }

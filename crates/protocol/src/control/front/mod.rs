@@ -16,6 +16,7 @@ pub(super) mod listing;
 mod manifests;
 pub(super) mod presence;
 mod reads;
+mod roles;
 mod routing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -47,6 +48,8 @@ enum Origin {
     Hold(HoldId),
     Readings(Ticket),
     Loan(u64),
+    /// A search of roles, under this doubt.
+    Role(u32),
 }
 
 struct Pending {
@@ -116,6 +119,7 @@ pub struct Front {
     /// Calls that the daemon has yet to hand over.
     pub announced: BTreeMap<RequestId, (CoflowId, Caller)>,
     holds: Holds,
+    roles: Option<Box<roles::Search>>,
 }
 
 struct Reader {
@@ -236,6 +240,7 @@ impl Control {
             (Origin::Lease(ticket), response) => {
                 self.members.end_renewal(&mut self.cx, ticket, &response)
             }
+            (Origin::Role(doubt), response) => self.on_role_called(doubt, call.id, &response),
             (Origin::Hold(hold), response) => self.on_hold_renewed(hold, response),
         }
     }

@@ -24,6 +24,7 @@ mod memory;
 mod quota;
 mod recall;
 mod returned;
+mod roles;
 mod summary;
 mod supply;
 mod takeover;

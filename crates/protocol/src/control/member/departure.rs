@@ -32,6 +32,10 @@ impl Members {
         }
     }
 
+    pub fn has(&self, ticket: Ticket) -> bool {
+        self.members.contains_key(&ticket)
+    }
+
     /// Whether any coflow needs this host. The one that last did is looked at first.
     pub fn any_needs_host(&mut self, cx: &Context) -> bool {
         let last = self.needy.and_then(|it| self.members.get(&it));

@@ -185,8 +185,8 @@ impl Membership {
         }
     }
 
-    pub fn store_end_of_wait_for_roles(&mut self, cx: &mut Context) {
-        if cx.lag.roles.is_stored && !cx.may_lack_roles() {
+    pub fn store_doubt_of_roles(&mut self, cx: &mut Context) {
+        if cx.lag.roles.is_stored != cx.may_lack_roles() && cx.chain().epoch() > 0 {
             self.replica.store_snapshot(cx, cx.chain().epoch(), None);
         }
     }
