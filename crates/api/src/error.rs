@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::HostId;
+use crate::{HostId, Trouble};
 
 /// The body of every refusal, and the reason in a failed coflow's status.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -18,6 +18,14 @@ pub struct Problem {
     /// When it is worth trying again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+    /// With `unavailable`: the call has taken effect, and waits for these senders to bind its sources. Repeat it
+    /// for as long as that lasts, and leave the files alone meanwhile.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<u32>)]
+    pub unbound: Vec<HostId>,
+    /// With `unbound`, the coflow's troubles, as in its status.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub troubles: Vec<Trouble>,
 }
 
 impl Problem {
@@ -27,6 +35,8 @@ impl Problem {
             message: message.into(),
             host: None,
             retry_after_ms: None,
+            unbound: Vec::new(),
+            troubles: Vec::new(),
         }
     }
 }

@@ -38,8 +38,7 @@ pub struct Submission {
     #[serde(skip_serializing_if = "is_default")]
     #[schema(minimum = -3, maximum = 3)]
     pub priority: Option<i32>,
-    /// The submission, each batch and each reroute wait for a sender that is silent, for up to the
-    /// host timeout. It is for sources that have a writer, or could hide one.
+    /// It has no effect: every call waits until its sources are bound.
     #[serde(skip_serializing_if = "is_default")]
     pub await_senders: bool,
     /// With 2, the coflow is complete only once two hosts have synced every flow, in two racks where there
@@ -105,6 +104,10 @@ pub struct Flow {
     /// The CRC-32C that the source's bytes must have.
     #[serde(default, skip_serializing_if = "is_default")]
     pub crc32c: Option<u32>,
+    /// The named bytes will not change while the coflow may need them, and the files are synced or check
+    /// themselves. No call then waits for their sum.
+    #[serde(rename = "final", default, skip_serializing_if = "is_default")]
+    pub is_final: bool,
 }
 
 impl Flow {
@@ -179,6 +182,10 @@ pub struct Sender {
     /// The CRC-32C that the source's bytes must have. Not with `index`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub crc32c: Option<u32>,
+    /// The named bytes will not change while the coflow may need them, and the files are synced or check
+    /// themselves. No call then waits for their sum.
+    #[serde(rename = "final", default, skip_serializing_if = "is_default")]
+    pub is_final: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -88,4 +88,6 @@ pub struct Source {
     pub slices: Option<Slices>,
     pub bytes: Option<u64>,
     pub crc32c: Option<u32>,
+    #[serde(rename = "final")]
+    pub is_final: bool,
 }

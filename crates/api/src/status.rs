@@ -43,6 +43,10 @@ pub struct Status {
     /// Up to 64 of a complete coflow's receivers whose flows are on fewer hosts or racks than they should be.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub at_risk: Vec<Risk>,
+    /// Only in a 202: the senders of the call's sources that are not bound yet. Leave those files alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<u32>)]
+    pub unbound: Vec<HostId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -107,6 +107,8 @@ pub enum Source {
     /// A source whose paths name saved flows in place of files. It may be sent only if a caller of the coflow's
     /// tenant with this key could read those.
     AsReader { key: [u8; 16], source: Box<Source> },
+    /// Files whose caller has promised that they are synced or check themselves, and will keep their bytes.
+    Final { source: Box<Source> },
 }
 
 impl Source {
@@ -116,7 +118,9 @@ impl Source {
             Self::Extents { extents, .. } => extents.first().map(|at| at.path.clone()),
             Self::Partitioned { path, .. } | Self::Ranges { path, .. } => Some(path.clone()),
             Self::Slices { prefix, files, .. } => files.first().map(|at| prefix.clone() + &at.0),
-            Self::AsUser { source, .. } | Self::AsReader { source, .. } => Some(source.name()),
+            Self::AsUser { source, .. }
+            | Self::AsReader { source, .. }
+            | Self::Final { source } => Some(source.name()),
         }
         .unwrap_or_default()
     }
@@ -134,7 +138,7 @@ impl Source {
                 let names = files.iter().flat_map(|(data, index)| [data, index]);
                 names.for_each(|name| each(prefix.len() + name.len()));
             }
-            Self::AsUser { .. } | Self::AsReader { .. } => {}
+            Self::AsUser { .. } | Self::AsReader { .. } | Self::Final { .. } => {}
         }
     }
 
@@ -170,6 +174,7 @@ impl Source {
                 key,
                 source: source.with_bounds(bounds)?.into(),
             }),
+            Self::Final { source } => Some(source.with_bounds(bounds)?.marked_final(true)),
             Self::Extents { .. } | Self::Slices { .. } => None,
         }
     }
@@ -182,10 +187,44 @@ impl Source {
         }
     }
 
-    /// The source apart from who named it.
+    pub fn marked_final(self, is_final: bool) -> Self {
+        match is_final {
+            true => Self::Final {
+                source: self.into(),
+            },
+            false => self,
+        }
+    }
+
+    pub fn is_final(&self) -> bool {
+        match self {
+            Self::AsUser { source, .. } => source.is_final(),
+            source => matches!(source, Self::Final { .. }),
+        }
+    }
+
+    pub fn crc32c(&self) -> Option<u32> {
+        match self.unwrapped() {
+            Self::Extents { crc32c, .. } => *crc32c,
+            _ => None,
+        }
+    }
+
+    /// Whether the manifest alone binds it: it is final, has a checksum, or names saved flows.
+    pub fn is_self_bound(&self) -> bool {
+        match self {
+            Self::AsUser { source, .. } => source.is_self_bound(),
+            Self::AsReader { .. } | Self::Final { .. } => true,
+            source => source.crc32c().is_some(),
+        }
+    }
+
+    /// The source apart from who named it, and what they promised.
     pub fn unwrapped(&self) -> &Self {
         match self {
-            Self::AsUser { source, .. } | Self::AsReader { source, .. } => source.unwrapped(),
+            Self::AsUser { source, .. }
+            | Self::AsReader { source, .. }
+            | Self::Final { source } => source.unwrapped(),
             source => source,
         }
     }

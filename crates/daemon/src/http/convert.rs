@@ -100,7 +100,7 @@ pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
     if name.starts_with(api::FLOW_PREFIX) || name.starts_with(BYTES_PREFIX) {
         *source = Source::AsReader {
             key,
-            source: source.clone().into(),
+            source: source.unwrapped().clone().into(),
         };
     }
 }
@@ -130,7 +130,7 @@ fn flow(flow: api::Flow) -> Result<Group, &'static str> {
     Ok(Group {
         senders: vec![Sender {
             host: flow.from,
-            source,
+            source: source.marked_final(flow.is_final),
             late: flow.late,
             bytes,
         }],
@@ -201,7 +201,7 @@ fn sender(sender: api::Sender) -> Result<Sender, &'static str> {
     };
     Ok(Sender {
         host: sender.host,
-        source,
+        source: source.marked_final(sender.is_final),
         late: sender.late,
         bytes: sender.bytes,
     })
@@ -216,6 +216,7 @@ pub fn source(source: api::Source) -> Result<(Source, Option<u64>), &'static str
         slices,
         bytes,
         crc32c,
+        is_final,
     } = source;
     let (host, late) = (0, false);
     let sender = match (slices, index) {
@@ -227,6 +228,7 @@ pub fn source(source: api::Source) -> Result<(Source, Option<u64>), &'static str
             bytes,
             late,
             crc32c,
+            is_final,
         })?,
         (slices, None) => {
             let (from, to) = (host, host);
@@ -239,6 +241,7 @@ pub fn source(source: api::Source) -> Result<(Source, Option<u64>), &'static str
                 bytes,
                 late,
                 crc32c,
+                is_final,
             })?
             .senders
             .remove(0)
@@ -355,6 +358,7 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         troubles: status.troubles.into_iter().map(trouble).collect(),
         copies: Some(status.copies).filter(|&copies| copies > 1),
         at_risk: status.risks.into_iter().map(risk).collect(),
+        unbound: Vec::new(),
     }
 }
 

@@ -5,10 +5,9 @@ use tagflow_protocol::request::{self, Code};
 
 pub fn problem(error: request::Error) -> api::Problem {
     api::Problem {
-        code: code(error.code),
-        message: error.message,
         host: error.host,
         retry_after_ms: error.retry_after_ms,
+        ..api::Problem::new(code(error.code), error.message)
     }
 }
 

@@ -65,7 +65,9 @@ fn paths_of(source: &Source) -> BTreeSet<String> {
             let names = files.iter().flat_map(|(data, index)| [data, index]);
             names.map(|name| prefix.clone() + name).collect()
         }
-        Source::AsUser { .. } | Source::AsReader { .. } => unreachable!("the source is unwrapped"),
+        Source::AsUser { .. } | Source::AsReader { .. } | Source::Final { .. } => {
+            unreachable!("the source is unwrapped")
+        }
     }
 }
 

@@ -138,7 +138,7 @@ impl Opening<'_> {
             } => {
                 pieces.bounds = self.push_ranges(&mut pieces, (path, index), bounds).await?;
             }
-            Source::AsUser { .. } | Source::AsReader { .. } => {
+            Source::AsUser { .. } | Source::AsReader { .. } | Source::Final { .. } => {
                 unreachable!("the source is unwrapped")
             }
         }

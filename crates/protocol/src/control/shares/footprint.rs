@@ -76,11 +76,10 @@ impl Part {
 
 /// A source's own weight covers its first.
 fn further_extents(source: &Source) -> u64 {
-    match source {
+    match source.unwrapped() {
         Source::Extents { extents, .. } => extents.len().saturating_sub(1) as u64,
         // Each range has a run of entries, a run of data and a cut.
         Source::Ranges { bounds, .. } => 3 * bounds.len() as u64,
-        Source::AsUser { source, .. } | Source::AsReader { source, .. } => further_extents(source),
         _ => 0,
     }
 }
