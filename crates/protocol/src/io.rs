@@ -29,13 +29,6 @@ pub fn is_retry(datagram: &[u8]) -> bool {
     }
 }
 
-/// For an unsealed datagram that has waited in this host's socket, as during a pause. Calls are dated by it.
-pub fn add_wait(datagram: &mut [u8], waited: Nanos) {
-    if datagram.first() == Some(&kind::CONTROL) {
-        crate::control::add_wait(datagram, waited);
-    }
-}
-
 /// Work for the driver. Disk operations take effect in the order given.
 #[derive(Debug)]
 pub enum Output {
@@ -56,7 +49,7 @@ pub enum Output {
     /// Delete all of a coflow's stored bytes.
     Discard(Ticket),
     /// Check and measure a source for `parts` receivers, then call `handle_source`. If it is
-    /// `late`, first wait for it to exist.
+    /// `late`, first wait for it to exist, and call `handle_absent_source` if the first look does not open it.
     OpenSource {
         token: u64,
         ticket: Ticket,
@@ -69,10 +62,15 @@ pub enum Output {
         /// Give its digests, of a state that it really had, because some of it may have been sent.
         check: bool,
         writers: Writers,
-        /// It can have a writer only if it is opened before its call is answered, so it goes first.
-        urgent: bool,
-        /// Unless a sum or a declared CRC will show whether it has the bytes that were submitted.
+        /// Unless it is final, or a sum or a declared CRC will show whether it has the bytes that were submitted.
         history: Option<History>,
+    },
+    /// Read an open source that has no digests for those, then call `handle_source` again.
+    SumSource {
+        token: u64,
+        ticket: Ticket,
+        /// The lowest goes first.
+        rank: u64,
     },
     /// Make a source of these saved copies, which have these lengths. Each is one part. It is open at
     /// once, so call `handle_source` only if a read of it fails.
@@ -104,40 +102,21 @@ pub enum Output {
 /// What an opening does about a file that has a writer, who may be half-way through another version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Writers {
-    /// It fails at once, with `source_changed`. So it does where a writer could hide.
-    Refuse,
     /// It waits for the writer to go. Where one could hide and no sum is known, it needs a call to `ready`.
     Await,
     /// It takes the file's digest. Something else must show that those are the right bytes.
     Allow,
 }
 
-/// What the driver says of a source that a call waits for, before it has opened it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SourceNews {
-    /// It takes long to open or to digest, and is being got through.
-    Working,
-    /// It is late, and is not there yet or has a writer. The driver goes on as for [`Writers::Await`].
-    Absent,
-}
-
-/// What is known of a source's past. The driver opens it only if that shows that no power cut can
-/// have changed it since its call.
+/// What is known of a source's past. The driver opens it only if that shows that the kernel has lost none of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct History {
     /// When its share came, if its call was made while this process ran. That may have been long before.
     pub heard_at: Option<Nanos>,
-    /// When that call was made, which may be before this process began. A steward of 0.5.0 does not say.
-    pub called_at: Option<i64>,
-    /// Until then that call is unanswered, though its steward has changed.
-    pub awaited_until: Option<Nanos>,
-    /// Its files need not have existed then.
-    pub is_late: bool,
     pub footing: Option<Footing>,
-    /// It was first opened long after its call began, so no digest excuses a sign of a failed writeback.
-    pub was_unwatched: bool,
-    /// An earlier opening has seen a writer come.
-    pub was_disturbed: bool,
+    /// Set once a [doubt](SourceInfo::doubted_until) has gone unexcused. Its call's first second lasted until then at
+    /// least, and the driver must prove that no page was lost later.
+    pub excused_until: Option<i64>,
 }
 
 /// What the bytes of a source without digests rest on. It is stored, so no release may change its hashes.
@@ -160,15 +139,15 @@ pub struct SourceInfo {
     pub opening: u64,
     /// One for each receiver. With none, the driver vouches for each read that it lets through.
     pub digests: Vec<Digest>,
-    /// It has none yet. The driver takes them while the flows are sent, and then reports the source again.
-    pub digests_follow: bool,
     /// In the order in which it names them.
     pub files: Vec<FileState>,
     /// The local disk that has all its bytes, if they are in few places. Its flows may then share reads
     /// with those of other such sources.
     pub disk: Option<u64>,
-    /// If its digests are to excuse signs of failed writebacks, a time by which it had them all.
-    pub suspect_since: Option<Nanos>,
+    /// Pages of it may have been lost unseen before then, which may be before this process began, and none since.
+    pub doubted_until: Option<i64>,
+    /// After a restart, only its sum could show that it has lost no pages.
+    pub is_fragile: bool,
 }
 
 /// A file as an opening found it.

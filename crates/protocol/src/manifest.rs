@@ -219,6 +219,11 @@ impl Source {
         }
     }
 
+    /// Whether the call that names it gets no success until the log has its sum. A `late` one's sum is for `ready`.
+    pub fn holds_call(&self, late: bool) -> bool {
+        !late && !self.is_self_bound()
+    }
+
     /// The source apart from who named it, and what they promised.
     pub fn unwrapped(&self) -> &Self {
         match self {

@@ -7,7 +7,8 @@ use tagflow_protocol::request::{self, BatchEvent, Call, Fate, Following, Respons
 use utoipa::IntoParams;
 
 use super::auth::{Author, Known};
-use super::coflows::{Answer, answer, answer_parsed};
+use super::binding::{Binding, Bound};
+use super::coflows::{Answer, answer};
 use super::connections::Connection;
 use super::crowds::Kind;
 use super::extract::{Path, Query, require_version_7};
@@ -30,6 +31,24 @@ pub struct Attempt {
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
+pub struct Addition {
+    /// The task that the batch is an attempt at. The first of a task's batches to be saved supersedes the others.
+    #[param(required = false)]
+    task: Option<u32>,
+    /// With `trouble`, the wait for sums ends as soon as a host is silent or far slower than the rest.
+    #[param(required = false, inline)]
+    until: Until,
+    /// Troubles that do not end it, such as `silent:3,slow:4`.
+    #[param(required = false)]
+    known: String,
+    /// Wait for no sums, and answer 202 while a source of the batch is not bound.
+    #[param(required = false)]
+    allow_unbound: bool,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
 pub struct Place {
     /// The last answer's `next`.
     #[param(required = false)]
@@ -47,22 +66,29 @@ pub struct Place {
 
 /// Add a batch of flows to an open coflow
 #[utoipa::path(put, path = "/v1/coflows/{id}/batches/{number}",
-    params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice"), Attempt),
+    params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice"), Addition),
     request_body = api::Batch,
-    responses((status = 200, description = "Added", body = api::Status)))]
+    responses((status = 200, description = "Added, and its sources are bound", body = api::Status),
+        (status = 202, description = "Added, and some sources are not bound. Only with `allow_unbound`", body = api::Status)))]
 pub async fn add(
     State(app): State<App>,
     Author(caller, user): Author,
     Path((id, number)): Path<(CoflowId, u32)>,
-    Query(attempt): Query<Attempt>,
+    Query(query): Query<Addition>,
     body: Upload,
-) -> Answer {
-    let key = caller.key;
+) -> Bound {
+    let (key, attempt) = (caller.key, Attempt { task: query.task });
+    let binding = Binding {
+        wait_ms: 0,
+        until: query.until,
+        known: query.known,
+        allow_unbound: query.allow_unbound,
+    };
     let convert = move |batch| addition(number, attempt, batch, (key, user));
     let _announced = announce(&app, id, &caller, &body);
     let (call, parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
     let _turn = app.crowds.turn(id, &caller, Kind::Batch).await?;
-    answer_parsed(&app, id, &caller, call, parsed).await
+    binding.answer(&app, id, caller, (call, parsed)).await
 }
 
 /// The call that adds a batch, whose sources have the rights of this key and user.

@@ -36,7 +36,7 @@ impl Patience {
     /// The call that makes `first`, and then waits.
     pub fn after(self, first: Call) -> Result<Call, Refusal> {
         Ok(match self.into_wait()? {
-            (0, _) => first,
+            (0, Call::Wait) => first,
             (wait_ms, Call::Watch(known)) => Call::ThenWatch {
                 first: first.into(),
                 wait_ms,

@@ -7,37 +7,32 @@ use tagflow_protocol::request::Call;
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 
 use super::auth::Author;
-use super::coflows::{Answer, answer_parsed};
+use super::binding::{Binding, Bound};
 use super::extract::{Path, Query};
 use super::lease::announce;
-use super::patience::Patience;
 use super::upload::Upload;
 use super::{App, Refusal, convert};
 
 /// Give flows of an undecided coflow to other hosts, and perhaps wait for its verdict
 #[utoipa::path(put, path = "/v1/coflows/{id}/reroutes/{number}",
-    params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice"), Patience),
-    request_body = api::Reroute, responses((status = 200, description = "Chosen", body = api::Status)))]
+    params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice"), Binding),
+    request_body = api::Reroute,
+    responses((status = 200, description = "Chosen, and its sources are bound", body = api::Status),
+        (status = 202, description = "Chosen, and some sources are not bound. Only with `allow_unbound`", body = api::Status)))]
 pub async fn reroute(
     State(app): State<App>,
     Author(caller, user): Author,
     Path((id, number)): Path<(api::CoflowId, u32)>,
-    Query(patience): Query<Patience>,
+    Query(binding): Query<Binding>,
     body: Upload,
-) -> Answer {
+) -> Bound {
     let _announced = announce(&app, id, &caller, &body);
     let key = caller.key;
     let moves = move |asked| moves(asked, key);
     let (moves, parsed) = app.bodies.json(body, api::Code::BadManifest, moves).await?;
     let reroute = Reroute { user, ..moves };
-    answer_parsed(
-        &app,
-        id,
-        &caller,
-        patience.after(Call::Reroute { number, reroute })?,
-        parsed,
-    )
-    .await
+    let call = Call::Reroute { number, reroute };
+    binding.answer(&app, id, caller, (call, parsed)).await
 }
 
 fn moves(

@@ -7,7 +7,7 @@ use super::Control;
 use super::chain::{Chain, Machine, Progress, Proposal};
 use super::context::Pump;
 use super::membership::seconding;
-use crate::io::{Boot, Footing, Output, SourceInfo, SourceNews, StoredFlow};
+use crate::io::{Boot, Footing, Output, SourceInfo, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
 use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket, control};
@@ -124,10 +124,9 @@ impl Plane {
         self.control(now, |control, net| control.handle_sources(net, results));
     }
 
-    pub fn handle_source_news(&mut self, now: Nanos, token: u64, news: SourceNews) {
-        self.control(now, |control, net| {
-            control.handle_source_news(net, token, news)
-        });
+    /// The first look at a late source has not opened it.
+    pub fn handle_absent_source(&mut self, now: Nanos, token: u64) {
+        self.control(now, |control, net| control.handle_absent_source(net, token));
     }
 
     /// Says by token what the bytes of open sources rest on, if they were asked for with a history.

@@ -1,6 +1,6 @@
 //! A coflow's rank. Every host computes it from the same carried fields and merged progress.
 
-use super::config::Policy;
+use super::config::{Config, Policy};
 use super::level::Level;
 use super::progress::{Progress, View};
 use super::types::{PRIORITIES, Profile};
@@ -113,6 +113,11 @@ impl Rank {
 /// The best key of the same priority that is overdue if this one is.
 pub(super) fn timeless(key: u64) -> u64 {
     key >> TIME_BITS << TIME_BITS
+}
+
+/// A coflow's [key](Rank::key) before any of it has moved.
+pub fn first_rank(config: &Config, profile: &Profile) -> u64 {
+    rank(config.policy, &Progress::new(profile, config)).key()
 }
 
 pub(super) fn rank(policy: Policy, progress: &Progress) -> Rank {

@@ -145,7 +145,8 @@ async fn save(
     (call, parsed): (Call, Parsed),
 ) -> Result<(Json<Kept>, Vec<Location>), Refusal> {
     require_version_7(id)?;
-    caller.is_independent = true;
+    // The answer waits until the batch is saved, which binds its sources.
+    (caller.is_independent, caller.allows_unbound) = (true, true);
     app.call_parsed(id, &caller, call, parsed).await?;
     // An independent batch's flow is located only once the whole batch is saved. By the time of a repeated
     // call, any of them may have been lost, and be on its way again.

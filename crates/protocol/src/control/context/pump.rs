@@ -5,7 +5,6 @@ use super::{Context, Timer};
 use crate::control::config::{Config, Stats};
 use crate::control::link;
 use crate::control::message::Message;
-use crate::control::shares::date::CallDate;
 use crate::io::{ENVELOPE_BYTES, Output};
 use crate::{HostId, Nanos, earlier};
 
@@ -29,21 +28,6 @@ pub trait Pump {
     fn next_deadline(&self) -> Option<Nanos>;
     /// The figures that no role holds.
     fn stats(&self) -> Stats;
-}
-
-impl Context {
-    /// When a call was made, by the date in the message that is being handled. That may be before this process began.
-    pub fn called_at(&self, date: CallDate) -> i64 {
-        let own = self.clock_reading();
-        let readings = (own, self.clock.tellers.unwrap_or(own));
-        self.now as i64 - date.age(readings, 2 * self.config.host_timeout) as i64
-    }
-
-    /// For [`History::awaited_until`](crate::io::History::awaited_until). An earlier boot may have checked an earlier call.
-    pub fn awaited_until(&self, date: CallDate) -> Option<Nanos> {
-        let called_at = Nanos::try_from(self.called_at(date)).ok()?;
-        (called_at > self.link.born_at).then_some(called_at + date.awaited_for()?)
-    }
 }
 
 impl Pump for Context {
@@ -87,14 +71,11 @@ impl Pump for Context {
     }
 
     fn poll_local(&mut self) -> Option<Message> {
-        self.clock.tellers = None;
         self.local.pop_front()
     }
 
     fn poll_link_event(&mut self) -> Option<link::Event> {
-        let event = self.link.poll_event()?;
-        self.clock.tellers = Some(self.clock.last_heard);
-        Some(event)
+        self.link.poll_event()
     }
 
     #[inline]

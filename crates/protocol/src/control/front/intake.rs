@@ -114,7 +114,7 @@ impl Control {
         });
         match op {
             Ok((Op::Locate(flow, ..), _)) => self.read(net, request, id, caller, flow),
-            Ok((op, cut)) => self.start_step(id, caller, (op, cut), origin, watch),
+            Ok((op, cut)) => self.start_step(id, caller, (op, cut), origin, (watch, None)),
             Err(error) => self.cx.reply(request, Response::Error(error)),
         }
     }

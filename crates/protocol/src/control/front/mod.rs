@@ -61,6 +61,10 @@ struct Pending {
     origin: Origin,
     /// The trouble that a waiter knows of, if it wants to hear of any other.
     watch: Option<Troubles>,
+    /// The entry that a waiter's first step was about, until a step asks whether its sources are bound.
+    unbound: Option<u64>,
+    /// This step does.
+    binds: bool,
     /// The host that has the call now.
     target: Option<HostId>,
     /// The term to try next, and one that was tried in vain.
@@ -92,6 +96,7 @@ impl Pending {
     fn closeness(&self) -> Watch {
         match self.op {
             Op::Watch(_) => Watch::Keen,
+            _ if self.binds && self.watch.is_some() => Watch::Keen,
             _ => Watch::Close,
         }
     }
@@ -245,7 +250,8 @@ impl Control {
         }
     }
 
-    /// A waiter's steps are its own call, the wait, and the status if there is no verdict in time.
+    /// A waiter's steps are its own call, the wait, and the status if there is no verdict in time. Only a verdict
+    /// answers it before a step has found its sources bound.
     fn end_step(&mut self, call: Pending, (request, until): (RequestId, Nanos), end: Response) {
         let in_time = self.cx.now() < until;
         let known = |trouble| (call.watch.as_ref()).is_none_or(|known| known.contains(trouble));
@@ -255,16 +261,25 @@ impl Control {
             {
                 call.watch.clone().map_or(Op::Wait, Op::Watch)
             }
-            (Op::Wait | Op::Watch(_), Response::Error(_)) if !in_time => Op::Status,
+            (_, Response::Status(status))
+                if let Some(key) = call.unbound
+                    && status.verdict.is_none() =>
+            {
+                Op::Bind(key)
+            }
+            (Op::Wait | Op::Watch(_), Response::Error(_)) if !in_time => {
+                call.unbound.map_or(Op::Status, Op::Bind)
+            }
             // Any other code would tell the client that its own call was refused.
-            (Op::Wait | Op::Watch(_) | Op::Status, Response::Error(error)) => {
+            (Op::Wait | Op::Watch(_) | Op::Status | Op::Bind(_), Response::Error(error)) => {
                 let error = Error::new(Code::Unavailable, &error.message).retry_after(1_000);
                 return self.cx.reply(request, Response::Error(error));
             }
             _ => return self.cx.reply(request, end),
         };
         if self.cx.is_waiting(request) {
-            self.start_step(call.id, call.caller, (next, None), call.origin, call.watch);
+            let waiter = (call.watch, call.unbound);
+            self.start_step(call.id, call.caller, (next, None), call.origin, waiter);
         }
     }
 }

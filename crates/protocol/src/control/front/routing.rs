@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Origin, Pending};
 use crate::control::Control;
 use crate::control::context::{Clients, Timer};
-use crate::control::message::{Answer, Ask, Message, Op, Route};
+use crate::control::message::{Answer, Ask, Binding, Message, Op, Route};
 use crate::control::register::Ballot;
 use crate::control::shares::packed_call::Cut;
 use crate::control::steward::NO_CALL;
@@ -18,7 +18,7 @@ const EAGER_HOPS: u32 = 4;
 
 impl Control {
     pub(super) fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
-        self.start_step(id, caller, (op, None), origin, None);
+        self.start_step(id, caller, (op, None), origin, (None, None));
     }
 
     pub(super) fn start_step(
@@ -27,9 +27,12 @@ impl Control {
         caller: Caller,
         (op, cut): (Op, Option<Box<Cut>>),
         origin: Origin,
-        watch: Option<Troubles>,
+        (watch, unbound): (Option<Troubles>, Option<u64>),
     ) {
         self.front.last_call += 1;
+        let waits = matches!(origin, Origin::Waiter(_, until) if self.cx.now() < until);
+        let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
+        let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
         let mut pending = Pending {
             id,
             caller,
@@ -37,6 +40,8 @@ impl Control {
             cut,
             origin,
             watch,
+            unbound,
+            binds,
             target: None,
             via: self.members.steward_of(id),
             avoid: None,
@@ -99,6 +104,9 @@ impl Control {
                 Origin::Hold(key) => self.front.holds.news_of(key),
                 _ => None,
             },
+            binding: call.binds.then(|| Binding {
+                watch: call.watch.clone(),
+            }),
             cut: call.cut.take(),
             waits_until: match call.origin {
                 Origin::Waiter(_, until) => until,
@@ -182,6 +190,7 @@ impl Control {
                 caller: caller.clone(),
                 op,
                 hold: None,
+                binding: None,
                 waits_until: 0,
                 cut: None,
             };
@@ -224,16 +233,6 @@ impl Control {
         if let Some(call) = call {
             message += &self.cx.disk_advice(self.cx.keepers_of(call.id));
         }
-        let steward = call.and_then(|call| self.stewards.get(&call.id));
-        let target = call.and_then(|call| call.target);
-        if let Some(sender) = steward.and_then(|it| it.awaited_sender()) {
-            message = format!(
-                "after {seconds} s the coflow is still waiting for host {sender} to read its sources. Repeat the call, or release the coflow"
-            );
-        } else if target.is_some_and(|it| it != self.cx.host() && !self.cx.link().is_silent(it)) {
-            message +=
-                ". If they are sound, the coflow may be waiting for a sender to read its sources";
-        }
         let disk = call.and_then(|call| self.keeper.awaited_disk(&self.cx, call.id));
         if let Some(cause) = disk.or(self.membership.awaited(&self.cx)) {
             message = cause;
@@ -255,6 +254,9 @@ impl Control {
         let current = call.target == Some(from);
         match answer {
             Answer::Status(status) => self.end_call(net, number, Response::Status(status)),
+            Answer::Unbound(status, senders) => {
+                self.end_call(net, number, Response::Unbound(status, senders))
+            }
             Answer::Inventory(all) => self.end_call(net, number, Response::Inventory(all)),
             Answer::Batches(news) => self.end_call(net, number, Response::Batches(news)),
             Answer::Columns(all) => self.end_call(net, number, Response::Columns(all)),

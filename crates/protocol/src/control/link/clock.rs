@@ -12,9 +12,6 @@ pub struct Clock {
     /// How far the fastest peer that we believe is ahead of the wall clock.
     lead: Nanos,
     last_issued: u64,
-    /// The reading in the last datagram, and the same if that brought the message which is being handled.
-    pub last_heard: u32,
-    pub tellers: Option<u32>,
 }
 
 impl Clock {
@@ -23,8 +20,6 @@ impl Clock {
             wall_offset: unix_nanos.wrapping_sub(now),
             lead: 0,
             last_issued: 0,
-            last_heard: 0,
-            tellers: None,
         }
     }
 
@@ -49,7 +44,6 @@ impl Clock {
     }
 
     pub fn observe(&mut self, now: Nanos, reading: u32) {
-        self.last_heard = reading;
         // Both readings are rounded down, so a peer one ahead may be no faster at all.
         let ahead_ms = reading.wrapping_sub(self.reading(now)) as i32;
         if ahead_ms > 1 {

@@ -3,7 +3,7 @@
 use super::Members;
 use super::coflow::Member;
 use crate::control::context::{Context, Flows};
-use crate::io::{Footing, Output, SourceInfo, SourceNews, StoredFlow};
+use crate::io::{Footing, Output, SourceInfo, StoredFlow};
 use crate::request::Error;
 use crate::transport::{Event, Notice, Port, Question};
 use crate::{Checksums, FlowKey};
@@ -119,16 +119,10 @@ impl Members {
         }
     }
 
-    pub fn on_source_news(
-        &mut self,
-        cx: &mut Context,
-        net: &mut Port,
-        token: u64,
-        news: SourceNews,
-    ) {
+    pub fn on_absent_source(&mut self, cx: &mut Context, net: &mut Port, token: u64) {
         if let Some(first) = self.all.tokens.get(token) {
-            self.with(cx, net, first.ticket, |member, cx, _, _| {
-                member.sources.on_news(cx, first.flow, news)
+            self.with(cx, net, first.ticket, |member, _, _, _| {
+                member.sources.on_absent(first.flow)
             });
         }
     }

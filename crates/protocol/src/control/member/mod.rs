@@ -40,9 +40,7 @@ mod sources;
 mod state;
 mod summands;
 mod supplies;
-mod turnover;
 mod unclaimed;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
@@ -219,7 +217,7 @@ impl Members {
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);
         member.tell_batches(cx);
-        member.tell_digesting(cx);
+        member.ask_ages(cx);
         member.tell_debt(cx);
         member.tell_sums(cx);
         let mut after = member.deadline(cx);

@@ -62,9 +62,14 @@ impl Members {
                     }
                 });
             }
-            ToMember::Witnessed { question, finding } => {
+            ToMember::Ages(question, ages) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
-                    member.on_witnessed(cx, all, net, question, finding)
+                    member.on_ages(cx, all, net, question, &ages)
+                });
+            }
+            ToMember::SumsDue(batch) => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_sums_due(cx, all, net, batch)
                 });
             }
             ToMember::DebtNoted(question) => {

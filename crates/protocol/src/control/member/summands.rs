@@ -22,7 +22,6 @@ pub struct Untold {
     /// See [`Sums`].
     pub firsts: Sparse<Vec<SourceSum>>,
     pub reopened: Sparse<Vec<SourceSum>>,
-    pub is_summing_much: bool,
 }
 
 impl Untold {
@@ -55,7 +54,7 @@ impl Untold {
     /// What to tell now. Summands wait until the host `has_all_terms`, so that they share a message.
     pub fn take(&mut self, routed: u32, has_all_terms: bool) -> Option<Sums> {
         let is_due = self.parts.len() >= if has_all_terms { 1 } else { MOST_HELD };
-        if !is_due && !self.is_summing_much && self.firsts.is_empty() && self.reopened.is_empty() {
+        if !is_due && self.firsts.is_empty() && self.reopened.is_empty() {
             return None;
         }
         let received = is_due.then(|| {
@@ -68,7 +67,6 @@ impl Untold {
             received,
             firsts: self.firsts.take(),
             reopened: self.reopened.take(),
-            is_summing_much: std::mem::take(&mut self.is_summing_much).then_some(true),
         })
     }
 }

@@ -29,12 +29,22 @@ pub struct Ask {
     pub op: Op,
     #[n(5)]
     pub hold: Option<HoldNews>,
+    /// Set if the answer is its client's, and so depends on whether the sources that it names are bound.
+    #[n(6)]
+    pub binding: Option<Binding>,
     /// Until then its client wants no answer but a verdict. Only the front's own host is told.
     #[cbor(skip)]
     pub waits_until: Nanos,
     /// Likewise a whole submission's parts, which spare the steward that work.
     #[cbor(skip)]
     pub cut: Option<Box<Cut>>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Binding {
+    /// If set, the wait for sums also ends when there is trouble other than this.
+    #[n(0)]
+    pub watch: Option<Troubles>,
 }
 
 /// What a renewal says of the hold that it is for.
@@ -129,6 +139,21 @@ pub enum Op {
     Follow(#[n(0)] Following),
     #[n(16)]
     Partitions(#[n(0)] PartitionQuery),
+    /// Asks for the status that ends a wait, for the call whose entry has this [key](Entry::key).
+    #[n(17)]
+    Bind(#[n(0)] u64),
+}
+
+impl Op {
+    /// The [key](Entry::key) of the batch or the reroute that it is about.
+    pub fn entry_key(&self) -> Option<u64> {
+        match self {
+            Self::Submit { whole, .. } => whole.as_ref().map(Entry::key),
+            Self::Add(entry) | Self::Reroute(entry) => Some(entry.key()),
+            &Self::Bind(key) => Some(key),
+            _ => None,
+        }
+    }
 }
 
 /// Has the asking host sent these flows, for a [loan](crate::control::front::borrower).
@@ -203,6 +228,9 @@ pub enum Answer {
     Batches(#[n(0)] Box<BatchNews>),
     #[n(9)]
     Columns(#[n(0)] Vec<Column>),
+    /// See [`Response::Unbound`](crate::request::Response::Unbound).
+    #[n(10)]
+    Unbound(#[n(0)] Status, #[n(1)] Vec<HostId>),
     /// The flows are ordered. With the loan's share if it needs one, and the coflow's silent holders.
     #[n(7)]
     Lent(

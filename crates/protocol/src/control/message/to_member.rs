@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use super::{Departure, Excuse, Finding, Supply};
+use super::{Departure, Excuse, Supply};
 use crate::codec;
 use crate::control::record::Reading;
 use crate::control::record::fates::Fates;
@@ -11,7 +11,7 @@ use crate::control::register::Ballot;
 use crate::control::shares::Part;
 use crate::request::{Error, Verdict};
 use crate::transport::Profile;
-use crate::{CoflowId, Digest, FlowId, HostId, Run, Ticket};
+use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Run, Ticket};
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -28,14 +28,9 @@ pub enum ToMember {
     /// These flows cannot be fetched again.
     #[n(3)]
     Lost(#[n(0)] Vec<FlowId>, #[n(1)] Error),
-    /// The answer to a question about [`Digesting`](super::Digesting).
+    /// Answers [`ToSteward::AskAges`](super::ToSteward::AskAges). An age may be too high, or unknown.
     #[n(4)]
-    Witnessed {
-        #[n(0)]
-        question: u64,
-        #[n(1)]
-        finding: Finding,
-    },
+    Ages(#[n(0)] u64, #[n(1)] Vec<(u32, Nanos)>),
     /// The present terms of flows that were asked for after the verdict, and that their sender cannot vouch for.
     #[n(5)]
     Terms(#[n(0)] Vec<(FlowId, Digest)>),
@@ -62,6 +57,9 @@ pub enum ToMember {
     /// The coflow can do without this member, or it no longer can.
     #[n(13)]
     Excused(#[n(0)] Option<Excuse>),
+    /// An answer waits for the sums of this batch's sources.
+    #[n(14)]
+    SumsDue(#[n(0)] u32),
     /// Answers [`ToSteward::Seek`](super::ToSteward::Seek). The last entry for a flow counts. With none, no other place has it.
     #[n(20)]
     Sought(#[n(0)] u64, #[n(1)] Vec<(Vec<Run>, Whereabouts)>),

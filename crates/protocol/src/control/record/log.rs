@@ -81,9 +81,12 @@ pub struct Entry {
     /// The task that its batch is an attempt at.
     #[n(3)]
     pub task: Option<u32>,
-    /// The logical clock's reading when a steward took its call. A host of 0.5.0 drops it.
+    /// The logical clock's reading when a steward took its call.
     #[n(4)]
     pub date: Option<u32>,
+    /// Set if its call got no success before the log had its sources' sums. Releases before 0.7.0 gave no such promise.
+    #[n(5)]
+    pub is_gated: Option<bool>,
 }
 
 impl Entry {
@@ -130,6 +133,20 @@ impl Entry {
             task: Some(task),
             ..self
         }
+    }
+
+    /// A batch or a reroute, as a steward takes it at this reading of the logical clock.
+    pub fn taken_at(self, date: u32) -> Self {
+        Self {
+            date: Some(date),
+            is_gated: Some(true),
+            ..self
+        }
+    }
+
+    /// Its kind and number, by which [`Log::find`] knows it.
+    pub fn key(&self) -> u64 {
+        self.key
     }
 
     pub fn fate(&self) -> Option<Fate> {
@@ -185,6 +202,7 @@ impl Entry {
             body,
             task: None,
             date: None,
+            is_gated: None,
         }
     }
 
@@ -211,6 +229,7 @@ impl Entry {
             body: Arc::new(Packed::new(&plain)),
             task: None,
             date: None,
+            is_gated: None,
         })
     }
 
@@ -331,7 +350,7 @@ impl Log {
         self.find(entry.key)
     }
 
-    pub(super) fn find(&self, key: u64) -> Option<u32> {
+    pub fn find(&self, key: u64) -> Option<u32> {
         match self.entries.first() {
             Some((_, first)) if first.key == key => Some(0),
             _ => self.later.get(&key).copied(),

@@ -35,7 +35,7 @@ pub enum Receipt {
     /// Its last `Finished` no longer holds.
     #[n(2)]
     TakenBack(#[n(0)] HostId),
-    /// The sums of wide sources at their first openings.
+    /// The sums of sources at their first openings.
     #[n(3)]
     Firsts(#[n(0)] Vec<SourceSum>),
 }

@@ -88,13 +88,10 @@ pub struct Sums {
     pub routed: u32,
     #[n(1)]
     pub received: Option<Summands>,
-    /// Of sources that have been opened once: wide and late ones, and those of a call that may be answered at once.
+    /// Of sources that have been opened once: wide ones, and those that an answer waits for.
     #[n(2)]
     pub firsts: Vec<SourceSum>,
     /// Of sources that have been opened again, and offer nothing until the log has these sums.
     #[n(3)]
     pub reopened: Vec<SourceSum>,
-    /// A call waits for the sums of large sources, so its time says nothing of overload.
-    #[n(4)]
-    pub is_summing_much: Option<bool>,
 }

@@ -6,7 +6,6 @@
 //!    over hands out what the last one did.
 //! 2. **Each flow has one sender and one receiver** at each length of the log. Only a [reroute](routes) changes them.
 
-pub mod date;
 pub(super) mod footprint;
 #[cfg(test)]
 mod model;
@@ -21,7 +20,6 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 
-use self::date::CallDate;
 use self::sizes::{declared, groups, total, width};
 use self::survey::Survey;
 use super::chain::Chain;
@@ -49,13 +47,20 @@ pub struct Part {
     /// Set if the part is what a reroute changes. The rest of it is then what the host gains.
     #[n(5)]
     pub change: Option<Box<Change>>,
-    /// The position in the log of the call that named its sources, if this steward has yet to answer
-    /// that.
+    /// The call that named its sources, if it has any.
     #[n(6)]
-    pub call: Option<u32>,
-    /// When that call was made, answered or not.
-    #[n(7)]
-    pub date: Option<CallDate>,
+    pub call: Option<Naming>,
+}
+
+/// A batch or a reroute, as the sources that it names know it.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub struct Naming {
+    /// In the log.
+    #[n(0)]
+    pub position: u32,
+    /// See [`Entry::is_gated`](crate::control::record::Entry::is_gated).
+    #[n(1)]
+    pub is_gated: bool,
 }
 
 /// What one reroute takes from a host in one batch, and what it does to the other ends of its flows.
@@ -222,6 +227,12 @@ impl Part {
                 change.resized,
             ) = Default::default();
         }
+    }
+
+    /// How many of its sources its call's answer needs the sums of.
+    pub fn sums_needed(&self) -> usize {
+        let feeds = self.sends.iter().flat_map(|sends| &sends.feeds);
+        feeds.filter(|it| it.source.holds_call(it.late)).count()
     }
 
     pub fn source_bytes(&self) -> u64 {

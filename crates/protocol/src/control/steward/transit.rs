@@ -36,7 +36,7 @@ fn is_short(cx: &Context, bytes: u64) -> bool {
 
 impl Steward {
     pub(super) fn begin_transit(&mut self, cx: &mut Context, record: &Record, cut: Option<&Cut>) {
-        let is_light = record.flows <= LIGHT_FLOWS && !record.awaits_senders;
+        let is_light = record.flows <= LIGHT_FLOWS;
         let passes_others = cx.policy() == Policy::FifoTiers && record.basis.priority >= 0;
         let cut = cut.filter(|cut| is_light && passes_others && !cut.has_late);
         let passage = Passage {

@@ -1,13 +1,12 @@
-//! Acts on news of a flow or a source: that it is saved, opened, witnessed or delivered.
+//! Acts on news of a flow or a source: that it is saved, opened, excused or delivered.
 
 use super::Member;
 use crate::control::context::Context;
 use crate::control::member::resources::Resources;
-use crate::control::message::Finding;
 use crate::io::SourceInfo;
 use crate::request::Error;
 use crate::transport::{Port, Question};
-use crate::{Digest, FlowId};
+use crate::{Digest, FlowId, Nanos};
 
 impl Member {
     pub fn on_saved(
@@ -76,17 +75,28 @@ impl Member {
         }
     }
 
-    pub fn on_witnessed(
+    pub fn on_sums_due(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        batch: u32,
+    ) {
+        if !self.is_decided() && !self.is_closed() {
+            (self.sources).sum_batch(cx, (net, &mut all.tokens), batch);
+        }
+    }
+
+    pub fn on_ages(
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
         net: &mut Port,
         question: u64,
-        finding: Finding,
+        ages: &[(u32, Nanos)],
     ) {
         let links = (&mut *net, &mut all.tokens);
-        let found = self.sources.on_witnessed(cx, links, question, finding);
-        for (first, info) in found.unwrap_or_default() {
+        for (first, info) in self.sources.on_ages(cx, links, question, ages) {
             self.on_opened(cx, all, net, first, Ok(info));
         }
     }

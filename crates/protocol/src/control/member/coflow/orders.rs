@@ -41,6 +41,7 @@ impl Member {
             self.tenant = all.ledger.name(&brief.tenant);
             self.batches = brief.fates.is_some().then(Box::default);
             self.sources.are_independent = brief.fates.is_some();
+            self.sources.rank = cx.first_rank(&brief.profile);
             net.open(brief.profile);
             self.restore(cx, all, net);
             self.keep_room(all, net);
@@ -96,7 +97,8 @@ impl Member {
         self.content.replayed_draft = fresh && !brief.again && !restarted && brief.key.is_none();
         self.content.restarted |= restarted;
         self.sources.expect(brief.sums);
-        (self.sources).review_calls(cx, (net, &mut all.tokens), &share.parts);
+        self.sources.has_gone_back |= brief.has_gone_back == Some(true);
+        self.sources.ask_ages_again();
         let is_closed = undecided
             && if fresh {
                 cx.may_stop || (cx.is_draining() && !restarted)

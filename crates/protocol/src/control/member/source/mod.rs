@@ -10,12 +10,11 @@ use minicbor::{Decode, Encode};
 
 use self::sheaf::Sheaf;
 use super::shared_files::Look;
-use super::turnover::Turnover;
 use crate::control::context::{Context, Flows};
 use crate::control::message::ToMember;
 use crate::control::record::sums::{MOST_NARROW_FLOWS, content_term};
-use crate::control::shares::{Feed, Targets};
-use crate::io::{FileState, History, Output, SourceInfo, SourceRef, Writers};
+use crate::control::shares::{Feed, Naming, Targets};
+use crate::io::{FileState, Footing, History, Output, SourceInfo, SourceRef, Writers};
 use crate::manifest::Extent;
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
@@ -25,7 +24,6 @@ use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Nanos, Stamp, manifest};
 /// The driver's names for the sources that are open on this host.
 #[derive(Default)]
 pub struct Tokens {
-    pub turnover: Turnover,
     last: u64,
     open: BTreeMap<u64, FlowKey>,
 }
@@ -95,6 +93,13 @@ impl Opening {
     }
 }
 
+/// An opening that counts only if its call's first second excuses [its doubt](SourceInfo::doubted_until).
+pub struct Doubted {
+    pub info: SourceInfo,
+    /// It would vouch for the opening after a restart, so it is not stored yet.
+    pub footing: Option<Footing>,
+}
+
 pub struct Source {
     /// Its flow to the first target. The others follow, unless it is a sheaf.
     first: FlowKey,
@@ -123,10 +128,10 @@ pub struct Source {
     /// The driver was last asked for its digests too.
     checked: bool,
     writers: Writers,
-    /// The call that named it, while a digest may yet be taken before the answer.
-    pub call: Option<u32>,
-    /// It is on offer, and its call waits for the digests that follow.
-    pub holds_call: bool,
+    /// The driver has been asked for the digests of the present opening.
+    is_summing: bool,
+    pub doubted: Option<Box<Doubted>>,
+    pub call: Naming,
     /// When this host heard of it.
     pub named_at: Nanos,
     pub history: History,
@@ -163,8 +168,9 @@ impl Source {
             is_first: false,
             checked: false,
             writers: Writers::Await,
-            call: None,
-            holds_call: false,
+            is_summing: false,
+            doubted: None,
+            call: Naming::default(),
             named_at: 0,
             history: History::default(),
             ends: Box::default(),
@@ -275,6 +281,11 @@ impl Source {
     /// Whether the driver has been asked for it, and has yet to answer.
     pub fn is_opening(&self) -> bool {
         self.token.is_some() && self.opening.is_none()
+    }
+
+    /// Whether it was closed with no opening accepted.
+    pub fn has_failed(&self) -> bool {
+        self.fingerprint.is_none() && !self.is_open() && !self.is_wanted()
     }
 
     pub fn is_stalled(&self, net: &Port) -> bool {
@@ -457,7 +468,7 @@ impl Source {
 
     /// Takes its flows off offer, and gives it back to the driver. They are still wanted.
     pub fn withdraw(&mut self, cx: &mut Context, tokens: &mut Tokens, transport: &mut Port) {
-        self.holds_call = false;
+        (self.is_summing, self.doubted) = (false, None);
         if self.opening.take().is_some_and(|it| !it.awaits_note) {
             self.wanted_parts()
                 .for_each(|part| transport.cancel(self.key(part)));
@@ -494,7 +505,9 @@ fn extents(source: &manifest::Source) -> &[Extent] {
 fn extents_of(source: &mut manifest::Source) -> Option<&mut Vec<Extent>> {
     match source {
         manifest::Source::Extents { extents, .. } => Some(extents),
-        manifest::Source::AsUser { source, .. } => extents_of(source),
+        manifest::Source::AsUser { source, .. } | manifest::Source::Final { source } => {
+            extents_of(source)
+        }
         _ => None,
     }
 }

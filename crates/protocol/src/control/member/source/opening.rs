@@ -4,9 +4,9 @@ use super::{Fingerprint, Kind, Opening, Phase, Source, Tokens, source_changed, t
 use crate::control::context::{Context, Flows};
 use crate::control::record::sums::content_term;
 use crate::io::{Output, SourceInfo, Writers};
-use crate::request::Error;
+use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{Digest, FlowId, Nanos, manifest};
+use crate::{Digest, FlowId, manifest};
 
 impl Source {
     /// Asks the driver for the source afresh, unless it is being opened. Before the verdict every
@@ -26,60 +26,56 @@ impl Source {
         net: &mut Port,
         phase: Phase,
     ) {
-        // With nothing to compare, only a writer's leaving shows that a version is whole.
-        self.writers = match self.call {
-            _ if self.is_known(phase) => Writers::Allow,
-            Some(_) => Writers::Refuse,
-            None => Writers::Await,
+        // No call vouches for a late one, so only its writer's leaving shows that a version is whole.
+        self.writers = match self.late && !self.is_known(phase) {
+            true => Writers::Await,
+            false => Writers::Allow,
         };
         self.ask_driver(cx, tokens, net, phase);
     }
 
     /// Whether something will show if it has other bytes than were submitted.
     fn is_known(&self, phase: Phase) -> bool {
-        phase == Phase::Complete || self.content().is_some() || self.declares_crc()
+        phase == Phase::Complete || self.content().is_some() || self.files.crc32c().is_some()
     }
 
-    pub fn declares_crc(&self) -> bool {
-        matches!(
-            self.files.unwrapped(),
-            manifest::Source::Extents {
-                crc32c: Some(_),
-                ..
+    /// Whether only its sum in the log binds it.
+    pub fn needs_sum(&self) -> bool {
+        !self.files.is_self_bound()
+    }
+
+    /// Has a source that is on offer read a second time, unless that has been asked or it has a sum.
+    pub fn ask_for_sum(&mut self, cx: &mut Context, rank: u64) {
+        if let Some(token) = self
+            .token
+            .filter(|_| self.opening.is_some() && !self.has_sum())
+            && !std::mem::replace(&mut self.is_summing, true)
+        {
+            let ticket = self.first.ticket;
+            cx.output(Output::SumSource {
+                token,
+                ticket,
+                rank,
+            });
+        }
+    }
+
+    /// The log's lack of a sum shows that a file is still its call's only if that call was gated, and the log is whole.
+    pub fn check_vouched_for(&self, info: &SourceInfo, has_gone_back: bool) -> Result<(), Error> {
+        let cause = match (self.call.is_gated, has_gone_back) {
+            _ if !self.needs_sum() || self.content().is_some() => return Ok(()),
+            _ if info.doubted_until > self.history.excused_until => {
+                "its disk may have lost pages of it"
             }
-        )
-    }
-
-    /// Whether the driver was to give up if it found a writer.
-    pub fn refuses_writers(&self) -> bool {
-        self.writers == Writers::Refuse
-    }
-
-    /// Whether this call waits for the driver's first look at it.
-    pub fn is_unseen_for(&self, call: u32) -> bool {
-        self.call == Some(call) && self.refuses_writers()
-    }
-
-    /// When its own call has stopped waiting for it, unless it has yet to be seen during that call.
-    pub fn awaited_until(&self, patience: Nanos) -> Option<Nanos> {
-        let until = (self.named_at + patience).max(self.history.awaited_until.unwrap_or(0));
-        self.call.is_none().then_some(until)
-    }
-
-    /// The source was not there when its call came, so the call no longer waits for it.
-    pub fn forgo_call(&mut self) {
-        (self.call, self.writers) = (None, Writers::Await);
-    }
-
-    /// It has found one. A digest will do, if that is taken before the call is answered.
-    pub fn allow_writers(&mut self, cx: &mut Context, tokens: &mut Tokens, net: &mut Port) {
-        self.writers = Writers::Allow;
-        self.ask_driver(cx, tokens, net, Phase::Undecided);
-    }
-
-    /// The call whose answer its digests must precede, if it has been asked for such.
-    pub fn races(&self) -> Option<u32> {
-        (self.call).filter(|_| self.is_opening() && self.writers == Writers::Allow)
+            (true, false) => return Ok(()),
+            (false, _) => "a release before 0.7.0 took its call",
+            (_, true) => "most of its coflow's keepers were restored or lost",
+        };
+        let message = format!(
+            "source {:?} has no recorded sum, and {cause}, so it may not have the bytes of its call; submit it under a new ID",
+            self.files.name()
+        );
+        Err(Error::new(Code::SourceMissing, message))
     }
 
     /// For a check that has failed. A writer may be putting the same bytes back, so the last word is
@@ -112,8 +108,10 @@ impl Source {
         source: manifest::Source,
         phase: Phase,
     ) {
-        let is_first_look = self.refuses_writers() && !self.checked;
-        assert!(is_first_look || !self.is_sheaf(), "a sheaf is opened once");
+        assert!(
+            !(self.checked && self.is_sheaf()),
+            "a sheaf is offered once"
+        );
         tokens.last += 1;
         tokens.open.insert(tokens.last, self.first);
         self.token = Some(tokens.last);
@@ -126,8 +124,7 @@ impl Source {
             late: self.late && phase == Phase::Undecided && self.fingerprint.is_none(),
             check: self.checked,
             writers: self.writers,
-            urgent: self.call.is_some(),
-            history: (!self.is_known(phase)).then_some(self.history),
+            history: (!self.is_known(phase) && !self.files.is_final()).then_some(self.history),
         });
     }
 
@@ -145,9 +142,8 @@ impl Source {
         parts.map(|(part, (&length, &digest))| content_term(self.key(part).flow, length, digest))
     }
 
-    /// Takes the digests that have followed its opening. Returns what is to be stored of a sheaf's flows.
+    /// Takes the digests of a second read. Returns what is to be stored of a sheaf's flows.
     pub fn take_digests(&mut self, info: &SourceInfo) -> Vec<(FlowId, Fingerprint)> {
-        self.holds_call = false;
         let mut stamps = Vec::new();
         if self.is_sheaf() {
             for (part, term) in Vec::from_iter(self.terms_of(info).enumerate()) {
@@ -174,7 +170,6 @@ impl Source {
         info: SourceInfo,
         phase: Phase,
     ) -> Result<(), Error> {
-        self.history.awaited_until = None;
         let host = cx.host();
         let changed = || source_changed(self.first.flow, Some(host));
         if info.lengths.len() != self.parts() {

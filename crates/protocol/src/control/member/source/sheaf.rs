@@ -1,7 +1,7 @@
 //! Small listed flows of one file, which a sender opens and keeps as one source.
 //!
-//! A *sheaf* serves only a first opening that finds the file quiet. It is never opened again, digested or
-//! summed: whatever needs that breaks it up first, into the sources that the manifest has. So no peer
+//! A *sheaf* serves only a first opening that finds the file quiet. It is never opened again:
+//! whatever needs that breaks it up first, into the sources that the manifest has. So no peer
 //! and no record knows of it. `journal/sheaves.md` has the measurements.
 
 use std::sync::Arc;
@@ -26,22 +26,19 @@ pub struct Sheaf {
 
 /// The one extent of a source that may join a sheaf.
 fn plain_extent(feed: &Feed) -> Option<&Extent> {
-    let files = match &feed.source {
-        manifest::Source::AsUser { source, .. } => source,
-        source => source,
-    };
-    let manifest::Source::Extents { extents, crc32c } = files else {
+    let manifest::Source::Extents { extents, crc32c } = feed.source.unwrapped() else {
         return None;
     };
     let [extent] = &extents[..] else { return None };
     let fits = (feed.bytes.unwrap_or(0)..=MOST_FLOW_BYTES).contains(&extent.length?);
-    (fits && crc32c.is_none() && !feed.late).then_some(extent)
+    let are_files = feed.source.is_final() || !feed.source.is_self_bound();
+    (fits && are_files && crc32c.is_none() && !feed.late).then_some(extent)
 }
 
-/// What the flows of a sheaf have in common: who named them, and their file.
-fn kind(source: &manifest::Source) -> (Option<u32>, Option<&str>) {
+/// What the flows of a sheaf have in common: who named them, whether they are final, and their file.
+fn kind(source: &manifest::Source) -> (Option<u32>, bool, Option<&str>) {
     let path = super::extents(source).first().map(|it| &*it.path);
-    (source.user(), path)
+    (source.user(), source.is_final(), path)
 }
 
 impl Source {
@@ -102,6 +99,13 @@ impl Source {
         parts.map(|part| self.key(part).flow).collect()
     }
 
+    pub fn has_sum(&self) -> bool {
+        match &self.sheaf {
+            Some(sheaf) => !sheaf.terms.contains(&None),
+            None => self.content().is_some(),
+        }
+    }
+
     /// Those of them that have no sum.
     pub fn unsummed(&self) -> Vec<FlowId> {
         let Some(sheaf) = &self.sheaf else {
@@ -113,10 +117,10 @@ impl Source {
 
     /// Adds the sums of their first openings, where neither the manifest nor [`Self::wide_sum`] speaks for them.
     pub fn list_narrow_sums(&self, sums: &mut Vec<SourceSum>) {
-        if let Some(sheaf) = &self.sheaf {
+        if let Some(sheaf) = self.sheaf.as_ref().filter(|_| self.needs_sum()) {
             let terms = sheaf.terms.iter().enumerate();
             sums.extend(terms.filter_map(|(part, &term)| Some((self.key(part).flow, term?))));
-        } else if self.is_first && self.wide_sum().is_none() && !self.declares_crc() {
+        } else if self.is_first && self.wide_sum().is_none() && self.needs_sum() {
             sums.extend(self.content().map(|sum| (self.first.flow, sum)));
         }
     }
@@ -127,7 +131,8 @@ impl Source {
             let mut source = manifest::Source::Extents {
                 extents: vec![extent.clone()],
                 crc32c: None,
-            };
+            }
+            .marked_final(self.files.is_final());
             if let Some(user) = self.files.user() {
                 let inner = Box::new(source);
                 source = manifest::Source::AsUser {
@@ -152,7 +157,7 @@ impl Source {
                 fingerprint: self.fingerprint_of(part),
                 before: self.before,
                 is_first: self.is_first,
-                call: self.call.filter(|_| is_wanted),
+                call: self.call,
                 named_at: self.named_at,
                 history: self.history,
                 looked_at: self.looked_at,

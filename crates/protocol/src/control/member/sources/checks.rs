@@ -66,6 +66,7 @@ impl Sources {
                 source.close(cx, tokens, net);
                 due.inspect(|&may_grow| source.verify(cx, tokens, net, may_grow));
             });
+            self.pursue_sum(cx, (net, tokens), first);
         }
     }
 

@@ -18,12 +18,12 @@ impl Sources {
     /// The source's batch is saved with this sum, so it is opened again only for a receiver that asks.
     pub fn let_go(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId, sum: Digest) {
         self.stop_checking(first);
-        self.forget_unlogged(first);
+        self.forgo_sum(first);
         self.with(first, |source| {
             source.close(cx, tokens, net);
             source.fingerprint = Some(Fingerprint { content: Some(sum) });
             source.recorded = Some(sum);
-            (source.again, source.call, source.looked_at) = (true, None, None);
+            (source.again, source.looked_at) = (true, None);
         });
     }
 
@@ -45,9 +45,6 @@ impl Sources {
         let Some(source) = own.sources.get(&first) else {
             return;
         };
-        if let Some((call, witness)) = source.races().zip(own.witness.as_mut()) {
-            witness.end(call, first, None);
-        }
         own.checking.edit(|all| all.remove(&(source.before, first)));
         own.absent.edit(|all| all.remove(&first));
         own.shared

@@ -1,13 +1,12 @@
 //! A member's sending side: opens its sources, and offers their flows until they are delivered.
 
-mod calls;
 mod checks;
+mod doubts;
 mod fates;
 mod offers;
 mod opening;
 mod sheaves;
 mod summing;
-mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::LazyLock;
@@ -17,7 +16,6 @@ use super::notes::{Note, Notes};
 use super::shared_files::SharedFiles;
 use super::source::{Phase, Source, Tokens};
 use super::summands::Untold;
-use super::witness::Witness;
 use crate::control::context::Context;
 use crate::control::record::sums::SourceSum;
 use crate::control::shares::Part;
@@ -34,6 +32,10 @@ pub struct Sources {
     phase: Phase,
     is_sealed: bool,
     pub are_independent: bool,
+    /// The log may have lost sums.
+    pub has_gone_back: bool,
+    /// For [`Output::SumSource`](crate::io::Output::SumSource).
+    pub rank: u64,
     /// What the steward has yet to hear, of these sources and of the flows that this host receives.
     pub untold: Untold,
     /// Apart, because a host only receives in many of its coflows.
@@ -53,16 +55,15 @@ struct Own {
     checking: Sparse<BTreeSet<(u32, FlowId)>>,
     /// Where the sources of the last call begin among those, and for how long an earlier one may hold it up.
     latest_call: Option<((u32, FlowId), Nanos)>,
-    /// Like `checking`, those that hold their calls for their digests, and until when.
-    summing: Sparse<BTreeMap<(u32, FlowId), Nanos>>,
-    /// The bytes of all that have done so.
-    summed_bytes: u64,
-    young_calls: Sparse<VecDeque<summing::YoungCall>>,
+    /// Those whose sums a call's answer waits for, until they have them.
+    due: Sparse<BTreeSet<FlowId>>,
+    /// Those that are to be summed if they are still open then, in order of that.
+    fragile: Sparse<VecDeque<(Nanos, FlowId)>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
     absent: Sparse<BTreeSet<FlowId>>,
-    /// Late sources' sums that the log may lack, and when `ready` asked for each.
-    unlogged: Sparse<BTreeMap<FlowId, (Digest, Option<Nanos>)>>,
-    witness: Option<Box<Witness>>,
+    /// Late sources that are in place and whose sums the log may lack, and when `ready` asked for each.
+    unlogged: Sparse<BTreeMap<FlowId, Option<Nanos>>>,
+    doubts: Option<Box<doubts::Doubts>>,
     intake: Intake,
     flows: u32,
     opened: u32,
@@ -89,6 +90,8 @@ impl Sources {
             phase: Phase::Undecided,
             is_sealed: false,
             are_independent: false,
+            has_gone_back: false,
+            rank: 0,
             untold: Untold::default(),
             own: OnDemand::default(),
         }
@@ -110,6 +113,10 @@ impl Sources {
 
     pub fn on_footing(&mut self, first: FlowId, footing: Footing) {
         let unsummed = self.with(first, |source| {
+            if let Some(doubted) = &mut source.doubted {
+                doubted.footing = Some(footing);
+                return Vec::new();
+            }
             source.history.footing = Some(footing);
             source.unsummed()
         });
@@ -123,6 +130,7 @@ impl Sources {
         if let Some(own) = self.own.made() {
             own.shared = SharedFiles::default();
             own.unlogged.clear();
+            own.due.clear();
         }
         // The log takes no more sums, and a receiver that lacks a flow will ask for it.
         let is_idle = |it: &Source| it.is_opening() || it.unnoted_sum().is_some();
@@ -146,8 +154,9 @@ impl Sources {
     fn unnoted_sums(&self) -> Vec<SourceSum> {
         let sources = self.own.sources.iter();
         let reopened = sources.filter_map(|(&first, it)| Some((first, it.unnoted_sum()?)));
-        let readied = (self.own.unlogged.iter())
-            .filter_map(|(&first, &(sum, asked_at))| asked_at.map(|_| (first, sum)));
+        let readied = self.own.unlogged.iter().filter(|it| it.1.is_some());
+        let readied =
+            readied.filter_map(|(&first, _)| Some((first, self.own.sources[&first].content()?)));
         Vec::from_iter(reopened.chain(readied))
     }
 
@@ -184,22 +193,13 @@ impl Sources {
     fn with<T>(&mut self, first: FlowId, event: impl FnOnce(&mut Source) -> T) -> Option<T> {
         let own = self.own.made()?;
         let source = own.sources.get_mut(&first)?;
-        let (before, old_sum, held_call) = (shares(source), source.wide_sum(), source.holds_call);
+        let (before, old_sum) = (shares(source), source.wide_sum());
         let result = event(source);
-        if held_call && !source.holds_call {
-            own.summing.edit(|all| all.remove(&(source.before, first)));
-            // One that is to be opened again can still be read during its call.
-            match source.is_wanted() && (source.is_opening() || !source.is_open()) {
-                true => _ = own.checking.edit(|all| all.insert((source.before, first))),
-                false => source.call = None,
-            }
-        }
         let (after, new_sum) = (shares(source), source.wide_sum());
         if std::mem::take(&mut source.is_unstored)
             && let Some(fingerprint) = source.fingerprint
         {
             self.own.notes.add(first, Note::Stamp(fingerprint));
-            self.note_unlogged(first);
         }
         if let Some(sum) = new_sum.filter(|_| new_sum != old_sum && self.phase == Phase::Undecided)
         {
@@ -287,8 +287,7 @@ impl Sources {
 
     /// How much of a log of length `upto` has had its sources checked.
     pub fn checked(&self, upto: u32) -> u32 {
-        let firsts = [self.own.checking.first(), self.own.summing.keys().next()];
-        firsts.into_iter().flatten().min().map_or(upto, |it| it.0)
+        self.own.checking.first().map_or(upto, |it| it.0)
     }
 
     pub fn awaited(&self) -> BTreeSet<HostId> {
@@ -303,17 +302,10 @@ impl Sources {
         if self.own.made().is_none() {
             return;
         }
-        let own = &mut *self.own;
-        if let Some(witness) = &mut own.witness {
-            let has_unseen =
-                |call| (own.checking.iter()).any(|it| own.sources[&it.1].is_unseen_for(call));
-            let times = (cx.now(), cx.link().patience());
-            witness.review_queued(&tokens.turnover, times, has_unseen);
-        }
         while self.pass_over_at().is_some_and(|at| at <= cx.now()) {
             self.own.checking.edit(|all| all.pop_first());
         }
-        self.end_overdue_holds(cx);
+        self.sum_fragile(cx);
         self.offer_opened(cx, net);
         self.check_shared_if_due(cx, (net, tokens));
         let (shaken, phase) = (self.own.shaken.take_if(|it| it.1 <= cx.now()), self.phase);
@@ -329,8 +321,7 @@ impl Sources {
             self.own.shaken.as_ref().map(|shaken| shaken.1),
             self.own.shared.deadline(),
             self.pass_over_at(),
-            self.own.summing.values().next().copied(),
-            self.own.witness.as_ref().and_then(|it| it.deadline()),
+            self.own.fragile.front().map(|it| it.0),
         ];
         times.into_iter().flatten().min()
     }
@@ -350,7 +341,7 @@ impl Sources {
             self.own.absent.edit(|all| all.remove(&first));
             self.own.shared.take_due(first);
             self.own.notes.add(first, Note::Gone);
-            self.forget_unlogged(first);
+            self.forgo_sum(first);
         }
     }
 
@@ -361,9 +352,10 @@ impl Sources {
         for source in own.sources.values_mut() {
             source.close(cx, tokens, net);
         }
-        (own.witness, own.shared) = (None, SharedFiles::default());
+        (own.doubts, own.shared) = (None, SharedFiles::default());
         own.checking.clear();
-        own.summing.clear();
+        own.due.clear();
+        own.unlogged.clear();
         own.absent.clear();
         (own.busy, own.reopening, own.shaken) = (0, 0, None);
     }

@@ -52,8 +52,13 @@ impl Sources {
     /// Offers the flows of the later openings whose sums the log now has.
     pub fn offer_noted(&mut self, cx: &Context, net: &mut Port, sums: Vec<SourceSum>) {
         for (first, sum) in sums {
-            if self.own.unlogged.get(&first).is_some_and(|it| it.0 == sum) {
-                self.forget_unlogged(first);
+            if self
+                .own
+                .sources
+                .get(&first)
+                .is_some_and(|it| it.content() == Some(sum))
+            {
+                self.own.unlogged.edit(|all| all.remove(&first));
             }
             let noted = self.with(first, |it| it.on_noted(sum).then(|| it.parts()));
             if let Some(parts) = noted.flatten() {

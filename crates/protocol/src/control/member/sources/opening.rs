@@ -4,7 +4,7 @@ use super::{Links, Sources};
 use crate::control::context::Context;
 use crate::control::member::source::{Phase, Source};
 use crate::control::shares::{Part, Sends};
-use crate::io::{SourceInfo, SourceNews};
+use crate::io::SourceInfo;
 use crate::request::{Code, Error};
 use crate::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
 
@@ -24,19 +24,11 @@ impl Sources {
     ) {
         self.pass_over_blocked(cx);
         // A message that was made before this boot may name a call that is long over. Those that waited in a
-        // stream were never sent before, so only a date, or the steward's answer to this boot's greeting, marks their end.
-        let called_at = part.date.map(|it| cx.called_at(it));
-        let is_current = match cx.link().is_young(cx.now()) {
-            _ if part.call.is_some() && called_at > Some(cx.link().born_at as i64) => true,
-            true => !again && steward.is_some_and(|host| cx.greetings.has_heard(host)),
-            false => !again || part.call.is_some(),
-        };
+        // stream were never sent before, so only the steward's answer to this boot's greeting marks their end.
+        let is_greeted = steward.is_some_and(|host| cx.greetings.has_heard(host));
+        let is_current = !again && (is_greeted || !cx.link().is_young(cx.now()));
         let again = again || part.change.is_some();
-        if let Some(call) = part.call {
-            (self.own.witness.get_or_insert_default()).queue(call, cx.now(), cx.link().patience());
-        }
         if let Some(before) = part.call.and(start) {
-            self.note_young_call(cx, before, part.batch);
             let (batch, index) = (part.batch, 0);
             self.own.latest_call = Some(((before, FlowId { batch, index }), cx.link().patience()));
         }
@@ -47,7 +39,7 @@ impl Sources {
         };
         let is_fresh = !again && self.own.expected.is_empty() && !self.own.notes.has_found();
         // An independent batch's sources are each given a sum as soon as it is saved.
-        let gathers = start.and(part.call).is_some() && is_fresh && !self.are_independent;
+        let gathers = start.is_some() && is_fresh && !self.are_independent;
         let gathered = match gathers {
             true => Source::gather(&mut part.sends, key),
             false => Vec::new(),
@@ -67,8 +59,6 @@ impl Sources {
             let found = self.own.notes.take_found(flow);
             let stored = found.fingerprint;
             let expected = self.own.expected.get(&flow).copied();
-            let is_known = source.declares_crc() || stored.is_some() || expected.is_some();
-            let call = part.call.filter(|_| !is_known);
             if let Some(before) = start {
                 if again || stored.is_some() {
                     source.looked_at = Some(0);
@@ -80,27 +70,23 @@ impl Sources {
                     self.own.absent.edit(|all| all.insert(flow));
                 }
                 // A call waits for a late source only if that is there at the first look.
-                if !source.late || call.is_some() {
-                    self.own.checking.edit(|all| all.insert((before, flow)));
-                }
+                self.own.checking.edit(|all| all.insert((before, flow)));
             }
             self.own.sources.insert(flow, Box::new(source));
 
             self.with(flow, |source| {
                 source.expected = expected;
                 source.history.footing = found.footing;
-                (source.history.called_at, source.history.is_late) = (called_at, source.late);
-                source.history.awaited_until = part.date.and_then(|it| cx.awaited_until(it));
+                source.call = part.call.unwrap_or_default();
                 source.history.heard_at = is_current.then_some(cx.now());
                 (source.fingerprint, source.again) = (stored, again || stored.is_some());
                 if start.is_some() {
-                    source.call = call;
                     source.named_at = cx.now();
                     source.open(cx, tokens, net, Phase::Undecided);
                 }
             });
-            if start.is_some() {
-                self.note_unlogged(flow);
+            if start.is_some() && (stored.is_some() || expected.is_some()) {
+                self.note_if_late(flow);
             }
         }
     }
@@ -108,8 +94,7 @@ impl Sources {
     /// A source that has outlasted its own call's wait, as for a writer, must not hold up later calls.
     fn pass_over_blocked(&mut self, cx: &Context) {
         let Some(own) = self.own.made() else { return };
-        let is_over =
-            |it: &Source| (it.awaited_until(cx.link().patience())).is_some_and(|at| at <= cx.now());
+        let is_over = |it: &Source| it.named_at + cx.link().patience() <= cx.now();
         while (own.checking.first()).is_some_and(|first| is_over(&own.sources[&first.1])) {
             own.checking.edit(|all| all.pop_first());
         }
@@ -119,7 +104,7 @@ impl Sources {
     pub(super) fn pass_over_at(&self) -> Option<Nanos> {
         let (call, patience) = self.own.latest_call?;
         let (_, first) = self.own.checking.first().filter(|it| **it < call)?;
-        self.own.sources[first].awaited_until(patience)
+        Some(self.own.sources[first].named_at + patience)
     }
 
     /// Takes the driver's answer, or its word that a source that is open could not be read.
@@ -128,61 +113,44 @@ impl Sources {
         cx: &mut Context,
         (net, tokens): Links,
         first: FlowId,
-        mut result: Result<SourceInfo, Error>,
+        result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
-        let (phase, Some(source)) = (self.phase, self.own.sources.get(&first)) else {
+        let Some(source) = self.own.sources.get(&first) else {
             return Ok(());
         };
-        if let Some(info) = result.as_ref().ok().filter(|_| !source.is_opening()) {
-            self.on_digests(first, info);
-            return Ok(());
-        }
-        let (before, parts) = (source.before, source.parts());
-        let (call, named_at) = (source.call, source.named_at);
-        if self.own.checking.contains(&(before, first)) {
-            (tokens.turnover).note(named_at, cx.now(), cx.link().patience());
-        }
-        if let Some((call, witness)) = call.zip(self.own.witness.as_mut()) {
-            witness.note_turn(call, cx.now());
-        }
-        let doubt = |error: &Error| error.code == Code::SourceChanged;
-        self.with(first, |source| {
-            source.history.was_disturbed |= !source.is_opening()
-        });
-        let source = &self.own.sources[&first];
-        if source.is_sheaf() && result.as_ref().is_err_and(doubt) {
-            self.break_up(cx, (net, tokens), first);
-            return Ok(());
-        } else if !source.is_opening() && result.as_ref().is_err_and(doubt) {
-            self.shake(cx, (net, tokens), first);
-            return Ok(());
-        }
-        let (is_free, raced) = (source.content().is_none(), source.races());
-        if source.refuses_writers() && result.as_ref().is_err_and(doubt) {
-            self.race(cx, (net, tokens), first);
-            return Ok(());
-        }
-        // A call would give up on a sender that is still getting through many, and the last may have a writer.
-        let pause = cx.link().patience() / 4;
-        let is_slow = raced.is_some() || source.named_at + pause <= cx.now();
-        if let Some(call) = source.call.filter(|_| is_slow) {
-            self.work_on(call, (before, first), (cx.now(), pause));
-        }
-        self.with(first, |source| {
-            source.call = raced.filter(|_| result.is_ok())
-        });
-        if let Some(call) = raced {
-            let source = &self.own.sources[&first];
-            // A file whose writer has just gone has no digests, and needs none.
-            let sum = result.as_ref().ok().and_then(|info| source.sum_of(info));
-            let taken = sum.zip(result.as_ref().ok().cloned());
-            (self.own.witness.get_or_insert_default()).end(call, first, taken);
-            if sum.is_some() {
-                return Ok(());
+        let has_changed = (result.as_ref()).is_err_and(|it| it.code == Code::SourceChanged);
+        let was_open = !source.is_opening() || source.doubted.is_some();
+        let excused_until = source.history.excused_until;
+        match result {
+            Ok(info) if !source.is_opening() => self.on_digests(cx, (net, tokens), first, &info),
+            Ok(info) if info.doubted_until.is_some() && excused_until.is_none() => {
+                self.doubt(first, info)
             }
-            self.with(first, |source| source.call = None);
+            _ if has_changed && source.is_sheaf() => self.break_up(cx, (net, tokens), first),
+            _ if has_changed && was_open => self.shake(cx, (net, tokens), first),
+            result => return self.settle_opening(cx, (net, tokens), first, result),
         }
-        let digests_follow = result.as_ref().is_ok_and(|info| info.digests_follow);
+        Ok(())
+    }
+
+    /// Accepts an opening, or has it tried once more, or fails the source.
+    fn settle_opening(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): Links,
+        first: FlowId,
+        mut result: Result<SourceInfo, Error>,
+    ) -> Result<(), Error> {
+        let (phase, source) = (self.phase, &self.own.sources[&first]);
+        let (before, parts, is_free) = (source.before, source.parts(), source.content().is_none());
+        if let Ok(info) = result.as_ref()
+            && phase == Phase::Undecided
+        {
+            result = source
+                .check_vouched_for(info, self.has_gone_back)
+                .and(result);
+        }
+        let is_fragile = result.as_ref().is_ok_and(|info| info.is_fragile);
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
         let accept = |source: &mut Source| {
@@ -220,9 +188,11 @@ impl Sources {
         };
         self.own.checking.edit(|all| all.remove(&(before, first)));
         self.own.absent.edit(|all| all.remove(&first));
-        accepted?;
-        if let Some(call) = call.filter(|_| digests_follow) {
-            self.hold_call(cx, first, call);
+        accepted.inspect_err(|_| self.forgo_sum(first))?;
+        self.note_if_late(first);
+        self.pursue_sum(cx, (net, tokens), first);
+        if is_fragile {
+            self.note_fragile(cx, first);
         }
         if let Some(files) = files {
             self.note_files(cx, tokens, first, files, is_free);
@@ -253,24 +223,11 @@ impl Sources {
         self.own.shaken.get_or_insert_with(later).0.push(first);
     }
 
-    pub fn on_news(&mut self, cx: &Context, first: FlowId, news: SourceNews) {
+    pub fn on_absent(&mut self, first: FlowId) {
         let own = &mut *self.own;
-        let Some(source) = own.sources.get_mut(&first).filter(|it| it.is_opening()) else {
-            return;
-        };
-        match (news, source.call) {
-            (SourceNews::Working, Some(call)) => {
-                let times = (cx.now(), cx.link().patience() / 4);
-                (own.witness.get_or_insert_default()).work_on(call, times, || true);
-            }
-            (SourceNews::Working, None) => {}
-            (SourceNews::Absent, _) => {
-                if let Some((call, witness)) = source.races().zip(own.witness.as_mut()) {
-                    witness.end(call, first, None);
-                }
-                source.forgo_call();
-                own.checking.edit(|all| all.remove(&(source.before, first)));
-            }
+        if let Some(source) = own.sources.get(&first) {
+            own.checking.edit(|all| all.remove(&(source.before, first)));
+            own.unlogged.edit(|all| all.remove(&first));
         }
     }
 

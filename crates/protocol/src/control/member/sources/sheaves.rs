@@ -28,10 +28,14 @@ impl Sources {
         });
         let own = &mut *self.own;
         own.sheaves.edit(|all| all.remove(&first));
+        let is_due = own.due.contains(&first);
         let flows = Vec::from_iter(singles.iter().map(|it| (it.first_flow(), it.is_wanted())));
         for single in singles {
             let flow = single.first_flow();
-            if is_checking || (single.call.is_some() && phase == Phase::Undecided) {
+            if is_due {
+                own.due.edit(|all| all.insert(flow));
+            }
+            if is_checking {
                 own.checking.edit(|all| all.insert((single.before, flow)));
             }
             if single.looked_at.is_some() && flow != first {

@@ -1,88 +1,114 @@
-//! A quiet source is offered at once, and its digests follow. Its call waits for them, so that whatever
-//! happens to its files after the answer, there is a sum to compare them with. If that is too soon for the files'
-//! times to show a later write, the call also waits for the log to have the sums.
+//! Gets the sums that answers wait for: a call's, which the steward asks for, and that of `ready`.
+//!
+//! A source whose flows are delivered has its sum from their acknowledgements. So it is read a second time only if an
+//! answer is due before that, or if nothing else would let it resume.
 
 use std::collections::VecDeque;
 
-use super::{Note, Sources};
+use super::{Links, Note, Phase, Sources};
 use crate::control::context::Context;
-use crate::control::shares::date::LEAST_DATED_CALL;
 use crate::io::SourceInfo;
 use crate::{FlowId, Nanos, SECOND};
 
-/// The digests of a larger source come after the answer. A write before they do fails it.
-const LONGEST_HOLD: Nanos = SECOND / 2;
-/// Summing fewer takes a few milliseconds.
-const MANY_BYTES: u64 = 16 << 20;
-
-/// A call whose sums the steward must hear, if its sources are checked `until` then.
-pub(super) struct YoungCall {
-    /// The length of the log that came before it.
-    before: u32,
-    batch: u32,
-    until: Nanos,
-}
+/// Short stages are over by then.
+const FRAGILE_PAUSE: Nanos = SECOND;
 
 impl Sources {
-    pub(super) fn note_young_call(&mut self, cx: &Context, before: u32, batch: u32) {
-        let until = cx.now() + LEAST_DATED_CALL;
-        (self.own.young_calls).edit(|all| {
-            all.push_back(YoungCall {
-                before,
-                batch,
-                until,
-            })
-        });
+    /// The steward is told the batch's sums together, once this host has them all.
+    pub fn sum_batch(&mut self, cx: &mut Context, (net, tokens): Links, batch: u32) {
+        let sources = self.own.sources.range(FlowId::all_of(batch));
+        let due = sources.filter(|it| it.1.needs_sum() && !it.1.late);
+        let firsts = Vec::from_iter(due.map(|it| *it.0));
+        if !firsts.is_empty() {
+            self.own.due.edit(|all| all.extend(&firsts));
+            (firsts.into_iter()).for_each(|first| self.pursue_sum(cx, (net, tokens), first));
+        }
     }
 
-    /// Lists the sums that must precede the next report, which is of a log of length `upto`.
-    pub fn list_sums_of_calls(&mut self, cx: &Context, upto: u32) {
-        let checked = self.checked(upto);
+    /// Asks for the sums of the late sources that are in place to be logged. Returns whether those are that had been
+    /// asked for `by` then.
+    pub fn log_sums(&mut self, cx: &mut Context, (net, tokens): Links, by: Nanos) -> bool {
+        let unasked = self.own.unlogged.iter().filter(|it| it.1.is_none());
+        for first in Vec::from_iter(unasked.map(|it| *it.0)) {
+            (self.own.unlogged).edit(|all| all.insert(first, Some(cx.now())));
+            self.pursue_sum(cx, (net, tokens), first);
+        }
+        self.own
+            .unlogged
+            .values()
+            .all(|&asked_at| asked_at > Some(by))
+    }
+
+    /// For a source that is known to be in place.
+    pub(super) fn note_if_late(&mut self, first: FlowId) {
+        let source = &self.own.sources[&first];
+        if source.late && source.needs_sum() && self.phase == Phase::Undecided {
+            self.own
+                .unlogged
+                .edit(|all| _ = all.entry(first).or_default());
+        }
+    }
+
+    /// Takes the next step towards a source's sum, if an answer waits for that.
+    pub(super) fn pursue_sum(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+        let is_readied = matches!(self.own.unlogged.get(&first), Some(Some(_)));
+        if !is_readied && !self.own.due.contains(&first) {
+            return;
+        }
+        let (source, rank) = (&self.own.sources[&first], self.rank);
+        if let Some(sum) = source.content().filter(|_| is_readied) {
+            // The steward answers for the sums of later openings. It is shown that this is no second version.
+            (self.untold.firsts).edit(|all| source.list_narrow_sums(all));
+            self.untold.reopened.edit(|all| all.push((first, sum)));
+        } else if source.has_sum() || source.has_failed() {
+            self.forgo_sum(first);
+        } else if source.is_open() || source.is_wanted() {
+            self.with(first, |source| source.ask_for_sum(cx, rank));
+        } else if source.is_sheaf() {
+            self.break_up(cx, (net, tokens), first);
+        } else {
+            // A receiver was spared its flow, and gave no digest.
+            self.with(first, |source| {
+                source.open(cx, tokens, net, Phase::Undecided)
+            });
+        }
+    }
+
+    /// No answer waits for the source's sum any longer, or it will get none.
+    pub(super) fn forgo_sum(&mut self, first: FlowId) {
         let Some(own) = self.own.made() else { return };
-        while own
-            .young_calls
-            .front()
-            .is_some_and(|it| it.before < checked)
-            && let Some(call) = own.young_calls.edit(VecDeque::pop_front)
-        {
-            if cx.now() < call.until {
-                let sources = own.sources.range(FlowId::all_of(call.batch));
-                (self.untold.firsts).edit(|all| sources.for_each(|it| it.1.list_narrow_sums(all)));
-            }
+        own.unlogged.edit(|all| all.remove(&first));
+        let batch = FlowId::all_of(first.batch);
+        if own.due.edit(|all| all.remove(&first)) && own.due.range(batch.clone()).next().is_none() {
+            let sources = own.sources.range(batch).filter(|it| !it.1.late);
+            (self.untold.firsts).edit(|all| sources.for_each(|it| it.1.list_narrow_sums(all)));
         }
     }
 
-    pub(super) fn hold_call(&mut self, cx: &Context, first: FlowId, call: u32) {
-        let before = self.with(first, |source| {
-            (source.call, source.holds_call) = (Some(call), true);
-            source.before
-        });
-        let own = &mut *self.own;
-        if own.summed_bytes < MANY_BYTES {
-            own.summed_bytes += own.sources[&first].bytes().min(MANY_BYTES);
-            self.untold.is_summing_much |= own.summed_bytes >= MANY_BYTES;
-        }
-        let held = before.map(|before| ((before, first), cx.now() + LONGEST_HOLD));
-        self.own.summing.edit(|all| all.extend(held));
-    }
-
-    pub(super) fn on_digests(&mut self, first: FlowId, info: &SourceInfo) {
+    pub(super) fn on_digests(
+        &mut self,
+        cx: &mut Context,
+        links: Links,
+        first: FlowId,
+        info: &SourceInfo,
+    ) {
         let stamps = self.with(first, |source| source.take_digests(info));
         for (flow, fingerprint) in stamps.unwrap_or_default() {
             self.own.notes.add(flow, Note::Stamp(fingerprint));
         }
-        // No date says anything of a late source, so only its sum shows a later write.
-        if let Some(source) = self.own.sources.get(&first).filter(|it| it.late) {
-            (self.untold.firsts).edit(|all| source.list_narrow_sums(all));
-        }
+        self.pursue_sum(cx, links, first);
     }
 
-    pub(super) fn end_overdue_holds(&mut self, cx: &Context) {
-        while let Some((&held, &until)) = self.own.summing.first_key_value()
-            && until <= cx.now()
+    pub(super) fn note_fragile(&mut self, cx: &Context, first: FlowId) {
+        (self.own.fragile).edit(|all| all.push_back((cx.now() + FRAGILE_PAUSE, first)));
+    }
+
+    pub(super) fn sum_fragile(&mut self, cx: &mut Context) {
+        while self.own.fragile.front().is_some_and(|it| it.0 <= cx.now())
+            && let Some((_, first)) = self.own.fragile.edit(VecDeque::pop_front)
         {
-            self.own.summing.edit(|all| all.remove(&held));
-            self.with(held.1, |source| source.holds_call = false);
+            let rank = self.rank;
+            self.with(first, |source| source.ask_for_sum(cx, rank));
         }
     }
 }

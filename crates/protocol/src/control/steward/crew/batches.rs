@@ -379,6 +379,9 @@ impl Crew {
             .gathering
             .as_ref()?
             .received(tally.whole.values().map(Vec::as_slice));
+        if let Err(cause) = self.check_firsts(&sums) {
+            return Some(Ruling::Fail(cause));
+        }
         let reopened = Vec::from_iter(sums.iter().filter_map(|it| Some((it.1, self.noted(it.0)?))));
         let batches = self.batches.as_mut()?;
         let tally = batches.pending.get_mut(&number)?;
@@ -492,6 +495,17 @@ impl Crew {
         }
         if is_drop {
             self.forget_batch(number);
+        }
+    }
+
+    /// Fails the coflow, or only the source's batch if that is independent.
+    pub(super) fn fail_source(&mut self, sender: HostId, first: FlowId, cause: Error) {
+        let Some(batches) = &mut self.batches else {
+            return self.note_fault(Some(sender), cause);
+        };
+        if let Some(tally) = batches.pending.get_mut(&first.batch) {
+            tally.fault.get_or_insert(cause);
+            batches.due.insert(first.batch);
         }
     }
 

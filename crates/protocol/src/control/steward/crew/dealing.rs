@@ -17,7 +17,7 @@ use crate::control::shares::packed_call::Cut;
 use crate::control::shares::routes::{Plans, Routed, undecodable};
 use crate::control::shares::sizes;
 use crate::control::shares::survey::Survey;
-use crate::control::shares::{self, Part};
+use crate::control::shares::{self, Naming, Part};
 use crate::manifest::Batch;
 use crate::request::{Error, Verdict};
 use crate::{CoflowId, Digest, FlowId, HostId};
@@ -85,19 +85,19 @@ pub(super) fn parts_of(
 
 impl Crew {
     /// Shares out the log's next batch.
-    pub fn share(
-        &mut self,
-        cx: &mut Context,
-        record: &Record,
-        (number, date): (u32, Option<u32>),
-        batch: Batch,
-    ) {
+    pub fn share(&mut self, cx: &mut Context, record: &Record, entry: &Entry, batch: Batch) {
+        let number = entry.number();
         self.note_sources(number, sizes::fans(number, &batch));
         if let Some(batches) = &mut self.batches {
             batches.track(number, &batch, cx.now());
         }
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
-        self.hand_out(cx, record, (Phase::Admitted, date), parts);
+        self.hand_out(
+            cx,
+            record,
+            (Phase::Admitted, entry.is_gated == Some(true)),
+            parts,
+        );
     }
 
     /// Gathers the crew of a whole coflow's draft, and shares that out.
@@ -109,10 +109,8 @@ impl Crew {
         cut: Cut,
     ) -> Self {
         let mut crew = Self::new(cx, id, ballot, record, cut.survey);
-        crew.unanswered.add_draft(cx.now());
         crew.note_sources(0, cut.fans);
-        let date = Some(cx.clock_reading());
-        crew.hand_out(cx, record, (Phase::Draft, date), cut.parts);
+        crew.hand_out(cx, record, (Phase::Draft, true), cut.parts);
         crew
     }
 
@@ -120,7 +118,7 @@ impl Crew {
         &mut self,
         cx: &mut Context,
         record: &Record,
-        (phase, date): (Phase, Option<u32>),
+        (phase, is_gated): (Phase, bool),
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
@@ -137,7 +135,7 @@ impl Crew {
         }
         self.shared += 1;
         for (host, mut part) in parts {
-            self.name_call(cx, record, host, &mut part, position, |_| date);
+            part.call = (!part.sends.is_empty()).then_some(Naming { position, is_gated });
             let Some(at) = self.find(host) else {
                 let hand = Hand {
                     parts: vec![part],
@@ -171,7 +169,7 @@ impl Crew {
         phase: Phase,
         wanted: impl Fn(HostId) -> bool,
     ) {
-        for (host, hand) in self.deal(cx, log, record, wanted) {
+        for (host, hand) in self.deal(log, record, wanted) {
             self.join(cx, record, phase, Sending::Again, host, hand);
         }
     }
@@ -189,7 +187,7 @@ impl Crew {
             self.shared += 1;
         }
         self.survey_batches(log);
-        for (host, hand) in self.deal(cx, log, record, |_| true) {
+        for (host, hand) in self.deal(log, record, |_| true) {
             if shares::routed(&hand.parts) > before {
                 // It reports its fault again, if that is in work that it still has.
                 self.faults
@@ -210,7 +208,6 @@ impl Crew {
     /// These hosts' parts of all that has been shared out: each batch's, and then the changes to it.
     fn deal(
         &mut self,
-        cx: &Context,
         log: &Log,
         record: &Record,
         wanted: impl Fn(HostId) -> bool,
@@ -256,11 +253,11 @@ impl Crew {
                     continue;
                 }
                 for mut part in parts {
-                    if !is_settled {
-                        self.name_call(cx, record, host, &mut part, position, |at| {
-                            log.get(at).date
-                        });
-                    }
+                    let named_at = part.change.as_ref().map_or(position, |it| it.position);
+                    part.call = (!part.sends.is_empty()).then(|| Naming {
+                        position: named_at,
+                        is_gated: log.get(named_at).is_gated == Some(true),
+                    });
                     if record.is_relieved(host) {
                         part.drop_receives();
                     }

@@ -66,6 +66,8 @@ pub(super) struct MemberView {
     pub is_in_debt: bool,
     /// Its sources that another opening may have sent, until the log has its own sum for them.
     pub unnoted: Sparse<BTreeSet<FlowId>>,
+    /// The batches whose sums it has been asked for since its last whole share.
+    pub summed_batches: Sparse<BTreeSet<u32>>,
     /// For a status. Unlike `saved`, it stands until the next report.
     pub progress: Saved,
     /// It has refused its last share.

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use super::reopenings::PAGE_SUMS;
 use super::{Crew, MemberView};
 use crate::control::context::turns::most_readings;
 use crate::control::context::{Context, Stewardship};
@@ -21,9 +22,8 @@ const HEAD_ROWS: usize = 4;
 
 #[derive(Default)]
 pub struct Receipts {
-    /// The senders' sums that the log lacks, and until when a call may wait for them.
+    /// The senders' sums that the log lacks.
     firsts: Sparse<Vec<SourceSum>>,
-    awaited_until: Nanos,
     /// When to look for members to write of, and for how many rows a turn is booked then.
     next: Option<(Nanos, usize)>,
     /// The length of the log with its last page.
@@ -31,8 +31,7 @@ pub struct Receipts {
 }
 
 impl Receipts {
-    pub fn hear_first(&mut self, cx: &Context, sum: SourceSum, awaited_until: Nanos) {
-        self.awaited_until = self.awaited_until.max(awaited_until);
+    pub fn hear_first(&mut self, cx: &Context, sum: SourceSum) {
         self.firsts.edit(|all| all.push(sum));
         self.look_soon(cx);
     }
@@ -173,25 +172,24 @@ impl Crew {
         }
     }
 
-    /// A length of the log that has all the senders' sums, if there is one yet.
-    pub(super) fn firsts_written_below(&self) -> Option<u32> {
-        let receipts = self.gathering.as_ref().map(|it| &it.receipts);
-        receipts.map_or(Some(0), |it| {
-            it.firsts.is_empty().then_some(it.written_below)
-        })
-    }
-
-    /// The next page for the log, if it is time for one. It must go at this position.
-    pub fn take_receipts(&mut self, cx: &mut Context, position: u32) -> Option<Vec<Receipt>> {
+    /// The next page for the log, if it is time for one. It must go at this position. Senders' sums wait for no
+    /// turn if some call `awaits_sums`.
+    pub fn take_receipts(
+        &mut self,
+        cx: &mut Context,
+        position: u32,
+        awaits_sums: bool,
+    ) -> Option<Vec<Receipt>> {
         let receipts = &mut self.gathering.as_mut()?.receipts;
         let now = cx.now();
-        if now < receipts.awaited_until && !receipts.firsts.is_empty() {
+        if awaits_sums && !receipts.firsts.is_empty() {
             // Those that come until a page is chosen share the next.
             if receipts.written_below > self.shared {
                 return None;
             }
             receipts.written_below = position + 1;
-            return Some(vec![Receipt::Firsts(receipts.firsts.take())]);
+            let page = |all: &mut Vec<_>| all.drain(..all.len().min(PAGE_SUMS)).collect();
+            return Some(vec![Receipt::Firsts(receipts.firsts.edit(page))]);
         }
         let (_, mut room) = receipts.next.take_if(|next| next.0 <= now)?;
         let rows = self.members.iter().map(MemberView::unwritten_rows);

@@ -1,11 +1,13 @@
 //! Has the log keep the sum of every later opening of a source, before that opening offers anything.
 //!
 //! So a source with no such entry has one version, and a verdict needs no word from its sender. Any
-//! other must be saved in the version of its last entry. A stand-in's opening is always a later one.
+//! other must be saved in the version of its last entry. A stand-in's opening is always a later one, and
+//! only that may have a new sum: on each sender, the first stands.
 
 use std::collections::BTreeMap;
 
 use super::Crew;
+use super::binding::changed_since_sum;
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::receipt::Reopening;
@@ -14,7 +16,7 @@ use crate::control::record::{Log, Record};
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, HostId};
 
-const PAGE_REOPENINGS: usize = 65_536;
+pub(super) const PAGE_SUMS: usize = 65_536;
 
 /// A source's last entry.
 #[derive(Clone, Copy)]
@@ -76,22 +78,8 @@ impl Crew {
         }
     }
 
-    /// Whether some sum of this sender's has yet to be chosen.
-    pub fn awaits_sums_of(&self, sender: HostId) -> bool {
-        self.reopenings.as_ref().is_some_and(|all| {
-            let mut waiting = (all.unwritten.iter()).chain(all.unchosen.iter().map(|it| &it.1));
-            waiting.any(|it| it.sender == sender)
-        })
-    }
-
     pub fn has_unwritten_reopenings(&self) -> bool {
         (self.reopenings.as_ref()).is_some_and(|it| !it.unwritten.is_empty())
-    }
-
-    /// A length of the log that has them all, if there is one yet.
-    pub(super) fn reopenings_written_below(&self) -> Option<u32> {
-        let written = self.reopenings.as_ref().map_or(0, |it| it.written);
-        (!self.has_unwritten_reopenings()).then_some(written)
     }
 
     /// Whether a sender waits for a write to be chosen.
@@ -103,13 +91,18 @@ impl Crew {
     pub fn take_reopenings(&mut self, position: u32) -> Option<Vec<Reopening>> {
         let all = (self.reopenings.as_mut()).filter(|it| it.written <= self.shared)?;
         let (mut page, mut unwritten) = (Vec::new(), all.unwritten.take().into_iter());
-        while page.len() < PAGE_REOPENINGS
+        while page.len() < PAGE_SUMS
             && let Some(reopening) = unwritten.next()
         {
             if (self.batches.as_ref()).is_some_and(|it| !it.allows(reopening.sum)) {
                 continue;
             }
             let (sender, (first, sum)) = (reopening.sender, reopening.sum);
+            if (self.standing_sum(sender, first)).is_some_and(|it| it != sum) {
+                self.fail_source(sender, first, changed_since_sum(first).at(sender));
+                continue;
+            }
+            let all = self.reopenings.as_mut()?;
             if !(all.noted.get(&first)).is_some_and(|it| (it.sender, it.sum) == (sender, sum)) {
                 all.note(position, reopening);
                 page.push(reopening);
@@ -117,6 +110,7 @@ impl Crew {
             let chosen_at = all.noted[&first].position + 1;
             all.unchosen.edit(|all| all.push((chosen_at, reopening)));
         }
+        let all = self.reopenings.as_mut()?;
         all.unwritten.edit(|all| all.extend(unwritten));
         if page.is_empty() {
             return None;

@@ -139,23 +139,24 @@ impl Crew {
             return;
         };
         self.on_reopened(from, sums.reopened);
-        let Some(gathering) = &mut self.gathering else {
-            return;
-        };
-        let mut is_news = sums.received.is_some();
-        if let Some(summands) = sums.received {
+        if let Some(summands) = sums.received.filter(|_| self.gathering.is_some()) {
             self.members[at].hear_from();
             self.members[at].told.get_or_insert_default().hear(summands);
-        }
-        for (first, sum) in sums.firsts {
-            if gathering.firsts.edit(|all| all.insert(first, sum)) != Some(sum) {
-                let awaited_until = self.unanswered.young_until();
-                (gathering.receipts).hear_first(cx, (first, sum), awaited_until);
-                is_news = true;
-            }
-        }
-        if is_news {
             self.compare_again();
+        }
+        self.hear_firsts(cx, sums.firsts);
+    }
+
+    /// The first that is heard of a source stands.
+    pub(super) fn hear_firsts(&mut self, cx: &Context, sums: Vec<SourceSum>) {
+        for (first, sum) in sums {
+            if let Some(gathering) = &mut self.gathering
+                && !gathering.firsts.contains_key(&first)
+            {
+                gathering.firsts.edit(|all| all.insert(first, sum));
+                gathering.receipts.hear_first(cx, (first, sum));
+                self.compare_again();
+            }
         }
     }
 
@@ -231,6 +232,10 @@ impl Crew {
     }
 
     fn end_gathering(&mut self, sums: Vec<SourceSum>) -> Option<Vec<SourceSum>> {
+        if let Err(error) = self.check_firsts(&sums) {
+            self.note_fault(None, error);
+            return None;
+        }
         self.gathering = None;
         for member in &mut self.members {
             (member.told, member.is_questioned) = (None, false);
@@ -299,6 +304,13 @@ impl Crew {
                     member.order(cx, ticket, Order::Recheck);
                 }
             }
+        }
+        self.ask_for_all_terms(cx);
+    }
+
+    pub(super) fn ask_for_all_terms(&mut self, cx: &mut Context) {
+        let ticket = self.ticket();
+        for member in &mut self.members {
             if member.receives > 0 && member.retell_serial.is_none() {
                 member.order(cx, ticket, Order::Retell);
                 member.retell_serial = Some(member.serial);

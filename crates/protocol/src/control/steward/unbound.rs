@@ -1,0 +1,137 @@
+//! Which sources are not bound, by the log alone. So every term finds the same.
+
+use std::collections::BTreeMap;
+
+use crate::control::record::receipt::Receipt;
+use crate::control::record::{Entry, Log};
+use crate::control::shares::routes::{Plans, Routed};
+use crate::control::shares::sizes;
+use crate::{FlowId, HostId};
+
+/// The sources that [hold their calls](crate::manifest::Source::holds_call), whose present senders have no sum of them
+/// in the log, and whose batches have no fate.
+#[derive(Default)]
+pub struct Unbound {
+    /// How much of the log has been read.
+    read: u32,
+    /// By first flow.
+    sources: BTreeMap<FlowId, Named>,
+    /// How many of them there are, by call and sender.
+    counts: BTreeMap<(u32, HostId), u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Named {
+    /// The position of the batch or the reroute that gave it its sender.
+    call: u32,
+    sender: HostId,
+    is_moved: bool,
+}
+
+impl Unbound {
+    /// The log's first `len` entries must have been chosen.
+    pub fn read_up_to(&mut self, log: &Log, len: u32) {
+        let mut plans = Plans::default();
+        if (self.read..len).any(|at| log.get(at).is_reroute()) {
+            // A log that cannot be decoded fails its coflow.
+            (*self, plans) = (Self::default(), Plans::of(log, len).unwrap_or_default());
+        }
+        while self.read < len {
+            let entry = log.get(self.read);
+            match entry.batch_number() {
+                Some(number) if log.settled_at(number).is_some_and(|at| at < len) => {}
+                Some(number) => self.take_batch(log, &plans, number),
+                None if self.sources.is_empty() => {}
+                None => self.take_note(entry),
+            }
+            self.read += 1;
+        }
+    }
+
+    /// Of the sources that the call at this position names, in order.
+    pub fn senders(&self, call: u32) -> impl Iterator<Item = HostId> {
+        (self.counts.range((call, 0)..=(call, HostId::MAX))).map(|it| it.0.1)
+    }
+
+    /// This sender's in one batch, that no reroute has moved.
+    pub fn sources(&self, batch: u32, sender: HostId) -> impl Iterator<Item = FlowId> {
+        let all = self.sources.range(FlowId::all_of(batch));
+        all.filter(move |it| it.1.sender == sender && !it.1.is_moved)
+            .map(|it| *it.0)
+    }
+
+    fn take_batch(&mut self, log: &Log, plans: &Plans, number: u32) {
+        let Some(batch) = log.get(self.read).unpack() else {
+            return;
+        };
+        let flow = |index| FlowId {
+            batch: number,
+            index,
+        };
+        for (first, group) in sizes::groups(&batch) {
+            let firsts = (first..).step_by(group.receivers.len());
+            for (it, first) in group.senders.iter().zip(firsts) {
+                let named = Named {
+                    call: self.read,
+                    sender: it.host,
+                    is_moved: false,
+                };
+                self.set(flow(first), it.source.holds_call(it.late).then_some(named));
+            }
+        }
+        let mut routed = Routed::in_log(log, self.read, batch);
+        for plan in plans.concerning(number) {
+            for (sender, part) in routed.apply(plan, |_| true).unwrap_or_default() {
+                let named = part.change.map(|change| Named {
+                    call: change.position,
+                    sender,
+                    is_moved: true,
+                });
+                for it in part.sends.iter().flat_map(|it| &it.feeds) {
+                    let holds_call = it.source.holds_call(it.late);
+                    self.set(flow(it.first), named.filter(|_| holds_call));
+                }
+            }
+        }
+    }
+
+    fn take_note(&mut self, entry: &Entry) {
+        if entry.is_fate() {
+            let all = self.sources.range(FlowId::all_of(entry.number()));
+            for first in Vec::from_iter(all.map(|it| *it.0)) {
+                self.set(first, None);
+            }
+        }
+        for reopening in entry.unpack_reopenings().unwrap_or_default() {
+            self.bind_if(reopening.sum.0, |it| it.sender == reopening.sender);
+        }
+        for receipt in entry.unpack_receipts().unwrap_or_default() {
+            if let Receipt::Firsts(sums) = receipt {
+                // A stand-in's opening is always a later one.
+                (sums.iter()).for_each(|sum| self.bind_if(sum.0, |it| !it.is_moved));
+            }
+        }
+    }
+
+    fn bind_if(&mut self, first: FlowId, is_its: impl FnOnce(&Named) -> bool) {
+        if self.sources.get(&first).is_some_and(is_its) {
+            self.set(first, None);
+        }
+    }
+
+    fn set(&mut self, first: FlowId, named: Option<Named>) {
+        let old = match named {
+            Some(named) => {
+                *self.counts.entry((named.call, named.sender)).or_default() += 1;
+                self.sources.insert(first, named)
+            }
+            None => self.sources.remove(&first),
+        };
+        if let Some(key) = old.map(|it| (it.call, it.sender)) {
+            match self.counts[&key] {
+                1 => self.counts.remove(&key),
+                count => self.counts.insert(key, count - 1),
+            };
+        }
+    }
+}
