@@ -39,7 +39,7 @@ pub fn entry_of(source: &Source) -> (usize, usize) {
         let entry = names.next()?.parse().ok()?;
         Some((names.next()?.parse().ok()?, entry))
     };
-    let found = match source {
+    let found = match source.unwrapped() {
         Source::Partitioned { path, .. } | Source::Ranges { path, .. } => parse(path),
         _ => None,
     };

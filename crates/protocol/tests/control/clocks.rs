@@ -105,19 +105,3 @@ fn an_id_that_every_clock_finds_days_ahead_is_refused() {
     let id = dated(&mut cluster, 25 * HOUR_MS);
     assert_eq!(cluster.refusal(0, id, open()).code, Code::BadManifest);
 }
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_later_steward_does_not_make_a_missed_call_younger() {
-    let mut cluster = Cluster::new(6);
-    cluster.kill(0);
-    let id = cluster.submit(2, shuffle(&[0], &[1]));
-    let answered_at = cluster.now as i64;
-    cluster.sleep(10 * SECOND);
-    set_clocks(&mut cluster, 0..6, -5_000);
-    (0..6).for_each(|host| cluster.kill(host));
-    (0..6).for_each(|host| cluster.boot(host));
-    cluster.ok(2, id, Call::Wait);
-    let called_at = cluster.history.unwrap().called_at.unwrap();
-    assert!(called_at <= answered_at, "a known issue");
-}

@@ -33,8 +33,8 @@ pub enum Input {
     Persisted(u64),
     Reread(FlowKey),
     Freed,
-    Working(u64),
     Opened(u64, Result<SourceInfo, Error>),
+    Summed(u64),
 }
 
 impl From<(HostId, Packet)> for Input {
@@ -84,14 +84,21 @@ pub struct Cluster {
     pub touched: BTreeSet<String>,
     /// Paths that have a writer for good, and how long their digests take.
     pub written: BTreeMap<String, Nanos>,
-    /// Those digests spend their time in one call to the disk.
-    pub hung_digests: bool,
+    /// Paths that may have lost pages unseen until then, or else until they are opened. No proof rules that out.
+    pub doubted: BTreeMap<String, Option<Nanos>>,
+    /// Paths that only a sum would let resume.
+    pub fragile: BTreeSet<String>,
+    /// How long a second read takes, and the rank of each that was asked for.
+    pub sum_time: Nanos,
+    pub second_reads: Vec<u64>,
     /// Paths whose openings take so long to begin.
     pub queued: BTreeMap<String, Nanos>,
     /// Paths whose checks find other bytes in the last part alone.
     pub last_changed: BTreeSet<String>,
     /// By host and token, each opening's path, and the version that it gives unless it was checked.
     openings: BTreeMap<(HostId, u64), (String, u64, bool)>,
+    /// By host and token, what a second read finds.
+    summed: BTreeMap<(HostId, u64), SourceInfo>,
     /// By host and token, the saved copies that are open as sources.
     supplies: BTreeMap<(HostId, u64), Vec<SavedCopy>>,
     /// How often sources were read for their digests.
@@ -183,11 +190,15 @@ impl Cluster {
             files: BTreeMap::new(),
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
-            hung_digests: false,
+            doubted: BTreeMap::new(),
+            fragile: BTreeSet::new(),
+            sum_time: 0,
+            second_reads: Vec::new(),
             queued: BTreeMap::new(),
             record_times: BTreeMap::new(),
             last_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
+            summed: BTreeMap::new(),
             supplies: BTreeMap::new(),
             checks: 0,
             history: None,
@@ -485,9 +496,13 @@ impl Cluster {
             Input::Opened(token, result) => {
                 self.on(to, |host, now| host.handle_source(now, token, result))
             }
-            Input::Working(token) => self.on(to, |host, now| {
-                host.handle_source_news(now, token, io::SourceNews::Working)
-            }),
+            Input::Summed(token) => {
+                let info = self.summed.remove(&(to, token));
+                let info = info.filter(|_| self.read_source(to, token));
+                self.on(to, |host, now| {
+                    info.map(|it| host.handle_source(now, token, Ok(it)))
+                });
+            }
             Input::Persisted(token) => {
                 let unsynced = self.unsynced.entry(to).or_default();
                 if let Some(at) = unsynced.iter().position(|it| it.2 == Some(token)) {
@@ -614,6 +629,34 @@ impl Cluster {
         false
     }
 
+    /// A file as a read of it finds it.
+    fn describe(&self, path: &str, version: u64, parts: u32) -> SourceInfo {
+        let mut digests = vec![sums_of(version).digest.unwrap(); parts as usize];
+        if let Some(last) = digests.last_mut()
+            && self.last_changed.contains(path)
+        {
+            *last = last.plus(1.into());
+        }
+        SourceInfo {
+            disk: Some(0),
+            doubted_until: None,
+            is_fragile: self.fragile.contains(path),
+            lengths: vec![self.flow_bytes; parts as usize],
+            opening: self.now,
+            files: vec![io::FileState {
+                path: io::FileState::key(path),
+                state: version,
+                watch: None,
+                assurance: match self.written.contains_key(path) {
+                    true => io::Assurance::Nothing,
+                    false => io::Assurance::Settled,
+                },
+                length: self.flow_bytes,
+            }],
+            digests,
+        }
+    }
+
     fn carry_out(&mut self, host: HostId, output: Output) {
         let disk = self.disks.entry(host).or_default();
         match output {
@@ -656,79 +699,59 @@ impl Cluster {
             } if self.hung_check == Some(parts) => {}
             Output::OpenSource {
                 token,
-                source: Source::Partitioned { path, .. },
+                ref source,
                 parts,
                 late,
                 check,
                 writers,
-                urgent,
                 history,
                 ..
-            } => {
+            } if let Source::Partitioned { path, .. } = source.unwrapped() => {
                 self.history = history.or(self.history);
-                let digest_time = self.written.get(&path).copied();
-                let check = check || digest_time.is_some();
-                let lengths = vec![self.flow_bytes; parts as usize];
-                let found = self.files.get(&path).copied().unwrap_or(Some(0));
-                let result = found.map(|version| {
-                    self.openings
-                        .insert((host, token), (path.clone(), version, check));
-                    self.checks += u32::from(check);
-                    let digests = sums_of(version)
-                        .digest
-                        .filter(|_| check)
-                        .into_iter()
-                        .cycle();
-                    let mut digests = Vec::from_iter(digests.take(parts as usize));
-                    if let Some(last) = digests.last_mut()
-                        && self.last_changed.contains(&path)
-                    {
-                        *last = last.plus(1.into());
-                    }
-                    SourceInfo {
-                        disk: Some(0),
-                        suspect_since: None,
-                        digests_follow: false,
-                        lengths,
-                        opening: self.now,
-                        files: vec![tagflow_protocol::io::FileState {
-                            path: io::FileState::key(&path),
-                            state: version,
-                            watch: None,
-                            assurance: match digest_time {
-                                Some(_) => io::Assurance::Nothing,
-                                None => io::Assurance::Settled,
-                            },
-                            length: self.flow_bytes,
-                        }],
-                        digests,
-                    }
-                });
-                let wait = self.queued.get(&path).copied();
-                if let Some(info) = result.clone().filter(|_| digest_time.or(wait).is_some()) {
-                    let (time, result) = match (digest_time, writers) {
-                        (None, _) => (wait, Ok(info)),
-                        (_, Writers::Refuse) => (wait, Err(Error::new(Code::SourceChanged, path))),
-                        (_, Writers::Await) => return,
-                        (_, Writers::Allow) => (digest_time, Ok(info)),
-                    };
-                    let at = self.now + time.unwrap_or(0);
-                    if writers == Writers::Allow && !self.hung_digests {
-                        for at in (self.now..at).step_by(SECOND as usize).skip(1) {
-                            self.network.schedule(at, host, Input::Working(token));
-                        }
-                    }
-                    (self.network).schedule(at, host, Input::Opened(token, result));
-                } else if result.is_some() || !late {
-                    let result = result.ok_or(Error::new(Code::SourceMissing, path));
-                    self.hosts
-                        .get_mut(&host)
-                        .unwrap()
-                        .handle_source(self.now, token, result);
-                } else if urgent {
+                let digest_time = self.written.get(path).copied();
+                let found = self.files.get(path).copied().unwrap_or(Some(0));
+                let is_awaited = digest_time.is_some() && writers == Writers::Await;
+                let Some(version) = found.filter(|_| !is_awaited) else {
                     let host = self.hosts.get_mut(&host).unwrap();
-                    host.handle_source_news(self.now, token, io::SourceNews::Absent);
+                    let missing = Error::new(Code::SourceMissing, path);
+                    return match (late, is_awaited) {
+                        (true, _) => host.handle_absent_source(self.now, token),
+                        (_, true) => {}
+                        _ => host.handle_source(self.now, token, Err(missing)),
+                    };
+                };
+                let check = check || digest_time.is_some();
+                self.openings
+                    .insert((host, token), (path.clone(), version, check));
+                self.checks += u32::from(check);
+                let mut info = self.describe(path, version, parts);
+                if let Some((history, until)) = history.zip(self.doubted.get(path)) {
+                    info.doubted_until = Some(until.unwrap_or(self.now) as i64);
+                    if history.excused_until.is_some() {
+                        let error = Error::new(Code::SourceMissing, "it may have lost pages");
+                        let host = self.hosts.get_mut(&host).unwrap();
+                        return host.handle_source(self.now, token, Err(error));
+                    }
                 }
+                if !check {
+                    self.summed.insert((host, token), info.clone());
+                    info.digests.clear();
+                }
+                match [digest_time, self.queued.get(path).copied()] {
+                    [None, None] => (self.hosts.get_mut(&host).unwrap()).handle_source(
+                        self.now,
+                        token,
+                        Ok(info),
+                    ),
+                    times => {
+                        let at = self.now + times.into_iter().flatten().sum::<Nanos>();
+                        (self.network).schedule(at, host, Input::Opened(token, Ok(info)));
+                    }
+                }
+            }
+            Output::SumSource { token, rank, .. } => {
+                self.second_reads.push(rank);
+                (self.network).schedule(self.now + self.sum_time, host, Input::Summed(token));
             }
             Output::OpenSource { .. } | Output::CloseSource { .. } | Output::Blame { .. } => {}
         }

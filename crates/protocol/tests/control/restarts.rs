@@ -115,29 +115,3 @@ fn a_sender_that_is_slow_to_greet_still_knows_which_calls_followed_its_start() {
         assert_eq!(cluster.history.unwrap().heard_at.is_some(), starts_first);
     }
 }
-
-#[test]
-fn a_later_steward_awaits_the_sender_of_a_young_call_and_says_so() {
-    for sender_restarts in [false, true] {
-        let mut cluster = Cluster::new(6);
-        cluster.caller.awaits_senders = true;
-        let (id, batch) = (cluster.id(), shuffle(&[0], &[1]));
-        let add = || Call::Add {
-            number: 0,
-            batch: batch.clone(),
-        };
-        cluster.ok(2, id, open());
-        crate::moves::isolate(&mut cluster, &[0]);
-        cluster.start(2, id, add());
-        cluster.sleep(SECOND / 10);
-        cluster.boot(2);
-        let repeat = cluster.start(3, id, add());
-        cluster.sleep(5 * SECOND);
-        assert!(cluster.take_reply(repeat).is_none());
-        sender_restarts.then(|| cluster.boot(0));
-        cluster.network.cuts.clear();
-        assert!(matches!(cluster.finish(repeat), Response::Status(_)));
-        let is_awaited = cluster.history.unwrap().awaited_until > Some(cluster.now);
-        assert_eq!(is_awaited, !sender_restarts);
-    }
-}

@@ -7,6 +7,7 @@ use tagflow_protocol::request::{
 };
 use tagflow_protocol::{CoflowId, FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
 
+use super::binding::{LATER, allows_unbound};
 use super::blackout::Ids;
 use super::job::{Ask, Pauses, Phase, spread};
 use super::recorder::{content, flow};
@@ -220,6 +221,7 @@ impl Chaos<'_> {
             coflow: job.id,
             caller: Caller {
                 spare_copies: job.spare_copies,
+                allows_unbound: allows_unbound(number),
                 ..Caller::default()
             },
             call: job.call(number, ask),
@@ -293,7 +295,7 @@ impl Chaos<'_> {
     }
 
     pub(super) fn reply(&mut self, world: &mut World, id: RequestId, response: Response) {
-        if let Response::Status(status) = &response {
+        if let Response::Status(status) | Response::Unbound(status, _) = &response {
             self.admitted.insert(status.ticket);
         }
         self.note_loads(world);
@@ -344,7 +346,14 @@ impl Chaos<'_> {
                 return self.begin_job(world, call.job);
             }
             (response, Ask::Sweep) => self.swept(world.now, &call, response),
-            (Response::Status(status), _) => self.status(world.now, &call, status),
+            (Response::Status(status), ask) => {
+                self.note_answer(world, (call.job, ask), &status, false);
+                self.status(world.now, &call, status)
+            }
+            (Response::Unbound(status, _), ask @ (Ask::Submit | Ask::Add(_) | Ask::Reroute)) => {
+                self.note_answer(world, (call.job, ask), &status, true);
+                self.status(world.now, &call, status) && allows_unbound(call.job)
+            }
             (Response::Located(Location { key, length, .. }), Ask::Read(id)) => {
                 self.read(world, &call, id, key, length)
             }
@@ -518,6 +527,9 @@ impl Chaos<'_> {
         let whole = replica
             .filter(|replica| replica.held.prefix() == length && key.with_copy(0).flow == id);
         let version = whole.and_then(|replica| replica.version);
+        if length > 0 && version >= Some(LATER) {
+            return self.wrong(world.now, call, "later bytes than its call's".into());
+        }
         let is_stale = |version| version < job.oldest_versions[job.entry_of(id)];
         if job.is_complete()
             && job.phase > Phase::Waiting

@@ -6,6 +6,7 @@ use tagflow_measure::draw::Draw;
 use tagflow_measure::history::{Coflow, Disk, Event, Fault};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND};
 
+use super::binding::LATER;
 use super::job::{Phase, spread};
 use super::recorder::flow;
 use super::{Alarm, Chaos};
@@ -194,12 +195,19 @@ impl Chaos<'_> {
             // That excuses nothing.
             return (world.node_mut(host)).change_source(number as u32, first, file.version);
         }
-        file.version += 1;
         match self.rng.u32(..3) {
             0 => file.removed = true,
             1 => file.growth += self.rng.u64(..100_000),
             _ => {}
         }
+        self.rewrite(world, number, entry);
+    }
+
+    /// Gives a job's file its next version.
+    pub(super) fn rewrite(&mut self, world: &mut World, number: usize, entry: usize) {
+        let job = &mut self.jobs[number];
+        let (host, first, file) = (job.senders[entry], job.first_flow(entry), &mut job.files[entry]);
+        file.version += if file.is_bound || file.has_lost_pages { LATER } else { 1 };
         let indexes = (first.index..).take(self.jobs[number].receivers.len());
         let flows = indexes.map(|index| flow(number, FlowId { index, ..first }));
         self.recorder.record(

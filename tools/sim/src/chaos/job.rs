@@ -76,6 +76,9 @@ pub struct File {
     /// Bytes that rewriting has added to each of its flows.
     pub growth: u64,
     pub removed: bool,
+    /// The call that named it has succeeded.
+    pub is_bound: bool,
+    pub has_lost_pages: bool,
 }
 
 pub struct Job<'a> {

@@ -5,6 +5,7 @@
 
 mod ageing;
 mod ailments;
+mod binding;
 mod blackout;
 mod calls;
 mod drafts;
@@ -30,7 +31,6 @@ use tagflow_fabric::model::Cut;
 use tagflow_measure::history::{self, Budget, Event, Fault, FaultKind, History, Plan, Violation};
 use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
-use tagflow_protocol::io::Writers;
 use tagflow_protocol::request::{
     Call, Caller, Code, Error, Request, RequestId, Selection, Verdict,
 };
@@ -43,6 +43,7 @@ use crate::world::{
     Bug, Image, Input, NEVER, Notice, Opened, Scenario, Shard, SourceRequest, World, millis, nanos,
 };
 use crate::{Options, shuffle};
+pub use binding::FIRST_SEED_WITH_REWRITES;
 use blackout::Ids;
 use calls::Pending;
 pub use holders::FIRST_SEED_WITH_HOLDERS;
@@ -95,6 +96,7 @@ enum Alarm {
     Ail(HostId, ailments::Ailment),
     Hold(usize, holds::Task),
     Leaver(HostId),
+    Binding(binding::Task),
     Operator(Task),
     Stream(streams::Task),
     Audit,
@@ -134,6 +136,7 @@ struct Chaos<'a> {
     loads: room::Loads,
     /// Its seed is one that may draw leavers, ailing disks and holds.
     has_leavers: bool,
+    has_rewrites: bool,
     leavers: BTreeMap<HostId, leavers::Leaver>,
     streams: Streams<'a>,
     ids: Ids,
@@ -198,6 +201,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         saved: saved::SavedFlows::default(),
         loads: room::Loads::new(),
         has_leavers,
+        has_rewrites: false,
         leavers: BTreeMap::new(),
         streams: Streams::default(),
         ids,
@@ -210,6 +214,9 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     if has_leavers {
         chaos.plan_ailments(&mut world, misreader);
         chaos.plan_leavers(&mut world);
+    }
+    if options.seed >= FIRST_SEED_WITH_REWRITES {
+        chaos.plan_rewrites(&mut world, &mut habits);
     }
     let has_holders = options.seed >= FIRST_SEED_WITH_HOLDERS && workload.hosts > 1;
     if has_holders {
@@ -348,6 +355,7 @@ impl<'a> Chaos<'a> {
             Alarm::Ail(host, ailment) => self.ail(world, host, ailment),
             Alarm::Hold(job, task) => self.run_hold(world, job, task),
             Alarm::Leaver(host) => self.poll_leaver(world, host),
+            Alarm::Binding(task) => self.run_binding(world, task),
             Alarm::Operator(task) => self.operate(world, task),
             Alarm::Stream(task) => self.run_stream(world, task),
             Alarm::Audit => self.audit(world),
@@ -478,14 +486,15 @@ impl<'a> Chaos<'a> {
                 host: Some(host),
                 retry_after_ms: None,
             })
-        } else if request.writers == Writers::Refuse && (number + entry) % 8 == 0 {
-            Err(Error::new(Code::SourceChanged, "the source has a writer"))
         } else {
-            Ok(Opened {
+            let doubt = self.doubt(world, &request, (number, entry), file.has_lost_pages);
+            doubt.map(|is_doubted| Opened {
                 coflow: number as u32,
                 first: job.first_flow(entry),
                 version: file.version,
                 lengths: job.lengths(entry, file).collect(),
+                has_writer: binding::has_writer(number, entry),
+                is_doubted,
             })
         };
         world.open_source(host, &request, result);
@@ -682,15 +691,34 @@ mod tests {
     }
 
     #[test]
+    fn no_reader_gets_bytes_that_were_written_after_their_call() {
+        let first = FIRST_SEED_WITH_REWRITES;
+        let tally = soak(first..first + 40, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
+    }
+
+    #[test]
     fn the_checks_of_disks_and_holds_catch_their_planted_bugs() {
         let planted = [
             (Bug::LeavesAtOnce, "left with the last sound copy"),
             (Bug::DropsHolds, "a release that no one asked for"),
             (Bug::TrustsFailedDisks, "has had a sound copy all along"),
         ];
-        for (bug, sign) in planted {
+        assert_caught(FIRST_SEED_WITH_LEAVERS, &planted);
+    }
+
+    #[test]
+    fn the_check_of_later_bytes_catches_its_planted_bugs() {
+        let planted = [Bug::TakesUnboundForBound, Bug::ExcusesLateOpenings];
+        assert_caught(FIRST_SEED_WITH_REWRITES, &planted.map(|bug| (bug, "later bytes")));
+    }
+
+    fn assert_caught(first_seed: u64, planted: &[(Bug, &str)]) {
+        for &(bug, sign) in planted {
             let catches = |seed| {
-                let (workload, options) = small_case(FIRST_SEED_WITH_LEAVERS + seed);
+                let (workload, options) = small_case(first_seed + seed);
                 let run = run_with(&workload, &options, false, Some(bug));
                 run.violations.iter().any(|it| it.detail.contains(sign))
             };

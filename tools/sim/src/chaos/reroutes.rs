@@ -5,6 +5,7 @@ use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{HostId, Nanos};
 
+use super::binding::LATER;
 use super::job::{Attempt, File, Job};
 use super::{Chaos, recorder};
 use crate::world::World;
@@ -83,14 +84,14 @@ impl Chaos<'_> {
                 version, growth, ..
             } = job.files[entry];
             // Versions on the two hosts may each change again, and must stay apart.
-            let version = version + if differs { 1_000 } else { 0 };
+            let version = version % LATER + if differs { 1_000 } else { 0 };
             (
                 entry,
                 to,
                 File {
                     version,
                     growth,
-                    removed: false,
+                    ..File::default()
                 },
             )
         };
@@ -134,7 +135,7 @@ impl Chaos<'_> {
         let job = &mut self.jobs[number];
         let attempt = job.attempt.as_mut().expect("it was drawn");
         let chosen = match response {
-            Response::Status(_) => true,
+            Response::Status(_) | Response::Unbound(..) => true,
             Response::Error(error) if error.code == Code::Decided || names_leaver => false,
             _ => return Ok(()),
         };

@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use tagflow_measure::report::{Outcome, Timeline};
 use tagflow_measure::workload::{Numbering, Stage, Workload};
-use tagflow_protocol::request::{Call, Code, Estimate, Request, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Error, Estimate, Request, Response, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND, Ticket};
 
 use super::divergence::View;
@@ -278,7 +278,7 @@ impl<'a> Clients<'a> {
                     return self.call_again(world, host, stage);
                 }
             },
-            Response::Error(error) if error.code == Code::Unavailable => {
+            Response::Unbound(..) | Response::Error(Error { code: Code::Unavailable, .. }) => {
                 return self.call_again(world, host, stage);
             }
             Response::Error(error) if *step == Step::Submit => (Outcome::Refused, Some(error)),
@@ -331,6 +331,8 @@ impl<'a> Clients<'a> {
             first: FlowId { batch, index },
             version: number as u32,
             lengths,
+            has_writer: false,
+            is_doubted: false,
         };
         world.open_source(host, &request, Ok(opened));
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tagflow_fabric::model::{Faults, Hop};
 use tagflow_protocol::control::membership::{Chain, SharedChains};
-use tagflow_protocol::io::{StoredFlow, Writers};
+use tagflow_protocol::io::{History, StoredFlow};
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
@@ -74,10 +74,12 @@ pub enum Bug {
     LeavesAtOnce,
     DropsHolds,
     TrustsFailedDisks,
+    TakesUnboundForBound,
+    ExcusesLateOpenings,
 }
 
 impl Setup {
-    fn has_bug(&self, bug: Bug) -> bool {
+    pub fn has_bug(&self, bug: Bug) -> bool {
         cfg!(test) && self.bug == Some(bug)
     }
 
@@ -136,7 +138,7 @@ pub struct SourceRequest {
     pub source: Source,
     pub parts: u32,
     pub late: bool,
-    pub writers: Writers,
+    pub history: Option<History>,
 }
 
 /// What a scenario is told about one host.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
 use tagflow_protocol::control::membership::Proposal;
 use tagflow_protocol::io::{
-    Boot, Burst, Fresh, Output, SourceInfo, SourceNews, SourceRef, Writers,
+    Boot, Burst, Fresh, Output, SourceInfo, SourceRef,
 };
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, RequestId, Response};
 use tagflow_protocol::transport::Counters;
@@ -35,6 +35,8 @@ const MOST_WAKES_AT_ONCE: u32 = 100_000;
 /// The longest that it takes to read a copy again.
 const REREAD: Nanos = 50 * MILLISECOND;
 
+const SUMMED_BYTES_PER_NANO: u64 = 4;
+
 /// A scenario's answer to a [`SourceRequest`].
 #[derive(Debug)]
 pub struct Opened {
@@ -43,6 +45,10 @@ pub struct Opened {
     pub first: FlowId,
     pub version: u32,
     pub lengths: Vec<u64>,
+    /// So it is read for its digests first.
+    pub has_writer: bool,
+    /// It may have lost pages unseen, at any time until now.
+    pub is_doubted: bool,
 }
 
 /// Something for a host to handle, which waits while the host is paused.
@@ -52,6 +58,8 @@ pub enum Input {
     Request(RequestId, Box<Request>),
     Abandon(RequestId),
     Source(u64, Box<Result<Opened, Error>>),
+    /// The boot with this number has read a source a second time.
+    Summed(u32, u64),
     Damage(FlowKey),
     /// The boot with this number has read a copy again.
     Reread(u32, FlowKey),
@@ -68,7 +76,8 @@ pub enum Input {
 enum SourceState {
     /// With whether its digests are wanted.
     Opening(Ticket, bool),
-    Open(Origin),
+    /// With the lengths of its parts.
+    Open(Origin, Vec<u64>),
     /// It was read for its digests, so later reads give whatever it has by then.
     Checked(Origin),
     /// Its parts are these copies on the disk.
@@ -112,6 +121,8 @@ pub struct Node {
     pub is_copy: bool,
     /// How late its control plane and its transport hear each other.
     pub lag: Nanos,
+    /// How long the second read of a source waits for its turn.
+    pub sum_delay: Nanos,
     pub process: Option<Process>,
     pub disk: Disk,
     /// What its host is told of [`Disk::is_in_doubt`].
@@ -139,6 +150,7 @@ impl Node {
             is_founder,
             is_copy: false,
             lag: 0,
+            sum_delay: 0,
             process: None,
             disk,
             doubts_disk: Arc::default(),
@@ -190,11 +202,15 @@ impl Node {
         {
             let is_it = |origin: &Origin| (origin.coflow, origin.flow) == (coflow, first);
             match source {
-                SourceState::Open(origin) if is_it(origin) => *source = SourceState::Changed,
+                SourceState::Open(origin, _) if is_it(origin) => *source = SourceState::Changed,
                 SourceState::Checked(origin) if is_it(origin) => origin.version = version,
                 _ => {}
             }
         }
+    }
+
+    pub fn is_awake(&self) -> bool {
+        self.process.as_ref().is_some_and(|it| it.paused.is_none())
     }
 
     pub fn unix_nanos(&self, now: Nanos) -> u64 {
@@ -393,6 +409,8 @@ impl World {
             }
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
+            Input::Summed(boot, token) if boot == node.boots => process.source_summed(now, token),
+            Input::Summed(..) => {}
             Input::Drain(draining) => host.set_draining(draining),
             Input::AcceptRestore => host.handle_restore_accepted(now),
             Input::Move(is_moving) => host.set_moving(now, is_moving),
@@ -556,17 +574,11 @@ impl World {
                 parts,
                 late,
                 check,
-                mut writers,
-                urgent,
+                history,
                 ..
             } => {
-                if late && urgent {
-                    (process.host).handle_source_news(
-                        now - process.booted,
-                        token,
-                        SourceNews::Absent,
-                    );
-                    writers = Writers::Await;
+                if late {
+                    (process.host).handle_absent_source(now - process.booted, token);
                 }
                 process
                     .sources
@@ -578,9 +590,18 @@ impl World {
                     source,
                     parts,
                     late,
-                    writers,
+                    history,
                 };
                 Notice::OpenSource(Box::new(request))
+            }
+            Output::SumSource { token, .. } => {
+                let bytes = match process.sources.get(&token) {
+                    Some(SourceState::Open(_, lengths)) => lengths.iter().sum(),
+                    _ => 0,
+                };
+                let at = now + bytes / SUMMED_BYTES_PER_NANO + node.sum_delay;
+                let input = Input::Summed(node.boots, token);
+                return self.schedule(id, at, id, Action::Input(input));
             }
             Output::Blame { .. } | Output::Disputed(_) | Output::Unknown { .. } => return,
             Output::Reply {
@@ -631,50 +652,61 @@ fn share(long_record: &mut Arc<[u8]>, bytes: Vec<u8>) -> Arc<[u8]> {
     long_record.clone()
 }
 
+fn describe(version: u32, lengths: Vec<u64>, is_summed: bool) -> SourceInfo {
+    let digests = lengths.iter().filter(|_| is_summed);
+    SourceInfo {
+        disk: Some(0),
+        doubted_until: None,
+        is_fragile: false,
+        digests: digests.map(|&length| digest_of(length, Some(version))).collect(),
+        lengths,
+        // As long on the wire as the daemon's.
+        opening: u64::from(version) | 1 << 32,
+        files: Vec::new(),
+    }
+}
+
+fn changed() -> Error {
+    Error::new(Code::SourceChanged, "the source changed while it was being read")
+}
+
 impl Process {
     fn source_opened(&mut self, now: Nanos, token: u64, result: Result<Opened, Error>) {
         let Some(&SourceState::Opening(ticket, check)) = self.sources.get(&token) else {
             return;
         };
-        let info = result.map(
-            |Opened {
-                 coflow,
-                 first,
-                 version,
-                 lengths,
-             }| {
-                let origin = Origin {
-                    coflow,
-                    salt: ticket.salt,
-                    flow: first,
-                    version,
-                    offset: 0,
-                };
-                let state = if check {
-                    SourceState::Checked
-                } else {
-                    SourceState::Open
-                };
-                self.sources.insert(token, state(origin));
-                let digests = lengths.iter().filter(|_| check);
-                SourceInfo {
-                    disk: Some(0),
-                    suspect_since: None,
-                    digests_follow: false,
-                    digests: digests
-                        .map(|&length| digest_of(length, Some(version)))
-                        .collect(),
-                    lengths,
-                    // As long on the wire as the daemon's.
-                    opening: u64::from(version) | 1 << 32,
-                    files: Vec::new(),
-                }
-            },
-        );
+        let info = result.map(|opened| {
+            let origin = Origin {
+                coflow: opened.coflow,
+                salt: ticket.salt,
+                flow: opened.first,
+                version: opened.version,
+                offset: 0,
+            };
+            let is_summed = check || opened.has_writer;
+            let state = match is_summed {
+                true => SourceState::Checked(origin),
+                false => SourceState::Open(origin, opened.lengths.clone()),
+            };
+            self.sources.insert(token, state);
+            SourceInfo {
+                doubted_until: opened.is_doubted.then_some(now as i64),
+                ..describe(opened.version, opened.lengths, is_summed)
+            }
+        });
         if info.is_err() {
             self.sources.remove(&token);
         }
         self.host.handle_source(now, token, info);
+    }
+
+    fn source_summed(&mut self, now: Nanos, token: u64) {
+        let result = match self.sources.get(&token) {
+            Some(SourceState::Open(origin, lengths)) => Ok(describe(origin.version, lengths.clone(), true)),
+            Some(SourceState::Changed) => Err(changed()),
+            _ => return,
+        };
+        self.host.handle_source(now, token, result);
     }
 
     fn read(&mut self, now: Nanos, burst: &Burst, disk: &Disk) -> Option<Origins> {
@@ -696,7 +728,7 @@ impl Process {
         disk: &Disk,
     ) -> Option<Origin> {
         match *self.sources.get(&source.token)? {
-            SourceState::Open(mut origin) | SourceState::Checked(mut origin) => {
+            SourceState::Open(mut origin, _) | SourceState::Checked(mut origin) => {
                 origin.flow.index += source.part;
                 Some(origin)
             }
@@ -712,13 +744,7 @@ impl Process {
             }
             SourceState::Opening(..) => None,
             SourceState::Changed => {
-                let error = Error {
-                    code: Code::SourceChanged,
-                    message: "the source changed while it was being sent".into(),
-                    host: None,
-                    retry_after_ms: None,
-                };
-                self.host.handle_source(now, source.token, Err(error));
+                self.host.handle_source(now, source.token, Err(changed()));
                 None
             }
         }

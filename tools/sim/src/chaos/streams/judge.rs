@@ -8,6 +8,7 @@ use tagflow_protocol::{FlowId, HostId, Nanos, Run};
 
 use super::{Ask, Attempt, Kind, Pending, Phase, Stream, coflow};
 use crate::chaos::Chaos;
+use crate::chaos::binding::LATER;
 use crate::chaos::calls::cause;
 use crate::world::{Input, World, millis};
 
@@ -36,8 +37,13 @@ impl Chaos<'_> {
         call: &Pending,
         response: Response,
     ) -> Ruling {
+        let is_bound = matches!(response, Response::Status(_));
         match (response, &call.ask) {
-            (Response::Status(status), ask) => {
+            (Response::Status(status), ask)
+            | (Response::Unbound(status, _), ask @ (Ask::Add(_) | Ask::Reroute(_))) => {
+                if let (&Ask::Add(batch), true) = (ask, is_bound) {
+                    self.rewrite_attempt(world, call.stream, batch, &status);
+                }
                 let stream = &mut self.streams.all[call.stream];
                 if let Ask::Add(batch) = *ask {
                     stream.attempts[batch as usize].is_added = true;
@@ -46,7 +52,7 @@ impl Chaos<'_> {
                     *stream.ticket.get_or_insert(status.ticket) == status.ticket,
                     "another ticket",
                 )
-                .map(|()| true)
+                .map(|()| is_bound || ask.allows_unbound())
             }
             (Response::Batches(news), Ask::Follow) => self.take_news(world, call.stream, *news),
             (Response::Batches(news), _) => {
@@ -298,6 +304,7 @@ impl Chaos<'_> {
             _ => {
                 it.is_removed
                     || it.version > 0
+                    || it.is_rewritten
                     || !self.operator.is_member(it.sender)
                     || (it.differs_elsewhere && !stream.formers.is_empty())
             }
@@ -356,6 +363,7 @@ impl Chaos<'_> {
         )?;
         if length > 0 {
             let version = replica.version.ok_or("a mixture")?;
+            ensure(version < LATER, "later bytes than its call's")?;
             let origin = match attempt.kind {
                 Kind::Kept(batch) => batch,
                 _ => flow.batch,

@@ -83,6 +83,8 @@ impl Chaos<'_> {
                     },
                     version: replica.version.unwrap_or(u32::MAX),
                     lengths: stream.lengths(&stream.attempts[batch]),
+                    has_writer: false,
+                    is_doubted: false,
                 })),
                 _ => {
                     world.input(host, Input::Damage(key));

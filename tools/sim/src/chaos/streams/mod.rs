@@ -16,6 +16,7 @@ use tagflow_protocol::request::{
 use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 
 use self::keeping::Kind;
+use super::binding::allows_unbound;
 use super::job::spread;
 use super::{Alarm, Chaos};
 use crate::world::{Input, NEVER, SourceRequest, World, nanos};
@@ -47,6 +48,12 @@ pub enum Ask {
     Partitions(u32),
     Seal,
     Release,
+}
+
+impl Ask {
+    fn allows_unbound(&self) -> bool {
+        matches!(*self, Self::Add(batch) if allows_unbound(batch as usize))
+    }
 }
 
 pub struct Pending {
@@ -85,6 +92,8 @@ struct Attempt {
     version: u32,
     is_removed: bool,
     differs_elsewhere: bool,
+    /// On its first sender, once its call had succeeded.
+    is_rewritten: bool,
     is_saved: bool,
     /// When the stream heard so.
     saved_at: Nanos,
@@ -307,6 +316,7 @@ impl<'a> Chaos<'a> {
             coflow: stream.id,
             caller: Caller {
                 is_independent: true,
+                allows_unbound: ask.allows_unbound(),
                 ..Caller::default()
             },
             call: stream.call(number, &ask),

@@ -1,13 +1,13 @@
 //! What a stream does next, and the files that its attempts have.
 
 use tagflow_measure::history::Event;
-use tagflow_protocol::io::Writers;
 use tagflow_protocol::manifest::Receiver;
-use tagflow_protocol::request::{Call, Code, Error, Following, PartitionQuery};
+use tagflow_protocol::request::{Call, Code, Error, Following, PartitionQuery, Status};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND, SECOND};
 
 use super::{Ask, Attempt, FIRST_STREAM, Kind, Phase, Stream, Task, coflow};
+use crate::chaos::binding::{LATER, has_writer};
 use crate::chaos::job::spread;
 use crate::chaos::{Alarm, Chaos, recorder};
 use crate::shuffle;
@@ -309,6 +309,20 @@ impl Chaos<'_> {
         Some(Ask::Reroute(Box::new(call)))
     }
 
+    /// For a batch whose call has just succeeded.
+    pub(super) fn rewrite_attempt(&mut self, world: &mut World, number: usize, batch: u32, status: &Status) {
+        let stream = &mut self.streams.all[number];
+        let attempt = &mut stream.attempts[batch as usize];
+        let is_named = stream.stage.senders[attempt.task].ready_ms == 0.0 && !stream.formers.contains(&attempt.sender);
+        let is_file = !matches!(attempt.kind, Kind::Kept(_));
+        if self.has_rewrites && is_named && is_file && status.verdict.is_none() && batch % 4 != 3 {
+            let sender = attempt.sender;
+            attempt.is_rewritten = true;
+            self.touch_file(world, number, batch);
+            self.strike_after_answer(world, status, sender);
+        }
+    }
+
     pub(super) fn touch_file(&mut self, world: &mut World, number: usize, batch: u32) {
         let attempt = &self.streams.all[number].attempts[batch as usize];
         // A kept source is no file.
@@ -337,8 +351,6 @@ impl Chaos<'_> {
             return self.locate_kept(world, host, request, batch);
         } else if attempt.is_removed {
             Err(Error::new(Code::SourceMissing, "the source is gone"))
-        } else if request.writers == Writers::Refuse && (number + batch) % 8 == 0 {
-            Err(Error::new(Code::SourceChanged, "the source has a writer"))
         } else {
             Ok(Opened {
                 coflow: number as u32,
@@ -348,6 +360,8 @@ impl Chaos<'_> {
                 },
                 version: attempt.version_on(host),
                 lengths: stream.lengths(attempt),
+                has_writer: has_writer(number, batch),
+                is_doubted: false,
             })
         };
         world.open_source(host, &request, result);
@@ -356,11 +370,10 @@ impl Chaos<'_> {
 
 impl Attempt {
     fn version_on(&self, host: HostId) -> u32 {
-        self.version
-            + if self.differs_elsewhere && host != self.sender {
-                1_000
-            } else {
-                0
-            }
+        match host == self.sender {
+            true if self.is_rewritten => self.version + LATER,
+            false if self.differs_elsewhere => self.version + 1_000,
+            _ => self.version,
+        }
     }
 }
