@@ -124,7 +124,7 @@ fn a_dead_host_counts_as_silent_only_where_a_coflow_waits_for_it() {
     let mut cluster = Cluster::new(8);
     cluster.kill(7);
     cluster.start(0, NO_ID, Call::Interview(Interview::Ask(7, String::new())));
-    cluster.submit(1, shuffle(&[7], &[2]));
+    cluster.submit_unbound(1, shuffle(&[7], &[2]));
     cluster.sleep(10 * SECOND);
     assert_eq!(cluster.hosts[&1].stats().peers_silent, 1);
     assert_eq!(cluster.hosts[&0].stats().peers_silent, 0);

@@ -228,7 +228,7 @@ fn a_fault_in_a_source_goes_with_its_entry_and_no_other() {
         cluster.network.cuts.extend((0..8).map(|other| (3, other)));
         let batch = shuffle(&[3], &[4]);
         cluster.files.insert("data-3".into(), None);
-        cluster.ok(0, id, Call::Add { number: 1, batch });
+        cluster.ok_unbound(0, id, Call::Add { number: 1, batch });
         let mut call = rerun(0, 0, 3, 6);
         if let Call::Reroute { reroute, .. } = &mut call {
             reroute.senders[0].hosts.flow.as_mut().unwrap().batch = moved.into();
@@ -271,7 +271,7 @@ fn a_host_that_is_long_dead_has_its_whole_time_from_when_it_is_given_work() {
     let start = cluster.now;
     for number in 1..6 {
         let batch = shuffle(&[1], &[3]);
-        cluster.ok(0, id, Call::Add { number, batch });
+        cluster.ok_unbound(0, id, Call::Add { number, batch });
         cluster.sleep(10 * SECOND);
     }
     assert_eq!(fails(&mut cluster, id), Code::HostLost);
@@ -286,7 +286,7 @@ fn a_new_host_timeout_does_not_stretch_the_silence_so_far() {
     };
     let mut cluster = Cluster::with(6, limits.clone());
     cluster.kill(1);
-    let (id, start) = (cluster.submit(0, shuffle(&[1], &[3])), cluster.now);
+    let (id, start) = (cluster.submit_unbound(0, shuffle(&[1], &[3])), cluster.now);
     cluster.sleep(2 * SECOND);
     limits.host_timeout = 15 * SECOND;
     cluster.on(0, |host, _| host.set_limits(limits));
@@ -312,7 +312,10 @@ fn the_answer_names_a_host_that_has_only_just_died() {
         } else {
             whole(batch)
         };
-        assert_eq!(cluster.ok(0, id, call).troubles, [(7, Trouble::Silent)]);
+        assert_eq!(
+            cluster.ok_unbound(0, id, call).troubles,
+            [(7, Trouble::Silent)]
+        );
         assert!(cluster.now - start < 1_600 * MILLISECOND);
     }
 }

@@ -53,7 +53,7 @@ fn a_dead_host_fails_only_the_batches_that_wait_for_it() {
     cluster.ok(0, id, add(0, &[6], &[2]));
     cluster.sleep(SECOND);
     cluster.kill(6);
-    cluster.ok(0, id, add(1, &[6], &[2]));
+    cluster.ok_unbound(0, id, add(1, &[6], &[2]));
     cluster.ok(0, id, add(2, &[3], &[2, 6]));
     cluster.ok(0, id, add(3, &[3], &[2]));
     cluster.sleep(20 * SECOND);

@@ -164,7 +164,7 @@ fn status_says_what_a_coflow_is_waiting_for() {
     cluster.kill(2);
     let mut batch = shuffle(&[1, 2, 4], &[3]);
     batch.groups[0].senders[0].late = true;
-    let id = cluster.submit(0, batch);
+    let id = cluster.submit_unbound(0, batch);
     cluster.sleep(5 * SECOND);
     let status = cluster.ok(5, id, Call::Status);
     assert_eq!(
@@ -214,7 +214,7 @@ fn a_keeper_that_takes_over_names_a_dead_member_in_its_first_status() {
 fn status_names_a_source_that_does_not_open() {
     let mut cluster = Cluster::new(8);
     cluster.hung.insert(1);
-    let id = cluster.submit(0, shuffle(&[1, 4], &[2]));
+    let id = cluster.submit_unbound(0, shuffle(&[1, 4], &[2]));
     assert_eq!(
         cluster.ok(5, id, Call::Status).holdups[..2],
         [(1, Holdup::BlockedSource), (2, Holdup::Transferring)]

@@ -417,6 +417,25 @@ impl Cluster {
         id
     }
 
+    /// Makes a call that names sources, and waits for no sums.
+    #[track_caller]
+    pub fn ok_unbound(&mut self, host: HostId, id: CoflowId, call: Call) -> Status {
+        let before = std::mem::replace(&mut self.caller.allows_unbound, true);
+        let response = self.call(host, id, call);
+        self.caller.allows_unbound = before;
+        match response {
+            Response::Status(status) | Response::Unbound(status, _) => status,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn submit_unbound(&mut self, host: HostId, batch: Batch) -> CoflowId {
+        let id = self.id();
+        self.ok_unbound(host, id, whole(batch));
+        id
+    }
+
     pub fn sleep(&mut self, span: Nanos) {
         let until = self.now + span;
         while self.step(until) {}

@@ -36,7 +36,7 @@ pub fn doubt_copies(cluster: &mut Cluster) {
 fn half_sent() -> (Cluster, CoflowId) {
     let mut cluster = Cluster::new(6);
     cluster.network.cuts.insert((1, 3));
-    let id = cluster.submit(0, shuffle(&[1], &[2, 3]));
+    let id = cluster.submit_unbound(0, shuffle(&[1], &[2, 3]));
     cluster.sleep(SECOND);
     assert_eq!(
         [2, 3].map(|host| cluster.stored_bytes(host)),
@@ -222,7 +222,7 @@ fn no_verdict_comes_while_a_source_that_shares_a_doubted_file_is_checked() {
     cluster.network.cuts.insert((1, 3));
     let mut batch = shuffle(&[1], &[2, 4]);
     batch.groups.extend(shuffle(&[1], &[3]).groups);
-    let id = cluster.submit(0, batch);
+    let id = cluster.submit_unbound(0, batch);
     cluster.sleep(SECOND);
     rewrite(&mut cluster, 1, 1);
     cluster.hung_check = Some(2);

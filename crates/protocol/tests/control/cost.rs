@@ -1,7 +1,8 @@
 //! What the control plane costs in hops, syncs and bytes. Time here is virtual, so these are exact.
 
+use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Verdict};
-use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
 
@@ -41,13 +42,18 @@ fn held_coflows_cost_probes_for_each_peer_and_little_else() {
 
 #[test]
 fn a_wide_shuffle_is_admitted_in_a_few_bytes_a_flow() {
-    let mut cluster = Cluster::with_all_groups(100);
-    let hosts: Vec<_> = (0..100).collect();
-    cluster.sleep(SECOND);
-    let before = cluster.hosts[&0].stats().bytes_sent;
-    cluster.submit(0, shuffle(&hosts, &hosts));
-    let sent = cluster.hosts[&0].stats().bytes_sent - before;
-    assert!(sent < 6 * 100 * 100, "{sent} bytes");
+    let sent = |submit: fn(&mut Cluster, HostId, Batch) -> CoflowId| {
+        let mut cluster = Cluster::with_all_groups(100);
+        let hosts: Vec<_> = (0..100).collect();
+        cluster.sleep(SECOND);
+        let before = cluster.hosts[&0].stats().bytes_sent;
+        submit(&mut cluster, 0, shuffle(&hosts, &hosts));
+        cluster.hosts[&0].stats().bytes_sent - before
+    };
+    let (admitted, bound) = (sent(Cluster::submit_unbound), sent(Cluster::submit));
+    assert!(admitted < 6 * 100 * 100, "{admitted} bytes");
+    // Each source's sum goes to five keepers.
+    assert!(bound - admitted < 200 * 100, "{admitted} and {bound} bytes");
 }
 
 #[test]

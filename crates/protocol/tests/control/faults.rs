@@ -86,7 +86,7 @@ fn a_dead_host_is_named_at_the_deadline_and_not_before() {
         let mut cluster = Cluster::new(8);
         cluster.kill(dead);
         let start = cluster.now;
-        let id = cluster.submit(0, shuffle(&[1], &[2]));
+        let id = cluster.submit_unbound(0, shuffle(&[1], &[2]));
         assert!(cluster.now - start < 2 * SECOND);
         assert_eq!(failure(&mut cluster, 3, id), (Code::HostLost, Some(dead)));
         assert!((60..63).contains(&((cluster.now - start) / SECOND)));
@@ -116,7 +116,7 @@ fn a_sender_that_has_delivered_and_died_is_not_blamed_for_anothers_short_outage(
     cluster.sleep(200 * SECOND);
     cluster.kill(3);
     let batch = shuffle(&[3], &[2]);
-    cluster.ok(0, id, Call::Add { number: 1, batch });
+    cluster.ok_unbound(0, id, Call::Add { number: 1, batch });
     cluster.sleep(20 * SECOND);
     cluster.boot(3);
     cluster.ok(0, id, Call::Seal);

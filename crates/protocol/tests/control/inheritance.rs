@@ -116,7 +116,9 @@ impl Old {
             .hung
             .extend((stage == Stage::Unfinished).then_some(sender));
         let (number, batch) = (0, shuffle(&[sender], &[0]));
-        let ticket = cluster.ok(0, id, Call::Add { number, batch }).ticket;
+        let ticket = cluster
+            .ok_unbound(0, id, Call::Add { number, batch })
+            .ticket;
         let calls = match stage {
             Stage::Buried | Stage::Released => vec![Call::Seal, Call::Wait, Call::Release],
             Stage::Complete => vec![Call::Seal, Call::Wait],

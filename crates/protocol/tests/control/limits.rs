@@ -138,7 +138,7 @@ fn manifests_queued_for_dead_keepers_do_not_stop_new_work() {
         first: 0,
         end: 0,
     };
-    cluster.submit(0, batch);
+    cluster.submit_unbound(0, batch);
     cluster.sleep(2 * SECOND);
     cluster.submit(0, shuffle(&[1], &[2]));
 }

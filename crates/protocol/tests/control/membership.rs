@@ -144,7 +144,7 @@ fn an_empty_disk_is_restocked_with_more_than_a_link_can_queue() {
         end: 0,
     };
     for _ in 0..34 {
-        cluster.submit(0, batch.clone());
+        cluster.submit_unbound(0, batch.clone());
         cluster.datagrams.clear();
     }
     cluster.replace(1);

@@ -14,7 +14,7 @@ fn encode(value: impl minicbor::Encode<()>) -> Vec<u8> {
 /// A complete coflow from host 1 to hosts 2 and 3, as this format left it. No host is up.
 fn left_by(format: u8) -> (Cluster, CoflowId) {
     let mut cluster = Cluster::new(6);
-    let id = cluster.submit(0, shuffle(&[1], &[2, 3]));
+    let id = cluster.submit_unbound(0, shuffle(&[1], &[2, 3]));
     cluster.ok(0, id, Call::Wait);
     cluster.sleep(SECOND);
     let terms = [0, 1].map(|index: u128| {

@@ -326,7 +326,8 @@ fn a_wide_shuffles_other_version_is_not_served() {
     let mut cluster = Cluster::new(10);
     let id = cluster.id();
     cluster.ok(0, id, open());
-    add(&mut cluster, id, 0, &[3], &[3; 40]);
+    let batch = shuffle(&[3], &[3; 40]);
+    cluster.ok_unbound(0, id, Call::Add { number: 0, batch });
     // No receipt has the first yet.
     cluster.sleep(SECOND / 2);
     let first = cluster.disks[&3].clone();

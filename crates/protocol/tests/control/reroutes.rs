@@ -184,7 +184,7 @@ fn a_stand_in_may_be_late_too() {
     let mut cluster = Cluster::new(8);
     let id = cluster.id();
     cluster.kill(1);
-    cluster.ok(0, id, whole(shuffle(&[1], &[3])));
+    cluster.ok_unbound(0, id, whole(shuffle(&[1], &[3])));
     cluster.files.insert("data-1".into(), None);
     let Call::Reroute {
         number,
@@ -248,7 +248,7 @@ fn a_former_sender_that_has_not_heard_gets_nothing_saved() {
     let id = cluster.submit(0, shuffle(&[1], &[3]));
     cut_off(&mut cluster, 1);
     cluster.hung.insert(6);
-    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.ok_unbound(5, id, rerun(0, 0, 1, 6));
     cluster
         .network
         .cuts
@@ -496,7 +496,7 @@ fn a_stand_in_takes_over_a_flow_under_way_even_with_another_length() {
         cluster.network.deaf_to_control.insert(1);
         let received = |cluster: &Cluster| cluster.hosts[&3].transport().counters().bytes_received;
         cluster.hung.insert(6);
-        cluster.ok(5, id, rerun(0, 0, 1, 6));
+        cluster.ok_unbound(5, id, rerun(0, 0, 1, 6));
         cluster.sleep(SECOND);
         let before = received(&cluster);
         cluster.sleep(2 * SECOND);

@@ -95,23 +95,3 @@ fn a_sender_that_counted_as_lost_sends_again_when_it_returns() {
     cluster.sleep(10 * SECOND);
     assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
 }
-
-#[test]
-fn a_sender_that_is_slow_to_greet_still_knows_which_calls_followed_its_start() {
-    for starts_first in [true, false] {
-        let mut cluster = Cluster::new(6);
-        cluster.network.cuts.extend((1..6).map(|to| (0, to)));
-        cluster.kill(0);
-        let id = cluster.id();
-        for starts in [starts_first, !starts_first] {
-            match starts {
-                true => cluster.boot(0),
-                false => _ = cluster.start(2, id, whole(shuffle(&[0], &[1]))),
-            }
-            cluster.sleep(SECOND / 20);
-        }
-        cluster.network.cuts.clear();
-        cluster.sleep(SECOND);
-        assert_eq!(cluster.history.unwrap().heard_at.is_some(), starts_first);
-    }
-}

@@ -129,7 +129,7 @@ fn goes_on_beside_a_shared_late_file(restarts: usize) -> bool {
     }
     cluster.ok(0, id, open());
     cluster.kill(1);
-    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.ok_unbound(0, id, Call::Add { number: 0, batch });
     for _ in 0..restarts {
         cluster.boot(1);
         while cluster.stored_bytes(2) == 0 {

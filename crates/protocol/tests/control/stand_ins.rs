@@ -366,7 +366,7 @@ fn another_receivers_versions_cast_no_doubt_on_a_copy() {
     let (id, mut batch) = (cluster.id(), shuffle(&[1, 2], &[3]));
     batch.groups.extend(shuffle(&[6], &[4]).groups);
     cluster.ok(0, id, open());
-    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.ok_unbound(0, id, Call::Add { number: 0, batch });
     cluster.sleep(SECOND);
     let (records, backup) = (cluster.disks[&3].records.clone(), cluster.disks[&4].clone());
     cluster.files.insert("data-6".into(), Some(9));

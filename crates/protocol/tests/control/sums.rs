@@ -34,7 +34,7 @@ fn sent_in_two_versions() -> (Cluster, CoflowId, [Disk; 2]) {
     let mut cluster = Cluster::new(8);
     let id = cluster.id();
     cluster.ok(0, id, open());
-    cluster.ok(
+    cluster.ok_unbound(
         0,
         id,
         Call::Add {
@@ -274,7 +274,7 @@ fn nor_does_an_old_disk_that_lacks_another_flow_bring_back_an_earlier_version() 
     for (source, expected) in [(Some(1), Ok(1)), (None, Err(Code::HostLost))] {
         let mut cluster = Cluster::new(8);
         cluster.network.cuts.insert((3, 2));
-        let id = cluster.submit(0, shuffle(&[1, 3], &[2]));
+        let id = cluster.submit_unbound(0, shuffle(&[1, 3], &[2]));
         cluster.sleep(SECOND);
         let old = cluster.disks[&2].clone();
         rewrite(&mut cluster, 1, 1);

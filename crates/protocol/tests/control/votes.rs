@@ -67,11 +67,12 @@ fn a_late_refusal_from_a_host_that_no_longer_has_the_call_is_not_passed_on() {
         let member = (full + 1) % 5;
         cluster.hung.insert(member);
         let id = cluster.id();
+        cluster.caller.allows_unbound = true;
         let submit = cluster.start(5, id, whole(shuffle(&[member], &[member])));
         cluster.sleep(SECOND / 4);
         cluster.network.cuts.clear();
         let answer = cluster.finish(submit);
-        assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+        assert!(matches!(answer, Response::Unbound(..)), "{answer:?}");
     }
 }
 

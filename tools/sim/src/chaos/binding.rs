@@ -44,7 +44,12 @@ impl Job<'_> {
         let entries = match ask {
             Ask::Submit if self.whole => Vec::from_iter(self.batches[0].entries.clone()),
             Ask::Add(part) => Vec::from_iter(self.batches[part].entries.clone()),
-            Ask::Reroute => Vec::from_iter(self.attempt.iter().flat_map(|it| &it.senders).map(|it| it.0)),
+            Ask::Reroute => Vec::from_iter(
+                self.attempt
+                    .iter()
+                    .flat_map(|it| &it.senders)
+                    .map(|it| it.0),
+            ),
             _ => Vec::new(),
         };
         let is_named = |&entry: &usize| {
@@ -78,7 +83,7 @@ impl Chaos<'_> {
         }
         for entry in job.named_by(ask) {
             let sender = self.jobs[number].senders[entry];
-            if is_unbound && !world.setup.has_bug(Bug::TakesUnboundForBound) {
+            if is_unbound && !world.has_bug(Bug::TakesUnboundForBound) {
                 if self.has_rewrites && hides_losses(number, entry) {
                     let loss = Alarm::Binding(Task::LosePages(number, entry, sender));
                     self.later(world, UNEXCUSED, loss);
@@ -94,12 +99,25 @@ impl Chaos<'_> {
     }
 
     /// Now and then the sender loses its disk in the moment of the answer, and the first steward its term.
-    pub(super) fn strike_after_answer(&mut self, world: &mut World, status: &Status, sender: HostId) {
+    pub(super) fn strike_after_answer(
+        &mut self,
+        world: &mut World,
+        status: &Status,
+        sender: HostId,
+    ) {
         if status.verdict.is_none() && world.now < self.healed && self.rng.u32(..4) == 0 {
-            let disk = if self.operator.may_forget() > 0 { Disk::Empty } else { Disk::Intact };
+            let disk = if self.operator.may_forget() > 0 {
+                Disk::Empty
+            } else {
+                Disk::Intact
+            };
             self.later(world, 0, Alarm::Binding(Task::Strike(sender, disk)));
             if self.rng.bool() {
-                self.later(world, 0, Alarm::Binding(Task::Strike(status.ticket.host, Disk::Intact)));
+                self.later(
+                    world,
+                    0,
+                    Alarm::Binding(Task::Strike(status.ticket.host, Disk::Intact)),
+                );
             }
         }
     }
@@ -113,7 +131,10 @@ impl Chaos<'_> {
             Task::Strike(..) => {}
             Task::LosePages(number, entry, host) => {
                 let job = &mut self.jobs[number];
-                if job.senders[entry] == host && job.phase < Phase::Releasing && !job.files[entry].has_lost_pages {
+                if job.senders[entry] == host
+                    && job.phase < Phase::Releasing
+                    && !job.files[entry].has_lost_pages
+                {
                     job.files[entry].has_lost_pages = true;
                     self.rewrite(world, number, entry);
                 }
@@ -122,11 +143,21 @@ impl Chaos<'_> {
     }
 
     /// Whether an opening of a job's file has a doubt. The costlier proofs that follow an unexcused one are exact.
-    pub(super) fn doubt(&self, world: &World, request: &SourceRequest, (number, entry): (usize, usize), has_lost_pages: bool) -> Result<bool, Error> {
-        let history = request.history.filter(|_| self.has_rewrites && hides_losses(number, entry));
+    pub(super) fn doubt(
+        &self,
+        world: &World,
+        request: &SourceRequest,
+        (number, entry): (usize, usize),
+        has_lost_pages: bool,
+    ) -> Result<bool, Error> {
+        let history = request
+            .history
+            .filter(|_| self.has_rewrites && hides_losses(number, entry));
         match history.map(|it| it.excused_until.is_some()) {
-            _ if world.setup.has_bug(Bug::ExcusesLateOpenings) => Ok(false),
-            Some(true) if has_lost_pages => Err(Error::new(Code::SourceMissing, "the source has lost pages")),
+            _ if world.has_bug(Bug::ExcusesLateOpenings) => Ok(false),
+            Some(true) if has_lost_pages => {
+                Err(Error::new(Code::SourceMissing, "the source has lost pages"))
+            }
             is_overdue => Ok(is_overdue == Some(false)),
         }
     }

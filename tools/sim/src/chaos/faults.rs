@@ -206,8 +206,16 @@ impl Chaos<'_> {
     /// Gives a job's file its next version.
     pub(super) fn rewrite(&mut self, world: &mut World, number: usize, entry: usize) {
         let job = &mut self.jobs[number];
-        let (host, first, file) = (job.senders[entry], job.first_flow(entry), &mut job.files[entry]);
-        file.version += if file.is_bound || file.has_lost_pages { LATER } else { 1 };
+        let (host, first, file) = (
+            job.senders[entry],
+            job.first_flow(entry),
+            &mut job.files[entry],
+        );
+        file.version += if file.is_bound || file.has_lost_pages {
+            LATER
+        } else {
+            1
+        };
         let indexes = (first.index..).take(self.jobs[number].receivers.len());
         let flows = indexes.map(|index| flow(number, FlowId { index, ..first }));
         self.recorder.record(

@@ -712,7 +712,10 @@ mod tests {
     #[test]
     fn the_check_of_later_bytes_catches_its_planted_bugs() {
         let planted = [Bug::TakesUnboundForBound, Bug::ExcusesLateOpenings];
-        assert_caught(FIRST_SEED_WITH_REWRITES, &planted.map(|bug| (bug, "later bytes")));
+        assert_caught(
+            FIRST_SEED_WITH_REWRITES,
+            &planted.map(|bug| (bug, "later bytes")),
+        );
     }
 
     fn assert_caught(first_seed: u64, planted: &[(Bug, &str)]) {

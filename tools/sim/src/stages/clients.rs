@@ -278,7 +278,11 @@ impl<'a> Clients<'a> {
                     return self.call_again(world, host, stage);
                 }
             },
-            Response::Unbound(..) | Response::Error(Error { code: Code::Unavailable, .. }) => {
+            Response::Unbound(..)
+            | Response::Error(Error {
+                code: Code::Unavailable,
+                ..
+            }) => {
                 return self.call_again(world, host, stage);
             }
             Response::Error(error) if *step == Step::Submit => (Outcome::Refused, Some(error)),

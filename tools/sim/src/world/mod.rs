@@ -79,7 +79,7 @@ pub enum Bug {
 }
 
 impl Setup {
-    pub fn has_bug(&self, bug: Bug) -> bool {
+    fn has_bug(&self, bug: Bug) -> bool {
         cfg!(test) && self.bug == Some(bug)
     }
 

@@ -7,9 +7,7 @@ use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
 use tagflow_protocol::control::membership::Proposal;
-use tagflow_protocol::io::{
-    Boot, Burst, Fresh, Output, SourceInfo, SourceRef,
-};
+use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo, SourceRef};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, RequestId, Response};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
@@ -219,6 +217,10 @@ impl Node {
 }
 
 impl World {
+    pub fn has_bug(&self, bug: Bug) -> bool {
+        self.setup.has_bug(bug)
+    }
+
     /// Starts a host that is down.
     pub fn boot(&mut self, id: HostId) {
         let (now, setup) = (self.now, &self.setup);
@@ -658,7 +660,9 @@ fn describe(version: u32, lengths: Vec<u64>, is_summed: bool) -> SourceInfo {
         disk: Some(0),
         doubted_until: None,
         is_fragile: false,
-        digests: digests.map(|&length| digest_of(length, Some(version))).collect(),
+        digests: digests
+            .map(|&length| digest_of(length, Some(version)))
+            .collect(),
         lengths,
         // As long on the wire as the daemon's.
         opening: u64::from(version) | 1 << 32,
@@ -667,7 +671,10 @@ fn describe(version: u32, lengths: Vec<u64>, is_summed: bool) -> SourceInfo {
 }
 
 fn changed() -> Error {
-    Error::new(Code::SourceChanged, "the source changed while it was being read")
+    Error::new(
+        Code::SourceChanged,
+        "the source changed while it was being read",
+    )
 }
 
 impl Process {
@@ -702,7 +709,9 @@ impl Process {
 
     fn source_summed(&mut self, now: Nanos, token: u64) {
         let result = match self.sources.get(&token) {
-            Some(SourceState::Open(origin, lengths)) => Ok(describe(origin.version, lengths.clone(), true)),
+            Some(SourceState::Open(origin, lengths)) => {
+                Ok(describe(origin.version, lengths.clone(), true))
+            }
             Some(SourceState::Changed) => Err(changed()),
             _ => return,
         };

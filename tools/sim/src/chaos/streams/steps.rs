@@ -310,10 +310,17 @@ impl Chaos<'_> {
     }
 
     /// For a batch whose call has just succeeded.
-    pub(super) fn rewrite_attempt(&mut self, world: &mut World, number: usize, batch: u32, status: &Status) {
+    pub(super) fn rewrite_attempt(
+        &mut self,
+        world: &mut World,
+        number: usize,
+        batch: u32,
+        status: &Status,
+    ) {
         let stream = &mut self.streams.all[number];
         let attempt = &mut stream.attempts[batch as usize];
-        let is_named = stream.stage.senders[attempt.task].ready_ms == 0.0 && !stream.formers.contains(&attempt.sender);
+        let is_named = stream.stage.senders[attempt.task].ready_ms == 0.0
+            && !stream.formers.contains(&attempt.sender);
         let is_file = !matches!(attempt.kind, Kind::Kept(_));
         if self.has_rewrites && is_named && is_file && status.verdict.is_none() && batch % 4 != 3 {
             let sender = attempt.sender;
