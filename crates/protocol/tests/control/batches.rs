@@ -64,7 +64,7 @@ fn a_dead_host_fails_only_the_batches_that_wait_for_it() {
         events(&mut cluster, id),
         [(0, None), (3, None), (1, lost), (2, lost)]
     );
-    cluster.ok(1, id, add(4, &[6], &[2]));
+    cluster.ok_unbound(1, id, add(4, &[6], &[2]));
     cluster.sleep(70 * SECOND);
     assert_eq!(events(&mut cluster, id)[4..], [(4, lost)]);
     assert_eq!(cluster.ok(1, id, Call::Status).troubles, []);

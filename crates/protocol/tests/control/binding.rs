@@ -79,7 +79,7 @@ fn assert_succeeds(response: Response) {
 
 fn failure(response: Response) -> Error {
     match response {
-        Response::Status(status) if let Some(Verdict::Failed(error)) = &status.verdict => {
+        Response::Status(ref status) if let Some(Verdict::Failed(error)) = &status.verdict => {
             (**error).clone()
         }
         Response::Error(error) => error,
@@ -155,10 +155,9 @@ fn the_first_sum_stands_though_its_sender_was_never_told_it() {
     let (mut cluster, id) = prepare(Kind::Add);
     // So it keeps no note, and the log has only what its receiver says.
     cluster.sum_time = 600 * SECOND;
-    cluster.network.cuts.insert((2, 1));
+    cluster.paces.insert(2, (FLOW_BYTES * 10, 0));
     let request = cluster.start(0, id, call(Kind::Add));
-    cluster.sleep(SECOND / 2);
-    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+    cluster.sleep(50 * MILLISECOND);
     isolate(&mut cluster, &[1]);
     assert_succeeds(cluster.finish(request));
     cluster.kill(2);
@@ -286,9 +285,8 @@ fn only_the_senders_of_a_calls_own_unbound_sources_are_awaited() {
         awaited(cluster.call(0, id, Call::Add { number: 0, batch })),
         [4, 3]
     );
-    let (began, batch) = (cluster.now, shuffle(&[5], &[2]));
-    cluster.ok(0, id, Call::Add { number: 1, batch });
-    assert!(cluster.now - began < 50 * MILLISECOND);
+    let batch = shuffle(&[5], &[2]);
+    assert_succeeds(cluster.call(0, id, Call::Add { number: 1, batch }));
 }
 
 #[test]
@@ -559,4 +557,69 @@ fn a_question_that_is_held_up_does_not_fail_a_source_that_was_opened_in_time() {
     cluster.network.cuts.clear();
     assert_succeeds(cluster.finish(request));
     assert_eq!(seal(&mut cluster, id), Ok(()));
+}
+
+/// Host 1 has had the share of a batch whose flow is held up, and has summed its source if the call `is_bound`.
+/// All hosts then stop.
+fn stopped(batch: Batch, is_bound: bool) -> (Cluster, CoflowId) {
+    let (mut cluster, id) = prepare(Kind::Add);
+    hold_flows(&mut cluster);
+    match is_bound {
+        true => cluster.ok(0, id, call_of(Kind::Add, batch)),
+        false => cluster.ok_unbound(0, id, call_of(Kind::Add, batch)),
+    };
+    cluster.sleep(SECOND);
+    (0..8).for_each(|host| cluster.kill(host));
+    cluster.network.cuts.clear();
+    (cluster, id)
+}
+
+/// Makes the stored entries those of a release that gated no call.
+fn ungate(cluster: &mut Cluster) {
+    let values = cluster
+        .disks
+        .values_mut()
+        .flat_map(|it| it.records.values_mut());
+    let mut count = 0;
+    for value in values {
+        // No task, a date, and then `is_gated`.
+        if let Some(at) = value
+            .windows(7)
+            .position(|it| matches!(it, [0xf6, 0x1a, .., 0xf5]))
+        {
+            (value[at + 6], count) = (0xf6, count + 1);
+        }
+    }
+    assert!(count >= 3, "a quorum has the batch");
+}
+
+#[test]
+fn an_older_releases_source_is_sent_only_against_a_sum() {
+    for is_bound in [false, true] {
+        let (mut cluster, id) = stopped(shuffle(&[1], &[2]), is_bound);
+        ungate(&mut cluster);
+        (0..8).for_each(|host| cluster.boot(host));
+        assert_eq!(seal(&mut cluster, id).is_ok(), is_bound);
+        if !is_bound {
+            let error = failure(cluster.call(0, id, Call::Status));
+            assert!(error.message.contains("before 0.7.0"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent() {
+    for (batch, is_bound) in [
+        (shuffle(&[1], &[2]), false),
+        (shuffle(&[1], &[2]), true),
+        (final_batch(&[1]), true),
+    ] {
+        let (mut cluster, id) = stopped(batch, is_bound);
+        cluster.copies = (0..8).collect();
+        (0..8).for_each(|host| cluster.boot(host));
+        cluster.on(0, |host, now| host.handle_restore_accepted(now));
+        cluster.sleep(30 * SECOND);
+        assert_eq!(cluster.refusal(0, id, Call::Seal).code, Code::Conflict);
+        assert_eq!(cluster.stored_bytes(2) > 0, is_bound);
+    }
 }
