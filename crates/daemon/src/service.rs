@@ -116,9 +116,6 @@ async fn boot(
         started = start => started??,
         () = &mut stop => return Ok(End::Stopped),
     };
-    let config = engine.config();
-    let tenants_roots = config.tenants.iter().flat_map(|it| &it.roots).flatten();
-    crate::source::note_roots(config.roots.iter().chain(tenants_roots).cloned().collect())?;
     let _ = tokio::time::timeout(LONGEST_MEETING, meet_founders(&engine)).await;
     let mut server = Server::start(engine.clone())?;
     let following = tokio::spawn(follow_mounts(engine.clone()));

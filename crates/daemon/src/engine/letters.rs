@@ -55,7 +55,7 @@ impl Node {
                 let settled = self.sources.settle(hub, reports);
                 self.report_sources(now, hub, settled);
             }
-            Mail::SourceNews(token, news) => self.plane.handle_source_news(now, token, news),
+            Mail::AbsentSource(token) => self.plane.handle_absent_source(now, token),
             Mail::Footings(footings) => self.plane.handle_footings(now, &footings),
             Mail::Unreadable {
                 source,

@@ -3,13 +3,13 @@
 use std::sync::{Arc, Weak};
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::Ticket;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
+use tagflow_protocol::{Nanos, Ticket};
 use tokio::sync::oneshot;
 
 use super::hub::Hub;
-use crate::source::{Opened, Opener, Ready, Reports, Syncer, Wanted};
+use crate::source::{Opened, Opener, Ready, Reports, Summand, Syncer, Wanted};
 
 const KEPT: usize = 64;
 
@@ -37,9 +37,27 @@ impl Sources {
     }
 
     pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
-        self.opening.insert(wanted.token, (ticket, false));
-        *self.awaited.entry(ticket).or_default() += 1;
+        self.begin_opening(wanted.token, ticket, false);
         self.opener.open(ticket, wanted);
+    }
+
+    /// Has a source that is open read for its digests. One that has failed meanwhile has been reported.
+    pub fn sum(&mut self, hub: &Hub, token: u64, (ticket, rank): (Ticket, u64), patience: Nanos) {
+        let Some(opened) = hub.sources.lock().get(&token).cloned() else {
+            return;
+        };
+        self.begin_opening(token, ticket, true);
+        let summand = Summand {
+            token,
+            opened,
+            patience,
+        };
+        self.opener.sum(ticket, rank, summand);
+    }
+
+    fn begin_opening(&mut self, token: u64, ticket: Ticket, is_open: bool) {
+        self.opening.insert(token, (ticket, is_open));
+        *self.awaited.entry(ticket).or_default() += 1;
     }
 
     pub fn open_fileless(&mut self, token: u64, open: oneshot::Sender<()>) {
@@ -77,11 +95,8 @@ impl Sources {
     pub fn settle(&mut self, hub: &Hub, reports: Reports) -> Vec<(u64, Result<SourceInfo, Error>)> {
         let (mut results, mut open) = (Vec::with_capacity(reports.len()), Vec::new());
         for (token, result) in reports {
-            let was_open =
-                (self.opening.get_mut(&token)).map(|it| std::mem::replace(&mut it.1, true));
-            if !result.as_ref().is_ok_and(|it| it.digests_follow) {
-                self.end_opening(token);
-            }
+            let was_open = self.opening.get(&token).map(|it| it.1);
+            self.end_opening(token);
             if was_open == Some(true) {
                 results.push((token, result.map(|summed| summed.info())));
             } else if was_open.is_some() || self.fileless.contains_key(&token) {

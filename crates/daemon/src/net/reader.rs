@@ -11,7 +11,6 @@ use tagflow_protocol::Nanos;
 use super::Sockets;
 use super::count::Count;
 use super::socket::LINE_BYTES;
-use crate::clock;
 use crate::seal::{Inbound, Keyring};
 
 /// Room for the datagrams that the kernel joins into one.
@@ -100,15 +99,6 @@ impl Reader {
             .filter(|(_, meta)| meta.ecn == Some(EcnCodepoint::Ce))
             .filter_map(|(at, meta)| Some((self.batch.sender_at(at..at + meta.len)?, meta.len)));
         let marked = Vec::from_iter(marked);
-        let now = clock::kernel_time();
-        let waits = (arrivals.clone()).filter_map(|(at, meta)| {
-            Some((
-                at..at + meta.len,
-                now.checked_sub(meta.timestamp?)?.as_nanos() as Nanos,
-            ))
-        });
-        self.batch.waits.clear();
-        self.batch.waits.extend(waits);
         let datagrams = arrivals.flat_map(|(at, meta)| {
             let (stride, end) = (meta.stride.max(1), at + meta.len);
             (at..end)

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tagflow_protocol::io::{ENVELOPE_BYTES, add_wait};
+use tagflow_protocol::HostId;
+use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
-use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::Sheet;
 
 use super::envelope::{Header, Kind, Unreadable};
@@ -20,8 +20,6 @@ pub struct Inbound {
     pub items: Vec<Item>,
     /// The senders and sizes of data that a switch has marked.
     pub marked: Vec<(HostId, u32)>,
-    /// The places of the datagrams being opened that have waited in their socket, and for how long.
-    pub waits: Vec<(Range<usize>, Nanos)>,
     /// Datagrams are put after the plaintext so far, and move down to it as they are decrypted. One
     /// buffer stays in a core's cache where two would not.
     pub plain: Sheet,
@@ -128,11 +126,6 @@ impl Inbound {
         };
         if let Body::Data(_, bytes) | Body::Message(bytes) = &body {
             self.used = bytes.end;
-        }
-        if let Body::Message(bytes) = &body
-            && let Some((_, waited)) = self.waits.iter().find(|it| it.0.contains(&datagram.start))
-        {
-            add_wait(&mut self.plain[bytes.clone()], *waited);
         }
         self.run.push(Authentic {
             number: header.counter as u32,

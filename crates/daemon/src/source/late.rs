@@ -128,6 +128,10 @@ impl Late {
         self.absent_at = std::mem::replace(&mut self.last_round, now);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.directories.is_empty()
+    }
+
     pub fn is_in_round(&self) -> bool {
         !self.round.is_empty()
     }

@@ -13,16 +13,19 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
-use rustix::fs::{SeekFrom, major, seek, syncfs};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::fs::{SeekFrom, major, seek};
 
 use super::mounts::{self, Mount};
-use super::writeback::has_unwritten;
+use super::writeback::{has_unwritten, is_inline};
 
 const EXT4_COUNTERS: [&str; 2] = ["warning_count", "errors_count"];
 const FS_IOC_FSGETXATTR: libc::Ioctl = 0x801c_581f_u32 as _;
-/// `FS_XFLAG_REALTIME`, `FS_XFLAG_PREALLOC` and `FS_XFLAG_EXTSIZE`.
-const ALLOCATES_AHEAD: u32 = 0x1 | 0x2 | 0x800;
+/// `FS_XFLAG_REALTIME`: its bytes are on another device than its file system.
+const REALTIME: u32 = 0x1;
+/// That, `FS_XFLAG_PREALLOC` and `FS_XFLAG_EXTSIZE`.
+const ALLOCATES_AHEAD: u32 = REALTIME | 0x2 | 0x800;
+/// Btrfs writes a longer file to blocks of its own.
+const MOST_INLINE_BYTES: u64 = 2_048;
 
 /// By device. The kernel fails their reads once the mount has ended.
 static KEPT: Mutex<BTreeMap<u64, Arc<Counters>>> = Mutex::new(BTreeMap::new());
@@ -70,7 +73,8 @@ impl Sign {
             Self::Holes | Self::Unwritten => return Ok(()),
         };
         Err(io::Error::other(format!(
-            "{sign}, and its sender has not had it open since its call; submit a new coflow"
+            "{sign}, and its sender has not had it open since its call; submit a new coflow, or \
+             declare `final` or its `crc32c`"
         )))
     }
 }
@@ -122,13 +126,8 @@ pub(super) fn sweep() {
 /// For a file on XFS. Unless it was asked to, that allocates spare blocks only after bytes that were written.
 /// So a first block that stays unwritten has lost its bytes. It may write the file out.
 pub(super) fn check_first_block(file: &File) -> io::Result<()> {
-    let mut attributes = [0u32; 7];
-    // SAFETY: the descriptor is open, and the buffer has the size that the request names.
-    if unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FSGETXATTR, attributes.as_mut_ptr()) } != 0 {
-        return Err(io::Error::last_os_error());
-    }
     let is_unwritten = || has_unwritten(file, 0..1);
-    if attributes[0] & ALLOCATES_AHEAD == 0
+    if flags(file)? & ALLOCATES_AHEAD == 0
         && is_unwritten()
         && file.sync_data().map(|()| is_unwritten())?
     {
@@ -137,6 +136,25 @@ pub(super) fn check_first_block(file: &File) -> io::Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Whether this file can come back into the page cache only by reads of its disk. The last byte is read, so
+/// that a file which has become shorter causes one.
+pub(super) fn needs_disk(file: &File, length: u64) -> bool {
+    length > 0
+        && !has_hole(file, 0..length)
+        && (length <= MOST_INLINE_BYTES || !is_inline(file))
+        && flags(file).is_ok_and(|it| it & REALTIME == 0)
+        && file.read_exact_at(&mut [0], length - 1).is_ok()
+}
+
+fn flags(file: &File) -> io::Result<u32> {
+    let mut attributes = [0u32; 7];
+    // SAFETY: the descriptor is open, and the buffer has the size that the request names.
+    match unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FSGETXATTR, attributes.as_mut_ptr()) } {
+        0 => Ok(attributes[0]),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 fn has_hole(file: &File, bytes: Range<u64>) -> bool {
@@ -154,17 +172,4 @@ fn counters(directory: &Path) -> impl Iterator<Item = PathBuf> {
 fn failures(counter: &str) -> u64 {
     let count = |line: &str| line.trim_start_matches("write_errs ").parse::<u64>().ok();
     counter.lines().filter_map(count).sum()
-}
-
-/// Succeeds unless this file's file system has an unreported failure from before this process, which may have
-/// left older bytes or a shorter file. The first call for a mount writes all of it out.
-pub(super) fn check_before_start(file: &File) -> io::Result<()> {
-    static ANSWERS: Mutex<BTreeMap<Option<Mount>, Result<(), Errno>>> = Mutex::new(BTreeMap::new());
-    let mount = Mount::of(file);
-    let known = ANSWERS.lock().unwrap().get(&mount).copied();
-    let answer = known.unwrap_or_else(|| retry_on_intr(|| syncfs(file)));
-    let mut answers = ANSWERS.lock().unwrap();
-    let kept = answers.entry(mount).or_insert(answer);
-    *kept = kept.and(answer);
-    Ok((*kept)?)
 }

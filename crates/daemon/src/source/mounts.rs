@@ -4,13 +4,10 @@
 //! The kernel gives each mounted ext4, XFS or Btrfs a directory in sysfs, whose inode number no later
 //! mount gets before the next boot. It is the same in every mount namespace, unlike a mount's ID.
 //! The kernel does not say when it was made, so the daemon notes when it first sees each. That
-//! record outlasts the daemon and its data disks. It also dates the other changes that no file's times show.
-
-mod points;
-mod steps;
+//! record outlasts the daemon and its data disks. It also dates each one's counts of failures and of reads.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
@@ -23,17 +20,17 @@ use rustix::fs::{major, minor};
 use rustix::io::retry_on_intr;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
-use tagflow_protocol::Nanos;
 
-use self::points::MountPoints;
-use self::steps::Steps;
-use crate::clock;
+use super::disk_reads;
 
 const DIRECTORIES: [&str; 3] = ["/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/btrfs"];
 const MOUNTINFO: &str = "/proc/self/mountinfo";
 const BTRFS_IOC_FS_INFO: libc::Ioctl = 0x8400_941f_u32 as _;
-/// In place of the inode of a root that has yet to be found.
-const UNSEEN: u64 = 0;
+/// How often the disks' counts of reads are sampled.
+const SAMPLE_PAUSE: Timespec = Timespec {
+    tv_sec: 1,
+    tv_nsec: 0,
+};
 
 /// Names this boot of the machine. Without the kernel's name, no earlier daemon is taken to share it.
 pub(super) static BOOT: LazyLock<String> = LazyLock::new(|| {
@@ -60,43 +57,23 @@ struct Table {
     /// The failures that each has counted, if any, and when that count was first seen.
     #[serde(default)]
     failures: BTreeMap<Mount, (u64, SystemTime)>,
-    #[serde(default = "MountPoints::as_of_boot")]
-    points: MountPoints,
-    /// The inode that each root was last seen to name, and since when, as in [`last_change`].
+    /// The last count of [`disk_reads`] that stood still for a while, and the uptime when it was first seen.
     #[serde(default)]
-    roots: BTreeMap<String, (u64, Nanos)>,
-    #[serde(default)]
-    steps: Steps,
-    /// The uptime when a daemon last followed one of 0.5.0, whose record lacks this.
-    #[serde(default = "uptime")]
-    upgraded_at: Duration,
+    reads: BTreeMap<Mount, (u64, Duration)>,
 }
 
 impl Table {
     /// For the first daemon of a boot, which takes the mounts that it finds for the boot's own.
     fn as_of_boot() -> Self {
         Self {
-            points: MountPoints::as_of_boot(),
             boot: BOOT.clone(),
             seen_at: present().map(|mount| (mount, Duration::ZERO)).collect(),
             failures: BTreeMap::new(),
-            roots: BTreeMap::new(),
-            steps: Steps::default(),
-            upgraded_at: Duration::ZERO,
+            reads: BTreeMap::new(),
         }
     }
 
-    /// Gives the uptime.
-    fn read_clocks(&mut self) -> Duration {
-        let (uptime, wall) = clock::now_with(|| (uptime(), clock::kernel_time())).1;
-        self.steps.note(uptime, wall.saturating_sub(uptime));
-        uptime
-    }
-
     fn refresh(&mut self) {
-        self.read_clocks();
-        self.points
-            .refresh(clock::kernel_time().as_nanos() as Nanos);
         let dated = |mount| {
             (
                 mount,
@@ -105,6 +82,8 @@ impl Table {
         };
         self.seen_at = present().map(dated).collect();
         self.failures
+            .retain(|mount, _| self.seen_at.contains_key(mount));
+        self.reads
             .retain(|mount, _| self.seen_at.contains_key(mount));
     }
 
@@ -157,82 +136,11 @@ pub(super) fn least_age() -> Duration {
     uptime().saturating_sub(newest.unwrap_or_default())
 }
 
-/// When something was last seen to be mounted or unmounted along a path with no links, on the clock that dates files.
-pub(super) fn last_change(path: &Path) -> Nanos {
-    current().points.last_change(path)
-}
-
-/// When a daemon last followed one of 0.5.0, which dated no binds, as in [`last_change`]. It is 0 if none has.
-pub(super) fn last_upgrade() -> Nanos {
-    match TABLE.lock().unwrap().upgraded_at {
-        Duration::ZERO => 0,
-        at => (clock::kernel_time() + at)
-            .saturating_sub(uptime())
-            .as_nanos() as Nanos,
-    }
-}
-
-pub(super) fn is_point(path: &Path) -> bool {
-    current().points.has(path)
-}
-
-/// Whether it shows a part of a file system, and so a directory that could be swapped unseen.
-pub(super) fn is_bound(path: &Path) -> bool {
-    current().points.is_bound(path)
-}
-
-/// Records which directory a root is, and gives when it became that, as in [`last_change`]. A difference is dated now,
-/// unless `date` knows better. It may wait for a disk.
-pub(super) fn note_root(root: &Path, date: impl FnOnce() -> Option<Nanos>) -> Nanos {
-    // Btrfs repeats its inode numbers in each subvolume, which has a device with no driver.
-    let number = |it: Metadata| match major(it.dev()) {
-        0 => it.ino() ^ it.dev().rotate_left(32),
-        _ => it.ino(),
-    };
-    let (found, name) = (
-        root.metadata().map_or(UNSEEN, number),
-        root.to_string_lossy(),
-    );
-    let seen = TABLE.lock().unwrap().roots.get(&*name).copied();
-    let since = match seen {
-        Some((number, since)) if found == number || found == UNSEEN => return since,
-        Some(_) => date().unwrap_or_else(|| clock::kernel_time().as_nanos() as Nanos),
-        None => 0,
-    };
-    let mut table = TABLE.lock().unwrap();
-    let seen = table.roots.entry(name.into()).or_default();
-    let since = since.max(seen.1);
-    *seen = (found, since);
-    drop(table);
-    update_record();
-    since
-}
-
-/// Has those of these roots that are new dated when they are first seen, as if they had been missing until then.
-pub fn expect_roots<'a>(roots: impl Iterator<Item = &'a PathBuf>) {
-    let mut table = TABLE.lock().unwrap();
-    for root in roots {
-        (table.roots.entry(root.to_string_lossy().into())).or_insert((UNSEEN, 0));
-    }
-    drop(table);
-    update_record();
-}
-
-/// What has happened to this machine since some moment.
-pub(super) struct Events {
-    /// How far the clock that dates files may have stepped forward.
-    pub clock_gain: Duration,
-    /// A daemon of 0.5.0 has given way to a later release.
-    pub has_upgraded: bool,
-}
-
-pub(super) fn events_within(age: Duration) -> Events {
-    let mut table = TABLE.lock().unwrap();
-    let then = table.read_clocks().saturating_sub(age);
-    Events {
-        clock_gain: table.steps.gain_since(then),
-        has_upgraded: table.upgraded_at > then,
-    }
+/// For how long the disks of this file's file system have served no read, at least.
+pub(super) fn unread_for(file: &File) -> Option<Duration> {
+    let (mount, directory) = directory_of(file)?;
+    let (count, since) = *TABLE.lock().unwrap().reads.get(&mount)?;
+    (disk_reads::count(&directory)? == count).then(|| uptime().saturating_sub(since))
 }
 
 fn current() -> MutexGuard<'static, Table> {
@@ -267,14 +175,31 @@ pub fn follow_mounts(record: PathBuf) -> io::Result<()> {
     // Otherwise the next daemon could date a mount after files that this one was asked to send.
     update_record();
     let follow = move || {
+        let mut samples = BTreeMap::new();
         loop {
-            let _ = await_change(&changes, None);
-            TABLE.lock().unwrap().refresh();
+            samples = sample_reads(&samples);
             update_record();
+            if await_change(&changes, (!samples.is_empty()).then_some(&SAMPLE_PAUSE)) != Ok(0) {
+                TABLE.lock().unwrap().refresh();
+            }
         }
     };
     let builder = std::thread::Builder::new().name("source-mounts".into());
     builder.spawn(follow).map(drop)
+}
+
+/// A count is noted only once it has stood still since the `last` samples, so a busy disk costs no writes.
+fn sample_reads(last: &BTreeMap<Mount, (u64, Duration)>) -> BTreeMap<Mount, (u64, Duration)> {
+    let counts = disk_reads::all().map(|(mount, count)| (mount, (count, uptime())));
+    let samples = BTreeMap::from_iter(counts);
+    let reads = &mut TABLE.lock().unwrap().reads;
+    for (&mount, &(count, since)) in last {
+        let has = |all: &BTreeMap<_, (u64, _)>| all.get(&mount).is_some_and(|it| it.0 == count);
+        if has(&samples) && !has(reads) {
+            reads.insert(mount, (count, since));
+        }
+    }
+    samples
 }
 
 fn update_record() {

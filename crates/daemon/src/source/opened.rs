@@ -5,8 +5,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use tagflow_protocol::Digest;
 use tagflow_protocol::io::{FileState, SourceInfo};
-use tagflow_protocol::{Digest, Nanos};
 
 use super::Roots;
 use super::cuts::Index;
@@ -52,12 +52,11 @@ pub struct Opened {
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
-    /// For [`SourceInfo::digests_follow`].
-    pub digests_follow: bool,
     /// Its files that a power cut could change, empty ones too, unless it has digests.
     pub(super) at_risk: Vec<Arc<Pinned>>,
-    /// For [`SourceInfo::suspect_since`].
-    pub(super) suspect_since: Option<Nanos>,
+    /// For [`SourceInfo::doubted_until`] and [`SourceInfo::is_fragile`].
+    pub(super) doubted_until: Option<i64>,
+    pub(super) is_fragile: bool,
     /// [`SourceInfo::files`], until they are taken.
     pub files: Vec<FileState>,
     /// Set if its bytes are in the store. It then has no files.
@@ -198,10 +197,10 @@ impl Opened {
             lengths: parts.map(|range| range.end - range.start).collect(),
             opening: self.number,
             digests: digests.copied().collect(),
-            digests_follow: self.digests_follow,
             files: Vec::new(),
             disk: self.only_disk().filter(|_| self.saved.is_none()),
-            suspect_since: self.suspect_since,
+            doubted_until: self.doubted_until,
+            is_fragile: self.is_fragile,
         }
     }
 }

@@ -11,18 +11,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
-use rustix::fs::{OFlags, StatVfsMountFlags, fcntl_setfl, makedev};
+use rustix::fs::makedev;
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::io::{Assurance, FileState};
-use tagflow_protocol::request::{Code, Error};
+use tagflow_protocol::request::Code;
 use tagflow_protocol::{Nanos, SECOND};
 
-use super::lost_writes::{Sign, check_before_start, check_first_block};
+use super::lost_writes::{Sign, check_first_block};
 use super::mounts::Mount;
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
-use super::writeback::{Writeback, is_all_delayed, take_error};
+use super::writeback::{Writeback, Written, take_error};
 use super::{Fault, Wait, error, unusable};
 use crate::clock;
 
@@ -44,15 +44,6 @@ enum Medium {
     Disk,
     /// Even opening the file may wait for a server.
     Other,
-}
-
-impl Medium {
-    /// So that the daemon's reads do not set [`Pinned::may_hide_map`]. It may do that only to its own user's files.
-    fn spare_access_time(&self, file: &File) {
-        if *self == Self::Memory {
-            let _ = fcntl_setfl(file, OFlags::NOATIME);
-        }
-    }
 }
 
 /// A file's device, number and time of birth. Its caller's right to read it was checked, and holds
@@ -86,15 +77,12 @@ pub(super) struct Pinned {
     shows_writers: bool,
     /// It has no guard, and can have a writer that no lease shows.
     pub hides_writers: bool,
-    /// It is on tmpfs, where a map moves only the access time, and that only if it is not the latest.
-    pub may_hide_map: bool,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
-    /// Its file system's, once the syncer has looked.
+    /// Its file system's, and how much of it was written out, once somebody has looked.
     pub mount: OnceLock<Option<Mount>>,
-    /// When its path was last seen to be redirected, once that has been asked: with mere doubts, and without.
-    pub redirected_ns: [OnceLock<u64>; 2],
+    written: OnceLock<Written>,
 }
 
 impl Pinned {
@@ -102,7 +90,7 @@ impl Pinned {
     pub fn open(roots: &Roots, path: &str, guarded: bool) -> Result<(File, Arc<Self>), Fault> {
         let file = roots.open(path, Wait::AsNeeded)?;
         let about = retry_on_intr(|| rustix::fs::fstatfs(&file));
-        let (kind, flags) = about.map_or((0, 0), |it| (it.f_type as u32, it.f_flags as u64));
+        let kind = about.map_or(0, |it| it.f_type as u32);
         let disk = DISKS.contains(&kind);
         let medium = match kind {
             TMPFS => Medium::Memory,
@@ -114,7 +102,6 @@ impl Pinned {
             }
             _ => Medium::Other,
         };
-        medium.spare_access_time(&file);
         // Elsewhere a lease may miss writers: those on other hosts, or that map an overlay's file.
         let is_local = disk || kind == TMPFS;
         let shows_writers = !NEEDS_SERVERS_LEASE.contains(&kind);
@@ -142,8 +129,6 @@ impl Pinned {
             ),
             _ => (None, false),
         };
-        let is_unread = flags & StatVfsMountFlags::NOATIME.bits() == 0
-            && (meta.atime(), meta.atime_nsec()) <= (meta.ctime(), meta.ctime_nsec());
         let pinned = Self {
             path: path.into(),
             length: meta.len(),
@@ -155,7 +140,6 @@ impl Pinned {
             was_old: is_old(&meta),
             medium,
             hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
-            may_hide_map: kind == TMPFS && meta.len() > 0 && !is_unread,
             guard,
             is_on_local_disk: disk,
             may_lack_sign: disk && !is_counted,
@@ -164,14 +148,14 @@ impl Pinned {
             shows_writers,
             cold: AtomicBool::new(false),
             mount: OnceLock::new(),
-            redirected_ns: Default::default(),
+            written: OnceLock::new(),
         };
         Ok((file, Arc::new(pinned)))
     }
 
     /// Opens whatever has the file's name now.
     pub fn reopen(&self, roots: &Roots, wait: Wait) -> Result<File, Fault> {
-        (roots.open(&self.path, wait)).inspect(|file| self.medium.spare_access_time(file))
+        roots.open(&self.path, wait)
     }
 
     /// Whether the name is seen to have this file still, with its old times. It opens nothing, and
@@ -258,10 +242,21 @@ impl Pinned {
         self.sign.is_some()
     }
 
-    /// A time by which it had that sign. Its kept descriptor hears of any later failure.
-    pub fn suspect_since(&self) -> Option<Nanos> {
-        let since = self.writeback.as_ref().map(|it| it.since);
-        self.sign.map(|_| since.unwrap_or_else(clock::now))
+    /// Since when it has had a descriptor that hears of failed writebacks.
+    pub fn watched_since(&self) -> Nanos {
+        self.writeback
+            .as_ref()
+            .map_or_else(clock::now, |it| it.since)
+    }
+
+    /// How much had been written out at some time since [`Self::watched_since`].
+    pub fn written(&self, roots: &Roots) -> Result<Written, Fault> {
+        if let Some(&known) = self.written.get().filter(|_| self.writeback.is_some()) {
+            return Ok(known);
+        }
+        let written = Written::of(&self.reopen(roots, Wait::AsNeeded)?, self.length);
+        let _ = self.written.set(written);
+        Ok(written)
     }
 
     /// Succeeds if these bytes are whole in spite of that. It may write the file out.
@@ -273,15 +268,6 @@ impl Pinned {
         refuted.map_err(|cause| self.unwritten(cause))
     }
 
-    /// Looks for a failure from before this process that has left no sign.
-    pub fn check_before_start(&self, roots: &Roots) -> Result<(), Fault> {
-        if !self.may_lack_sign {
-            return Ok(());
-        }
-        let checked = check_before_start(&self.reopen(roots, Wait::AsNeeded)?);
-        checked.map_err(|cause| self.unwritten(cause))
-    }
-
     /// Looks for a sign that no sound file shows.
     pub fn check_first_block(&self, roots: &Roots) -> Result<(), Fault> {
         let Some(Sign::Unwritten) = self.sign else {
@@ -291,15 +277,7 @@ impl Pinned {
         checked.map_err(|cause| self.unwritten(cause))
     }
 
-    /// Succeeds if the kernel has yet to try to write any of it out. `file` is a new opening of it.
-    pub fn check_in_memory(&self, file: &File) -> Result<(), Fault> {
-        let cause = "its sender missed its call, and its file system shows no count of failed \
-                     writes; submit it with `await_senders`, or declare its `crc32c`";
-        (is_all_delayed(file, self.length).then_some(()))
-            .ok_or_else(|| self.unwritten(io::Error::other(cause)))
-    }
-
-    fn unwritten(&self, cause: io::Error) -> Fault {
+    pub fn unwritten(&self, cause: io::Error) -> Fault {
         let cause = format_args!("may have lost bytes on the way to its disk: {cause}");
         unusable(Code::SourceMissing, &self.path, cause)
     }
@@ -411,13 +389,12 @@ impl Pinned {
         Fault::Passing(error(Code::SourceChanged, &self.path, cause))
     }
 
-    /// For a file that can hide a writer.
-    pub fn unproved(&self, cause: &str) -> Error {
-        let cause = format_args!(
-            "could have a writer that the daemon cannot see, and {cause}, or declare its `crc32c`, or \
-             keep it on ext4, XFS, Btrfs or tmpfs and give the daemon CAP_LEASE"
-        );
-        error(Code::SourceChanged, &self.path, cause)
+    /// For a late file that can hide a writer.
+    pub fn unreadied(&self) -> Fault {
+        let cause = "is late, and could have a writer that the daemon cannot see; call `ready` on its \
+                     sender once it is in place, or declare `final` or its `crc32c`, or keep it on ext4, \
+                     XFS, Btrfs or tmpfs and give the daemon CAP_LEASE";
+        Fault::Passing(error(Code::SourceChanged, &self.path, cause))
     }
 
     pub fn unfinished(&self) -> Fault {

@@ -6,7 +6,7 @@ use tagflow_protocol::Digest;
 use tagflow_protocol::request::{Code, Error};
 use tagflow_store::digest::Partial;
 
-use super::measure::STEP_BYTES;
+use super::pace::STEP_BYTES;
 use super::roots::io_fault;
 use super::{Fault, Roots, Wait, error};
 

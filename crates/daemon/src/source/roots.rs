@@ -204,15 +204,6 @@ impl Roots {
         roots.find_map(|root| Some((root, root.below(path)?)))
     }
 
-    pub(super) fn contain(&self, path: &Path) -> bool {
-        self.find(path).is_some()
-    }
-
-    /// The root that has a file, as it is configured.
-    pub(super) fn above<'a>(&'a self, path: &'a Path) -> Option<&'a Path> {
-        Some(&self.find(path)?.0.written)
-    }
-
     /// Opens a regular file.
     pub(super) fn open(&self, path: &str, wait: Wait) -> Result<File, Fault> {
         let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);

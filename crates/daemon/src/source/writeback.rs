@@ -19,8 +19,9 @@ use super::pinned::Identity;
 use crate::clock;
 
 const FS_IOC_FIEMAP: libc::Ioctl = 0xc020_660b_u32 as _;
-/// `FIEMAP_EXTENT_DELALLOC` and `FIEMAP_EXTENT_UNWRITTEN`.
+/// `FIEMAP_EXTENT_DELALLOC`, `FIEMAP_EXTENT_DATA_INLINE` and `FIEMAP_EXTENT_UNWRITTEN`.
 const DELAYED: u32 = 0x4;
+const INLINE: u32 = 0x200;
 const UNWRITTEN: u32 = 0x800;
 const PROBE_BYTES: usize = 16 << 10;
 const EXTENTS_AT_ONCE: usize = 32;
@@ -157,11 +158,33 @@ pub(super) fn has_unwritten(file: &File, bytes: Range<u64>) -> bool {
     any_extent(file, bytes, |flags, _| flags & UNWRITTEN != 0)
 }
 
-/// Whether a file has no block yet, and awaits one for its last byte.
-pub(super) fn is_all_delayed(file: &File, length: u64) -> bool {
-    let last = length.saturating_sub(1)..length;
-    any_extent(file, last, |flags, _| flags & DELAYED != 0)
-        && !any_extent(file, 0..length, |flags, _| flags & DELAYED == 0)
+/// Whether a file's bytes are among its file system's metadata.
+pub(super) fn is_inline(file: &File) -> bool {
+    any_extent(file, 0..1, |flags, _| flags & INLINE != 0)
+}
+
+/// How much of a file has been written out, by its extents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Written {
+    /// It has no block yet, and awaits one for its last byte.
+    Nothing,
+    Part,
+    All,
+}
+
+impl Written {
+    pub fn of(file: &File, length: u64) -> Self {
+        let has = |bytes, bits| any_extent(file, bytes, |flags, _| flags & bits != 0);
+        if !has(0..length, DELAYED | UNWRITTEN) {
+            Self::All
+        } else if has(length - 1..length, DELAYED)
+            && !any_extent(file, 0..length, |flags, _| flags & DELAYED == 0)
+        {
+            Self::Nothing
+        } else {
+            Self::Part
+        }
+    }
 }
 
 /// Asks `test` about the flags of each extent, and its part of these bytes. Some file systems show none.

@@ -134,16 +134,10 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
         open().set_len(LENGTH).unwrap();
         let early = (!opens_late).then(open);
         let source = disk.whole("in/a");
-        let mut wanted = disk.wanted(1, source.clone(), 1, false);
+        let mut wanted = disk.wanted(1, source, 1, false);
         wanted.check = true;
-        let wanted = Arc::new(wanted);
-        let mut measure = Measure::new(
-            Pins::new(disk.roots.clone()),
-            wanted.clone(),
-            wanted.writers,
-            false,
-        );
-        let mut opening = std::pin::pin!(measure.open(&source, 1));
+        let mut measure = Measure::new(Pins::new(disk.roots.clone()), wanted.into(), false);
+        let mut opening = std::pin::pin!(measure.open(None));
         let mut poll = || {
             opening
                 .as_mut()
@@ -186,4 +180,26 @@ fn a_busy_writer_casts_no_doubt_on_another_file() {
         disk.read(&opened[1], 0).unwrap_err().code,
         Code::SourceChanged
     );
+}
+
+#[test]
+fn a_quiet_source_is_summed_only_on_request_and_only_as_it_was_opened() {
+    for mut disk in Disk::each() {
+        disk.write("in/a", "first");
+        let opened = Arc::new(disk.open(disk.whole("in/a"), 1).unwrap());
+        assert!(is_read_once(&opened));
+        let sum = |disk: &mut Disk| {
+            let summand = Summand {
+                token: 0,
+                opened: opened.clone(),
+                patience: PATIENCE,
+            };
+            disk.opener.sum(ticket(0), 0, summand);
+            disk.opener.flush();
+            disk.answer(0).map(|it| it.info().digests)
+        };
+        assert_eq!(sum(&mut disk).unwrap(), [digest::of(b"first")]);
+        disk.write("in/a", "later");
+        assert_eq!(sum(&mut disk).unwrap_err().code, Code::SourceChanged);
+    }
 }

@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use tagflow_protocol::Ticket;
-use tagflow_protocol::io::{History, Writers};
+use tagflow_protocol::io::Writers;
 use tagflow_protocol::manifest::{Extent, Source};
 use tempfile::TempDir;
 
@@ -26,7 +26,6 @@ struct Disk {
     reports: mpsc::Receiver<(u64, Result<Opened, Error>)>,
     check: bool,
     writers: Writers,
-    history: Option<History>,
 }
 
 /// Each token has a coflow of its own.
@@ -68,7 +67,6 @@ impl Disk {
             reports,
             check: false,
             writers: Writers::Allow,
-            history: None,
         }
     }
 
@@ -108,9 +106,8 @@ impl Disk {
         let roots = self.roots.clone();
         Wanted {
             is_sheaf: false,
-            urgent: false,
-            on_news: Box::new(drop),
-            history: self.history.map(|history| (history, ticket(token))),
+            on_absent: Box::new(|| ()),
+            history: None,
             token,
             source,
             parts,

@@ -78,7 +78,7 @@ fn the_writer_of_a_file_or_its_index_is_found_however_old_its_times() {
     for (name, mut disk) in cases.into_iter().flatten() {
         disk.write("in/data", "0123456789");
         disk.write_index("in/index", &[0, 4, 10]);
-        disk.writers = Writers::Refuse;
+        disk.writers = Writers::Await;
         let writer = fs::File::options()
             .write(true)
             .open(disk.path(name))
@@ -90,7 +90,6 @@ fn the_writer_of_a_file_or_its_index_is_found_however_old_its_times() {
             );
         }
         drop(writer);
-        disk.writers = Writers::Await;
         for (source, parts) in cut_sources(&disk) {
             disk.open(source, parts).unwrap();
         }
