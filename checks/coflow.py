@@ -189,6 +189,9 @@ class Coflow:
                     and at > int(second) + BRIEF_S - SKEW_S
                 ):
                     return True
+                answers = (c.end for c in self.accepted if flows_of(c.request))
+                if kind == "reused" and at > min(answers, default=NEVER):
+                    return True
         return False
 
     def stand_in_may_clash(self, at: float) -> bool:

@@ -18,6 +18,7 @@ from .record import (
     Record,
     read_record,
 )
+from .sources import content, digest
 
 Forgery = Callable[[Record], object]
 
@@ -57,6 +58,31 @@ def tagged(record: Record, start: str) -> list[Call]:
 
 def wrong_byte(record: Record) -> None:
     full_read(record).got[0][3] = "0" * 16
+
+
+def reused(record: Record) -> Coflow:
+    """A coflow whose source was rewritten after the 200 and then read."""
+    return next(
+        coflow
+        for coflow in coflows_of(record)
+        if "/reused-" in coflow.flows.get((0, 0), {}).get("path", "")
+        and any(got[:2] == [0, 0] for call in coflow.reads for got in call.got)
+    )
+
+
+def later_bytes(record: Record) -> None:
+    coflow = reused(record)
+    flow = coflow.flows[0, 0]
+    later = content(flow["from"], flow["path"].rpartition("/")[2], 1)
+    for call in coflow.reads:
+        for got in call.got:
+            got[3] = digest(later) if got[:2] == [0, 0] else got[3]
+
+
+def failed_before_the_rewrite(record: Record) -> None:
+    record.faults = []
+    answer = next(c for c in reused(record).accepted if "flows" in c.request).answer
+    answer |= {"state": "failed", "failure": {"code": "source_changed"}}
 
 
 def short_flow(record: Record) -> None:
@@ -353,7 +379,7 @@ def full_disk_elsewhere_blamed(record: Record) -> None:
 
 
 FORGERIES: dict[str, list[Forgery]] = {
-    "right_bytes": [wrong_byte, reroute_ignored, short_flow],
+    "right_bytes": [wrong_byte, later_bytes, reroute_ignored, short_flow],
     "right_checksums": [wrong_checksum, versions_joined],
     "readers_are_served": [lease_ended_under_a_reader, read_needed_a_quorum],
     "each_flow_once": [flow_twice],
@@ -384,6 +410,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         bystander_blamed,
         disk_given_up_too_soon,
         full_disk_elsewhere_blamed,
+        failed_before_the_rewrite,
     ],
     "dead_hosts_are_given_up": [dead_host_awaited],
     "copies_stay_sound": [bad_copy_hidden],
@@ -406,7 +433,7 @@ FORGERIES: dict[str, list[Forgery]] = {
 def sample(record: Record) -> Record:
     """The few coflows that the forgeries touch, so that judging each copy is quick."""
     ids = {"", plain(record).calls[0].id, plain(record, opened=True).calls[0].id}
-    ids.add(rerouted(record).calls[0].id)
+    ids |= {rerouted(record).calls[0].id, reused(record).calls[0].id}
     ids.add(next(call.id for call in record.calls if call.stranger))
     ids.add(
         next(

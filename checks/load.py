@@ -94,7 +94,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--bulk",
         type=float,
         default=0,
-        help="coflows of about 100 MB, for each 26 others",
+        help="coflows of about 100 MB, for each 30 others",
     )
     parser.add_argument(
         "--wide", type=float, default=0, help="the same, of up to 7,200 flows"

@@ -17,6 +17,8 @@ from .sources import (
 class Manifests:
     def __init__(self, root: str, hosts: list[int], rng: random.Random) -> None:
         self.root, self.hosts, self.rng = root, hosts, rng
+        # What is declared of the sources that stay as they are.
+        self.lasting: Json = {}
 
     def path(self, host: int, name: str) -> str:
         return f"{self.root}/h{host}/{name}"
@@ -33,7 +35,7 @@ class Manifests:
         return {"path": self.path(host, name), "offset": offset, "length": length}
 
     def flow(self, most: int) -> Json:
-        rng, flow = self.rng, self.ends()
+        rng, flow = self.rng, self.ends() | self.lasting
         host, pick = flow["from"], rng.random()
         if pick < 0.12:
             return flow | {
@@ -79,6 +81,7 @@ class Manifests:
                 "path": self.path(host, "map"),
                 "index": self.path(host, index),
             }
+            | self.lasting
             for host in self.rng.choices(self.hosts, k=self.rng.randint(1, 4))
         ]
         return {"senders": senders, "receivers": [{"host": host} for host in receivers]}
@@ -151,6 +154,12 @@ class Manifests:
                 self.flow(1 << 16),
             ]
         }
+
+    def reused(self) -> Json:
+        """Its first flow's file has yet to be made."""
+        flow, name = self.ends(), f"reused-{self.rng.getrandbits(64)}"
+        flow["path"] = self.path(flow["from"], name)
+        return {"flows": [flow, self.flow(1 << 20)]}
 
     def impossible(self) -> Json:
         """A batch whose last flow has a missing or forbidden source, or cannot fit."""

@@ -4,7 +4,7 @@ import random
 
 from .record import Json
 
-SOURCE_FIELDS = ("path", "index", "extents", "slices", "bytes", "late")
+SOURCE_FIELDS = ("path", "index", "extents", "slices", "bytes", "final", "late")
 
 
 def entries(manifest: Json) -> dict[str, list[range]]:

@@ -5,6 +5,8 @@ Some follow the clock, which lets a client use them without reaching the sender'
 late-T    appears at second T.
 brief-T   appears at second T, and is emptied BRIEF_S later, so that no refetch can hide a loss.
 changing  is replaced every second by the next of its versions.
+
+A client that does reach it also makes `reused-N`, and gives that other bytes straight after its call's 200.
 """
 
 import argparse
@@ -46,6 +48,7 @@ def content(host: int, name: str, version: int = 0) -> bytes:
         "pool": POOL_BYTES,
         "map": MAP_BYTES,
         "changing": 3_000_000,
+        "reused": 1_000_000,
         "small": SMALL_BYTES,
         "empty": 0,
     }
@@ -129,6 +132,9 @@ def prepare(root: Path, hosts: list[int]) -> None:
         for name in ["pool", "map", "small", "empty", *indexes]:
             if not (folder / name).exists():
                 place(folder / name, content(host, name))
+                # Manifests call these `final`.
+                with (folder / name).open("rb") as file:
+                    os.fsync(file)
         publish(root, host, range(now - HISTORY_S, now + 1))
     root.with_name(root.name + ".outside").write_text("not under the root")
 

@@ -1,17 +1,19 @@
 """What one application does with one coflow. It judges nothing, and only leaves a record."""
 
+import contextlib
 import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 from . import reroutes
 from .client import Client, new_id
 from .manifests import Manifests
 from .record import RATIONED_UNDER_LOAD, Call, Json
-from .sources import expected, flows_of
+from .sources import content, expected, flows_of
 
 LONG_LEASE: Json = {"lease_ms": 3_600_000}
 SHORT_LEASE_S = 3
@@ -37,9 +39,10 @@ class Story:
         )
 
     def run(self, bulk: float, wide: float) -> None:
-        """The weights are those of large and of wide coflows, against about 26 for the rest."""
+        """The weights are those of large and of wide coflows, against about 30 for the rest."""
         self.terms |= {"priority": self.rng.choice([0] * 8 + [-1, -3])}
         self.wait_ms = self.rng.choice([0, 0, 300])
+        self.make.lasting = self.rng.choice([{}, {"final": True}])
         if self.rng.random() < 0.5:
             self.id = self.client.issue()
         plots = {
@@ -56,6 +59,7 @@ class Story:
             self.refused: 1,
             self.given_up: 1,
             self.changing: 1,
+            self.reused: 4,
             self.leased: 0.3,
             self.rationed: 1.5 if self.client.rationed_token else 0,
         }
@@ -112,6 +116,26 @@ class Story:
 
     def changing(self) -> None:
         self.submit(self.make.changing())
+
+    def reused(self) -> None:
+        """Rewrites a source straight after the 200, if it can reach the sender's files."""
+        batch = self.make.reused()
+        host, path = batch["flows"][0]["from"], Path(batch["flows"][0]["path"])
+        first, later = (content(host, path.name, version) for version in (0, 1))
+        try:
+            path.write_bytes(first)
+        except FileNotFoundError:
+            return self.whole()
+        if is_open := self.rng.random() < 0.5:
+            self.submit({"open": True})
+            if self.admitted:
+                self.add(0, batch)
+        else:
+            self.submit(batch)
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            file.write(later)
+        if is_open and self.admitted:
+            self.client.ask("seal", self.id)
 
     def twice(self) -> None:
         first = self.make.batch()
@@ -241,8 +265,8 @@ class Story:
             self.admitted, self.manifest = True, manifest
             self.flows[0] = flows_of(manifest)
 
-    def add(self, number: int) -> None:
-        batch = self.make.batch()
+    def add(self, number: int, batch: Json | None = None) -> None:
+        batch = batch or self.make.batch()
         if self.client.ask("add", self.id, batch, number).http == 200:
             self.flows[number] = flows_of(batch)
 
