@@ -7,9 +7,10 @@ other host restarts too. Only the files that were left alone may complete, and t
 """
 
 import os
-import signal
+from functools import partial
 
 from rig import Cluster, finish, new_id
+from rigs.absence import FRONT, Call, miss, one_flow
 
 OLD, NEW = os.urandom(100_000), os.urandom(100_000)
 
@@ -28,33 +29,30 @@ def left_alone(_path):
 
 
 def name(change, is_batch):
+    # A batch's file is newer than its coflow.
+    url = c.submit(FRONT, {"open": True})[0] if is_batch else None
     c.file((file := new_id()) + ".other", NEW)
-    body = {"flows": [{"from": 0, "to": 1, "path": (path := c.file(file, OLD))}]}
-    url, status, answer = c.submit(1, {"open": True} if is_batch else body)
-    if is_batch:
-        # A batch's file is newer than its coflow.
-        c.file(file, OLD)
-        status, answer = c.call(1, "PUT", url + "/batches/0", body)
-    change(path)
-    assert status == 200, answer
-    c.call(1, "POST", url + "/seal")
-    return url
+    path = c.file(file, OLD)
+    return Call(c, one_flow(path), partial(change, path), url)
 
 
+def restart_others():
+    for host in range(1, 6):
+        c.stop(host)
+        c.start(host)
+
+
+CASES = [(it, b) for it in (half_written, replaced, left_alone) for b in (False, True)]
 wrong = []
 with Cluster(6) as c:
     c.boot()
     for fault in "paused", "down", "all restart":
         c.save(0, 1, 1)
-        c.daemons[0].send_signal(signal.SIGSTOP) if fault == "paused" else c.kill(0)
-        changes = half_written, replaced, left_alone
-        urls = {name(it, is_batch): it for it in changes for is_batch in (False, True)}
-        for host in range(1, 6) if fault == "all restart" else ():
-            c.stop(host)
-            c.start(host)
-        c.daemons[0].send_signal(signal.SIGCONT) if fault == "paused" else c.start(0)
-        for url, change in urls.items():
-            end = c.outcome(1, url, 30)
-            if end != ("complete" if change is left_alone else "source_changed"):
+        meanwhile = restart_others if fault == "all restart" else lambda: None
+        calls = miss(c, fault, lambda: [name(*it) for it in CASES], meanwhile)
+        for call, (change, _) in zip(calls, CASES):
+            end = call.end(OLD)
+            assert call.future.result()[0] == 200, end
+            if end != ("ok" if change is left_alone else "source_changed"):
                 wrong.append(f"{fault}, {change.__name__}: {end}")
 finish(not wrong, "; ".join(wrong) or "only the files that were left alone complete")

@@ -1,56 +1,62 @@
 #!/usr/bin/env python3
-"""On XFS, a writeback fails after the call while the sender is paused or down. The coflow completes with older bytes.
+"""On XFS, a writeback fails during a call, while its sender is paused or down. The coflow must not have older bytes.
 
 Promise: P1, and P5: "Killing, pausing, cutting off or restarting a host may cost time, never a right answer."
 
-Steps: a producer overwrites a file in place, closes it and submits it, while the sender's daemon is paused or down. The
-disk then fails for that file's writeback, another program is told of that, and the pages are evicted. If the daemon is
-down, that program also runs `sync -f`. The daemon goes on.
-Expected: a failure, or the submitted bytes. Came: `complete`, with the file's earlier bytes.
-With --control the disk does not fail. It needs root, FUSE and a loop device.
+Steps: a producer overwrites a file in place, closes it and submits it, or renames it into place as a late source. The
+sender is away. 3 s later the disk fails for that file's writeback, and the pages are evicted. Another program takes the
+errors of the file and of its file system. It may also read the older bytes back into the cache, moving no time.
+The sender returns, and `ready` is called. It has lately opened another source there, and the disk has been idle since.
+Expected: a failure, or the submitted bytes. With --control the disk does not fail, and each must complete.
+It needs root, FUSE and a loop device.
 """
 
 import os
-import signal
 import subprocess
+import time
 
-from rig import MIB, Cluster, finish
-from rigs.mishaps import CONTROL, lose_writeback, said, xfs_device
+from rig import MIB, Cluster, finish, new_id
+from rigs import absence
+from rigs.absence import AWAY_S, SENDER, Call, away, one_flow
+from rigs.mishaps import CONTROL, lose_writeback, xfs_device
 
 OLD, NEW = os.urandom(MIB), os.urandom(MIB)
 
 
-def end_of(fault):
-    with Cluster(6) as c:
-        disk = xfs_device(c.dir + "/xfs", c.root + "/disk")
-        c.boot()
-        c.save(0, 1, 1)
-        path = c.file("disk/part", OLD)
-        subprocess.run(["sync", "-f", path], check=True)
-        with open(path, "r+b") as out:
-            out.write(NEW)
-        c.kill(0) if fault == "down" else c.daemons[0].send_signal(signal.SIGSTOP)
-        url, *answer = c.submit(
-            1, {"flows": [{"from": 0, "to": 1, "path": path, "bytes": MIB}]}
-        )
+def end_of(fault, kind):
+    draft, path = c.file("disk/" + new_id(), OLD), f"{c.root}/disk/{new_id()}"
+    subprocess.run(["sync", "-f", draft], check=False)
+    assert Call(c, one_flow(draft)).end(OLD) == "ok"
+    with open(draft, "r+b") as out:
+        out.write(NEW)
+    body = one_flow(path, bytes=MIB, late=kind == "late") | {"await_senders": True}
+    call = Call(c, body) if kind == "late" else None
+    absence.let_disks_rest()
+    with away(c, fault):
+        os.rename(draft, path)
+        call = call or Call(c, body)
+        time.sleep(AWAY_S + 0.5)
         if not CONTROL:
             lose_writeback(disk, path)
-        if fault == "down":
-            subprocess.run(["sync", "-f", path], check=False, capture_output=True)
-            c.start(0)
-        else:
-            c.daemons[0].send_signal(signal.SIGCONT)
-        end = c.outcome(1, url, 30) if answer[0] == 200 else said(answer)
-        got = c.call(1, "GET", url + "/flows/0/0")[1]
-        c.kill(0)
-        disk.remove()
-    if isinstance(got, dict):
-        return end, got["code"]
-    return end, {NEW: "ok", OLD: "older bytes"}.get(got, "other bytes")
+        subprocess.run(["sync", "-f", path], check=False, capture_output=True)
+        if kind == "read back":
+            with open(os.open(path, os.O_RDONLY | os.O_NOATIME), "rb") as file:
+                assert file.read() == (NEW if CONTROL else OLD)
+    c.call(SENDER, "POST", call.url + "/ready")
+    return call.end(NEW)
 
 
-ends = {fault: end_of(fault) for fault in ("paused", "down")}
+with Cluster(6) as c:
+    disk = xfs_device(c.dir + "/xfs", c.root + "/disk")
+    c.boot()
+    ends = {
+        (fault, kind): end_of(fault, kind)
+        for fault in ("paused", "down")
+        for kind in ("evicted", "read back", "late")
+    }
+    c.kill(SENDER)
+    disk.remove()
 finish(
-    not any(got.endswith(" bytes") for _, got in ends.values()),
-    f"the verdicts and reads are {ends}",
+    set(ends.values()) <= ({"ok"} if CONTROL else {"ok", "source_missing"}),
+    f"the coflows end {ends}",
 )

@@ -2,7 +2,7 @@
 # Expected to fail
 """A source whose writeback failed before its call is sent as zeros.
 
-Promise: P1, a read gives "one whole version of the source or an error, never short, empty or mixed data".
+It breaks assumption A8 of docs/guarantees.md, on which P1 rests: a source's disk took its writes before the call.
 
 Steps: a producer writes and closes a file on XFS, with no sync and no error. The disk fails for that file's writeback,
 another program is told of that, and the pages are evicted. The producer submits it, with its size. No daemon has a fault.

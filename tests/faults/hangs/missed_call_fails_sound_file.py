@@ -1,29 +1,75 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""Promise (B6): a restart costs only time.
+"""docs/guarantees.md: killing, pausing or cutting off a host costs only time.
 
-A sender is down while a submission names its file. The file then gets a second name, as from a backup by hard links, and
-its bytes never change. The coflow should complete, and fails with `source_changed`.
-
---control makes no link. --busy-root makes a new entry in the root and one in its parent instead.
+A sender is away while calls name its files, and while a late one is renamed into place. They are on each file system,
+synced or not. Meanwhile each gets a second name and a new mode, and its directory, the root and the root's parent gain
+entries. Its bytes never change, so every coflow must complete. It needs root, nft and loop devices.
 """
 
+import contextlib
 import os
-import sys
+import time
 
-from rig import Cluster, finish
+from addressed import Site, heal
+from rig import finish, new_id
+from rigs import absence
+from rigs.absence import AWAY_S, SENDER, SYSTEMS, Call, mounted, one_flow, sync
+from rigs.operating import sh
 
-with Cluster(4) as c:
-    c.boot()
-    path = c.file("part", data := b"one" * 1000)
-    c.stop(3)
-    url, status, answer = c.submit(0, {"flows": [{"from": 3, "to": 1, "path": path}]})
-    assert status == 200, answer
-    if "--busy-root" in sys.argv:
-        c.file("other", b"")
-        "--control" in sys.argv or os.mkdir(c.dir + "/other")
-    elif "--control" not in sys.argv:
-        os.link(path, c.dir + "/backup")
-    c.start(3)
-    got = c.outcome(0, url, 30), c.check(1, url, data)
-finish(got == ("complete", "ok"), f"the coflow and its read give {got}")
+DATA, FAULTS = os.urandom(60_000), ("stopped", "killed", "paused", "cut off")
+KINDS = [
+    (system, is_synced, is_late)
+    for system in SYSTEMS
+    for is_synced in (False, True)
+    for is_late in (False, True)
+]
+
+
+@contextlib.contextmanager
+def cut_off():
+    rules = "ip saddr 127.0.1.1 ip daddr != 127.0.1.1 drop; ip daddr 127.0.1.1 ip saddr != 127.0.1.1 drop"
+    sh(
+        f"nft 'table ip cut {{ chain i {{ type filter hook input priority 0; {rules}; }}; }}'"
+    )
+    yield
+    heal()
+
+
+def draft(system, is_synced, _):
+    path = c.file(f"{system}/{new_id()}/draft", DATA)
+    return os.path.dirname(sync(path) if is_synced else path)
+
+
+def disturb(folder):
+    os.link(folder + "/part", folder + "/backup")
+    os.chmod(folder + "/part", 0o664)
+    c.file(new_id(), b"")
+    os.mkdir(f"{c.dir}/{new_id()}")
+
+
+wrong = []
+with Site(6) as c, mounted(c):
+    c.found()
+    assert c.settled()
+    for fault in FAULTS:
+        folders = {kind: draft(*kind) for kind in KINDS}
+        calls = {
+            kind: Call(c, one_flow(folder + "/part", late=True))
+            for kind, folder in folders.items()
+            if kind[2]
+        }
+        assert {it.future.result()[0] for it in calls.values()} == {200}
+        absence.let_disks_rest()
+        with cut_off() if fault == "cut off" else absence.away(c, fault):
+            for kind, folder in folders.items():
+                os.rename(folder + "/draft", folder + "/part")
+                calls[kind] = calls.get(kind) or Call(c, one_flow(folder + "/part"))
+            time.sleep(AWAY_S / 2)
+            for folder in folders.values():
+                disturb(folder)
+            time.sleep(AWAY_S)
+        for kind, call in calls.items():
+            ready = c.call(SENDER, "POST", call.url + "/ready")[0] if kind[2] else 204
+            if (ready, end := call.end(DATA)) != (204, "ok"):
+                wrong.append(f"{fault}, {kind}: {ready}, {end}")
+finish(not wrong, "; ".join(wrong) or f"{len(KINDS)} kinds of file outlast {FAULTS}")

@@ -1,0 +1,129 @@
+"""Calls that name a sender which is away, made as the manual says: repeated until they are answered."""
+
+import contextlib
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from rig import new_id
+from rigs.field import run
+
+SENDER, RECEIVER, FRONT = 0, 1, 2
+SYSTEMS = "ext4", "xfs", "btrfs", "tmpfs"
+# Past the first second of a call, and past the 1.5 s for which its admission waits.
+AWAY_S = 3
+CALLERS = ThreadPoolExecutor(256)
+
+
+def persist(c, host, url, body, **options):
+    """The first answer to a PUT that does not ask for a repeat."""
+    end = time.time() + 120
+    while True:
+        status, answer = c.call(host, "PUT", url, body, **options)
+        if status not in (0, 503) or time.time() > end:
+            return status, answer
+        time.sleep(0.05)
+
+
+class Call:
+    """A submission, or a batch 0 of `url`, made in the background. `then` runs straight after a 200."""
+
+    def __init__(self, c, body, then=lambda: None, url=None, host=FRONT, **options):
+        self.url, self.c, self.host = url or "/v1/coflows/" + new_id(), c, host
+        target = self.url + "/batches/0" * bool(url)
+
+        def make():
+            answer = persist(c, host, target, body, **options)
+            if answer[0] == 200:
+                then()
+            return answer
+
+        self.future = CALLERS.submit(make)
+
+    def end(self, data, receiver=RECEIVER):
+        """`ok`, `wrong bytes`, or the code that the call, the coflow or a read ends with."""
+        status, answer = self.future.result()
+        if status != 200:
+            return answer["code"]
+        self.c.call(self.host, "POST", self.url + "/seal")
+        end = self.c.outcome(self.host, self.url, 30)
+        return self.c.check(receiver, self.url, data) if end == "complete" else end
+
+
+def one_flow(path, **fields):
+    return {"flows": [{"from": SENDER, "to": RECEIVER, "path": path, **fields}]}
+
+
+@contextlib.contextmanager
+def away(c, fault, host=SENDER):
+    """The host is `paused`, `stopped` or else killed meanwhile."""
+    if fault == "paused":
+        c.daemons[host].send_signal(signal.SIGSTOP)
+        yield
+        c.daemons[host].send_signal(signal.SIGCONT)
+    else:
+        c.stop(host) if fault == "stopped" else c.kill(host)
+        yield
+        c.start(host)
+
+
+def miss(c, fault, make_calls, meanwhile=lambda: None):
+    """The sender is away while the calls are made, and until they are answered or `AWAY_S` have passed.
+
+    Nothing is sent until each call's `then` has run, and a sender that was down has then restarted once more.
+    So it is what the call recorded that must show any change.
+    """
+    with contextlib.ExitStack() as held:
+        with away(c, fault):
+            calls = make_calls()
+            wait([it.future for it in calls], AWAY_S)
+            meanwhile()
+            held.enter_context(away(c, "paused", RECEIVER))
+        wait([it.future for it in calls])
+        if fault != "paused":
+            c.kill(SENDER)
+            c.start(SENDER)
+    return calls
+
+
+@contextlib.contextmanager
+def mounted(c, systems=SYSTEMS):
+    """Each file system is mounted under its name, below the root."""
+    for kind in systems:
+        point, image = f"{c.root}/{kind}", f"{c.dir}/{kind}.image"
+        if kind == "tmpfs":
+            run("mount", "--mkdir", "-t", "tmpfs", "none", point)
+        else:
+            run("truncate", "--size", "1G", image)
+            run("mkfs." + kind, "-q", image)
+            run("mount", "--mkdir", "-o", "loop", image, point)
+    try:
+        yield
+    finally:
+        run("umount", "--lazy", *(f"{c.root}/{kind}" for kind in systems))
+
+
+def sync(path):
+    os.fsync(descriptor := os.open(path, os.O_RDONLY))
+    os.close(descriptor)
+    return path
+
+
+def keep_reading(path):
+    """Makes this file's disk a busy one, until the script ends."""
+    descriptor = os.open(sync(path), os.O_RDONLY)
+
+    def read():
+        while True:
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            os.pread(descriptor, 4096, 0)
+            time.sleep(0.05)
+
+    threading.Thread(target=read, daemon=True).start()
+
+
+def let_disks_rest():
+    """A daemon samples its disks' counts of reads each second, and notes one that two samples agree on."""
+    time.sleep(2.5)
