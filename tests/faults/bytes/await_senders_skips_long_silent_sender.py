@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""docs/api.md, `await_senders`: "The coflow's calls wait up to the host timeout for a silent sender". docs/lost-hosts.md:
-"The 60 s count from then, however long the host has been dead." docs/sources.md: "Leave the named bytes alone until the answer."
+"""docs/sources.md: a call waits for a silent sender. docs/lost-hosts.md:
+"The 60 s count from then, however long the host has been dead."
 
-A sender has been paused for just over the host timeout, and wakes 14 s into the adding of a batch, under `await_senders`, that
+A sender has been paused for just over the host timeout, and wakes 14 s into the adding of a batch that
 names an open file. The file stays open until the verdict, so only a digest from its call lets it be sent. It is then reused.
-Expected: the call waits, and the coflow completes with the bytes of the call. Came: it is answered after half the call timeout, with
-no digest. With --control the pause begins just before the call.
+Expected: the call waits, and the coflow completes with the bytes of the call. With --control the pause begins just before the call.
 With --race the file is reused straight after the answer, so the coflow may also fail.
 """
 
@@ -16,7 +15,8 @@ import time
 
 from addressed import Site
 from pool import limits
-from rig import finish
+from rig import UNBOUND, finish
+from rigs.absence import persist
 
 RACES = "--race" in sys.argv
 
@@ -27,13 +27,15 @@ with Site(6) as c:
     c.pause(5)
     if "--control" not in sys.argv:
         flow = {"from": 5, "to": 1, "path": "tagflow:filler"}
-        assert c.outcome(0, c.submit(0, {"flows": [flow]})[0], 30) == "host_lost"
+        assert (
+            c.outcome(0, c.submit(0, {"flows": [flow]}, UNBOUND)[0], 30) == "host_lost"
+        )
     named, later = os.urandom(50_000), os.urandom(50_000)
     flow = {"from": 5, "to": 1, "path": c.file("spill", named)}
     with open(flow["path"], "r+b") as spill:
         threading.Timer(14, c.wake, [5]).start()
         began = time.time()
-        status, body = c.call(0, "PUT", url + "/batches/0", {"flows": [flow]})
+        status, body = persist(c, 0, url + "/batches/0", {"flows": [flow]})
         took = time.time() - began
         assert status == 200, body
         if RACES:

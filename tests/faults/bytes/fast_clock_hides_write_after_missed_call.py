@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
-"""A bystander whose clock is 5 s fast makes a paused sender complete a coflow with a half-rewritten file.
+"""A bystander whose clock is 5 s fast must not make a paused sender complete a coflow with a half-rewritten file.
 
-Promise (docs/sources.md): "A coflow completes only with the bytes that its files had during their call". The proof
-for a missed call "makes up for wall clocks that are up to 30 s apart". Wrong clocks never affect a verdict.
+Promise (docs/sources.md): "A coflow completes only with the bytes that its files had during their call". Wrong clocks never affect a verdict.
 
 Steps: the sender is paused. Host 5, which has no flow, restarts with its clock 5 s fast (libfaketime). A file is
 submitted, and half of it is rewritten 0.3 s after the answer. The sender wakes a second later.
-Expected: `source_changed`. Came: `complete`, with the mixture.
+Expected: `source_changed`.
 
 With --sound the sender is down, the file is left alone, and host 5 returns only after the call.
-Expected: `complete`. Came: `source_changed`.
+Expected: `complete`.
 
 With --control host 5's clock is right.
 """
@@ -21,6 +20,7 @@ import sys
 import time
 
 from rig import BINARY, Cluster, finish
+from rigs.absence import Call, await_answer, one_flow
 
 OLD, SOUND = os.urandom(100_000), "--sound" in sys.argv
 library = (
@@ -50,9 +50,9 @@ with Cluster(6) as c:
         c.daemons[0].send_signal(signal.SIGSTOP)
         start_bystander()
     path = c.file("map", OLD)
-    url, status, answer = c.submit(1, {"flows": [{"from": 0, "to": 1, "path": path}]})
-    assert status == 200, answer
-    time.sleep(0.3)
+    call = Call(c, one_flow(path))
+    url = call.url if SOUND else await_answer(c, call)
+    time.sleep(2 if SOUND else 0.3)
     if SOUND:
         start_bystander()
         c.start(0)

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""docs/sources.md: a sender that missed a call sends a file whose status has not "changed since the call".
+"""docs/guarantees.md: pausing a host costs only time.
 
 A sender is paused for 20 s. Clients write and close their files, submit them at a busy host, and never touch them.
 That host is throttled, as by a CPU quota, unless --plain is given. All clocks are right.
-Expected: all complete. Came: some fail with `source_changed`, because their calls are dated before they were made.
+Expected: all complete.
 With --control each client waits for a second between its write and its call.
 """
 
@@ -15,7 +15,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from addressed import Site
-from rig import finish, new_id
+from rig import UNBOUND, finish, new_id
 
 CONTROL, PLAIN = "--control" in sys.argv, "--plain" in sys.argv
 
@@ -25,8 +25,10 @@ def client(c, end, urls):
         time.sleep(0.3 * random.random())
         path = c.file(new_id(), os.urandom(1000))
         time.sleep(CONTROL)
-        url, status, _ = c.submit(0, {"flows": [{"from": 5, "to": 1, "path": path}]})
-        if status == 200:
+        url, status, _ = c.submit(
+            0, {"flows": [{"from": 5, "to": 1, "path": path}]}, UNBOUND
+        )
+        if status in (200, 202):
             urls.append(url)
 
 

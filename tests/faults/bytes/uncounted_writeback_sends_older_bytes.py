@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from device import Device, run
-from rig import MIB, Cluster, finish
+from rig import MIB, UNBOUND, Cluster, finish
 from rigs.field import own_mounts
 from rigs.mishaps import lose_writeback
 
@@ -32,7 +32,7 @@ with Cluster(6) as c:
     with open(path, "r+b") as out:
         out.write(NEW)
     c.daemons[0].send_signal(signal.SIGSTOP)
-    url = c.submit(1, {"flows": [{"from": 0, "to": 1, "path": path}]})[0]
+    url = c.submit(1, {"flows": [{"from": 0, "to": 1, "path": path}]}, UNBOUND)[0]
     time.sleep(1)
     lose_writeback(disk, path)
     c.daemons[0].send_signal(signal.SIGCONT)

@@ -18,4 +18,4 @@ for change in "mount --bind next/a in/a", "mv in was; mv next in; touch in/_SUCC
         c.file("../next/a/part", b"two" * 1000)
         got.append(miss_call_during_upgrade(c, path, change))
         sh(f"umount --quiet --lazy {c.root}/a || true")
-finish(set(got) == {("source_changed",) * 2}, f"the coflows and their reads give {got}")
+finish(set(got) == {("source_missing",) * 2}, f"the coflows and their reads give {got}")

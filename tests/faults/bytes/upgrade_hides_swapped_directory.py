@@ -13,4 +13,4 @@ with rig.Cluster(4) as c:
     c.file("next/part", b"two" * 1000)
     swap = "sleep 0.2; cd in; mv out was; mv next out; touch out/_SUCCESS"
     got = miss_call_during_upgrade(c, path, swap)
-rig.finish(got == ("source_changed",) * 2, f"the coflow and its read give {got}")
+rig.finish(got == ("source_missing",) * 2, f"the coflow and its read give {got}")

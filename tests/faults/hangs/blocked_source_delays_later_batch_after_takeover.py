@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
-"""After a takeover, a source that waits for its writer delays its sender's next batch by about 11 s.
+"""After a takeover, a source that has a writer must not delay its sender's next batch.
 
-Promise (guarantees.md): a takeover costs 2 to 4 s. A slow takeover uses up the wait, and hides it.
+Promise (guarantees.md): a takeover costs 2 to 4 s.
 """
 
 import runpy

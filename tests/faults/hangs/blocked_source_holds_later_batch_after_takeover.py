@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""After a takeover, a source that waits for its writer must not hold its sender's later batches for the host timeout.
+"""After a takeover, a source that has a writer must not hold its sender's later batches for the host timeout.
 
-Promise (batches.md): each independent batch is saved or fails on its own. sources.md: after a takeover, a call's
-senders are awaited until it is 15 s old.
+Promise (batches.md): each independent batch is saved or fails on its own.
 
 Steps: an independent coflow has `await_senders`. Batch 0 names part of an open spill file, and the steward dies during
 that call. Two seconds after the takeover, another task adds a closed file of the same sender as batch 1.

@@ -13,7 +13,7 @@ import time
 from concurrent.futures import wait
 
 from pool import until
-from rig import MIB, Cluster, delay_openings, finish, new_id
+from rig import MIB, UNBOUND, Cluster, delay_openings, finish, new_id
 from rigs import absence
 from rigs.absence import (
     AWAY_S,
@@ -33,9 +33,7 @@ DATA = os.urandom(8 * MIB)
 
 def admit(calls):
     """Asks for no sum."""
-    admit_one = lambda url: c.call(
-        FRONT, "PUT", url + "?allow_unbound=true", calls[url]
-    )
+    admit_one = lambda url: c.call(FRONT, "PUT", url + UNBOUND, calls[url])
     answers = list(absence.CALLERS.map(admit_one, calls))
     assert {it[0] for it in answers} <= {200, 202}, answers
 

@@ -5,7 +5,7 @@ A dead host's batch sends one file to two hosts, and has a late source. It is re
 a file. That must not wait for the late source.
 """
 
-from rig import Cluster, finish
+from rig import UNBOUND, Cluster, finish
 from streams import Stream
 
 with Cluster(6) as c:
@@ -14,7 +14,8 @@ with Cluster(6) as c:
     s, shared = Stream(c), c.file("shared", b"shared")
     flows = [{"from": 5, "to": to, "path": shared} for to in (2, 3)]
     flows.append({"from": 5, "to": 2, "path": c.root + "/late", "late": True})
-    assert s.call("PUT", "/batches/0", {"flows": flows})["state"] == "open"
+    status, answer = c.call(0, "PUT", s.url + "/batches/0" + UNBOUND, {"flows": flows})
+    assert (status, answer["state"]) == (202, "open")
     move = {"senders": [{"from": 5, "to": 1, "late": True}]}
     assert s.call("PUT", "/reroutes/0", move)["state"] == "open"
     body = {"paths": [c.file("a", b"hello")]}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A tenant's root that a reload adds inside a bind mount is dated after a missed call, and fails a sound file.
+"""A tenant's root that a reload adds inside a bind mount must not fail a sound file after a missed call.
 
-Promise (B6; docs/sources.md): a restart costs time, and only changes since the call count against a file.
+Promise (B6; docs/sources.md): a restart costs time.
 Steps: the host's root is a bind mount, as in a container. A reload adds a tenant whose root is an old directory in it.
 Later the sender restarts, and misses that tenant's first call. No file, directory or mount changes.
 With --control the tenant is there from the start. With --pause the sender is only paused.
@@ -13,7 +13,7 @@ import sys
 import time
 
 from addressed import Site
-from rig import finish
+from rig import UNBOUND, finish
 
 CONTROL, PAUSE, TOKEN = "--control" in sys.argv, "--pause" in sys.argv, "t" * 20
 
@@ -33,8 +33,8 @@ with Site(4) as c:
     time.sleep(2)
     c.pause(3) if PAUSE else c.stop(3)
     flow = {"from": 3, "to": 1, "path": path}
-    url, status, answer = c.submit(0, {"flows": [flow]}, token=TOKEN)
-    assert status == 200, answer
+    url, status, answer = c.submit(0, {"flows": [flow]}, UNBOUND, token=TOKEN)
+    assert status == 202, answer
     c.wake(3) if PAUSE else c.start(3)
     got = c.outcome(0, url, 20), c.check(1, url, data)
     subprocess.run(["umount", "--lazy", c.root], check=True)

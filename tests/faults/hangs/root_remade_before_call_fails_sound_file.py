@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A root that was replaced before a call, under a running daemon, must not be dated after it, and fail a sound file.
+"""A root that was replaced before a call, under a running daemon, must not fail a sound file.
 
-Promise (B6; docs/sources.md): a restart costs time, and only changes since the call count against a file.
+Promise (B6; docs/sources.md): a restart costs time.
 Steps: the root is replaced, and the sender completes a coflow from the new one. Later it restarts, and misses a call.
 Nothing changes after that call. --control does not replace the root.
 """
@@ -10,7 +10,7 @@ import os
 import sys
 import time
 
-from rig import Cluster, finish
+from rig import UNBOUND, Cluster, finish
 
 with Cluster(4) as c:
     c.boot()
@@ -22,8 +22,10 @@ with Cluster(4) as c:
     # So that the file and its root are plainly older than the call.
     time.sleep(2)
     c.stop(3)
-    url, status, answer = c.submit(0, {"flows": [{"from": 3, "to": 1, "path": path}]})
-    assert status == 200, answer
+    url, status, answer = c.submit(
+        0, {"flows": [{"from": 3, "to": 1, "path": path}]}, UNBOUND
+    )
+    assert status == 202, answer
     c.start(3)
     got = c.outcome(0, url, 30), c.check(1, url, data)
 finish(got == ("complete", "ok"), f"the coflow and its read give {got}")

@@ -15,16 +15,16 @@ import os
 import sys
 
 from addressed import Site
-from rig import finish
+from rig import UNBOUND, finish
 from rigs.mishaps import CONTROL, read, said
 from rigs.open_coflows import found, open_with_flow
 
 SENDER, RECEIVER, STAND_IN = 1, 2, 3
 
 
-def add(number, **source):
+def add(number, query="", **source):
     flow = {"from": SENDER, "to": STAND_IN, **source}
-    c.call(0, "PUT", f"{url}/batches/{number}", {"flows": [flow]})
+    c.call(0, "PUT", f"{url}/batches/{number}{query}", {"flows": [flow]})
 
 
 with Site(1) as c:
@@ -54,7 +54,7 @@ with Site(1) as c:
     else:
         sound = c.file("b", b"b")
         CONTROL or c.stop(SENDER)
-        add(1, path=sound)
+        add(1, UNBOUND, path=sound)
         CONTROL or c.start(SENDER)
     answer = c.call(0, "POST", url + "/seal?wait_ms=15000")
 finish(

@@ -69,6 +69,21 @@ def away(c, fault, host=SENDER):
         c.start(host)
 
 
+def await_answer(c, call):
+    """For a sender that is paused or down. If the call waits for it, it returns until just after the 200.
+
+    So it is away again when this ends, and has sent nothing. Gives the coflow's URL.
+    """
+    if not wait([call.future], AWAY_S).done:
+        sender = c.daemons.get(SENDER)
+        with away(c, "paused", RECEIVER):
+            sender.send_signal(signal.SIGCONT) if sender else c.start(SENDER)
+            wait([call.future])
+            sender.send_signal(signal.SIGSTOP) if sender else c.kill(SENDER)
+    assert call.future.result()[0] == 200, call.future.result()
+    return call.url
+
+
 def miss(c, fault, make_calls, meanwhile=lambda: None):
     """The sender is away while the calls are made, and until they are answered or `AWAY_S` have passed.
 

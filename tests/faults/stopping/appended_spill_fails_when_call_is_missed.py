@@ -2,7 +2,7 @@
 """By docs/sources.md, bytes outside the extents may change at any time, as in a spill file that is appended to. A pause may cost only time.
 
 The daemons are another user than the producer, with no CAP_LEASE. The producer adds a finished extent, and goes on appending. The sender is
-paused for 3 s from before the call. A coflow with `await_senders` must complete. One without must fail at once, and name that remedy. With --control there is no fault.
+paused for 3 s from before the call. Its coflow must complete, with or without `await_senders`. With --control there is no fault.
 It needs root."""
 
 import os
@@ -39,10 +39,4 @@ with Unprivileged(3) as c:
         c.call(2, "POST", url + "/seal")
         ends.append((c.outcome(2, url, 20), c.check(1, url, DATA)))
     done.set()
-    message = c.call(2, "GET", url)[1].get("failure", {}).get("message", "")
-SENT = ("complete", "ok")
-is_refused = ends[1] == ("source_changed",) * 2 and "await_senders" in message
-finish(
-    ends[0] == SENT and (is_refused if PAUSES else ends[1] == SENT),
-    "the coflows and their reads give %s: %s" % (ends, message),
-)
+finish(ends == [("complete", "ok")] * 2, f"the coflows and their reads give {ends}")

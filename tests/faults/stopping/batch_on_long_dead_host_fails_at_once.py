@@ -34,7 +34,10 @@ with rig.Cluster(6) as c:
     c.kill(5)
     time.sleep(1 if control else timeout + 8)
     status, body = c.call(
-        0, "PUT", url + "/batches/1", {"flows": [{"from": 5, "to": 2, "path": path}]}
+        0,
+        "PUT",
+        url + "/batches/1?until=trouble",
+        {"flows": [{"from": 5, "to": 2, "path": path}]},
     )
     print("the batch gets", status, body.get("troubles") or body)
     time.sleep(2)  # the owner finds a stand-in

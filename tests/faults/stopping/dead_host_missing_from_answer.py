@@ -19,12 +19,14 @@ with rig.Cluster(8) as c:
         manifest = {"flows": [{"from": dead, "to": 1, "path": path}]}
         c.kill(dead)
         if control:
-            c.submit(0, manifest)
+            c.submit(0, manifest, rig.UNBOUND)
             time.sleep(3)
-        url, status, body = c.submit(0, {"open": True} if as_batch else manifest)
+        url, status, body = c.submit(
+            0, {"open": True} if as_batch else manifest, rig.UNBOUND
+        )
         if as_batch:
-            status, body = c.call(0, "PUT", url + "/batches/0", manifest)
-        assert status == 200, body
+            status, body = c.call(0, "PUT", url + "/batches/0" + rig.UNBOUND, manifest)
+        assert status == 202, body
         answers.append({"host": dead, "kind": "silent"} in body.get("troubles", []))
         print(body.get("troubles"), body["holdups"])
     rig.finish(

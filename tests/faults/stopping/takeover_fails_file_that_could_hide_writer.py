@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
-# Shows by chance
 """Promise (docs/guarantees.md): killing a host that has no flow costs only time.
 
 The root is on ramfs, which grants no leases. The steward dies during a call with `await_senders`, which is repeated. The
-file never changes. The coflow should complete, and fails with `source_changed`. It needs root and tests/faults/isolate."""
+file never changes. The coflow must complete. It needs root and tests/faults/isolate."""
 
 import signal
 import threading

@@ -9,9 +9,9 @@ import os
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from rig import MIB, Cluster, finish
+from rigs.absence import Call, await_answer
 
 SIZE, OLD, NEW = 256 * MIB, b"o" * 2 * MIB, b"n" * 2 * MIB
 TAIL = SIZE - len(OLD)
@@ -22,7 +22,7 @@ def bytes_read():
         return int(counts.readline().split()[1])
 
 
-with Cluster(6) as c, ThreadPoolExecutor() as pool:
+with Cluster(6) as c:
     c.boot()
     sender, spill = c.daemons[0], os.open(path := c.file("spill", b""), os.O_WRONLY)
     os.pwrite(spill, OLD, TAIL)
@@ -32,12 +32,11 @@ with Cluster(6) as c, ThreadPoolExecutor() as pool:
         "to": 1,
         "extents": [{"path": path, "offset": 0, "length": SIZE}],
     }
-    before, call = bytes_read(), pool.submit(c.submit, 2, {"flows": [flow]})
-    while bytes_read() < before + MIB and not call.done():
+    before, call = bytes_read(), Call(c, {"flows": [flow]})
+    while bytes_read() < before + MIB and not call.future.done():
         time.sleep(0.001)
     sender.send_signal(signal.SIGSTOP)
-    url, status, body = call.result()
-    assert status == 200, body
+    url = await_answer(c, call)
     time.sleep(0.5)
     os.pwrite(spill, NEW[:MIB], TAIL)
     if "--in-place" not in sys.argv:

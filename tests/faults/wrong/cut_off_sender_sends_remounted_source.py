@@ -12,7 +12,7 @@ import time
 
 from device import Image
 from machines import Machines, cut, run
-from rig import MIB, finish
+from rig import MIB, UNBOUND, finish
 
 SENDER, RECEIVER, FRONT = 0, 1, 2
 
@@ -31,8 +31,8 @@ with Machines(1) as c:
     os.close(top)
     cut([SENDER], [RECEIVER, FRONT])
     flow = {"from": SENDER, "to": RECEIVER, "path": path, "bytes": MIB}
-    url, status, body = c.submit(FRONT, {"flows": [flow]})
-    assert status == 200, body
+    url, status, body = c.submit(FRONT, {"flows": [flow]}, UNBOUND)
+    assert status == 202, body
     disk.shut_down()
     run("umount", disk.point)
     disk.mount()

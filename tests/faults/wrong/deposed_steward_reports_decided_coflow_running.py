@@ -12,7 +12,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import Cluster, finish
+from rig import UNBOUND, Cluster, finish
 
 COFLOWS = 8
 query = "?wait_ms=5000" + ("" if "--control" in sys.argv else "&until=trouble")
@@ -21,7 +21,7 @@ with Cluster(6) as c, ThreadPoolExecutor(COFLOWS) as pool:
     time.sleep(1)
     c.kill(1)
     manifest = {"flows": [{"from": 1, "to": 2, "path": c.file("a", b"x")}]}
-    urls = list(pool.map(lambda _: c.submit(0, manifest)[0], range(COFLOWS)))
+    urls = list(pool.map(lambda _: c.submit(0, manifest, UNBOUND)[0], range(COFLOWS)))
     time.sleep(2)
     c.daemons[0].send_signal(signal.SIGSTOP)
     time.sleep(5)

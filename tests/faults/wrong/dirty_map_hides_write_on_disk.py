@@ -12,6 +12,7 @@ import sys
 import time
 
 from rig import MIB, Cluster, finish
+from rigs.absence import Call, await_answer, one_flow
 
 OLD, NEW = b"o" * 2 * MIB, b"n" * 2 * MIB
 with Cluster(6) as c:
@@ -26,8 +27,9 @@ with Cluster(6) as c:
         pages.flush()
     paused = c.daemons[1 if "--awake" in sys.argv else 0]
     paused.send_signal(signal.SIGSTOP)
-    url, status, body = c.submit(2, {"flows": [{"from": 0, "to": 1, "path": path}]})
-    assert status == 200, body
+    call = Call(c, one_flow(path))
+    url = call.url if "--awake" in sys.argv else await_answer(c, call)
+    assert call.future.result()[0] == 200
     time.sleep(1)
     pages[:MIB] = NEW[:MIB]
     paused.send_signal(signal.SIGCONT)

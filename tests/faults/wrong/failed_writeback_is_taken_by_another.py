@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from device import run
-from rig import MIB, Cluster, finish
+from rig import MIB, UNBOUND, Cluster, finish
 
 DATA = os.urandom(24 * MIB)
 KINDS = {"ext4": ["-b", "4096", "-E", "lazy_itable_init=0"], "xfs": [], "btrfs": []}
@@ -46,9 +46,9 @@ def mount(kind, name, stack):
     run("fallocate", "--length", str(room.f_bavail * room.f_frsize), pool + "/others")
 
 
-def submit(host, path, late=False, **more):
+def submit(host, path, late=False, query="", **more):
     flows = [{"from": host, "to": 3, "path": path, "late": late}]
-    url, _, answer = c.submit(3, {"flows": flows, **more})
+    url, _, answer = c.submit(3, {"flows": flows, **more}, query)
     return answer.get("code", url)
 
 
@@ -87,7 +87,7 @@ with Cluster(5) as c, contextlib.ExitStack() as stack:
             call = caller.submit(submit, 0, path, await_senders=True)
             time.sleep(1.5)
         else:
-            url = url or submit(0, path)
+            url = url or submit(0, path, query=UNBOUND)
         lose(path)
         os.remove(f"{c.dir}/pool-{name}/others")
         if fault != "down":

@@ -14,10 +14,10 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from rig import MIB, Cluster, finish
+from rigs.absence import Call, await_answer
 
 SIZE, OLD, NEW = 256 * MIB, b"o" * 2 * MIB, b"n" * 2 * MIB
 TAIL, PAUSED = SIZE - len(OLD), "--paused" in sys.argv
@@ -40,7 +40,7 @@ def write_through_map(file):
     return lambda data, offset: ctypes.memmove(at + offset, data, len(data))
 
 
-with Cluster(4) as c, ThreadPoolExecutor() as pool:
+with Cluster(4) as c:
     if "--fuse" in sys.argv:
         os.mkdir(c.dir + "/real")
         subprocess.run(["bindfs", c.dir + "/real", c.root], check=True)
@@ -64,13 +64,13 @@ with Cluster(4) as c, ThreadPoolExecutor() as pool:
         flow["extents"] = [{"path": flow.pop("path"), "length": SIZE}]
     if MISSED:
         sender.send_signal(signal.SIGSTOP)
-    before, call = bytes_read(), pool.submit(c.submit, 2, {"flows": [flow]})
+    before, call = bytes_read(), Call(c, {"flows": [flow]})
     while not MISSED and bytes_read() < before + MIB:
         time.sleep(0.001)
     if PAUSED:
         sender.send_signal(signal.SIGSTOP)
-    url, status, body = call.result()
-    assert status == 200, body
+    url = await_answer(c, call) if PAUSED else call.url
+    assert call.future.result()[0] == 200
     with open(path, "r+b", buffering=0) as writer:
         write = (
             write_through_map(writer)

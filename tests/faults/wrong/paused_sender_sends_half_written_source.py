@@ -3,20 +3,16 @@
 
 Two finished, closed files are submitted while their sender is paused: one whole, and one as a batch once the sender is known to be silent. A second run of
 their job at once rewrites half of each in place, and the sender wakes. Each coflow must fail, or have the old or the new bytes. A third file is written
-just before its batch, and is left open and unchanged. The sender cannot tell that from dirty_map_hides_write_on_disk.py, so its coflow must wait, name a
-blocked source, and complete once the file is closed. With --control the rewrites end before the sender wakes."""
+just before its batch, and is left open and unchanged. Its coflow must complete while the file is open. With --control the rewrites end before the sender wakes."""
 
 import signal
 import sys
 import time
 
 from rig import MIB, Cluster, finish
+from rigs.absence import Call, await_answer, one_flow
 
 OLD, NEW = b"o" * 2 * MIB, b"n" * 2 * MIB
-
-
-def flows(path):
-    return {"flows": [{"from": 0, "to": 1, "path": path}]}
 
 
 def finish_rewrites():
@@ -33,16 +29,14 @@ with Cluster(6) as c:
     c.daemons[0].send_signal(signal.SIGSTOP)
     for name in ("whole", "batch"):
         path = c.file(name, OLD)
+        call = Call(c, one_flow(path), url=None if name == "whole" else urls[1])
+        url = await_answer(c, call)
         if name == "whole":
-            url, status, body = c.submit(2, flows(path))
             urls.append(url)
-        else:
-            status, body = c.call(2, "PUT", urls[1] + "/batches/0", flows(path))
-        assert status == 200, body
         writers.append(open(path, "r+b", buffering=0))
         writers[-1].write(NEW[:MIB])
     kept = open(c.file("kept", OLD), "r+b")
-    assert c.call(2, "PUT", urls[0] + "/batches/0", flows(kept.name))[0] == 200
+    await_answer(c, Call(c, one_flow(kept.name), url=urls[0]))
     for url in urls[:2]:
         c.call(2, "POST", url + "/seal")
     if "--control" in sys.argv:
@@ -50,9 +44,6 @@ with Cluster(6) as c:
     c.daemons[0].send_signal(signal.SIGCONT)
     time.sleep(3)
     finish_rewrites()
-    waiting = c.call(2, "GET", urls[0])[1]
-    assert "blocked_source" in str(waiting), waiting
-    kept.close()
     names, found = {OLD: "old", NEW: "new"}, []
     for url in urls:
         end = c.outcome(2, url, 20)

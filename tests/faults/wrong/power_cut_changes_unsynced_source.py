@@ -15,13 +15,14 @@ import subprocess
 import sys
 import time
 
-from rig import MIB, Cluster, finish
+from rig import MIB, UNBOUND, Cluster, finish
 
 SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, 2
 SENDER, RECEIVER, FRONT = 0, 1, 2
 KIND = next((it[2:] for it in sys.argv if it.startswith("--")), "ext4")
 WORDS = {it for it in sys.argv[1:] if not it.startswith("--")}
 # The sender is `down` or `paused` for the call, or loses its data directory. An `old` file is from an earlier mount.
+# An `unbound` call asks for no sum.
 CASES = [
     "cut empty",
     "cut",
@@ -29,12 +30,17 @@ CASES = [
     "cut paused",
     "cut wiped",
     "cut late",
+    "cut unbound",
+    "cut unbound wiped",
+    "cut unbound synced",
     "cut synced",
     "cut old",
     "kill",
     "kill down",
     "kill wiped",
     "kill late",
+    "kill unbound",
+    "kill unbound wiped",
     "kill old",
 ]
 
@@ -81,8 +87,9 @@ def play(case):
         c.kill(SENDER)
     if "paused" in case:
         c.daemons[SENDER].send_signal(signal.SIGSTOP)
-    status, body = c.call(FRONT, "PUT", url + "/batches/0", {"flows": [flow]})
-    assert status == 200, body
+    query = UNBOUND if {"down", "paused", "unbound"} & set(case) else ""
+    status, body = c.call(FRONT, "PUT", f"{url}/batches/0{query}", {"flows": [flow]})
+    assert status == (202 if query else 200), body
     if "late" in case:
         c.daemons[SENDER].send_signal(signal.SIGSTOP)
         produce(path, data, case)

@@ -17,7 +17,7 @@ import sys
 import threading
 import time
 
-from rig import MIB, Cluster, finish
+from rig import MIB, UNBOUND, Cluster, finish
 
 if "FAULT_ISOLATED" not in os.environ:
     os.execvpe(
@@ -75,8 +75,8 @@ def load(rng):
             data, (source, target) = rng.randbytes(size), rng.sample(HOSTS, 2)
             path = c.file(rng.randbytes(8).hex(), data)
             flows.append(({"from": source, "to": target, "path": path}, data))
-        url, status, _ = c.submit(host, {"flows": [flow for flow, _ in flows]})
-        if status == 200:
+        url, status, _ = c.submit(host, {"flows": [flow for flow, _ in flows]}, UNBOUND)
+        if status in (200, 202):
             coflows[url], states[url] = flows, "admitted"
             if c.outcome(host, url, 5) == "complete":
                 confirm(url)

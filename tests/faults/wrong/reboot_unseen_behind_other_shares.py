@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from device import Image, run
-from rig import Cluster, finish
+from rig import UNBOUND, Cluster, finish
 
 SENDER, RECEIVER, FRONT = 0, 1, 2
 COUNT = 1 if "--control" in sys.argv else 60
@@ -38,7 +38,7 @@ with Cluster(6) as c, ThreadPoolExecutor(30) as pool:
     def submit(path):
         url = "/v1/coflows/" + c.call(FRONT, "POST", "/v1/ids")[1]["id"]
         flow = {"from": SENDER, "to": RECEIVER, "path": path, "bytes": len(data)}
-        assert c.call(FRONT, "PUT", url, {"flows": [flow]})[0] == 200
+        assert c.call(FRONT, "PUT", url + UNBOUND, {"flows": [flow]})[0] == 202
         return url
 
     urls = list(pool.map(submit, paths))

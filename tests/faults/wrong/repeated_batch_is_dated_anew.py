@@ -9,6 +9,7 @@ import sys
 import time
 
 from rig import MIB, Cluster, finish
+from rigs.absence import Call, await_answer
 
 OLD, NEW = b"o" * 2 * MIB, b"n" * 2 * MIB
 with Cluster(6) as c:
@@ -17,7 +18,7 @@ with Cluster(6) as c:
     time.sleep(1.5)
     url, status, body = c.submit(2, {"open": True})
     c.kill(0)
-    assert c.call(2, "PUT", url + "/batches/0", batch)[0] == 200
+    await_answer(c, Call(c, batch, url=url))
     time.sleep(0.5)
     writer = open(path, "r+b", buffering=0)
     writer.write(NEW[:MIB])

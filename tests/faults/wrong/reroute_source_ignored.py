@@ -5,7 +5,7 @@ files that the entry has on host 5. It must be refused, or else those files must
 
 import sys
 
-from rig import Cluster, finish
+from rig import UNBOUND, Cluster, finish
 
 with Cluster(6) as c:
     c.boot()
@@ -15,10 +15,10 @@ with Cluster(6) as c:
         c.call(
             0,
             "PUT",
-            url + "/batches/0",
+            url + "/batches/0" + UNBOUND,
             {"flows": [{"from": 3, "to": 1, "path": c.file("map", b"first attempt")}]},
         )[0]
-        == 200
+        == 202
     )
     if "--control" not in sys.argv:
         assert (

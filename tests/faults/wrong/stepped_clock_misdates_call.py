@@ -13,6 +13,7 @@ import sys
 import time
 
 from rig import BINARY, MIB, Cluster, finish
+from rigs.absence import Call, await_answer, one_flow
 
 OLD, NEW, WILD = b"o" * 2 * MIB, b"n" * 2 * MIB, "--wild" in sys.argv
 library = (
@@ -41,8 +42,8 @@ with Cluster(6) as c:
         set_clock("+5")
         time.sleep(2.5)
     called = time.time()
-    url, status, body = c.submit(2, {"flows": [{"from": 0, "to": 1, "path": path}]})
-    assert status == 200, body
+    url = await_answer(c, call := Call(c, one_flow(path)))
+    body = call.future.result()[1]
     ahead, answered = body["ticket"]["micros"] / 1e6 - called, time.time() - called
     time.sleep(0.5)
     writer = open(path, "r+b", buffering=0)
