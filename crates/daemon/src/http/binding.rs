@@ -1,15 +1,20 @@
-//! The answer to a call that names sources, which is a plain success only once those are bound.
+//! The answers that succeed only once sources are bound: that of a call which names them, and that of `ready`.
+
+use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tagflow_api::{Code, CoflowId, HostId, Problem, Status, Trouble, TroubleKind};
-use tagflow_protocol::request::{Call, Caller, Response};
+use tagflow_protocol::Nanos;
+use tagflow_protocol::request::{Call, Caller, Logging, Response};
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::extract::require_version_7;
 use super::patience::{Patience, Until};
 use super::{App, Refusal, convert};
+use crate::clock;
 use crate::engine::Parsed;
 
 pub type Bound = Result<(StatusCode, Json<Status>), Refusal>;
@@ -88,4 +93,40 @@ fn still_unbound(unbound: Vec<HostId>, troubles: Vec<Trouble>) -> Refusal {
         troubles,
         ..Problem::new(Code::Unavailable, message)
     })
+}
+
+/// Looks for this host's late sources, and waits until the keepers have the sums of those that are in place.
+pub async fn bind_late_sources(app: &App, id: CoflowId, caller: &Caller) -> Result<(), Refusal> {
+    let mut stage = Logging::AwaitsKeepers;
+    let steps = async {
+        // A sender that has restarted has nothing to look for until this ends.
+        log_sums(app, id, caller, &mut stage).await?;
+        stage = Logging::Reading;
+        let coflow = tagflow_protocol::CoflowId(id.into_bytes());
+        app.engine.look_for_sources(coflow).await?;
+        log_sums(app, id, caller, &mut stage).await
+    };
+    let patience = Duration::from_millis(app.engine.config().limits.call_timeout_ms);
+    timeout(patience, steps).await.unwrap_or_else(|_| {
+        let mut refusal = Refusal::from(app.engine.unready());
+        (refusal.0.unbound).extend((stage == Logging::Reading).then(|| app.engine.host()));
+        Err(refusal)
+    })
+}
+
+/// Waits until the keepers have the sums of the late sources that this host has found so far.
+async fn log_sums(
+    app: &App,
+    id: CoflowId,
+    caller: &Caller,
+    stage: &mut Logging,
+) -> Result<(), Refusal> {
+    let mut by = Nanos::MAX;
+    while let Response::Logging(reached) = app.call(id, caller, Call::LogSums(by)).await?
+        && reached != Logging::Done
+    {
+        (*stage, by) = (reached, by.min(clock::now()));
+        sleep(Duration::from_nanos((clock::now() - by) / 8).max(Duration::from_micros(500))).await;
+    }
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! A call succeeds only once its sources are bound, and no other bytes are sent after that.
 
 use tagflow_protocol::manifest::Batch;
-use tagflow_protocol::request::{Call, Code, Error, Response, Trouble, Verdict};
+use tagflow_protocol::request::{Call, Code, Error, Logging, Response, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
@@ -455,7 +455,7 @@ fn the_lease_does_not_run_while_a_submission_waits() {
 fn is_logged(cluster: &mut Cluster, id: CoflowId) -> bool {
     matches!(
         cluster.call(1, id, Call::LogSums(Nanos::MAX)),
-        Response::Logged(true)
+        Response::Logging(Logging::Done)
     )
 }
 

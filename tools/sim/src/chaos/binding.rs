@@ -11,7 +11,7 @@ use super::{Alarm, Chaos};
 use crate::world::{Bug, SourceRequest, World};
 
 /// Runs with seeds from this one on have such clients and files.
-pub const FIRST_SEED_WITH_REWRITES: u64 = 6_000_000_000;
+pub const FIRST_SEED_WITH_REWRITES: u64 = 4_200_000_000;
 /// Added to the version of a file that no longer has the bytes of its call.
 pub const LATER: u32 = 1_000_000;
 /// A loss within a second of a call is excused. The logical clock, by which a later steward dates it, is a little coarse.

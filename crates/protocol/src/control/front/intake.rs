@@ -71,8 +71,8 @@ impl Control {
                 return self.cx.reply(request, sights);
             }
             Call::LogSums(by) => {
-                let are_logged = self.members.log_sums(&mut self.cx, net, id, by);
-                return self.cx.reply(request, Response::Logged(are_logged));
+                let logging = self.members.log_sums(&mut self.cx, net, id, by);
+                return self.cx.reply(request, Response::Logging(logging));
             }
             Call::List(selection) => {
                 let found = self.list(selection);

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use super::{Links, Note, Phase, Sources};
 use crate::control::context::Context;
 use crate::io::SourceInfo;
+use crate::request::Logging;
 use crate::{FlowId, Nanos, SECOND};
 
 /// Short stages are over by then.
@@ -25,18 +26,20 @@ impl Sources {
         }
     }
 
-    /// Asks for the sums of the late sources that are in place to be logged. Returns whether those are that had been
+    /// Asks for the sums of the late sources that are in place to be logged. Answers for those that had been
     /// asked for `by` then.
-    pub fn log_sums(&mut self, cx: &mut Context, (net, tokens): Links, by: Nanos) -> bool {
+    pub fn log_sums(&mut self, cx: &mut Context, (net, tokens): Links, by: Nanos) -> Logging {
         let unasked = self.own.unlogged.iter().filter(|it| it.1.is_none());
         for first in Vec::from_iter(unasked.map(|it| *it.0)) {
             (self.own.unlogged).edit(|all| all.insert(first, Some(cx.now())));
             self.pursue_sum(cx, (net, tokens), first);
         }
-        self.own
-            .unlogged
-            .values()
-            .all(|&asked_at| asked_at > Some(by))
+        let awaited = self.own.unlogged.iter().filter(|it| *it.1 <= Some(by));
+        let stage = |(first, _)| match self.own.sources[first].has_sum() {
+            true => Logging::AwaitsKeepers,
+            false => Logging::Reading,
+        };
+        awaited.map(stage).max().unwrap_or(Logging::Done)
     }
 
     /// For a source that is known to be in place.
