@@ -1,6 +1,8 @@
 //! Sends a file from the daemon at `TAGFLOW_SOCKET` to every host, and reads each flow back.
 
 use std::error::Error;
+use std::fs::File;
+use std::io::Write;
 use std::time::Duration;
 
 use tagflow_api::{Batch, Client, DEFAULT_SOCKET, Flow, FlowRange, Submission};
@@ -16,11 +18,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
     // A source must be under one of its host's roots, and stay until the release.
     let root = here.roots.first().ok_or("the host has no root")?;
     let path = format!("{root}/{id}");
-    std::fs::write(&path, "rows")?;
+    let mut file = File::create_new(&path)?;
+    file.write_all(b"rows")?;
+    file.sync_all()?;
 
     let mut batch = Batch::default();
     for peer in client.hosts().await? {
-        batch.flows.push(Flow::file(here.host, peer.host, &path));
+        batch.flows.push(Flow {
+            // The file is synced, and will not change.
+            is_final: true,
+            ..Flow::file(here.host, peer.host, &path)
+        });
     }
     let all = FlowRange {
         batch: 0,

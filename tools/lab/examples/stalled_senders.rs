@@ -72,9 +72,11 @@ async fn time_handover(options: Options, stall: Act) -> Result<Duration> {
             cluster.source_root().join(from.to_string()),
             (rate * seconds) as u64,
         );
-        std::fs::File::create(&path)?.set_len(bytes)?;
+        let file = std::fs::File::create(&path)?;
+        file.set_len(bytes).and_then(|()| file.sync_all())?;
         let flow = Flow {
             bytes: Some(bytes),
+            is_final: true,
             ..Flow::file(from, 1, path.display().to_string())
         };
         let submission = Submission {

@@ -17,8 +17,8 @@ impl Client {
         task: u32,
         batch: &Batch,
     ) -> Result<Status, Error> {
-        let path = format!("/v1/coflows/{id}/batches/{number}?task={task}");
-        self.call(Method::PUT, &path, json(batch)).await
+        let rest = format!("/batches/{number}?task={task}&");
+        self.bind(id, &rest, json(batch), Duration::ZERO).await
     }
 
     /// Has this host take over files, as a batch that may be an attempt at a task. Once it returns, they may go.

@@ -1,6 +1,7 @@
 //! An async client for one daemon.
 
 mod batches;
+mod binding;
 mod operator;
 mod reads;
 
@@ -36,6 +37,8 @@ pub struct Client {
     patience: Duration,
     checksums: bool,
     anywhere: bool,
+    allows_unbound: bool,
+    notice: Option<binding::Notice>,
 }
 
 impl Client {
@@ -61,6 +64,8 @@ impl Client {
             patience: Duration::ZERO,
             checksums: true,
             anywhere: false,
+            allows_unbound: false,
+            notice: None,
         }
     }
 
@@ -87,7 +92,7 @@ impl Client {
     }
 
     /// Repeats a call that fails [transiently](Error::is_transient), or for a [brief overload](Error::is_brief_overload),
-    /// for this long, which rides out a restart, and afresh for each. By default nothing is repeated. A stream that breaks is never resumed.
+    /// for this long, which rides out a restart, and afresh for each. By default only a call that waits for its senders is repeated. A stream that breaks is never resumed.
     pub fn with_patience(mut self, patience: Duration) -> Self {
         self.patience = patience;
         self
@@ -110,10 +115,10 @@ impl Client {
         Ok(id)
     }
 
-    /// Admits a coflow, whole or open.
+    /// Admits a coflow, whole or open. Like a batch or a reroute, it returns once its sources are bound, which for
+    /// a silent sender can take until the coflow fails.
     pub async fn submit(&self, id: CoflowId, submission: &Submission) -> Result<Status, Error> {
-        self.call(Method::PUT, &format!("/v1/coflows/{id}"), json(submission))
-            .await
+        self.submit_and_poll(id, submission, Duration::ZERO).await
     }
 
     /// Admits a coflow, and in the same call does as [`poll`](Self::poll).
@@ -123,8 +128,7 @@ impl Client {
         submission: &Submission,
         limit: Duration,
     ) -> Result<Status, Error> {
-        let path = format!("/v1/coflows/{id}?wait_ms={}", wait_ms(limit));
-        self.call(Method::PUT, &path, json(submission)).await
+        self.bind(id, "?", json(submission), limit).await
     }
 
     /// Admits a coflow and [waits](Self::wait) for its verdict. A short one takes a single call.
@@ -133,7 +137,9 @@ impl Client {
         id: CoflowId,
         submission: &Submission,
     ) -> Result<Status, Error> {
-        match self.submit_and_poll(id, submission, POLL).await? {
+        // It returns only with the verdict, so no source need be read twice.
+        let unbound = self.clone().allowing_unbound(true);
+        match unbound.submit_and_poll(id, submission, POLL).await? {
             status if status.state.is_verdict() => Ok(status),
             _ => self.wait(id).await,
         }
@@ -141,12 +147,8 @@ impl Client {
 
     /// Adds a batch to an open coflow, under a number of the caller's choosing.
     pub async fn add(&self, id: CoflowId, number: u32, batch: &Batch) -> Result<Status, Error> {
-        self.call(
-            Method::PUT,
-            &format!("/v1/coflows/{id}/batches/{number}"),
-            json(batch),
-        )
-        .await
+        let rest = format!("/batches/{number}?");
+        self.bind(id, &rest, json(batch), Duration::ZERO).await
     }
 
     /// Gives flows of an undecided coflow to other hosts, under a number of the caller's choosing.
@@ -156,8 +158,8 @@ impl Client {
         number: u32,
         reroute: &Reroute,
     ) -> Result<Status, Error> {
-        let path = format!("/v1/coflows/{id}/reroutes/{number}");
-        self.call(Method::PUT, &path, json(reroute)).await
+        let rest = format!("/reroutes/{number}?");
+        self.bind(id, &rest, json(reroute), Duration::ZERO).await
     }
 
     pub async fn seal(&self, id: CoflowId) -> Result<Status, Error> {
@@ -184,8 +186,7 @@ impl Client {
         limit: Duration,
         known: &[Trouble],
     ) -> Result<Status, Error> {
-        let known = Vec::from_iter(known.iter().map(Trouble::to_string)).join(",");
-        let wait_ms = wait_ms(limit);
+        let (wait_ms, known) = (wait_ms(limit), known_troubles(known));
         let path = format!("/v1/coflows/{id}?wait_ms={wait_ms}&until=trouble&known={known}");
         self.call(Method::GET, &path, None).await
     }
@@ -221,13 +222,6 @@ impl Client {
     /// Holds the coflow's lease until it is dropped, or fails.
     pub async fn hold(&self, id: CoflowId) -> Result<(), Error> {
         self.send(Method::GET, &format!("/v1/coflows/{id}/hold"), None)
-            .await
-            .map(drop)
-    }
-
-    /// Tells this host, a sender, to look for late sources now.
-    pub async fn ready(&self, id: CoflowId) -> Result<(), Error> {
-        self.send(Method::POST, &format!("/v1/coflows/{id}/ready"), None)
             .await
             .map(drop)
     }
@@ -280,6 +274,8 @@ impl Client {
             } else {
                 match attempt().await {
                     Ok(answer) => return Ok(answer),
+                    // That is no outage, so its caller repeats it with no limit.
+                    Err(error) if binding::unbound(&error).is_some() => return Err(error),
                     Err(error) => error,
                 }
             };
@@ -359,6 +355,10 @@ impl Client {
 /// The daemon cuts a longer wait, but refuses a number that it cannot parse.
 fn wait_ms(limit: Duration) -> u64 {
     limit.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+fn known_troubles(known: &[Trouble]) -> String {
+    Vec::from_iter(known.iter().map(Trouble::to_string)).join(",")
 }
 
 fn json(body: &impl Serialize) -> Option<Bytes> {

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use tagflow_api::{Batch, CoflowId, Submission};
 
+use super::binding::{BindingArgs, warn_if_unbound};
 use super::connect::Connect;
 use super::describe;
 use super::manifest::ManifestArgs;
@@ -18,6 +19,8 @@ pub struct Args {
     #[command(flatten)]
     manifest: ManifestArgs,
     #[command(flatten)]
+    binding: BindingArgs,
+    #[command(flatten)]
     connect: Connect,
 }
 
@@ -31,23 +34,26 @@ pub fn run(args: Args) -> Result<()> {
         !manifest.open
             && !manifest.independent
             && manifest.copies.is_none()
-            && !manifest.await_senders
             && manifest.estimate.is_none()
             && manifest.lease_ms.is_none()
             && manifest.priority.is_none()
             && manifest.label.is_none(),
         "a batch has only flows and shuffles: open, estimate, label, priority, lease_ms, \
-         independent, copies and await_senders belong to `submit`"
+         independent and copies belong to `submit`"
     );
     args.connect.run(async |session| {
         let Submission {
             flows, shuffles, ..
         } = manifest;
-        let (client, batch) = (&session.client, &Batch { flows, shuffles });
+        let (client, batch) = (
+            args.binding.client(&session.client),
+            &Batch { flows, shuffles },
+        );
         let status = match args.task {
             Some(task) => client.add_attempt(args.id, args.batch, task, batch).await?,
             None => client.add(args.id, args.batch, batch).await?,
         };
+        warn_if_unbound(&status);
         println!("{}", describe::status(&status));
         Ok(())
     })

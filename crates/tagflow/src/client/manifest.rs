@@ -15,6 +15,9 @@ pub struct ManifestArgs {
     /// A file to send, such as 0:1:part.bin. Repeat it for more flows
     #[arg(long = "flow", value_name = "FROM:TO:PATH", value_parser = flow, conflicts_with = "manifest")]
     flows: Vec<Flow>,
+    /// Every source is synced or checks itself, and will never have other bytes. The call then waits for no sender
+    #[arg(long = "final")]
+    is_final: bool,
 }
 
 fn flow(text: &str) -> Result<Flow, String> {
@@ -63,6 +66,11 @@ impl ManifestArgs {
                 .into_os_string()
                 .into_string();
             *path = joined.map_err(|path| anyhow!("{} is not UTF-8", path.display()))?;
+        }
+        let senders = manifest.shuffles.iter_mut().flat_map(|it| &mut it.senders);
+        let flows = manifest.flows.iter_mut().map(|flow| &mut flow.is_final);
+        for is_final in flows.chain(senders.map(|sender| &mut sender.is_final)) {
+            *is_final |= self.is_final;
         }
         Ok(manifest)
     }
@@ -127,6 +135,7 @@ mod tests {
         let args = ManifestArgs {
             manifest: Some(path),
             flows: Vec::new(),
+            is_final: false,
         };
         (dir.path().canonicalize().unwrap(), args.load())
     }

@@ -1,6 +1,7 @@
 //! The commands that submit coflows and follow them, as clients of the public API.
 
 pub mod add;
+mod binding;
 pub mod connect;
 pub mod describe;
 mod destination;

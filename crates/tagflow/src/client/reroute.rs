@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use tagflow_api::{CoflowId, FlowId, Move, Reroute, Source};
 
+use super::binding::{BindingArgs, warn_if_unbound};
 use super::connect::Connect;
 use super::describe;
 use super::manifest::is_relative;
@@ -25,12 +26,17 @@ pub struct Args {
     /// The index of that file
     #[arg(long, value_name = "FILE", requires = "path")]
     index: Option<String>,
+    /// That file and its index are synced or check themselves, and will never have other bytes
+    #[arg(long = "final", requires = "path")]
+    is_final: bool,
     /// The sources do not exist on the stand-in yet
     #[arg(long)]
     late: bool,
     /// A number of your choice. Repeating it with the same moves changes nothing [default: random]
     #[arg(long)]
     number: Option<u32>,
+    #[command(flatten)]
+    binding: BindingArgs,
     #[command(flatten)]
     connect: Connect,
 }
@@ -74,6 +80,7 @@ pub fn run(args: Args) -> Result<()> {
     let source = path.is_some().then(|| Source {
         path,
         index,
+        is_final: args.is_final,
         ..Source::default()
     });
     let side = |side: Side| {
@@ -96,7 +103,9 @@ pub fn run(args: Args) -> Result<()> {
         .number
         .unwrap_or(tagflow_api::new_id().as_u128() as u32);
     args.connect.run(async |session| {
-        let status = session.client.reroute(args.id, number, &reroute).await?;
+        let client = args.binding.client(&session.client);
+        let status = client.reroute(args.id, number, &reroute).await?;
+        warn_if_unbound(&status);
         println!("{}", describe::status(&status));
         Ok(())
     })

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tagflow_api::{CoflowId, State};
 
+use super::binding::{BindingArgs, warn_if_unbound};
 use super::connect::{Connect, prompt};
 use super::manifest::ManifestArgs;
 use super::{sizes, wait};
@@ -38,10 +39,14 @@ pub struct Args {
     #[arg(long, conflicts_with = "open")]
     wait: bool,
     #[command(flatten)]
+    binding: BindingArgs,
+    #[command(flatten)]
     connect: Connect,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    // It succeeds only with the verdict, so no source need be read twice.
+    args.binding.allow_unbound |= args.wait;
     let mut manifest = args.manifest.load()?;
     manifest.open |= args.open || args.independent;
     manifest.independent |= args.independent;
@@ -71,8 +76,9 @@ pub fn run(args: Args) -> Result<()> {
         } else {
             Duration::ZERO
         };
-        let status = session
-            .client
+        let status = args
+            .binding
+            .client(&session.client)
             .submit_and_poll(id, &manifest, patience)
             .await
             .map_err(|error| match error.is_transient() {
@@ -85,7 +91,10 @@ pub fn run(args: Args) -> Result<()> {
         match (status.state, args.wait) {
             (State::Failed, _) | (State::Complete, true) => wait::report(&status),
             (_, true) => wait::follow(&session.client, id, None, false).await,
-            (_, false) => Ok(()),
+            (_, false) => {
+                warn_if_unbound(&status);
+                Ok(())
+            }
         }
     })
 }

@@ -64,6 +64,7 @@ impl Stage {
                 to,
                 extents,
                 bytes: Some(length),
+                is_final: true,
                 ..Flow::default()
             };
             stage.submission.flows.push(flow);
@@ -99,6 +100,7 @@ impl Stage {
             home: to,
             ..Self::empty()
         };
+        let disk = std::fs::File::open(&rig.pool_path)?;
         let receivers = vec![Receiver { host: to, bytes }; width as usize];
         let mut shuffle = Shuffle {
             partitions: None,
@@ -128,9 +130,11 @@ impl Stage {
                 path,
                 index,
                 bytes,
+                is_final: true,
                 ..Sender::default()
             });
         }
+        rustix::fs::syncfs(disk)?;
         stage.submission.shuffles.push(shuffle);
         Ok(stage)
     }

@@ -1,6 +1,6 @@
 //! The files that senders read, and the manifests that name them.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -18,9 +18,9 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// Writes what the given hosts will send.
+    /// Writes and syncs what the given hosts will send. No file changes afterwards, so all are `final`.
     pub fn prepare(&self, workload: &Workload, hosts: Range<HostId>) -> io::Result<()> {
-        let mut longest = 0;
+        let (root, mut longest) = (File::open(&self.root)?, 0);
         for (number, stage) in workload.stages.iter().enumerate() {
             for (entry, sender) in stage.senders.iter().enumerate() {
                 if hosts.contains(&sender.host) {
@@ -34,6 +34,7 @@ impl Sources {
                 }
             }
         }
+        rustix::fs::syncfs(root)?;
         self.pool.write(&self.data(), longest)
     }
 
@@ -61,6 +62,7 @@ impl Sources {
             index: Some(self.index(number, entry, false).display().to_string()),
             bytes: stage.declared.then_some(bytes),
             late: stage.senders[entry].ready_ms > 0.0,
+            is_final: true,
             ..Sender::default()
         };
         let receiver = |(entry, bytes): (usize, u64)| Receiver {

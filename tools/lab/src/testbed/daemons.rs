@@ -132,6 +132,7 @@ impl Daemons {
                 length: Some(flow.length),
             }]),
             bytes: Some(flow.length),
+            is_final: true,
             ..Default::default()
         });
         Submission {

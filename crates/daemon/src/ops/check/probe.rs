@@ -42,6 +42,7 @@ impl Prober {
     async fn run(&self, id: CoflowId, peer: HostId) -> Outcome {
         let flow = |(from, to)| Flow {
             bytes: Some(FILLER_BYTES),
+            is_final: true,
             ..Flow::file(from, to, FILLER_PATH)
         };
         let submission = Submission {

@@ -97,6 +97,7 @@ impl Load {
             from: pair[0].number,
             to: pair[1].number,
             extents: Some(vec![extent.clone()]),
+            is_final: true,
             ..Flow::default()
         };
         let submission = Submission {
