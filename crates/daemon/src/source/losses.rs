@@ -174,24 +174,32 @@ impl Inquest {
         };
         // Nothing of a file is lost before it is made.
         let deadline = deadline.max(born_at(pinned).unwrap_or(deadline));
-        let visit = pace.visit(pinned, || ()).await?;
-        let file = pinned.reopen(&opened.roots, Wait::AsNeeded)?;
-        if until <= deadline || was_cached(&file, pinned.length, deadline) {
+        if until <= deadline {
             return Ok(());
         }
-        drop((file, visit));
-        loop {
-            // So that one sync serves all of the coflow's sources.
-            give_way(false).await;
+        let mut was_cached = false;
+        for look in 0.. {
+            // The count of reads needs two looks, and one sync then serves all of the coflow's sources.
+            if look > 0 {
+                give_way(false).await;
+            }
             let _visit = pace.visit(pinned, || ()).await?;
+            let file = pinned.reopen(&opened.roots, Wait::AsNeeded)?;
+            let before = std::mem::replace(&mut was_cached, is_cached(&file, pinned, deadline));
+            if before && was_cached {
+                break;
+            } else if look == 0 || was_cached {
+                continue;
+            }
             let cause = "its sender opened it too long after its call to tell, since its file system \
                          counts no failed writes; submit a new coflow, or declare `final` or its `crc32c`";
             match sentinel::vouches(pinned, deadline, watched_since) {
-                Some(true) => return Ok(()),
+                Some(true) => break,
                 Some(false) => return Err(pinned.unwritten(io::Error::other(cause))),
                 None => {}
             }
         }
+        Ok(())
     }
 
     /// The time up to which a failed writeback is excused, if no steward need be asked.
@@ -220,8 +228,8 @@ impl Inquest {
 }
 
 /// Whether all that has been read of a file was in the page cache at this time, or was written since.
-fn was_cached(file: &File, length: u64, then: i64) -> bool {
-    lost_writes::needs_disk(file, length)
+fn is_cached(file: &File, pinned: &Pinned, then: i64) -> bool {
+    lost_writes::needs_disk(file, pinned.length)
         && mounts::unread_for(file).is_some_and(|it| ago(it) <= then)
 }
 

@@ -136,7 +136,7 @@ pub(super) fn least_age() -> Duration {
     uptime().saturating_sub(newest.unwrap_or_default())
 }
 
-/// For how long the disks of this file's file system have served no read, at least.
+/// For how long the disks of this file's file system have served no read of a file, at least.
 pub(super) fn unread_for(file: &File) -> Option<Duration> {
     let (mount, directory) = directory_of(file)?;
     let (count, since) = *TABLE.lock().unwrap().reads.get(&mount)?;
