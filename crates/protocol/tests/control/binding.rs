@@ -623,3 +623,19 @@ fn a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent() {
         assert_eq!(cluster.stored_bytes(2) > 0, is_bound);
     }
 }
+
+/// The call is 4 s old, and every clock is put back by 3.5 s.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn clocks_that_all_go_back_over_a_restart_excuse_no_doubt() {
+    let (mut cluster, id) = prepare(Kind::Add);
+    cluster.kill(1);
+    cluster.doubted.insert("data-1".into(), None);
+    let began = cluster.now;
+    cluster.ok_unbound(0, id, call(Kind::Add));
+    cluster.sleep(began + 4 * SECOND - cluster.now);
+    (0..8).for_each(|host| cluster.kill(host));
+    cluster.clock_jumps.extend((0..8).map(|host| (host, -3_500 * MILLISECOND as i64)));
+    (0..8).for_each(|host| cluster.boot(host));
+    assert!(seal(&mut cluster, id).is_err(), "a known issue");
+}

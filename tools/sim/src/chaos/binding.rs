@@ -106,7 +106,8 @@ impl Chaos<'_> {
         sender: HostId,
     ) {
         if status.verdict.is_none() && world.now < self.healed && self.rng.u32(..4) == 0 {
-            let disk = if self.operator.may_forget() > 0 {
+            // A host whose only readable disk is empty takes no part until the other is back, which is no moment.
+            let disk = if self.operator.may_forget() > 0 && !world.node(sender).disk.is_in_doubt() {
                 Disk::Empty
             } else {
                 Disk::Intact
