@@ -140,7 +140,7 @@ record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
   Map<String, Object> manifest() {
     List<Object> listed = new ArrayList<>();
     for (Flow flow : flows) {
-      listed.add(Map.of("from", flow.sender.host(), "to", receiver, "slices", flow.slices()));
+      listed.add(Daemon.flow(flow.sender.host(), receiver, "slices", flow.slices()));
     }
     return Map.of("flows", listed);
   }

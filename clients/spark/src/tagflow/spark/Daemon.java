@@ -153,7 +153,16 @@ final class Daemon implements AutoCloseable {
 
   /** An empty flow from a host to itself. */
   static List<Object> nothingFrom(int host) {
-    return List.of(Map.of("from", host, "to", host, "extents", List.of()));
+    return List.of(flow(host, host, "extents", List.of()));
+  }
+
+  /**
+   * A flow of a manifest, whose source is the value of that field. Every source is final, so no
+   * call waits for its senders: each attempt at a map or a pack has names of its own, and its files
+   * are synced or check themselves.
+   */
+  static Map<String, Object> flow(int from, int to, String field, Object source) {
+    return Map.of("from", from, "to", to, field, source, "final", true);
   }
 
   /** The answer to a submission names the hosts that did not take their part. */

@@ -63,7 +63,7 @@ record Deposit(
     List<Object> flows = new ArrayList<>();
     for (int band = 0; band < bands(); band++) {
       var slices = Batch.slices(files, firstPartition(band), firstPartition(band + 1));
-      flows.add(Map.of("from", sender, "to", receiver(band), "slices", slices));
+      flows.add(Daemon.flow(sender, receiver(band), "slices", slices));
     }
     return flows;
   }

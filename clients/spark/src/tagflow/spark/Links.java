@@ -68,7 +68,7 @@ final class Links {
 
   private boolean works(int sender, int receiver) {
     try {
-      var flow = Map.of("from", sender, "to", receiver, "extents", List.of(SAMPLE));
+      var flow = Daemon.flow(sender, receiver, "extents", List.of(SAMPLE));
       return daemon.trial(List.of(flow)).equals("complete");
     } catch (Unserved e) {
       return false;

@@ -78,7 +78,7 @@ final class Surveyor {
       Path dir = local.toPath().toRealPath();
       Path sample = Files.write(dir.resolve("tagflow_sample"), new byte[0]);
       found.add(settings.forDaemon(dir).toString());
-      flows.add(Map.of("from", host, "to", host, "path", settings.forDaemon(sample).toString()));
+      flows.add(Daemon.flow(host, host, "path", settings.forDaemon(sample).toString()));
     }
     try {
       daemon.trial(flows);
