@@ -28,9 +28,11 @@ def _peak_mib() -> float:
 def _memory(socket: str, folder: Path) -> Iterator[tuple[str, float]]:
     """How far a read of 500 MiB raises the process's resident memory."""
     client, sent = Client(socket), np.random.default_rng().bytes(500 << 20)
-    (folder / "flow").write_bytes(sent)
+    with (folder / "flow").open("wb", buffering=0) as file:
+        file.write(sent)
+        os.fsync(file)
     coflow = client.new_id()
-    client.submit(coflow, [Flow(1, 0, folder / "flow")])
+    client.submit(coflow, [Flow(1, 0, folder / "flow", final=True)])
 
     def read() -> bytes:
         return client.read(coflow, 0)

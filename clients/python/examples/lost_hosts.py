@@ -33,10 +33,12 @@ def count_words(clients: list[Client], files: list[Path], spool: Path) -> Counte
         data = spool / f"{number}-on-{mappers[number]}.data"
         index = data.with_suffix(".index")
         map_file(files[number], data, index, len(reducers))
-        return Source(data, index=index)
+        return Source(data, index=index, final=True)
 
     outputs = zip(mappers, map(run_map, range(len(files))), strict=True)
-    senders = [Sender(host, out.path, index=out.index) for host, out in outputs]
+    senders = [
+        Sender(host, out.path, index=out.index, final=True) for host, out in outputs
+    ]
     shuffle = Shuffle(senders, [Receiver(host) for host in reducers])
 
     driver, coflow = clients[0], clients[0].new_id()

@@ -8,6 +8,7 @@ process plays all the hosts of a local cluster.
 import argparse
 import itertools
 import json
+import os
 import struct
 import tempfile
 import zlib
@@ -17,6 +18,14 @@ from pathlib import Path
 from tagflow import Client, Receiver, Sender, Shuffle
 
 
+def write_final(path: Path, content: bytes) -> None:
+    """A source may be called final if it is synced, and its name will never have other bytes."""
+    with path.open("xb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file)
+
+
 def map_file(text: Path, data: Path, index: Path, partitions: int) -> list[int]:
     """Writes a file's word counts as partitions with an index. Returns their sizes."""
     counts = [Counter[str]() for _ in range(partitions)]
@@ -24,9 +33,9 @@ def map_file(text: Path, data: Path, index: Path, partitions: int) -> list[int]:
         counts[zlib.crc32(word.encode()) % partitions][word] += 1
     parts = [json.dumps(part).encode() for part in counts]
     sizes = [len(part) for part in parts]
-    data.write_bytes(b"".join(parts))
+    write_final(data, b"".join(parts))
     offsets = itertools.accumulate(sizes, initial=0)
-    index.write_bytes(struct.pack(f">{partitions + 1}Q", *offsets))
+    write_final(index, struct.pack(f">{partitions + 1}Q", *offsets))
     return sizes
 
 
@@ -36,7 +45,9 @@ def count_words(clients: list[Client], files: list[Path], spool: Path) -> Counte
     for number, (text, host) in enumerate(zip(files, itertools.cycle(hosts))):
         data, index = spool / f"{number}.data", spool / f"{number}.index"
         sizes.append(map_file(text, data, index, len(hosts)))
-        senders.append(Sender(host, data, index=index, bytes=sum(sizes[-1])))
+        senders.append(
+            Sender(host, data, index=index, bytes=sum(sizes[-1]), final=True)
+        )
     totals = map(sum, zip(*sizes, strict=True))
     shuffle = Shuffle(senders, list(map(Receiver, hosts, totals)))
 

@@ -13,7 +13,7 @@ from collections.abc import Callable, Generator, Sequence
 from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Any
 
-from . import _buffers, _hold, _http, _retry
+from . import _binding, _buffers, _hold, _http, _retry
 from ._deadline import Deadline
 from ._errors import CoflowFailedError, RefusedError
 from ._http import coflow_path
@@ -143,21 +143,25 @@ class Client:
         priority: int | None = None,
         await_senders: bool = False,
         copies: int | None = None,
+        allow_unbound: bool = False,
         wait: float = 0.0,
         timeout: float = math.inf,
     ) -> Status:
-        """Admits a whole coflow, as batch 0. `wait` is as for `status`."""
+        """Admits a whole coflow, as batch 0. `wait` is as for `status`.
+
+        It returns once each source is bound, and logs which host it waits for. With `allow_unbound`
+        it waits for none. If the status then has `unbound` hosts, leave the files alone until the verdict.
+        `await_senders` has no effect.
+        """
         body = {
             "estimate": estimate,
             "label": label,
             "lease_ms": lease_ms,
             "priority": priority,
-            "await_senders": await_senders,
             "copies": copies,
         }
-        return self._status(
-            "PUT", coflow, _query(wait), timeout, body | _batch(flows, shuffles)
-        )
+        body |= _batch(flows, shuffles)
+        return self._bind(coflow, "", body, allow_unbound, timeout, wait)
 
     def open(
         self,
@@ -183,7 +187,6 @@ class Client:
             "label": label,
             "lease_ms": lease_ms,
             "priority": priority,
-            "await_senders": await_senders,
             "copies": copies,
         }
         return self._status("PUT", coflow, "", timeout, body)
@@ -196,14 +199,15 @@ class Client:
         shuffles: Sequence[Shuffle] = (),
         *,
         task: int | None = None,
+        allow_unbound: bool = False,
         timeout: float = math.inf,
     ) -> Status:
-        """Adds flows to an open coflow, under a batch number of your choice.
+        """Adds flows to an open coflow, under a batch number of your choice. It waits as `submit` does.
 
         Of an independent coflow's batches with the same `task`, the first to be saved supersedes the others.
         """
         rest = f"/batches/{batch}{_attempt(task)}"
-        return self._status("PUT", coflow, rest, timeout, _batch(flows, shuffles))
+        return self._bind(coflow, rest, _batch(flows, shuffles), allow_unbound, timeout)
 
     def keep_files(
         self,
@@ -271,15 +275,16 @@ class Client:
         senders: Sequence[Move] = (),
         receivers: Sequence[Move] = (),
         number: int | None = None,
+        allow_unbound: bool = False,
         timeout: float = math.inf,
     ) -> Status:
-        """Gives flows of an undecided coflow to other hosts.
+        """Gives flows of an undecided coflow to other hosts. It waits for new senders as `submit` does.
 
         With a `number` of your choice, it is safe to repeat from another client too.
         """
         number = secrets.randbits(32) if number is None else number
         body = {"senders": list(senders), "receivers": list(receivers)}
-        return self._status("PUT", coflow, f"/reroutes/{number}", timeout, body)
+        return self._bind(coflow, f"/reroutes/{number}", body, allow_unbound, timeout)
 
     def seal(
         self, coflow: str, *, wait: float = 0.0, timeout: float = math.inf
@@ -319,10 +324,8 @@ class Client:
     def _follow(
         self, coflow: str, timeout: float, known: Sequence[Trouble] | None
     ) -> Status:
-        deadline, until = Deadline(timeout), ""
-        if known is not None:
-            names = ",".join(f"{trouble.kind}:{trouble.host}" for trouble in known)
-            until = f"&until=trouble&known={names}"
+        deadline = Deadline(timeout)
+        until = "" if known is None else "&" + _binding.until_trouble(known)
         while True:
             left = deadline.left
             poll = _query(min(left, _POLL_SECONDS)) + until
@@ -344,8 +347,10 @@ class Client:
         return self._status("DELETE", coflow, "", timeout)
 
     def ready(self, coflow: str, *, timeout: float = math.inf) -> None:
-        """Has this host, a sender, look for the coflow's late sources now."""
-        self._call("POST", coflow_path(coflow, "/ready"), timeout)
+        """Has this host, a sender, look for the coflow's late sources now. It returns once those in place are bound."""
+        _binding.call(
+            self._daemon, "POST", coflow, lambda _: "/ready", Deadline(timeout)
+        )
 
     def host(self, *, timeout: float = math.inf) -> dict[str, Any]:
         """The host's number, roots and counters."""
@@ -501,6 +506,31 @@ class Client:
     def _hold(self, coflow: str, until: ExitStack, timeout: float = math.inf) -> None:
         _hold.hold(self._daemon, coflow, until, Deadline(timeout))
 
+    def _bind(
+        self,
+        coflow: str,
+        rest: str,
+        body: object,
+        allow_unbound: bool,
+        timeout: float,
+        wait: float = 0.0,
+    ) -> Status:
+        def with_query(known: set[Trouble] | None) -> str:
+            fields = (
+                [f"wait_ms={_milliseconds(wait)}"] if wait and known is None else []
+            )
+            if allow_unbound:
+                fields.append("allow_unbound=true")
+            # Otherwise it hears at once which host is silent.
+            query = "&".join(fields) or _binding.until_trouble(known or ())
+            return rest + ("&" if "?" in rest else "?") + query
+
+        deadline, encoded = Deadline(timeout), _http.encode(body)
+        answer = _binding.call(
+            self._daemon, "PUT", coflow, with_query, deadline, encoded
+        )
+        return status_from_json(json.loads(answer))
+
     def _status(
         self, method: str, coflow: str, rest: str, timeout: float, body: object = None
     ) -> Status:
@@ -523,7 +553,11 @@ def _secret(what: str, text: str) -> bytes:
 
 
 def _query(wait: float) -> str:
-    return f"?wait_ms={round(min(float(wait), _LONGEST_WAIT_SECONDS) * 1000)}"
+    return f"?wait_ms={_milliseconds(wait)}"
+
+
+def _milliseconds(wait: float) -> int:
+    return round(min(float(wait), _LONGEST_WAIT_SECONDS) * 1000)
 
 
 def _attempt(task: int | None) -> str:

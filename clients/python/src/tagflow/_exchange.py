@@ -123,8 +123,6 @@ class Exchange:
             label=label,
             lease_ms=_LEASE_MS,
             priority=priority,
-            # A map is added through its own sender, which may have no other proof of its bytes.
-            await_senders=True,
             copies=copies,
             timeout=deadline.left,
         )
@@ -323,7 +321,10 @@ class Exchange:
     def _send(self, files: MapFiles, deadline: Deadline) -> Written:
         """A call that raises may still take effect, and then the files are needed."""
         spool, sizes = self._find_spool(deadline), files.sizes
-        sender = Sender(spool.host, files.data, index=files.index, bytes=sum(sizes))
+        # Each attempt has synced files of its own.
+        sender = Sender(
+            spool.host, files.data, index=files.index, bytes=sum(sizes), final=True
+        )
         try:
             self._add(files.map, sender, sizes, deadline)
         except (ConflictError, SealedError):

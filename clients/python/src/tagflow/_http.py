@@ -22,7 +22,7 @@ from ._errors import RefusedError, TagflowError, UnreachableError
 from ._find import INSTALLED, find
 from ._pool import Pool
 from ._refusals import refused
-from ._types import Problem, from_json, to_json, without_defaults
+from ._types import problem_from_json, to_json, without_defaults
 
 _CONNECT_SECONDS = 10.0
 # About what a Unix socket holds. Each system call gives up the interpreter's lock, so they should be few.
@@ -263,7 +263,7 @@ def _is_applications(error: BaseException) -> bool:
 
 def refusal(body: bytes, status: int | None = None) -> TagflowError:
     try:
-        return refused(from_json(Problem, json.loads(body)))
+        return refused(problem_from_json(json.loads(body)))
     except (ValueError, TypeError, AttributeError):
         if status in _GATEWAY_STATUSES:
             return UnreachableError(f"a proxy answers for the daemon, with {status}")

@@ -235,6 +235,7 @@ def _find_waiting(
 
 
 def _move(map: int, old: int, new: int, home: Path) -> Move:
+    # It is not final: a power cut can undo the link, and another attempt then takes its name.
     source = Source(home / f"{map}/data", index=home / f"{map}/index")
     return Move(old, new, flow=0, batch=map, source=source, late=True)
 

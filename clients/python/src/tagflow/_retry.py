@@ -43,6 +43,9 @@ class Retry:
 
     def pause_or_raise(self, error: TagflowError) -> None:
         """Returns once the call is worth repeating."""
+        if isinstance(error, RefusedError) and error.problem.unbound:
+            # That is no outage, so its caller repeats it with no limit.
+            raise error
         # This is a new outage, unless the daemon has twice held the call only to refuse it.
         held = time.monotonic() - self._attempt_began > _WORKING_SECONDS
         in_vain = held and isinstance(error, RefusedError)

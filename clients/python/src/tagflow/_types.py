@@ -23,7 +23,10 @@ class Extent:
 
 @dataclass(frozen=True)
 class Flow:
-    """A whole file, or extents, to move from one host to another."""
+    """A whole file, or extents, to move from one host to another.
+
+    With `final`, you promise that the bytes will never change, and are synced or check themselves.
+    """
 
     sender: int
     receiver: int
@@ -33,6 +36,7 @@ class Flow:
     bytes: int | None = None
     late: bool = False
     crc32c: int | None = None
+    final: bool = False
 
 
 @dataclass(frozen=True)
@@ -47,6 +51,7 @@ class Sender:
     bytes: int | None = None
     late: bool = False
     crc32c: int | None = None
+    final: bool = False
 
 
 @dataclass(frozen=True)
@@ -104,6 +109,7 @@ class Source:
     extents: Sequence[Extent] | None = None
     bytes: int | None = None
     crc32c: int | None = None
+    final: bool = False
 
 
 @dataclass(frozen=True)
@@ -134,6 +140,8 @@ class Problem:
     message: str
     host: int | None = None
     retry_after_ms: int | None = None
+    unbound: Sequence[int] = ()
+    troubles: Sequence[Trouble] = ()
 
     def __str__(self) -> str:
         return f"{self.message} ({self.code})"
@@ -207,6 +215,7 @@ class Status:
     duration_micros: int | None = None
     copies: int = 1
     at_risk: Sequence[Risk] = ()
+    unbound: Sequence[int] = ()
 
 
 @dataclass(frozen=True)
@@ -235,7 +244,7 @@ _JSON_NAMES = {"sender": "from", "receiver": "to", "old": "from", "new": "to"}
 
 
 def without_defaults(fields: dict[str, object]) -> dict[str, object]:
-    """The fields that are set, by their names in JSON. A daemon refuses even a null for one that it does not know."""
+    """The fields that are set, by their names in JSON."""
     return {
         _JSON_NAMES.get(name, name): item
         for name, item in fields.items()
@@ -259,6 +268,12 @@ def to_json(value: object) -> object:
 def from_json(kind: type[T], fields: dict[str, Any]) -> T:
     """Leaves out the fields that a later version of the daemon adds."""
     return kind(**{k: v for k, v in fields.items() if k in kind.__annotations__})
+
+
+def problem_from_json(fields: dict[str, Any]) -> Problem:
+    troubles = tuple(from_json(Trouble, it) for it in fields.get("troubles", ()))
+    nested = {"troubles": troubles, "unbound": tuple(fields.get("unbound", ()))}
+    return from_json(Problem, fields | nested)
 
 
 def _holders(fields: dict[str, Any]) -> dict[str, list[Holder]]:
