@@ -603,6 +603,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     readers.reader_is_at_its_quota: 4,
     readers.readers_daemon_is_away: 4,
     readers.maps_migrate_beside_host_without_daemon: 4,
+    readers.migrated_maps_are_synced: 4,
     readers.neighbour_is_given_back: 3,
     readers.kept_index_is_damaged: 4,
     upkeep.idle_executor_is_decommissioned: 4,

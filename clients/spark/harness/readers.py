@@ -13,6 +13,10 @@ from harness.outliving import MAPS, ROWS
 from harness.testbed import Testbed, await_true, require
 
 RELAYED = "by way of the driver"
+MIGRATING = DECOMMISSIONING | {
+    "spark.storage.decommission.enabled": "true",
+    "spark.storage.decommission.shuffleBlocks.enabled": "true",
+}
 
 
 def set_limit(bed: Testbed, host: int, name: str, limit: int | None) -> None:
@@ -60,15 +64,26 @@ def maps_migrate_beside_host_without_daemon(ordeal: Ordeal) -> None:
     bed = ordeal.bed
     bed.start_tagflow(1)
     bed.daemon("kill", 3)
-    migration = {
-        "spark.storage.decommission.enabled": "true",
-        "spark.storage.decommission.shuffleBlocks.enabled": "true",
-    }
-    app = halves.application(ordeal, DECOMMISSIONING | migration, None)
+    app = halves.application(ordeal, MIGRATING, None)
     halves.first_half(app)
     os.kill(bed.worker_pids[1], signal.SIGPWR)
     await_true("the executor to exit", lambda: not bed.executors(1))
     time.sleep(3)
+    no_task_failed(halves.second_half(app, 2))
+
+
+def migrated_maps_are_synced(ordeal: Ordeal) -> None:
+    """Without LZ4, no reader could tell that a power cut had left zeros in them."""
+    bed = ordeal.bed
+    bed.start_tagflow(1)
+    unchecked = {"spark.shuffle.compress": "false", "spark.tagflow.keep": "never"}
+    app = halves.application(ordeal, MIGRATING | unchecked, None)
+    halves.first_half(app)
+    maps = {it.name for it in bed.scratch(1).glob("**/shuffle_*.data")}
+    os.kill(bed.worker_pids[1], signal.SIGPWR)
+    await_true("the executor to exit", lambda: not bed.executors(1))
+    synced = set(re.findall(r"Synced (\S+\.data), which", app.executor_logs()))
+    require(bool(maps) and synced == maps, f"of {maps}, only {synced} were synced")
     no_task_failed(halves.second_half(app, 2))
 
 

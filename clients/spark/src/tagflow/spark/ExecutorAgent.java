@@ -130,6 +130,9 @@ final class ExecutorAgent implements ExecutorPlugin {
       desk = Desk.open((read, left) -> relay.next((Relayed) read, left));
       driversDesk = Desk.ofDriver();
     }
+    if (context.conf().getBoolean("spark.storage.decommission.shuffleBlocks.enabled", false)) {
+      trier.execute(() -> Threads.guard(trier, Syncs::ofMigrations));
+    }
     // No task runs before this returns, so the driver knows the site of every map output.
     announce();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::announce);

@@ -2,15 +2,10 @@ package tagflow.spark;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.util.function.Supplier;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SparkConf;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.api.python.PythonPartitioner;
-import org.apache.spark.io.CompressionCodec$;
-import org.apache.spark.io.LZ4CompressionCodec;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.shuffle.ShuffleWriter;
 import scala.Option;
@@ -21,8 +16,6 @@ import tagflow.spark.Messages.Tallied;
 
 /** Spark's own writer, with a {@link Tally} of its rows, and files whose loss would be seen. */
 final class MapWriter<K, V> extends ShuffleWriter<K, V> {
-  private static final int PAGE_BYTES = 4096;
-
   private final ShuffleWriter<K, V> writer;
   private final ExecutorAgent agent;
   private final Partitioner partitioner;
@@ -94,7 +87,7 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
             return record;
           }
         });
-    sync();
+    Syncs.ofMap(Batch.outputName(shuffle.shuffleId(), map));
   }
 
   private void note(int partition, Product2<K, V> record) {
@@ -112,39 +105,14 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
     }
   }
 
-  private File file(String ending) {
-    return Packer.file(Batch.outputName(shuffle.shuffleId(), map) + ending);
-  }
-
-  /**
-   * A power cut or a failed writeback leaves zeros, and a daemon that opens the file later cannot
-   * tell. Readers can, in blocks that LZ4 has checksummed and in an index that is lost whole.
-   */
-  private void sync() throws IOException {
-    SparkConf conf = SparkEnv.get().conf();
-    if (!conf.getBoolean("spark.shuffle.compress", true)
-        || !(CompressionCodec$.MODULE$.createCodec(conf) instanceof LZ4CompressionCodec)) {
-      syncIfOver(0, ".data");
-    }
-    syncIfOver(PAGE_BYTES, ".index");
-  }
-
-  private void syncIfOver(int bytes, String ending) throws IOException {
-    File file = file(ending);
-    if (file.length() > bytes) {
-      try (var channel = FileChannel.open(file.toPath())) {
-        channel.force(false);
-      }
-    }
-  }
-
   @Override
   public Option<MapStatus> stop(boolean success) {
     // This frees the writer's memory.
     Option<MapStatus> status = writer.stop(success);
     if (status.isDefined()) {
       if (tally == null) {
-        tally = ReadBack.tally(shuffle, map, file(".data"), writer.getPartitionLengths());
+        File data = Packer.file(Batch.outputName(shuffle.shuffleId(), map) + ".data");
+        tally = ReadBack.tally(shuffle, map, data, writer.getPartitionLengths());
       }
       // The driver has this before any question from a task that reads the output.
       agent.tell(new Tallied(shuffle.shuffleId(), map, tally));
