@@ -574,15 +574,15 @@ fn stopped(batch: Batch, is_bound: bool) -> (Cluster, CoflowId) {
     (cluster, id)
 }
 
-/// Makes the stored entries those of a release that gated no call.
-fn ungate(cluster: &mut Cluster) {
+/// Makes the stored entries those of a release whose calls waited for no sums.
+fn make_older(cluster: &mut Cluster) {
     let values = cluster
         .disks
         .values_mut()
         .flat_map(|it| it.records.values_mut());
     let mut count = 0;
     for value in values {
-        // No task, a date, and then `is_gated`.
+        // No task, a date, and then `is_binding`.
         if let Some(at) = value
             .windows(7)
             .position(|it| matches!(it, [0xf6, 0x1a, .., 0xf5]))
@@ -597,7 +597,7 @@ fn ungate(cluster: &mut Cluster) {
 fn an_older_releases_source_is_sent_only_against_a_sum() {
     for is_bound in [false, true] {
         let (mut cluster, id) = stopped(shuffle(&[1], &[2]), is_bound);
-        ungate(&mut cluster);
+        make_older(&mut cluster);
         (0..8).for_each(|host| cluster.boot(host));
         assert_eq!(seal(&mut cluster, id).is_ok(), is_bound);
         if !is_bound {
@@ -635,7 +635,9 @@ fn clocks_that_all_go_back_over_a_restart_excuse_no_doubt() {
     cluster.ok_unbound(0, id, call(Kind::Add));
     cluster.sleep(began + 4 * SECOND - cluster.now);
     (0..8).for_each(|host| cluster.kill(host));
-    cluster.clock_jumps.extend((0..8).map(|host| (host, -3_500 * MILLISECOND as i64)));
+    cluster
+        .clock_jumps
+        .extend((0..8).map(|host| (host, -3_500 * MILLISECOND as i64)));
     (0..8).for_each(|host| cluster.boot(host));
     assert!(seal(&mut cluster, id).is_err(), "a known issue");
 }

@@ -86,7 +86,7 @@ pub struct Entry {
     pub date: Option<u32>,
     /// Set if its call got no success before the log had its sources' sums. Releases before 0.7.0 gave no such promise.
     #[n(5)]
-    pub is_gated: Option<bool>,
+    pub is_binding: Option<bool>,
 }
 
 impl Entry {
@@ -139,7 +139,7 @@ impl Entry {
     pub fn taken_at(self, date: u32) -> Self {
         Self {
             date: Some(date),
-            is_gated: Some(true),
+            is_binding: Some(true),
             ..self
         }
     }
@@ -202,7 +202,7 @@ impl Entry {
             body,
             task: None,
             date: None,
-            is_gated: None,
+            is_binding: None,
         }
     }
 
@@ -229,7 +229,7 @@ impl Entry {
             body: Arc::new(Packed::new(&plain)),
             task: None,
             date: None,
-            is_gated: None,
+            is_binding: None,
         })
     }
 

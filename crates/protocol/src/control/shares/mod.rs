@@ -58,9 +58,9 @@ pub struct Naming {
     /// In the log.
     #[n(0)]
     pub position: u32,
-    /// See [`Entry::is_gated`](crate::control::record::Entry::is_gated).
+    /// See [`Entry::is_binding`](crate::control::record::Entry::is_binding).
     #[n(1)]
-    pub is_gated: bool,
+    pub is_binding: bool,
 }
 
 /// What one reroute takes from a host in one batch, and what it does to the other ends of its flows.

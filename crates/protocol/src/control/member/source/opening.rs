@@ -60,9 +60,9 @@ impl Source {
         }
     }
 
-    /// The log's lack of a sum shows that a file is still its call's only if that call was gated, and the log is whole.
+    /// The log's lack of a sum shows that a file is still its call's only if that call waited for it, and the log is whole.
     pub fn check_vouched_for(&self, info: &SourceInfo, has_gone_back: bool) -> Result<(), Error> {
-        let cause = match (self.call.is_gated, has_gone_back) {
+        let cause = match (self.call.is_binding, has_gone_back) {
             _ if !self.needs_sum() || self.content().is_some() => return Ok(()),
             _ if info.doubted_until > self.history.excused_until => {
                 "its disk may have lost pages of it"

@@ -95,7 +95,7 @@ impl Crew {
         self.hand_out(
             cx,
             record,
-            (Phase::Admitted, entry.is_gated == Some(true)),
+            (Phase::Admitted, entry.is_binding == Some(true)),
             parts,
         );
     }
@@ -118,7 +118,7 @@ impl Crew {
         &mut self,
         cx: &mut Context,
         record: &Record,
-        (phase, is_gated): (Phase, bool),
+        (phase, is_binding): (Phase, bool),
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
@@ -135,7 +135,10 @@ impl Crew {
         }
         self.shared += 1;
         for (host, mut part) in parts {
-            part.call = (!part.sends.is_empty()).then_some(Naming { position, is_gated });
+            part.call = (!part.sends.is_empty()).then_some(Naming {
+                position,
+                is_binding,
+            });
             let Some(at) = self.find(host) else {
                 let hand = Hand {
                     parts: vec![part],
@@ -256,7 +259,7 @@ impl Crew {
                     let named_at = part.change.as_ref().map_or(position, |it| it.position);
                     part.call = (!part.sends.is_empty()).then(|| Naming {
                         position: named_at,
-                        is_gated: log.get(named_at).is_gated == Some(true),
+                        is_binding: log.get(named_at).is_binding == Some(true),
                     });
                     if record.is_relieved(host) {
                         part.drop_receives();
