@@ -54,6 +54,7 @@ final class Syncs {
   }
 
   /** Has the files that Spark migrates to this executor synced, before the driver hears of them. */
+  @SuppressWarnings("deprecation")
   static void ofMigrations() {
     // Spark 4 makes it after its plugins.
     while (SparkEnv.get().shuffleManager() == null) {
