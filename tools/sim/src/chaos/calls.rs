@@ -651,7 +651,12 @@ impl Chaos<'_> {
         let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
         let limit = |id, call: &Pending| match &self.jobs[call.job] {
             // Work that names a host which has already stopped waits for it as for any silent one.
-            job if job.verdict.is_none() && self.names_stopped_host(job) => {
+            job if job.verdict.is_none()
+                && self.names_stopped_host(
+                    job,
+                    matches!(call.ask, Ask::Submit | Ask::Add(_) | Ask::Reroute),
+                ) =>
+            {
                 LONGEST_WAIT + self.limits.host_timeout
             }
             // Hosts may refuse a second copy for the host timeout.

@@ -58,9 +58,12 @@ impl Chaos<'_> {
         self.leavers.values().any(|it| it.stage != Stage::Stopped)
     }
 
-    /// Whether the job may have given work to a host after that had been let go.
-    pub(super) fn names_stopped_host(&self, job: &Job) -> bool {
-        let is_late = |it: &Leaver| it.let_go_at.is_some_and(|at| at <= job.changed_at);
+    /// Whether the job may have given work to a host after that had been let go, if need be by a call that `is_unanswered`.
+    pub(super) fn names_stopped_host(&self, job: &Job, is_unanswered: bool) -> bool {
+        let is_late = |it: &Leaver| {
+            it.let_go_at
+                .is_some_and(|at| is_unanswered || at <= job.changed_at)
+        };
         (self.leavers.iter()).any(|(&host, it)| job.names(host) && is_late(it))
     }
 
