@@ -40,4 +40,4 @@ client's repeats would have to renew the hold, while a draft keeps every other c
 
 **Limit.** The version is one that the file had before the answer. A write to the named bytes *during* the call cannot be told from one just before it.
 
-**Tests.** `tests/control/writers.rs`, the soak, in which an eighth of the sources have writers, and the script `append_hides_overwrite_of_open_file.py`.
+**Tests.** `tests/control/binding.rs`, the soak, in which an eighth of the sources have writers, and the script `append_hides_overwrite_of_open_file.py`.

@@ -18,7 +18,7 @@ fn the_commands_finish_a_coflow_whose_sender_and_receiver_are_dead() {
     site.stop(3, Signal::KILL);
     let run = |host, line: String| site.run(host, &line);
     let flows = format!("--flow 0:1:{kept} --flow 0:3:{kept} --flow 3:1:{lost}");
-    let id = run(0, format!("submit {flows}")).unwrap();
+    let id = run(0, format!("submit --allow-unbound {flows}")).unwrap();
     let id = id.trim();
 
     let output = site
