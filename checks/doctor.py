@@ -31,6 +31,7 @@ def plain(record: Record, opened: bool = False) -> Coflow:
             and bool(coflow.accepted[0].request.get("open")) == opened
             and not coflow.source_may_be_gone(NEVER)
             and not coflow.tries("cancel", "reroute")
+            and not coflow.rationed()
             and "lease_ms" in coflow.accepted[0].request
             and not coflow.tried(coflow.completed_at, "release")
             and all(call.http == 200 for call in coflow.tries("submit"))

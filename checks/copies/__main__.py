@@ -101,7 +101,6 @@ def main() -> None:
     recorder.write("host_timeout", HOST_TIMEOUT_S)
     with tempfile.TemporaryDirectory(prefix="check-") as name:
         data = Path(name).resolve()
-        # New entries in both a root and its parent would count against a missed call.
         (root := data / "in/sources").mkdir(parents=True)
         fleet = Fleet(args.binary, data, root)
         client = Client([fleet.api(host) for host in HOSTS], recorder)

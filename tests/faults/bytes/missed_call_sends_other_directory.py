@@ -20,7 +20,10 @@ FILL = "mkdir -p job/in/out next/in/out; printf one >job/in/out/part; printf two
 SWAP_OUT = "mv job/in/out was; mv next/in/out job/in"
 SWAP_ROOT = "mv job/in was; mv next/in job; mv was next/in"
 SWAP_JOB = "mv job was; mv next job; mv was next"
-MARK = "; touch job/_SUCCESS job/in/_SUCCESS job/in/out/_SUCCESS"
+MARK_JOB, MARK_ROOT, MARK_OUT = (
+    f"; touch {it}/_SUCCESS" for it in ("job", "job/in", "job/in/out")
+)
+MARK_ALL = ":" + MARK_JOB + MARK_ROOT + MARK_OUT
 BIND = "mkdir volumes; mv job/in/out volumes/current; mkdir job/in/out; mount --bind volumes/current job/in/out"
 REBIND = "umount --lazy job/in/out; mv volumes/current was; mv next/in/out volumes/current; mount --bind volumes/current job/in/out"
 COVER = "cp next/in/out/part job/in/out; mount -t tmpfs none job/in/out; printf one >job/in/out/part"
@@ -30,23 +33,23 @@ SUBVOLUMES = "btrfs subvolume create job; btrfs subvolume create next"
 CASES = {
     "directory": (FILL, "", "", SWAP_OUT),
     "touched directory": (FILL, "", "", SWAP_OUT + "; touch job/in/out"),
-    "marked directory": (FILL, "", "", SWAP_OUT + MARK),
+    "marked directory": (FILL, "", "", SWAP_OUT + MARK_OUT),
     "link": (FILL, LINK, "", "ln -sfn second job/in/out"),
     "new mount": (FILL, COVER, "", "umount --lazy job/in/out; mount --bind next/in/out job/in/out"),
     "unmount": (FILL, COVER, "", "umount --lazy job/in/out"),
     "bound again": (FILL, BIND, "", REBIND),
-    "bound again and marked": (FILL, BIND, "", REBIND + MARK),
-    "root": (FILL, "", "", SWAP_ROOT + MARK),
-    "root swapped back": (f"{FILL}; {SWAP_ROOT}", "", SWAP_ROOT, SWAP_ROOT + MARK),
-    "root from after the start": ("", FILL, "", SWAP_ROOT + MARK),
-    "above a root from after the start": ("", FILL, "", SWAP_JOB + MARK),
-    "above the root swapped back": (f"{FILL}; {SWAP_JOB}", "", SWAP_JOB, SWAP_JOB + MARK),
-    "btrfs/subvolume": (f"{SUBVOLUMES}; {FILL}", "", "", SWAP_JOB + MARK),
+    "bound again and marked": (FILL, BIND, "", REBIND + MARK_OUT),
+    "root": (FILL, "", "", SWAP_ROOT + MARK_ROOT),
+    "root swapped back": (f"{FILL}; {SWAP_ROOT}", "", SWAP_ROOT, SWAP_ROOT + MARK_ROOT),
+    "root from after the start": ("", FILL, "", SWAP_ROOT + MARK_ROOT),
+    "above a root from after the start": ("", FILL, "", SWAP_JOB + MARK_JOB),
+    "above the root swapped back": (f"{FILL}; {SWAP_JOB}", "", SWAP_JOB, SWAP_JOB + MARK_JOB),
+    "btrfs/subvolume": (f"{SUBVOLUMES}; {FILL}", "", "", SWAP_JOB + MARK_JOB),
 }  # fmt: skip
 SOUND = {
-    "marked": (FILL, "", "", ":" + MARK),
-    "marked root from after the start": ("", FILL, "", ":" + MARK),
-    "marked bind": (FILL, BIND, "", ":" + MARK),
+    "marked": (FILL, "", "", MARK_ALL),
+    "marked root from after the start": ("", FILL, "", MARK_ALL),
+    "marked bind": (FILL, BIND, "", MARK_ALL),
 }
 ALL = CASES | SOUND
 
