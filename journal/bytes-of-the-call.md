@@ -53,7 +53,7 @@ Only the writer's descriptor is told, so our Python client syncs its files befor
 We first guessed that this script left unwritten blocks, as a full thin volume does. That case can be told from a sound file, and [now is](bugs/unwritten-first-block-sends-zeros.md).
 
 **A store through a map that was writable during a missed call.** If its page was dirty already, it moves no time. Once the writer has gone, the file is the one that the same store before the call would have left.
-So whatever refuses it refuses every missed call, and only a call that waits rules it out (`bytes/missed_call_sends_store_through_older_map.py`). A map that is made [after the call](bugs/missed-call-sends-mapped-bytes.md) does show.
+So whatever refuses it refuses every missed call, and only a call that waits rules it out (`bytes/missed_call_sends_mapped_bytes.py`). A map that is made [after the call](bugs/missed-call-sends-mapped-bytes.md) does show.
 
 ## The first timing
 

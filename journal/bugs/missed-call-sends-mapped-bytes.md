@@ -11,4 +11,4 @@ A sound file that somebody has read now fails a missed call. Refusing all of tmp
 
 **Left.** A store through such a map moves no time, and once its writer has gone the file is the one that the same store before the call would have left. So only that refusal would do, and we chose to keep sending sound files.
 
-**Test.** `bytes/missed_call_sends_later_mapped_bytes.py`. `bytes/missed_call_sends_map_without_access_time.py` is expected to fail.
+**Test.** `bytes/missed_call_sends_mapped_bytes.py`.

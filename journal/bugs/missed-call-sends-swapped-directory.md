@@ -10,4 +10,4 @@
 At first a directory that had gained an entry after its rename still passed, since its times are those of any busy directory. But a rename also changes the parent, so below a root it is now refused if both have changed since the call.
 That fails a sound file whose sender missed the call, if it lies in a busy directory within a busy directory.
 
-**Test.** `bytes/missed_call_sends_swapped_directory.py` and `bytes/new_entry_hides_swapped_directory.py`.
+**Test.** `bytes/missed_call_sends_other_directory.py`.

@@ -15,4 +15,4 @@ A root that is swapped before the call and back after it is the recorded one. So
 
 **Left.** The same swap and return of a directory above the root, or of one that is bound as the root. Its times are those of any busy directory, and no daemon ran to see more. The same rule would refuse it, and with it every missed call under a busy `/tmp` or in a new container. We chose not to.
 
-**Tests.** `bytes/new_entry_hides_swapped_root.py` and `bytes/new_entry_hides_root_swapped_back.py`. `bytes/new_entry_hides_swap_and_back_above_root.py` is expected to fail.
+**Test.** `bytes/missed_call_sends_other_directory.py`.

@@ -11,4 +11,4 @@ The root itself is also covered by [its times and its parent's](new-entry-hides-
 
 **Cost.** A late root in a bind mount fails a sound file, if the first call that names it is missed.
 
-**Tests.** `bytes/root_from_after_start_is_swapped_unseen.py`, and `bytes/new_entry_hides_swap_above_root.py`, which only the record can pass. Without the fix its Btrfs case gave `source_missing`, since the file was young. We did not wait the ten minutes for wrong bytes.
+**Test.** `bytes/missed_call_sends_other_directory.py`. Without the fix its Btrfs case gave `source_missing`, since the file was young. We did not wait the ten minutes for wrong bytes.

@@ -10,4 +10,4 @@
 
 **Cost.** One `stat` for each file that is opened.
 
-**Tests.** `root_remade_before_call_fails_sound_file.py`, and the last case of `bytes/new_entry_hides_swap_above_root.py`.
+**Tests.** `root_remade_before_call_fails_sound_file.py`, and the sound cases of `bytes/missed_call_sends_other_directory.py`.
