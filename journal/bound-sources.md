@@ -1,0 +1,56 @@
+# Answering a call only when its sources are bound
+
+**Kept: a call succeeds only when the chosen log has a sum of each source that it names, or the manifest alone binds the source. No file is dated against its call, and no digest races an answer.**
+
+## The problem
+
+[0.6.0](bytes-of-the-call.md) answered a call within 1.5 s whatever its senders were doing. A sender that had missed it then had to guess, from file times, mounts and clocks, whether a file still had the call's bytes.
+The guess failed both ways. Four scripts completed coflows with later bytes. And with a sender away for 4 s, 157 of 374 sound coflows failed, where 0.5.0 failed none of 382. Every source was also read twice.
+
+A prompt success, no false failure and only the call's bytes cannot all hold while a sender is silent. 0.5.0 gave up the third, and 0.6.0 the second. This gives up the first.
+
+## The rule
+
+While the log has no sum of a source, nobody has had a success, so the file is still the call's. A sender therefore never needs to know whether its call still waits. It takes a file with a writer whenever it gets to it, and a restart or a takeover changes nothing.
+
+`steward/unbound.rs` works out what is unbound from the chosen log alone, and only when an answer depends on it. A caller that gets its verdict first costs nothing: no second read, no message and no entry.
+
+| Option | Why not, or why |
+|---|---|
+| More dating | Three rounds of it had not converged |
+| `await_senders` as the default | It held up admission, so a status or a reroute gave `not_found` beside a dead sender |
+| A held read lease | A paused daemon blocked the producer's `open` for 47 s, and the lease dies with the daemon |
+| Sum whatever has waited a second | In `fleet`, 97% of the bytes are in stages that last longer |
+| 202 for every caller with `until=trouble` | Programs of 0.6.0 take any success as leave to rewrite their files |
+| **Admit at once, and hold only the answer** | Chosen |
+
+## Choices within it
+
+- **The opt-in waits for no sums at all.** We first meant `allow_unbound` only to end the wait for a silent sender. But an open coflow's batches have no `wait_ms`, so they would always have been read twice.
+- **A sender tells a batch's sums together,** since no answer can use some of them. A submission's write waits up to 20 ms for them, so a short stage still takes one.
+- **Receivers stand in for a sender that dies after its last byte.** Nothing else waits for such a sender, so it would never be blamed, and the call would wait for ever. The steward adds up their digests instead.
+- **The steward, too, holds a source to its first sum.** A sender whose sum was taken from its receivers does not know it. A verdict or a batch's saving also compares the receivers' sums with the first.
+- **Each entry says whether its call waited.** An older release answered without sums, and restored keepers may have lost some. A source of either kind with no sum fails, and says why.
+- **A sender asks how old its call is** when its files [may have lost pages](lost-pages.md), and counts back from its question, so a delay only makes it stricter.
+
+For that last, the plan was that a new steward excuses nothing. But a sender that is killed is often the steward as well, and a group's move ends a term with no fault at all. So a later steward goes by the date in the entry.
+We also thought of carrying the call's age in the front's repeat, on steady clocks alone. That fails just when the front is the host that died.
+
+## What it costs
+
+A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host.
+If every logical clock goes back over a restart of all hosts, by about the call's age, a later steward excuses a doubt that it should not. That matters only if a writeback has also failed unseen.
+
+Control bytes on the worst link, simulated, with callers that do not wait for their verdicts. The old simulator never summed a quiet source, so it understates 0.6.0.
+
+| Workload | 0.6.0 | Now |
+|---|---|---|
+| One batch of 960 sources and 48 receivers, at 100 Mbit/s | 0.78% | 0.83% |
+| One batch of 10,000 sources and 4 receivers, at 1 Gbps | 0.30% | 0.41% |
+| `rack`, seed 11 | 0.82% | 0.84% |
+| `rack`, seed 1, in 4 batches a stage, at an MTU of 1,500 | 1.03% | 1.11% |
+| The same in up to 48 batches, with large datagrams | 1.35% | 1.41% |
+
+The last two were over 1% before, as the known issues say of dense open stages.
+
+The protocol gained 1,240 lines and lost 1,570, and the HTTP API gained 230 and lost 80.
