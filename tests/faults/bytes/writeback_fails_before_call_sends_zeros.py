@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail
+# Shows assumption A8
 """A source whose writeback failed before its call is sent as zeros.
 
 It breaks assumption A8 of docs/guarantees.md, on which P1 rests: a source's disk took its writes before the call.

@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from rig import Cluster, finish
+from rig import UNBOUND, Cluster, finish
 
 ACCESS_PERM, ALLOW, PARTS = 0x20000, 1, 4000
 SIZE = 32_000 if "--control" in sys.argv else 4_000
@@ -45,9 +45,9 @@ with Cluster(6) as c:
     ]
     receivers = [{"host": 0}, {"host": 5}] * (PARTS // 2)
     url, status, body = c.submit(
-        2, {"shuffles": [{"senders": senders, "receivers": receivers}]}
+        2, {"shuffles": [{"senders": senders, "receivers": receivers}]}, UNBOUND
     )
-    assert status == 200, body
+    assert status == 202, body
     while c.call(2, "GET", url)[1]["flows_saved"] < 3 * PARTS + 50:
         time.sleep(0.5)
     began = time.monotonic()

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use tagflow_protocol::io::History;
 use tagflow_protocol::request::Code;
-use tagflow_protocol::{Nanos, SECOND};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::footing::{self, Mounts};
 use super::mounts::{self, Mount};
@@ -25,6 +25,8 @@ use crate::clock;
 const LONGEST_WAY: Nanos = 600 * SECOND;
 /// The kernel writes a file out after half a minute, so by this age that has succeeded or failed.
 const WRITTEN_OUT: Nanos = 600 * SECOND;
+/// Time for a read that is under way to be counted.
+const BETWEEN_LOOKS: Nanos = 20 * MILLISECOND;
 /// A longer gap in the looking for late sources is a stop.
 const MOST_UNSOUGHT: Nanos = 3 * SECOND;
 
@@ -131,7 +133,9 @@ impl Inquest {
         };
         let (footing, mut mounts) = (self.history.footing, Mounts::default());
         let newest = (!opened.at_risk.is_empty()).then(|| ago(mounts::least_age()));
-        let is_any_new = newest > self.surely_excused();
+        // A mount from the call's first second is excused only if this opening is from then too.
+        let counted_at = |mounted_at: i64| (mounted_at + SECOND as i64).min(ago(Duration::ZERO));
+        let is_any_new = newest.map(counted_at) > self.surely_excused();
         for pinned in &opened.at_risk {
             if footing.is_none() && !(is_any_new && born_at(pinned) < newest) {
                 continue;
@@ -143,8 +147,8 @@ impl Inquest {
             let mount = pinned.mount.get().copied().flatten();
             mounts.add(pinned, mount);
             let mounted_at = ago(mounts::age(mount));
-            if footing.is_none() && born_at(pinned) < Some(mounted_at) && !self.excuses(mounted_at)
-            {
+            let is_exposed = footing.is_none() && born_at(pinned) < Some(mounted_at);
+            if is_exposed && !self.excuses(counted_at(mounted_at)) {
                 return remounted(pinned);
             }
             pace.pause_if_due().await;
@@ -177,7 +181,7 @@ impl Inquest {
         if until <= deadline {
             return Ok(());
         }
-        let mut was_cached = false;
+        let mut cached_since = None;
         for look in 0.. {
             // The count of reads needs two looks, and one sync then serves all of the coflow's sources.
             if look > 0 {
@@ -185,10 +189,11 @@ impl Inquest {
             }
             let _visit = pace.visit(pinned, || ()).await?;
             let file = pinned.reopen(&opened.roots, Wait::AsNeeded)?;
-            let before = std::mem::replace(&mut was_cached, is_cached(&file, pinned, deadline));
-            if before && was_cached {
+            let now = clock::now();
+            cached_since = is_cached(&file, pinned, deadline).then(|| cached_since.unwrap_or(now));
+            if cached_since.is_some_and(|since| now - since >= BETWEEN_LOOKS) {
                 break;
-            } else if look == 0 || was_cached {
+            } else if look == 0 || cached_since.is_some() {
                 continue;
             }
             let cause = "its sender opened it too long after its call to tell, since its file system \
