@@ -97,7 +97,7 @@ impl Member {
         self.content.replayed_draft = fresh && !brief.again && !restarted && brief.key.is_none();
         self.content.restarted |= restarted;
         self.sources.expect(brief.sums);
-        self.sources.has_gone_back |= brief.has_gone_back == Some(true);
+        self.sources.has_gone_back |= has_gone_back;
         self.sources.ask_ages_again();
         let is_closed = undecided
             && if fresh {
