@@ -234,13 +234,19 @@ fn paused_rack_mates_soon_hold_nothing() {
 
 #[test]
 fn random_loss_does_not_shut_a_racks_link() {
-    let options = Options {
-        loss: 0.1,
-        ..in_racks()
+    let time = |seed| {
+        let options = Options {
+            loss: 0.1,
+            seed,
+            ..in_racks()
+        };
+        times_ms(vec![mesh(0, 8, 0.0, 2_000)], &options).0[0]
     };
-    let (times, _) = on_five_seeds(&[mesh(0, 8, 0.0, 2_000)], &options);
+    let mut times = Vec::from_iter((1..=29).map(time));
+    times.sort_by(f64::total_cmp);
     // With no exchange it takes 2.2 s. One run in five is unlucky in what it loses, and takes 3 to 7 s.
-    let [best, _, median, _, worst] = times[0];
+    // These are the best, the median and the worst of five runs, as a rule.
+    let [best, median, worst] = [4, 14, 24].map(|at| times[at]);
     assert!(
         best < 2_500.0 && median < 3_000.0 && worst < 7_000.0,
         "{times:?}"
