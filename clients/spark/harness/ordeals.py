@@ -383,6 +383,14 @@ def shuffle_is_cleaned(ordeal: Ordeal) -> None:
     require(not outcome.fallbacks, f"it fell back: {outcome.fallbacks[-1:]}")
 
 
+def local_mode_warns_of_nothing(ordeal: Ordeal) -> None:
+    """Its executor starts before its block manager has an ID."""
+    app = ordeal.application(2, {"spark.master": "local[2]"})
+    counted(app.run(("reread", 10_000, 8)), 10_000)
+    said = re.findall(r".*(?:WARN \w*Agent|Exception).*", app.log())
+    require(not said, f"it said {said}")
+
+
 def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> Outcome:
     """Each worker's daemon stores beside Spark, on 240 MB."""
     bed = ordeal.bed
@@ -595,6 +603,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     pack_hangs: 3,
     pack_finds_disk_full: 3,
     shuffle_is_cleaned: 4,
+    local_mode_warns_of_nothing: 2,
     outliving.executors_leave: 4,
     outliving.random_keys_outlive_crash: 4,
     freezes.host_freezes_beside_one_without_daemon: 5,

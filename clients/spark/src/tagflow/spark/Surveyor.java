@@ -33,9 +33,13 @@ final class Surveyor {
     this.settings = settings;
   }
 
-  /** This executor's site, or null while its daemon may be restarting. It takes a fresh probe. */
+  /** This executor's site, from a fresh probe. Null while it starts, or its daemon may restart. */
   Site survey(JsonNode host) {
     var blocks = SparkEnv.get().blockManager();
+    if (blocks.blockManagerId() == null) {
+      // In local mode the executor starts first.
+      return null;
+    }
     Server server = Server.of(blocks.blockManagerId());
     Server service = Server.of(blocks.shuffleServerId());
     try {
