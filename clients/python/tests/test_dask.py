@@ -1,5 +1,6 @@
 """Real Dask, with a worker process on each of three hosts."""
 
+import asyncio
 import errno
 import importlib
 import itertools
@@ -8,6 +9,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from contextlib import contextmanager
 from decimal import Decimal
 
@@ -189,6 +191,31 @@ def test_a_killed_worker_changes_no_row(client, events, phase):
 
     disturbed(client, phase, kill)
     assert len([event for event in events() if "coflow" in event]) >= 2
+
+
+def test_a_barrier_that_waits_for_a_dead_worker_ends_with_its_run(
+    client, events, monkeypatch
+):
+    """Dask tries that worker for 30 s. The barrier's late error would then end the next run too."""
+    scheduler = client.cluster.scheduler
+    plugin, broadcast = scheduler.extensions["shuffle"], scheduler.broadcast
+
+    async def stuck_once(*, msg, **_):
+        scheduler.broadcast = broadcast
+        plugin._restart_shuffle(msg["shuffle_id"], scheduler, stimulus_id="a test")
+        await asyncio.sleep(5)
+        raise RuntimeError("a worker left during the shuffle")
+
+    def slow(frame):
+        time.sleep(0.5)
+        return frame
+
+    monkeypatch.setattr(scheduler, "broadcast", stuck_once)
+    maps = dd.from_pandas(FRAME, 1).map_partitions(slow, meta=FRAME[:0])
+    worker = client.cluster.workers[1].worker_address
+    future = client.compute(maps.shuffle("key", npartitions=3), workers=[worker])
+    pd.testing.assert_frame_equal(future.result(60).sort_index(), FRAME)
+    assert ["coflow" in event for event in events()] == [True, True]
 
 
 def test_no_map_runs_again_for_a_daemon_that_is_away_from_readers(

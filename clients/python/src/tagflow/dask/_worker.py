@@ -238,6 +238,19 @@ class Run(DataFrameShuffleRun):
         return self.run_id
 
     async def barrier(self, run_ids: Sequence[int]) -> int:
+        """It ends with its run. Dask would take a later end for that of the next run's barrier, and fail the query."""
+        passed = asyncio.create_task(self._pass_barrier(run_ids))
+        over = asyncio.create_task(self._closed_event.wait())
+        try:
+            await asyncio.wait([passed, over], return_when=asyncio.FIRST_COMPLETED)
+            if not passed.done():
+                raise Reschedule
+            return passed.result()
+        finally:
+            passed.cancel()
+            over.cancel()
+
+    async def _pass_barrier(self, run_ids: Sequence[int]) -> int:
         def finish() -> None:
             if not self._find_writers():
                 with self._or_fall_back():
