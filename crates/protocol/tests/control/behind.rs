@@ -156,6 +156,8 @@ fn no_mix_of_old_disks_cuts_and_declarations_gives_a_second_verdict() {
             await_handovers(&mut cluster);
         }
         let cancelled = ask(&mut cluster, 5, &ids, Call::Cancel);
+        // Declarations can cost a quorum, which only a settled verdict outlasts.
+        cluster.sleep(SECOND);
         let witnessed = cluster.hosts[&0].progress();
         let (mut snapshot, mut destroyed) = (rng.usize(..snapshots.len()), Vec::new());
         for host in 0..3 {

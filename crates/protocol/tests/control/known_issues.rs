@@ -5,48 +5,11 @@ use tagflow_protocol::control::membership::{Change, Groups};
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Call, Code, Verdict};
 
-use crate::behind::declare;
 use crate::cluster::*;
 use crate::membership::change_list;
 use crate::moves::{admit, ask, isolate};
 use crate::proof::{complete, drop_tombstones, forgetful};
 use crate::reroutes::flows_received;
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn survivors_of_a_lost_quorum_give_no_verdict_that_it_overruled() {
-    let mut cluster = Cluster::new(3);
-    let ids = admit(&mut cluster, 0);
-    cluster.sleep(SECOND);
-    isolate(&mut cluster, &[0]);
-    ask(&mut cluster, 0, &ids, Call::Cancel);
-    ask(&mut cluster, 1, &ids, Call::Seal);
-    let verdicts = ask(&mut cluster, 1, &ids, Call::Wait);
-    (1..3).for_each(|host| cluster.kill(host));
-    cluster.on(0, |host, now| host.handle_restore_accepted(now));
-    assert!(declare(&mut cluster, 0, &[1, 2]));
-    for (answer, verdict) in ask(&mut cluster, 0, &ids, Call::Status)
-        .into_iter()
-        .zip(verdicts)
-    {
-        assert!(answer.is_err() || answer == verdict, "a known issue");
-    }
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_coflow_that_only_a_wiped_quorum_had_is_not_denied() {
-    let mut cluster = Cluster::new(3);
-    cluster.kill(2);
-    let ids = admit(&mut cluster, 0);
-    (0..2).for_each(|host| cluster.replace(host));
-    cluster.boot(2);
-    cluster.on(2, |host, now| host.handle_restore_accepted(now));
-    assert!(
-        !ask(&mut cluster, 2, &ids, Call::Status).contains(&Err(Code::NotFound)),
-        "a known issue"
-    );
-}
 
 #[test]
 #[should_panic(expected = "a known issue")]

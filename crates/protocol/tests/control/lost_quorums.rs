@@ -7,9 +7,18 @@ use crate::behind::declare;
 use crate::cluster::*;
 use crate::membership::await_handovers;
 use crate::moves::{admit, ask, isolate};
+use crate::restored::issue;
 
 pub fn accept(cluster: &mut Cluster, host: HostId) {
     cluster.on(host, |host, now| host.handle_restore_accepted(now));
+}
+
+#[track_caller]
+fn assert_admits_issued_ids(cluster: &mut Cluster, at: HostId) {
+    for _ in 0..8 {
+        let id = issue(cluster, at);
+        cluster.ok(at, id, open());
+    }
 }
 
 #[test]
@@ -160,7 +169,7 @@ fn survivors_of_a_lost_quorum_give_the_verdicts_that_they_know_and_no_others() {
                 .iter()
                 .all(Result::is_ok)
         );
-        admit(&mut cluster, 0);
+        assert_admits_issued_ids(&mut cluster, 0);
     }
 }
 
@@ -204,7 +213,7 @@ fn one_acceptance_brings_back_backups_from_any_point_of_the_founding() {
             cluster.sleep(30 * SECOND);
             let left = cluster.total(|it| it.handovers_left);
             assert_eq!(left, 0, "{restored} of {size}, step {step}");
-            admit(&mut cluster, 0);
+            assert_admits_issued_ids(&mut cluster, 0);
         }
     }
 }

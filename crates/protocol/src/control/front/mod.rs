@@ -213,7 +213,7 @@ impl Control {
         };
         if let (Op::Release, Response::Error(error)) = (&call.op, &response)
             && call.caller.operator
-            && matches!(error.code, Code::NotFound | Code::Expired)
+            && matches!(error.code, Code::NotFound | Code::Expired | Code::Conflict)
         {
             self.members.release_unknown(&mut self.cx, net, call.id);
         }

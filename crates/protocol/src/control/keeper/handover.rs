@@ -171,6 +171,7 @@ impl Keeper {
             holdings,
             bonds,
             remembered: self.remembered_since_loss(group),
+            lost_ms: tenure.stored.lost_ms,
             // With a copy it has taken no more pieces, whoever has answered since.
             is_partial: tenure.stored.is_partial || self.estate(cx, group) == Some(Estate::Partial),
             mark: Mark::default(),
@@ -254,6 +255,7 @@ impl Keeper {
         let inventory = Inventory {
             registers,
             is_partial: tenure.stored.is_partial,
+            lost_ms: tenure.stored.lost_ms,
             mark: Mark::default(),
             root: root_copy(cx, group),
         };
@@ -316,6 +318,10 @@ impl Keeper {
             return false;
         }
         self.archive.raise_mark(cx, inventory.mark);
+        if self.raise_loss_date(cx, group, inventory.lost_ms) {
+            // The voters that are gone may have admitted those without this one.
+            self.boot.forget_issued(|id| cx.group_of(id) == group);
+        }
         let carried = BTreeMap::from_iter(inventory.registers.iter().map(|it| (it.id, it)));
         for id in self.copies.ids_of(group) {
             let Some((copy, carried)) = self.copies.get_mut(id).zip(carried.get(&id)) else {

@@ -33,6 +33,9 @@ pub struct StoredTenure {
     /// The boot that found a [loss](super::loss), until the keeper has caught up in the group.
     #[n(5)]
     pub loss: Option<u32>,
+    /// When the group last [lost a quorum](super::loss). It passes to every later voter.
+    #[n(6)]
+    pub lost_ms: Option<u64>,
 }
 
 /// A host has one for each group that it votes in, has voted in, or has been asked to take.
@@ -42,6 +45,8 @@ pub struct Tenure {
     pub recall: Recall,
     /// It remembers its votes on `next`, of which there is a trace.
     pub knows_next: bool,
+    /// It has itself found a lost quorum, and dated that.
+    pub has_dated_loss: bool,
     /// The hosts whose requests the seal has refused. They are told of the next generation.
     pub turned_away: BTreeSet<HostId>,
     pub fetch: Option<Fetch>,
@@ -64,6 +69,7 @@ impl Tenure {
             is_voter,
             recall: Recall::default(),
             knows_next: false,
+            has_dated_loss: false,
             turned_away: BTreeSet::new(),
             fetch: None,
             mover_heard_at: None,
@@ -181,6 +187,7 @@ impl Keeper {
             has_copy: false,
             is_partial: false,
             loss: old.as_ref().and_then(|it| it.stored.loss),
+            lost_ms: old.as_ref().and_then(|it| it.stored.lost_ms),
             next: Slot::default(),
         };
         let tenure = Tenure::new(cx, stored);

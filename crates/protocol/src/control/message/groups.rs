@@ -115,6 +115,9 @@ pub struct GroupAnswer {
     /// As of when it began to send them. 0.5.0 neither says nor heeds it.
     #[n(3)]
     pub gap: Option<Gap>,
+    /// When the group last lost a quorum.
+    #[n(4)]
+    pub lost_ms: Option<u64>,
 }
 
 /// To the old and new voters of a group, about the move that ends the generation which comes with it.
@@ -171,6 +174,9 @@ pub struct Inventory {
     /// It may lack what a silent host kept before the upgrade, so the next generation must inherit too.
     #[n(3)]
     pub is_partial: bool,
+    /// When the group last lost a quorum.
+    #[n(4)]
+    pub lost_ms: Option<u64>,
 }
 
 /// An unreleased register of a copy.
@@ -235,11 +241,14 @@ pub struct Sealed {
     /// As in [`Inventory::is_partial`].
     #[n(8)]
     pub is_partial: bool,
-    /// Set if its disk was empty or has gone back: the undecided coflows that it has caught up on since.
+    /// Set if its disk was empty or has gone back: the unsettled coflows that it has caught up on since.
     #[n(9)]
     pub remembered: Option<BTreeSet<CoflowId>>,
     #[n(10)]
     pub bonds: Option<Bonds>,
+    /// When the group last lost a quorum.
+    #[n(11)]
+    pub lost_ms: Option<u64>,
 }
 
 /// Follows all that a host of the last list has of the groups that were claimed.

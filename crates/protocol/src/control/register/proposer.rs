@@ -152,6 +152,10 @@ impl<V> Proposer<V> {
         self.spent |= self.promises(|p| p.blank && p.empty) >= self.keepers.quorum();
     }
 
+    pub fn has_promised(&self, host: HostId) -> bool {
+        self.vote(host).is_some_and(|vote| vote.promised.is_some())
+    }
+
     /// Whether the keeper has promised since the last news.
     pub fn is_informed(&self, host: HostId) -> bool {
         (self.vote(host)).is_some_and(|vote| vote.promised.is_some_and(|it| it.informed))

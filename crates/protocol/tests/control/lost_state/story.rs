@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagflow_protocol::control::membership::{Change, GroupId, Groups};
-use tagflow_protocol::request::{Call, Caller, Code, Response, Verdict};
+use tagflow_protocol::request::{Call, Caller, Code, Error, Response, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, SECOND, Ticket};
 
 use crate::behind::declare;
@@ -336,20 +336,32 @@ impl<'a> Play<'a> {
         answers
     }
 
-    /// Whether a host admits an ID that is new.
-    fn admits(&mut self, at: HostId, id: CoflowId) -> bool {
-        ask(&mut self.c, at, &[id], open()) == [Ok(None)]
+    /// The error, if a host does not admit a new ID.
+    fn refusal(&mut self, at: HostId, is_issued: bool) -> Option<Error> {
+        let id = self.c.id();
+        let issued = is_issued.then(|| self.c.call(at, id.as_issued(), Call::Issue));
+        let response = match issued {
+            Some(Response::Issued(id)) => self.c.call(at, id, open()),
+            Some(other) => other,
+            None => self.c.call(at, id, open()),
+        };
+        match response {
+            Response::Error(error) => Some(error),
+            _ => None,
+        }
     }
 
     fn judge_end(&mut self) {
         let live = Vec::from_iter(self.c.hosts.keys().copied());
-        for &host in &live {
-            let id = self.c.id().as_issued();
-            let is_admitted = match self.c.call(host, id, Call::Issue) {
-                Response::Issued(id) => self.admits(host, id),
-                _ => false,
-            };
-            (self.ending).expect(is_admitted, "issued ID refused", || format!("at {host}"));
+        // A worker leaves a branch that a restore has given up at its next handshake, and this network has none.
+        let restored_ms = |host: &HostId| self.c.hosts[host].progress().map(|it| it.restored_ms);
+        let latest = live.iter().map(restored_ms).max();
+        let is_current =
+            |host: &HostId| Some(restored_ms(host)) == latest || !self.workers.contains(host);
+        for host in Vec::from_iter(live.iter().copied().filter(is_current)) {
+            let refusal = self.refusal(host, true);
+            let instance = || format!("at {host}: {refusal:?}");
+            (self.ending).expect(refusal.is_none(), "issued ID refused", instance);
         }
         let (at, c) = (self.workers[0], &mut self.c);
         c.copies.retain(|host| c.hosts[host].is_copy());
@@ -373,8 +385,7 @@ impl<'a> Play<'a> {
             *self.ending.costs.entry(cost).or_default() += 1;
             self.judge_reads(coflow, answer.is_ok());
         }
-        let id = self.c.id();
-        if !self.admits(at, id) {
+        if self.refusal(at, false).is_some() {
             self.ending.costs.insert("refuse own IDs", 1);
             (self.ending).expect(!is_within_table, "own ID refused", String::new);
         }
