@@ -24,5 +24,5 @@ for gives_up in False, True:
         else:
             disk.mount()
         assert until(lambda: c.info(0).get("epoch"), 60) and c.settled()
-        assert c.check(0, *c.save(0, 0, 1_000)) == "ok"
+        assert c.check(0, *c.save(0, 0, 1_000, issued=gives_up)) == "ok"
 finish(epochs == [0, 0], f"without their disks the founders were at epochs {epochs}")

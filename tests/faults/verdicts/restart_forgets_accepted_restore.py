@@ -56,7 +56,7 @@ with Site(3) as c, ThreadPoolExecutor(12) as pool:
     c.must(0, "token", "revoke", token)
     new = c.join(101, 0, transient="--stable" not in sys.argv)
     moved()
-    saved = [c.save(0, new, 10_000) for _ in range(12)]
+    saved = [c.save(0, new, 10_000, issued=True) for _ in range(12)]
 
     c.start(100)
     time.sleep(8)

@@ -18,7 +18,7 @@ with Cluster(1) as c:
     more = []
     if "--control" not in sys.argv:
         c.start_on("copy"), c.restore()
-        more = [c.save(0, 0, 100_000) for _ in range(4)]
+        more = [c.save(0, 0, 100_000, issued=True) for _ in range(4)]
         c.stop(0)
     disks = ["a", "copy"] if "--after" in sys.argv else ["copy", "a"]
     c.start_on(*disks)
