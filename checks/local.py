@@ -20,7 +20,6 @@ TOKEN = "of-the-rationed-tenant"
 
 def probe(args: argparse.Namespace, faults: Faults, root: str) -> None:
     cluster, client = faults.cluster, faults.client
-    keepers.last_witness(faults, root)
     for victim in (0, 1):
         restart = partial(cluster, "restart", victim)
         probes.resume(restart, client, root, victim, args.link_gbps)
@@ -75,6 +74,9 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> N
         if args.hosts >= 4 and args.host_timeout < args.seconds and not args.only:
             probes.dead_receiver(cluster, client, str(root))
             await_empty_hosts(client)
+        # It costs a quorum, after which clients' own IDs are refused.
+        if not args.only:
+            keepers.last_witness(faults, str(root))
         faults.note_exits()
     finally:
         with args.record.with_suffix(".log").open("w") as log:

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A removed directory vouches for a restored disk that is mounted late, so one ID gets two verdicts."""
+"""A removed directory must not vouch for a restored disk that is mounted late, or a later coflow is denied."""
 
 import runpy
 import sys

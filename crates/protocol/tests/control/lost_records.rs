@@ -48,6 +48,13 @@ fn survivors_of_a_lost_quorum_give_no_verdict_that_it_overruled() {
     accept(&mut cluster, 0);
     assert!(declare(&mut cluster, 0, &[1, 2]));
     assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), [CONFLICT; 8]);
+    for id in [ids[0], ids[0]] {
+        let status = cluster.ok(0, id, Call::Release);
+        assert_eq!((status.released, status.verdict), (true, None));
+        for call in [Call::Status, Call::Wait, Call::Cancel, open()] {
+            assert_eq!(cluster.refusal(0, id, call).code, Code::Released);
+        }
+    }
 }
 
 #[test]

@@ -25,6 +25,8 @@ impl Record {
         }
         permit_owner(caller, &self.tenant, &self.key)?;
         match op {
+            Op::Release | Op::Renew => Ok(()),
+            _ if self.released && self.is_restored.is_some() => Err(released()),
             Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
                 Error::new(Code::Conflict, "this ID is in use with another manifest"),
             ),
