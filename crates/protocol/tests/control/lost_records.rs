@@ -252,3 +252,16 @@ fn a_power_cut_after_any_number_of_single_losses_costs_nothing() {
         admit(&mut cluster, 0);
     }
 }
+
+/// An operator who saw no handovers left would go on to replace the next disk.
+#[test]
+fn a_keeper_has_handovers_left_for_as_long_as_it_counts_towards_a_lost_quorum() {
+    let mut cluster = Cluster::new(6);
+    power_cut(&mut cluster, 4);
+    cluster.copies = vec![4];
+    cluster.boot(4);
+    cluster.sleep(200 * SECOND);
+    assert!(cluster.hosts[&4].stats().handovers_left > 0);
+    cluster.boot(5);
+    await_handovers(&mut cluster);
+}

@@ -190,7 +190,8 @@ impl Keeper {
     /// it has recalled must be synced too, since an operator may next wipe the mates that it came from.
     pub fn repairs(&self, cx: &Context) -> usize {
         self.usage.total.unsure
-            + self.recalls_left(cx)
+            + self.recalls_left(cx).max(self.groups_with_loss())
+            + usize::from(cx.is_copy)
             + usize::from(!self.settings_synced() || self.synced_token < self.recalled_token)
     }
 
