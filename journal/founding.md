@@ -70,3 +70,21 @@ Three hosts that are not among the root's first voters call those twice a second
 
 What is left is a quorum of the first voters that are reinstalled within that hour, while no caller reaches them for the first 1.2 s. Their files, their disks, their clocks and all that they receive are then those of a first start,
 and a first start must found the cluster. A block image of `init --in-place` from before the first start founds it again within that hour too, and does not listen first.
+
+## Founding is used once
+
+The daemon used to empty the file only when the chain got a second epoch, since to found again before that gives the same chain. But it does not give the same votes. Two founders of three that were wiped within the hour, and did not hear the third,
+passed for new and gave a second verdict. The chart had the same hole, by a deadline of an hour after `helm install`.
+
+| Option | |
+|---|---|
+| Empty the file before the first sync | A crash in between leaves a new host with neither a chain nor the right to make one |
+| Each founding starts a new era, in which older IDs are refused | It broke four tests of ordinary founding and clocks, and left the second verdict |
+| **Empty it when the first sync is reported** | Chosen. No vote leaves before a sync. What is left is a disk that is wiped between that sync and the emptying, which starts at once |
+
+The chart founds only on `may-found`, which it then deletes. That replaces its deadline, and `init --unless-at`, which inferred from closed ports that no cluster ran, and needed ICMP to pass.
+
+The hour, the listening for calls and the time of change were to go too. They stay, because emptying the file does nothing for its copies, and a tool that installs a machine again brings one. Without them
+`kept_founder_files_found_again.py` and `image_of_init_founds_again_with_no_cut.py` have nothing to pass by. A kept copy that no call reaches is an assumption of the guarantees.
+
+**Cost in availability.** A lone host that is wiped in its first hour now waits, as it did later. So does a cluster whose disks are all wiped. An install by Helm takes one more command. About 15 lines of the product were added, and 70 deleted.

@@ -12,4 +12,4 @@
 
 **Tests.** `first_pod_founds_beside_stopped_pods.py`.
 
-**Left.** The hour itself, as for `founder` files, and tools that render every update as an install.
+**Left.** The hour itself, and tools that render every update as an install. The deadline has since gone: [founding is used once](../founding.md#founding-is-used-once).

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A first pod that has lost its volume should found no second cluster, even just after `helm install`."""
+"""A first pod that has lost its volume founds no second cluster, even just after `helm install`."""
 
 import os
 import sys

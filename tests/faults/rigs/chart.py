@@ -50,6 +50,7 @@ class Chart(Field):
         values["link"] = {"gbps": 1, "realtime": False}
         write("/run/values", json.dumps(values))
         self.render()
+        write(self.state(FIRST) + "/may-found", "")
 
     def render(self, *options):
         line = [

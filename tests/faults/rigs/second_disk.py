@@ -69,7 +69,7 @@ def mount_all_late(count):
     control, hosts = "--control" in sys.argv, range(count)
     with SecondDisk(count) as c:
         old = c.found_on_a()
-        c.token()  # Any change of the membership ends the founders' hour.
+        c.token()
         assert c.settled()
         assert until(
             lambda: not any(os.path.getsize(c.home(it) + "/founder") for it in hosts),

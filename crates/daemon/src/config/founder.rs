@@ -1,8 +1,8 @@
 //! The file by which `init` lets a host found its cluster. An empty disk alone never does.
 //!
-//! While the chain is at its first epoch, to found it again gives the same chain. After that it would
-//! give a second cluster with the same hosts, so the daemon then empties the file. It cannot empty a
-//! copy or a machine's image, so **the file is good only for [`LIFE_OF_COPY`], in which a cluster that has grown calls its founders**.
+//! **The file is used once:** the daemon empties it after its first sync, so a host that is wiped later knows
+//! that it has lost state. It cannot empty a copy or a machine's image. So a file is also good only for
+//! [`LIFE_OF_COPY`], in which a cluster that has grown calls its founders.
 //! `journal/founding.md` says why no more can be done.
 
 use std::fs::File;

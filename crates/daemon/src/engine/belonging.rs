@@ -106,9 +106,6 @@ impl Node {
             let view = &mut *self.environment.view.write().unwrap();
             (view.is_accepting, view.may_give_up) = words;
         }
-        if chain.epoch() > 1 && self.belonging.grant.take().is_some() {
-            self.stop_founding();
-        }
         if chain.seat(host).is_some() && !chain.is_peer(host) {
             self.depart(has_left(host).message);
         }
@@ -136,8 +133,12 @@ impl Node {
         }
     }
 
-    /// It has its own thread, since the file's disk may hang.
-    fn stop_founding(&self) {
+    /// Call it when records have been synced. The chain is the first of them, so the `founder` file has done its
+    /// work. It is emptied by another thread, since its disk may hang.
+    pub fn stop_founding(&mut self) {
+        if self.plane.chain().epoch() == 0 || self.belonging.grant.take().is_none() {
+            return;
+        }
         let environment = self.environment.clone();
         let key_file = environment.config().key_file.clone();
         let revoke = move || {

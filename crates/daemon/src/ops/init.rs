@@ -16,8 +16,6 @@ use crate::config::{
 
 /// What the new hosts have in common.
 pub struct Plan {
-    /// Seeds at which no cluster may be running.
-    pub unless_at: Vec<String>,
     pub roots: Vec<PathBuf>,
     pub gbps: f64,
     pub mtu: u32,
@@ -48,10 +46,6 @@ pub fn init(
         list.is_some() && was_removed(host)
     });
     let (wanted, mut racks) = parsed.with_context(|| addresses.display().to_string())?;
-    super::vacancy::check(
-        &plan.unless_at,
-        &Vec::from_iter(wanted.iter().map(|it| it.1)),
-    )?;
     let unchanged = known
         .iter()
         .filter(|entry| wanted.iter().all(|line| line.0 != entry.host));
@@ -273,7 +267,6 @@ mod tests {
 
     fn run(dir: &Path, text: &str) -> Result<Vec<HostId>, String> {
         let plan = Plan {
-            unless_at: Vec::new(),
             roots: vec![dir.into()],
             gbps: 1.0,
             mtu: 1_500,

@@ -5,7 +5,6 @@ mod inherit;
 pub mod init;
 pub mod rekey;
 pub(crate) mod survey;
-mod vacancy;
 
 /// Names hosts that are in ascending order, as in "hosts 3, 40-79".
 pub fn host_ranges(hosts: &[tagflow_protocol::HostId]) -> String {

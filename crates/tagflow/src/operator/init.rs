@@ -29,9 +29,6 @@ pub struct Args {
     /// Keep each host's data and socket in its directory, to run it from there without installing
     #[arg(long)]
     in_place: bool,
-    /// Write nothing unless every other address of this name shows that no daemon runs there
-    #[arg(long, value_name = "SEED")]
-    unless_at: Vec<String>,
     /// Only so that a script for 0.4.0 is told what to do.
     #[arg(long, alias = "replace-rack", hide = true)]
     replace: Option<String>,
@@ -46,7 +43,6 @@ pub fn run(args: Args) -> Result<()> {
         gbps,
         mtu,
         in_place,
-        unless_at,
         replace,
     } = args;
     anyhow::ensure!(
@@ -62,7 +58,6 @@ pub fn run(args: Args) -> Result<()> {
         &addresses,
         &dir,
         &Plan {
-            unless_at,
             roots,
             gbps,
             mtu,
