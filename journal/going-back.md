@@ -35,6 +35,14 @@ The handshake first grew by 24 bytes, which took the idle traffic to dead hosts 
 Until that record is chosen, restored hosts take word of a move only from a voter. A transient host may have outlasted every host that had the moved records.
 The cost is that hosts on the old branch do not follow by themselves. To let them would need an epoch that goes back in a running daemon.
 
+## Stored plainly
+
+Format 5 has a change of its own for a restore, and a list of them in the snapshot. Entries never change, so the chain still takes an older entry's token for a restore when it applies it. So it does with a snapshot's tokens, and with an acceptance that the root had yet to record.
+Dates and epochs stay as they were, so witness files and handshakes still compare. The token used to count against the limit of 256. Hosts that apply one entry under different releases can thus differ in which revoked token they have dropped, which admits nobody either way.
+
+The witness had a *tripwire*: a file that 0.5.0 happened to delete, to show that it had run since and might have restored a backup without recording that. No release goes back now, so there was nothing to store, and the witness always counts.
+To ignore older witness files once would have missed a snapshot that is put back just before the upgrade. The cost falls on a cluster that went back from 0.6.0 to 0.5.0 and was restored there: its hosts can wait at the upgrade, and ask for `restore accept`.
+
 ## What is left
 
 Let every voter of an old generation be put back as a whole machine, and let no datagram of the later voters reach them. Each then has the same bits and gets the same datagrams as after a power cut at the time of the images.

@@ -74,7 +74,7 @@ def test_a_hold_outlasts_a_restart_and_ends_with_its_read_or_process(
     assert list(reads[0]) == [DATA] * 2
     del reads[1]
     until(lambda: not held(cluster) & set(coflows))
-    until(lambda: {*os.listdir(cluster.run("socket", 1) + ".holds")} <= {"tripwire"})
+    until(lambda: not os.listdir(cluster.run("socket", 1) + ".holds"))
 
 
 def test_only_its_owner_holds_a_lease(cluster: Cluster) -> None:

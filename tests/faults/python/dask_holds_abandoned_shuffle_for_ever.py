@@ -41,7 +41,7 @@ with Cluster(3) as c:
 
     def holds():
         found = os.walk(c.home(0) + "/api.sock.holds")
-        return sum(len({*it[2]} - {"tripwire"}) for it in found)
+        return sum(len(it[2]) for it in found)
 
     with Dask(c, [0]) as d:
         d.start(0, "second")

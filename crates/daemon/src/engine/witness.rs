@@ -3,35 +3,27 @@
 //!
 //! **The file never names a move that the store has yet to sync,** or a power cut would pass for a restore.
 
-use std::fs::DirBuilder;
-use std::io::ErrorKind;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tagflow_protocol::control::Plane;
 use tagflow_protocol::control::membership::Progress;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos};
-use tagflow_store::{Store, lacks_tripwire};
+use tagflow_store::Store;
 
 use super::belonging::spawn;
 use crate::config::{Config, files, state_directories};
 
 const NAME: &str = "witness";
-/// An empty file among the holds on leases. A start of 0.5.0 removes it, as it does any that is no hold.
-pub const TRIPWIRE: &str = "tripwire";
 const LOOK_PERIOD: Nanos = 100 * MILLISECOND;
 
 pub struct Witness {
     host: HostId,
     /// A thread that writes them has a clone.
     paths: Arc<[PathBuf]>,
-    holds: PathBuf,
-    states: Vec<PathBuf>,
     /// What the files said at the start.
     pub found: Option<Progress>,
-    /// The host has run 0.5.0 since, which votes without asking them, and records no accepted restore.
-    pub is_outdated: bool,
     /// One was written in its place since the machine booted, so the machine is no clone and has not gone back.
     pub is_of_this_boot: bool,
     written: Option<Progress>,
@@ -56,17 +48,7 @@ impl Witness {
         let read = |path: &PathBuf| parse(&place(path, host), &std::fs::read_to_string(path).ok()?);
         let all = Vec::from_iter(paths.iter().filter_map(read));
         let later = |a: Progress, b| if a.is_behind(b) { b } else { a };
-        let holds = config.api.socket.with_added_extension("holds");
-        let tripwire = holds.join(TRIPWIRE).symlink_metadata();
-        let is_tripped =
-            holds.is_dir() && tripwire.is_err_and(|it| it.kind() == ErrorKind::NotFound);
-        // A reboot empties the socket's directory, so each state directory has a tripwire too.
-        let lasting = Vec::from_iter(states.iter().filter(|it| it.join(NAME).exists()));
         Self {
-            is_outdated: is_tripped
-                || (!lasting.is_empty() && lasting.iter().all(|it| lacks_tripwire(it))),
-            holds,
-            states,
             found: all.iter().map(|it| it.0).reduce(later),
             is_of_this_boot: all.iter().any(|it| it.1),
             host,
@@ -100,17 +82,8 @@ impl Witness {
         let is_due = |it: &mut (_, u64)| is_idle && store.stats().changes_synced >= it.1;
         if let Some((synced, _)) = self.unsynced.take_if(is_due) {
             self.written = Some(synced);
-            let (paths, holds, host) = (self.paths.clone(), self.holds.clone(), self.host);
-            let states = self.states.clone();
-            spawn(move || {
-                // First, since a file without one does not count.
-                for state in &states {
-                    let _ = std::fs::create_dir_all(state);
-                    tagflow_store::set_tripwire(state);
-                }
-                write(&paths, host, synced);
-                set_tripwire(&holds);
-            });
+            let (paths, host) = (self.paths.clone(), self.host);
+            spawn(move || write(&paths, host, synced));
         }
         let is_done = progress.is_some() && progress == self.written;
         self.look_at = (!is_done).then_some(now + LOOK_PERIOD);
@@ -133,18 +106,6 @@ fn write(
         if let Err(error) = files::replace(path, &text, |_| files::PRIVATE) {
             tracing::warn!("a restore of this host's disks may go unnoticed: {error:#}");
         }
-    }
-}
-
-fn set_tripwire(holds: &Path) {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(holds);
-    if let Err(error) = made.and_then(|()| std::fs::File::create_new(holds.join(TRIPWIRE)))
-        && error.kind() != ErrorKind::AlreadyExists
-    {
-        tracing::warn!(
-            ?holds,
-            "a restore of this host's disks may go unnoticed: {error}"
-        );
     }
 }
 

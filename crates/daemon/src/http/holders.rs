@@ -21,7 +21,6 @@ use super::shares::Client;
 use super::threads::{Threads, rationed};
 use crate::Engine;
 use crate::config::{DEFAULT_TENANT, Tenant};
-use crate::engine::TRIPWIRE;
 
 const MOST_FOR_A_TENANT: usize = 4_096;
 /// How often each holder's process is looked for.
@@ -109,7 +108,6 @@ impl Holders {
             let path = entry?.path();
             match serde_json::from_slice(&fs::read(&path)?) {
                 Ok(holder) => self.run(&mut self.running.lock().unwrap(), holder),
-                Err(_) if path.ends_with(TRIPWIRE) => {}
                 // Its write was cut short, so its call was never answered.
                 Err(_) => fs::remove_file(path)?,
             }

@@ -223,8 +223,7 @@ pub async fn make_transient(
     responses((status = 200, description = "Oldest first", body = Vec<TokenInfo>)))]
 pub async fn tokens(State(app): State<App>, _: Operator) -> Json<Vec<TokenInfo>> {
     let chain = app.engine.chain();
-    let for_joining = chain.tokens().iter().filter(|it| !it.records_restore());
-    Json(for_joining.map(describe).collect())
+    Json(chain.tokens().iter().map(describe).collect())
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -130,8 +130,7 @@ pub fn receive(
     datagram: &[u8],
     refused: impl FnOnce(&Proposal) -> Option<Error>,
 ) -> Option<Reception> {
-    let token = chain.token(Header::decode(datagram).ok()?.session);
-    let token = token.filter(|it| !it.records_restore())?;
+    let token = chain.token(Header::decode(datagram).ok()?.session)?;
     let builder = begin(&token.secret, &datagram[..HEADER_BYTES])?;
     let mut state = builder.build_responder().ok()?;
     let knock: Knock = serde_json::from_slice(&read_message(&mut state, datagram)?).ok()?;

@@ -1,6 +1,6 @@
 //! Groups that move while their voters die, forget or are cut off.
 
-use tagflow_protocol::control::membership::{Change, Groups, Proposal};
+use tagflow_protocol::control::membership::{Change, Groups};
 use tagflow_protocol::control::missed_records;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
@@ -247,21 +247,6 @@ fn a_call_that_took_effect_may_be_repeated_after_a_host_that_it_names_has_left()
         }
     }
     cluster.ok(0, unused, open());
-}
-
-#[test]
-fn a_reload_under_the_last_release_removes_no_host() {
-    let mut cluster = Cluster::new(8);
-    cluster.kill(7);
-    isolate(&mut cluster, &[0]);
-    for host in [6, 7] {
-        cluster.start(0, CoflowId([0; 16]), Call::Propose(Proposal::Unlist(host)));
-    }
-    cluster.sleep(10 * SECOND);
-    cluster.network.cuts.clear();
-    cluster.sleep(30 * SECOND);
-    let chain = cluster.hosts[&1].chain();
-    assert!(chain.is_member(6) && chain.is_member(7));
 }
 
 #[test]

@@ -246,25 +246,10 @@ fn deeper_markers(mount: &Mount) -> Vec<String> {
 /// A state directory that cannot be written only leaves the other ways to tell.
 fn remember(state: &Path, markers: &BTreeSet<String>) {
     let kept = BTreeSet::from_iter(names(state).filter(|name| name.starts_with(MOUNT_PREFIX)));
-    for old in kept.difference(markers).filter(|it| **it != tripwire()) {
+    for old in kept.difference(markers) {
         let _ = fs::remove_file(state.join(old));
     }
     add_markers(state, markers);
-}
-
-/// The marker of `/`, which stands for no disk. A start of 0.5.0 removes it from a state directory.
-fn tripwire() -> String {
-    marker("/".as_ref())
-}
-
-/// Leaves a file in a state directory that stays until 0.5.0 starts.
-pub fn set_tripwire(state: &Path) {
-    add_markers(state, &[tripwire()].into());
-}
-
-/// Whether that file is certainly gone.
-pub fn lacks_tripwire(state: &Path) -> bool {
-    matches!(state.join(tripwire()).try_exists(), Ok(false))
 }
 
 /// Creates those of the empty files that a state directory lacks, if it can.

@@ -3,21 +3,18 @@
 //! A chain has branches only if its root has gone back to an earlier state, as after a restore of every
 //! voter. So the root first records that restore, and **a chain that has passed its epoch without it is of
 //! the branch that was given up.**
-//!
-//! The record is a token that has always been expired, because 0.5.0 stores and passes on a token, and
-//! would drop a new field.
 
-use super::state::MAX_TOKENS;
-use super::{Chain, Epoch, Seat, Token, TokenId};
+use minicbor::{Decode, Encode};
 
-/// Starts the secret of such a token. The restore's date follows, and its epoch is the token's expiry.
-const RESTORED: &[u8; 8] = b"restored";
+use super::{Chain, Epoch, Seat, Token};
 
 /// An accepted restore. The default stands for none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Restore {
     /// Later than that of every restore which its host knew of.
+    #[n(0)]
     pub at_ms: u64,
+    #[n(1)]
     pub epoch: Epoch,
 }
 
@@ -60,41 +57,10 @@ impl Progress {
     }
 }
 
-impl Token {
-    /// The root's steward gives it its epoch.
-    pub(in crate::control) fn for_restore(id: TokenId, at_ms: u64, salt: u128) -> Self {
-        let secret = [&RESTORED[..], &at_ms.to_le_bytes(), &salt.to_le_bytes()].concat();
-        Self {
-            id,
-            secret: secret.try_into().expect("it has 32 bytes"),
-            expires_ms: Some(0),
-            admits_voters: false,
-            revoked: false,
-        }
-    }
-
-    pub fn records_restore(&self) -> bool {
-        self.secret.starts_with(RESTORED)
-    }
-
-    /// A steward on 0.5.0 gives it no epoch.
-    pub(in crate::control) fn restore(&self) -> Option<Restore> {
-        let date = self.secret.strip_prefix(RESTORED)?.first_chunk()?;
-        Some(Restore {
-            at_ms: u64::from_le_bytes(*date),
-            epoch: self.expires_ms?,
-        })
-    }
-}
-
 impl Chain {
-    fn restores(&self) -> impl DoubleEndedIterator<Item = Restore> {
-        self.tokens().iter().filter_map(Token::restore)
-    }
-
     fn last_restore_by(&self, epoch: Epoch) -> Restore {
         let is_by = |it: &Restore| (1..=epoch).contains(&it.epoch);
-        self.restores().rfind(is_by).unwrap_or_default()
+        (self.restores.iter().copied().rfind(is_by)).unwrap_or_default()
     }
 
     pub fn branch(&self) -> Branch {
@@ -104,11 +70,16 @@ impl Chain {
         }
     }
 
+    /// The date of the latest restore, or 0.
+    pub fn restored_ms(&self) -> u64 {
+        self.restores.iter().map(|it| it.at_ms).max().unwrap_or(0)
+    }
+
     pub fn progress(&self) -> Progress {
         let voters = self.groups().all().filter_map(|group| self.voters(group));
         Progress {
             cluster: self.cluster(),
-            restored_ms: self.restores().map(|it| it.at_ms).max().unwrap_or(0),
+            restored_ms: self.restored_ms(),
             moves: voters.map(|it| u64::from(it.generation)).sum(),
         }
     }
@@ -141,12 +112,13 @@ impl Chain {
         };
         let has_token = |then: &Token| match self.token(then.id) {
             Some(now) => now.revoked || !then.revoked,
-            None => self.tokens().len() >= MAX_TOKENS && !then.records_restore(),
+            None => self.may_have_revoked(then.id),
         };
         let was_known =
             |(host, now): (_, &Seat)| now.joined > earlier.epoch() || earlier.has_used(host);
         self.cluster() == earlier.cluster()
             && self.epoch() >= earlier.epoch()
+            && self.restores.starts_with(&earlier.restores)
             && self.groups().all().all(has_group)
             && earlier.seats().all(has_seat)
             && self.seats().all(was_known)

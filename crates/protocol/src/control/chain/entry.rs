@@ -170,6 +170,9 @@ pub enum Change {
         #[n(1)]
         hosts: Vec<HostId>,
     },
+    /// An operator has accepted, at this [date](super::Restore::at_ms), that the chain goes on from here.
+    #[n(11)]
+    Restored(#[n(0)] u64),
 }
 
 impl Change {
@@ -185,6 +188,7 @@ impl Change {
             | Self::Destroyed(host) => Some(host),
             Self::Moved { .. }
             | Self::Nominate { .. }
+            | Self::Restored(_)
             | Self::AddToken(_)
             | Self::RevokeToken(_) => None,
         }

@@ -10,6 +10,7 @@
 
 mod branch;
 mod entry;
+pub(super) mod format_4;
 mod group;
 mod list;
 mod nominees;

@@ -32,9 +32,6 @@ pub enum Proposal {
     /// An operator's or a host's own word.
     #[n(2)]
     Change(#[n(0)] Change),
-    /// What a reload under 0.5.0 asks for a host whose line is gone. It is refused.
-    #[n(3)]
-    Unlist(#[n(0)] HostId),
     /// Declares a host destroyed, even if some group has then lost a quorum.
     #[n(4)]
     GiveUp(#[n(0)] HostId),
@@ -78,25 +75,10 @@ impl Chain {
     ) -> Result<Option<Change>, Error> {
         let change = match proposal.clone() {
             Proposal::Confirm => return Ok(None),
-            Proposal::Change(Change::AddToken(token)) if token.records_restore() => {
-                // Every host that was restored asks for it.
-                let is_new =
-                    self.branch().last_restore.epoch <= seen && self.token(token.id).is_none();
-                let expires_ms = Some(self.epoch());
-                return Ok(is_new.then_some(Change::AddToken(Token {
-                    expires_ms,
-                    ..token
-                })));
-            }
             Proposal::Change(change) => change,
             Proposal::GiveUp(host) => {
                 self.check_given_up(&[host], seen)?;
                 return Ok((!self.is_destroyed(host)).then_some(Change::Destroyed(host)));
-            }
-            Proposal::Unlist(host) => {
-                return Err(conflict(format!(
-                    "a reload removes no host. Run `tagflow hosts remove {host}`"
-                )));
             }
             Proposal::Admit {
                 machine,
@@ -162,6 +144,10 @@ impl Chain {
             }
             Change::Moved { group, voters } => self.may_record(*group, voters),
             Change::Nominate { .. } => Ok(false),
+            // Every host that was restored asks for it.
+            &Change::Restored(at_ms) => {
+                Ok(self.branch().last_restore.epoch <= seen && self.restored_ms() < at_ms)
+            }
             Change::AddToken(token) => self.may_add(token),
             &Change::RevokeToken(id) => Ok(!self.known_token(id)?.revoked),
         }
@@ -308,7 +294,7 @@ impl Chain {
 
     fn known_token(&self, id: TokenId) -> Result<&Token, Error> {
         let unknown = || Error::new(Code::NotFound, format!("the cluster has no token {id:08x}"));
-        (self.token(id).filter(|it| !it.records_restore())).ok_or_else(unknown)
+        self.token(id).ok_or_else(unknown)
     }
 
     /// The seat of the host that had this number at epoch `seen`.

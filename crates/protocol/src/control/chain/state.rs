@@ -22,7 +22,7 @@ use rangemap::RangeSet;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::entry::{Change, Entry, Epoch, Machine, PublicKey, Seat, Standing, Tip, Token, TokenId};
-use super::{GroupId, Groups, HostList, Voters};
+use super::{GroupId, Groups, HostList, Restore, Voters, format_4};
 use crate::HostId;
 use crate::control::register::Keepers;
 
@@ -53,6 +53,8 @@ pub struct Chain {
     tokens: Vec<Token>,
     /// The revoked tokens that have made room for others.
     dropped_tokens: DroppedTokens,
+    /// Oldest first.
+    pub(super) restores: Vec<Restore>,
     /// The last host list of an upgraded cluster, until every group has brought in what was kept under it.
     forebears: Option<Arc<HostList>>,
     index: Index,
@@ -61,7 +63,7 @@ pub struct Chain {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct DroppedTokens {
     ids: Arc<Vec<TokenId>>,
-    /// There were too many, or a host on 0.5.0 has passed the chain on.
+    /// There were too many, or a snapshot of format 4 had none.
     lacks_some: bool,
 }
 
@@ -96,9 +98,12 @@ pub struct Snapshot {
     forebears: Option<HostList>,
     #[n(8)]
     nominees: BTreeMap<GroupId, Vec<HostId>>,
-    /// Set once `tokens` is full, if they are all known.
+    /// If they are all known. Format 4 has them only once `tokens` is full.
     #[n(9)]
     dropped_tokens: Option<Vec<TokenId>>,
+    /// [Format 4](format_4) has them among the tokens instead.
+    #[n(10)]
+    restores: Option<Vec<Restore>>,
 }
 
 impl Chain {
@@ -352,25 +357,31 @@ impl Chain {
                 let nominees = Arc::make_mut(&mut self.nominees);
                 nominees.entry(group).or_default().extend(hosts);
             }
-            Change::AddToken(token) => {
-                if self.tokens.len() >= MAX_TOKENS
-                    && let Some(at) = self.tokens.iter().position(|token| token.revoked)
-                {
-                    let (id, dropped) = (self.tokens.remove(at).id, &mut self.dropped_tokens);
-                    dropped.lacks_some |= dropped.ids.len() == MAX_DROPPED_TOKENS;
-                    match dropped.lacks_some {
-                        true => dropped.ids = Arc::default(),
-                        false => Arc::make_mut(&mut dropped.ids).push(id),
-                    }
-                }
-                self.tokens.push(token);
-            }
+            Change::Restored(at_ms) => self.restores.push(Restore { at_ms, epoch }),
+            Change::AddToken(token) => match format_4::restore_in(&token) {
+                Some(restore) => self.restores.push(restore),
+                None => self.add_token(token),
+            },
             Change::RevokeToken(id) => {
                 for token in &mut self.tokens {
                     token.revoked |= token.id == id;
                 }
             }
         }
+    }
+
+    fn add_token(&mut self, token: Token) {
+        if self.tokens.len() >= MAX_TOKENS
+            && let Some(at) = self.tokens.iter().position(|token| token.revoked)
+        {
+            let (id, dropped) = (self.tokens.remove(at).id, &mut self.dropped_tokens);
+            dropped.lacks_some |= dropped.ids.len() == MAX_DROPPED_TOKENS;
+            match dropped.lacks_some {
+                true => dropped.ids = Arc::default(),
+                false => Arc::make_mut(&mut dropped.ids).push(id),
+            }
+        }
+        self.tokens.push(token);
     }
 
     fn seat_host(&mut self, host: HostId, machine: Machine, stable: bool) {
@@ -446,7 +457,6 @@ impl Chain {
 
     pub fn snapshot(&self) -> Snapshot {
         let DroppedTokens { ids, lacks_some } = &self.dropped_tokens;
-        let has_dropped = self.tokens.len() >= MAX_TOKENS && !lacks_some;
         Snapshot {
             cluster: self.cluster,
             tip: self.tip,
@@ -456,7 +466,8 @@ impl Chain {
             groups: self.groups.to_vec(),
             nominees: (*self.nominees).clone(),
             tokens: self.tokens.clone(),
-            dropped_tokens: has_dropped.then(|| ids.to_vec()),
+            dropped_tokens: (!lacks_some).then(|| ids.to_vec()),
+            restores: Some(self.restores.clone()),
             forebears: self.forebears().cloned(),
         }
     }
@@ -509,6 +520,13 @@ impl Chain {
 impl From<Snapshot> for Chain {
     fn from(snapshot: Snapshot) -> Self {
         let seats = snapshot.seats.into_iter();
+        let mut tokens = snapshot.tokens;
+        let may_have_dropped = snapshot.restores.is_some() || tokens.len() >= MAX_TOKENS;
+        let restores = snapshot.restores.unwrap_or_else(|| {
+            let restores = tokens.iter().filter_map(format_4::restore_in).collect();
+            tokens.retain(|it| format_4::restore_in(it).is_none());
+            restores
+        });
         let mut chain = Self {
             cluster: snapshot.cluster,
             tip: snapshot.tip,
@@ -518,11 +536,11 @@ impl From<Snapshot> for Chain {
             groups: Arc::new(snapshot.groups),
             nominees: Arc::new(snapshot.nominees),
             dropped_tokens: DroppedTokens {
-                lacks_some: snapshot.tokens.len() >= MAX_TOKENS
-                    && snapshot.dropped_tokens.is_none(),
+                lacks_some: may_have_dropped && snapshot.dropped_tokens.is_none(),
                 ids: Arc::new(snapshot.dropped_tokens.unwrap_or_default()),
             },
-            tokens: snapshot.tokens,
+            tokens,
+            restores,
             forebears: snapshot.forebears.map(Arc::new),
             index: Index::default(),
         };
@@ -558,4 +576,32 @@ impl Machine {
             rack,
         }
     }
+}
+
+/// The list of tokens is full and has dropped one, so it looks whole once the restore has left it.
+#[test]
+fn a_restore_of_format_4_leaves_the_tokens_and_no_revoked_one_is_forgotten() {
+    let token = |id, secret, expires_ms| Token {
+        id,
+        secret,
+        expires_ms,
+        admits_voters: false,
+        revoked: false,
+    };
+    let secret = [&b"restored"[..], &77_u64.to_le_bytes(), &[0; 16]].concat();
+    let record = token(0, secret.try_into().unwrap(), Some(2));
+    let mut by_entry = Chain::found([(0, Machine::imagined(0, None))]);
+    by_entry.begin(2);
+    let mut old = by_entry.snapshot();
+    by_entry.change(&Change::AddToken(record.clone()));
+    let others = (1..MAX_TOKENS as TokenId).map(|id| token(id, [1; 32], None));
+    old.tokens = [record].into_iter().chain(others).collect();
+    (old.restores, old.dropped_tokens) = (None, Some(vec![999]));
+    let by_snapshot = Chain::from(Chain::from(old).snapshot());
+    for chain in [&by_entry, &by_snapshot] {
+        let (at_ms, epoch) = (77, 2);
+        assert_eq!(chain.branch().last_restore, Restore { at_ms, epoch });
+        assert_eq!(chain.token(0), None);
+    }
+    assert!(by_snapshot.may_have_revoked(999) && !by_snapshot.may_have_revoked(998));
 }

@@ -81,7 +81,8 @@ impl Replica {
             may_lack_roles: cx.lag.roles.is_stored.then_some(true),
             was_wiped: cx.was_wiped().then_some(true),
             snapshot: self.chains.pack(cx.chain()),
-            acceptance: cx.lag.acceptance.clone(),
+            acceptance: cx.lag.acceptance,
+            acceptance_of_format_4: None,
         };
         cx.persist(Key::Chain, Some(codec::encode(&stored)), token);
         for epoch in self.stored + 1..=last {

@@ -333,8 +333,8 @@ impl Membership {
         let is_unchecked = claim.is_some() && !cx.lag.has_heard_root;
         self.is_seated |= claim == Some(&seat.machine) && !is_unchecked;
         let is_voter = cx.votes_in_root();
-        let proposal = if let Some(record) = cx.acceptance() {
-            Proposal::Change(Change::AddToken(record.clone()))
+        let proposal = if let Some(at_ms) = cx.acceptance() {
+            Proposal::Change(Change::Restored(at_ms))
         } else if is_stale || seat.standing == Standing::Evicted {
             let machine = machine.clone();
             Proposal::Change(Change::Update { host, machine })
