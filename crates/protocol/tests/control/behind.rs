@@ -216,3 +216,39 @@ fn founders_may_restart_at_any_point_of_declaring_one_that_never_ran() {
         assert!(declare(&mut cluster, 0, &[2]), "{steps}");
     }
 }
+
+/// The declared hosts are only cut off, and both sides are asked for a verdict.
+pub fn verdicts_agree_beside_declared_hosts_that_run(size: HostId, declared: HostId) -> bool {
+    let mut cluster = Cluster::new(size);
+    let (far, last) = (Vec::from_iter(size - declared..size), size - 1);
+    let ids = admit(&mut cluster, last);
+    let decided = ask(&mut cluster, last, &ids[..4], Call::Cancel);
+    cluster.sleep(SECOND);
+    isolate(&mut cluster, &far);
+    if !declare(&mut cluster, 0, &far) {
+        cluster.on(0, |host, now| host.handle_restore_accepted(now));
+        assert!(declare(&mut cluster, 0, &far));
+    }
+    ask(&mut cluster, last, &ids[4..], Call::Seal);
+    let there = ask(&mut cluster, last, &ids, Call::Status);
+    let here = ask(&mut cluster, 0, &ids, Call::Cancel);
+    let new = issue(&mut cluster, 0);
+    cluster.ok(0, new, open());
+    let own = [ask(&mut cluster, 0, &[new], Call::Cancel), here].concat();
+    ask(&mut cluster, last, &[new], open());
+    ask(&mut cluster, last, &[new], Call::Seal);
+    let theirs = [ask(&mut cluster, last, &[new], Call::Status), there].concat();
+    assert_eq!(own[1..5], decided);
+    let differ = |(a, b)| matches!((a, b), (&Ok(Some(_)), &Ok(Some(_)))) && a != b;
+    !own.iter().zip(&theirs).any(differ)
+}
+
+#[test]
+fn fewer_than_a_quorum_of_declared_hosts_may_run_on_and_change_no_verdict() {
+    for (size, quorum) in [(2, 2), (3, 2), (4, 3), (6, 4), (9, 4)] {
+        for declared in 1..quorum {
+            let agree = verdicts_agree_beside_declared_hosts_that_run(size, declared);
+            assert!(agree, "{declared} of {size}");
+        }
+    }
+}

@@ -25,8 +25,8 @@ pub struct Args {
 enum Command {
     /// Remove hosts for good. For one that runs, `tagflow leave` there also waits for its coflows
     Remove(Hosts),
-    /// Remove hosts that can never run again, so that nothing waits for their votes. If one does
-    /// run again, a verdict can be lost
+    /// Remove hosts that can never run again, so that nothing waits for their votes. A quorum
+    /// of them takes `tagflow restore accept`, and gives other verdicts if it does run again
     Destroyed(Hosts),
     /// Give hosts votes
     Stable(Hosts),

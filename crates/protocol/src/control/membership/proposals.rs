@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{Change, Epoch, GroupId, Proposal};
 use crate::control::context::{Clients, Context};
 use crate::control::message::membership::{Message, Numbered};
-use crate::request::{Code, Error, RequestId, Response};
+use crate::request::{Code, Error, RequestId, Response, SEE_RECOVERY};
 use crate::{HostId, Nanos, earlier};
 
 /// The wait for an answer doubles at most so often.
@@ -180,7 +180,8 @@ fn root_is_down(cx: &Context) -> Error {
     };
     let message = format!(
         "too few of hosts {:?}, which keep the membership, answer. The change may or may not take \
-         effect. {advice}",
+         effect. {advice}. If a quorum of them is lost for good, first run `tagflow restore accept` on one \
+         of those that are left, and repeat this there. {SEE_RECOVERY}",
         voters.hosts
     );
     Error::new(Code::Unavailable, message)

@@ -333,12 +333,13 @@ impl Membership {
         let is_unchecked = claim.is_some() && !cx.lag.has_heard_root;
         self.is_seated |= claim == Some(&seat.machine) && !is_unchecked;
         let is_voter = cx.votes_in_root();
+        let awaits_root = !cx.is_confirmed() || (cx.lag.has_lost_state && !cx.lag.has_heard_root);
         let proposal = if let Some(at_ms) = cx.acceptance() {
             Proposal::Change(Change::Restored(at_ms))
         } else if is_stale || seat.standing == Standing::Evicted {
             let machine = machine.clone();
             Proposal::Change(Change::Update { host, machine })
-        } else if is_unchecked || !cx.is_confirmed() || is_voter && !cx.is_sure_of_root() {
+        } else if is_unchecked || awaits_root || is_voter && !cx.is_sure_of_root() {
             Proposal::Confirm
         } else if seat.retiring && !seat.has_left() && !cx.is_draining() {
             // A drain is on the disk, and ends with it.
