@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail
+# Shows assumption A1
 """The case of restored_machines_heed_calls.py in which no call arrives. journal/going-back.md says why no host can tell."""
 
 import runpy

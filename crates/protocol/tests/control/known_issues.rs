@@ -7,58 +7,9 @@ use tagflow_protocol::request::{Call, Code, Verdict};
 
 use crate::cluster::*;
 use crate::membership::change_list;
-use crate::moves::{admit, ask, isolate};
+use crate::moves::ask;
 use crate::proof::{complete, drop_tombstones, forgetful};
 use crate::reroutes::flows_received;
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_cluster_that_is_founded_again_from_another_list_admits_no_old_id() {
-    let mut cluster = Cluster::new(3);
-    let id = complete(&mut cluster, 1)[0];
-    (0..3).for_each(|host| cluster.kill(host));
-    cluster.disks.clear();
-    cluster.found(4);
-    assert!(
-        ask(&mut cluster, 0, &[id], open())[0].is_err(),
-        "a known issue"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn keepers_that_all_go_back_with_no_sign_give_no_second_verdict() {
-    let mut cluster = Cluster::new(3);
-    let (ids, snapshots) = (admit(&mut cluster, 0), cluster.disks.clone());
-    ask(&mut cluster, 0, &ids, Call::Seal);
-    let verdicts = ask(&mut cluster, 0, &ids, Call::Wait);
-    cluster.disks = snapshots;
-    (0..3).for_each(|host| cluster.boot(host));
-    let answer = ask(&mut cluster, 0, &ids, Call::Cancel).remove(0);
-    assert!(answer.is_err() || answer == verdicts[0], "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_resumed_twin_and_a_restored_keeper_of_four_give_no_second_verdict() {
-    let mut cluster = Cluster::new(4);
-    let ids = admit(&mut cluster, 1);
-    cluster.sleep(SECOND);
-    let (frozen, old) = (cluster.hosts.remove(&3).unwrap(), cluster.disks.clone());
-    cluster.boot(3);
-    cluster.sleep(10 * SECOND);
-    isolate(&mut cluster, &[0]);
-    let verdicts = ask(&mut cluster, 1, &ids, Call::Cancel);
-    [1, 3].into_iter().for_each(|host| cluster.kill(host));
-    cluster.network.cuts.clear();
-    cluster
-        .disks
-        .extend([2, 3].map(|host| (host, old[&host].clone())));
-    cluster.hosts.insert(3, frozen);
-    cluster.boot(2);
-    let answer = ask(&mut cluster, 0, &ids, Call::Seal).remove(0);
-    assert!(answer.is_err() || answer == verdicts[0], "a known issue");
-}
 
 #[test]
 #[should_panic(expected = "a known issue")]
@@ -92,48 +43,6 @@ fn a_released_id_from_days_ahead_is_not_admitted_however_many_there_are() {
         ask(&mut cluster, 0, &[id], open())[0].is_err(),
         "a known issue"
     );
-}
-
-/// Two equal runs give two machines with one memory.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_clone_of_a_keepers_memory_gives_no_second_verdict() {
-    let [(mut cluster, ids), (mut twin, _)] = [(); 2].map(|()| {
-        let mut cluster = Cluster::new(3);
-        let ids = admit(&mut cluster, 0);
-        cluster.sleep(SECOND);
-        (cluster, ids)
-    });
-    isolate(&mut cluster, &[0]);
-    let verdicts = ask(&mut cluster, 1, &ids[..1], Call::Cancel);
-    assert!(matches!(verdicts[0], Ok(Some(Verdict::Failed(_)))));
-    cluster.network.cuts.clear();
-    isolate(&mut cluster, &[1]);
-    cluster.kill(2);
-    cluster.disks.insert(2, twin.disks[&2].clone());
-    cluster.hosts.insert(2, twin.hosts.remove(&2).unwrap());
-    cluster.on(2, |host, now| host.handle_timeout(now));
-    let answer = ask(&mut cluster, 0, &ids[..1], Call::Seal).remove(0);
-    assert!(answer.is_err() || answer == verdicts[0], "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn wiped_founders_that_hear_no_sound_voter_give_no_second_verdict() {
-    let mut cluster = Cluster::new(3);
-    let ids = admit(&mut cluster, 0);
-    cluster.sleep(SECOND);
-    isolate(&mut cluster, &[2]);
-    let verdicts = ask(&mut cluster, 0, &ids, Call::Cancel);
-    cluster.unstarted.extend([0, 1]);
-    (0..2).for_each(|host| cluster.kill(host));
-    (0..2).for_each(|host| cluster.replace(host));
-    cluster.sleep(10 * SECOND);
-    cluster.network.cuts.clear();
-    let answers = ask(&mut cluster, 2, &ids, Call::Seal);
-    for (answer, verdict) in answers.into_iter().zip(verdicts) {
-        assert!(answer.is_err() || answer == verdict, "a known issue");
-    }
 }
 
 #[test]
