@@ -29,9 +29,6 @@ pub struct Args {
     /// Keep each host's data and socket in its directory, to run it from there without installing
     #[arg(long)]
     in_place: bool,
-    /// Only so that a script for 0.4.0 is told what to do.
-    #[arg(long, alias = "replace-rack", hide = true)]
-    replace: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -43,13 +40,7 @@ pub fn run(args: Args) -> Result<()> {
         gbps,
         mtu,
         in_place,
-        replace,
     } = args;
-    anyhow::ensure!(
-        replace.is_none(),
-        "a number is never given to another machine. Run `tagflow hosts remove` for the old host, \
-         and add the new machine as a new host"
-    );
     let roots = roots
         .iter()
         .map(std::path::absolute)
