@@ -5,8 +5,6 @@ A lone founder with no journal misses a disk, which turns out to be empty. Anoth
 """
 
 import shutil
-import time
-from pathlib import Path
 
 from pool import until
 from rig import finish
@@ -18,7 +16,7 @@ for gives_up in False, True:
         [disk], home = c.found_on_a(), c.home(0)
         c.stop(0)
         shutil.rmtree(home + "/a/d")
-        Path(home, "founder").write_text(f"0 {time.time()}")
+        c.let_found()
         disk.detach()
         c.start_with(0, "ab")
         epochs.append(c.info(0)["epoch"])

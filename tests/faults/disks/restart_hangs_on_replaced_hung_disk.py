@@ -26,6 +26,7 @@ with SecondDisk(1) as c:
     h = Device(home + "/h", home + "/h", 64 * MIB)
     try:
         c.stop(0)
+        c.let_found()
         a.detach()
         run("umount", h.point)
         run("mount", "-o", "loop", h.node, h.point)  # So that nothing is cached.

@@ -13,7 +13,7 @@ from rig import Cluster, finish
 with Cluster(1) as c:
     c.boot(lambda _, text: text.replace('dir = "data"', 'dir = "a"'))
     saved = [c.save(0, 0, 100_000)]
-    c.stop(0), c.start_on("b")
+    c.stop(0), c.let_found(), c.start_on("b")
     saved.append(c.save(0, 0, 100_000))
     c.stop(0), c.move("b", "c")
     if "--control" in sys.argv:

@@ -32,6 +32,7 @@ with Cluster(1) as c:
         )
     )
     c.kill(0)
+    c.let_found()
     for disk in "ab":
         for name in os.listdir("%s/%s/tagflow" % (mnt, disk)):
             os.unlink("%s/%s/tagflow/%s" % (mnt, disk, name))

@@ -41,7 +41,7 @@ def answers(is_recorded):
         c.boot(limits(call_timeout_ms=3000, host_timeout_ms=5000))
         c.join(100, 0, transient=True)
         assert moved(c)
-        saved = c.save(0, 1, 10_000)
+        saved = c.save(0, 2, 10_000)
         back_up(c)
         c.must(1, "drain", "--wait")
         c.must(1, "drain", "--cancel")
@@ -58,7 +58,7 @@ def answers(is_recorded):
 
         upgrade(c, also=[] if is_recorded else [1, 2])
         assert rig.BINARY == NEW
-        got = {"settled": moved(c), "read": c.check(1, *saved) == "ok"}
+        got = {"settled": moved(c), "read": c.check(2, *saved) == "ok"}
         got["tokens"] = all(
             c.call(it, "GET", "/v1/tokens")[1] == tokens for it in c.daemons
         )
@@ -72,7 +72,7 @@ def answers(is_recorded):
         for host in STABLE:
             c.start(host)
         c.restore("accept")
-        got["again"] = moved(c) and c.check(1, *saved) == "ok"
+        got["again"] = moved(c) and c.check(2, *saved) == "ok"
         return [name for name, holds in got.items() if not holds]
 
 

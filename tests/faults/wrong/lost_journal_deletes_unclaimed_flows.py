@@ -41,6 +41,7 @@ with Cluster(1) as c:
     if "--control" not in sys.argv:
         for path in glob.glob(c.home(0) + "/data/segment-journal-*"):
             os.remove(path)
+        c.let_found()
     # The first start ends before it has asked anyone.
     run_for(0), run_for(10)
     # A lone host waits for its journal until that is given up. Only then can it find that nobody knows the coflow.

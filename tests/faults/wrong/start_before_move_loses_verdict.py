@@ -47,6 +47,8 @@ with Cluster(1) as c:
         out.write(config.replace('dir = "data"', 'dir = "new"'))
     if "--control" in sys.argv:
         move()
+    elif "--idle" not in sys.argv:
+        c.let_found()
     c.start(0)
     if "--idle" not in sys.argv:
         saved.append(save())

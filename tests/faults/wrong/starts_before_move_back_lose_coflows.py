@@ -66,7 +66,7 @@ for starts in 1, 2:
         stop(), move("a", "b"), relist("a", "b"), c.start(0)
         saved["on b"] = complete()
         add(left_open, 1)
-        stop(), relist("b", "a")
+        stop(), relist("b", "a"), c.let_found()
         if "--control" in sys.argv:
             move("b", "a")
         for start in range(starts):

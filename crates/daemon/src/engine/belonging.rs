@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tagflow_protocol::control::membership::{
     Chain, Change, Epoch, Proposal, Seat, TokenId, has_left,
 };
-use tagflow_protocol::request::{Code, Error, Response};
+use tagflow_protocol::request::{Code, Error, Response, SEE_RECOVERY};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::Mail;
@@ -387,11 +387,13 @@ impl Node {
     pub fn belonging_warnings(&self) -> impl Iterator<Item = String> {
         let view = self.environment.view.read().unwrap().clone();
         let no_answer = || {
-            "this host's disk is empty, and no host of its cluster has answered. Start them, and \
+            format!(
+                "this host's disk is empty, and no host of its cluster has answered. Start them, and \
              if this host was added to the host list, roll that out, and see in `tagflow hosts` \
              that no other machine has had its number. If its list names no host that runs, \
-             replace `host` and `hosts_file` with a `[join]` section, and restart"
-                .into()
+             replace `host` and `hosts_file` with a `[join]` section, and restart. If no host has its \
+             disk, the cluster must be founded again. {SEE_RECOVERY}"
+            )
         };
         let waiting =
             (!self.plane.is_confirmed()).then(|| self.plane.awaited().unwrap_or_else(no_answer));

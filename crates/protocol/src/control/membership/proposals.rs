@@ -208,6 +208,9 @@ pub fn root_advice(cx: &Context) -> Option<String> {
 }
 
 pub fn no_chain() -> Error {
-    let message = "this host has an empty disk, and has yet to hear from its cluster";
+    let message = format!(
+        "this host has an empty disk, and has yet to hear from its cluster. If no host has its disk, the \
+         cluster must be founded again. {SEE_RECOVERY}"
+    );
     Error::new(Code::Unavailable, message).retry_after(200)
 }
