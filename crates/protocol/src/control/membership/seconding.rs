@@ -77,7 +77,7 @@ fn word(cx: &Context, keeper: &Keeper) -> Option<Word> {
     } else if cx.chain().epoch() == 1
         && cx.generation(GroupId::ROOT) == cx.chain().voters(GroupId::ROOT)
         && has_open_office(cx, keeper)
-        && !(has_write || cx.lag.has_lost_state || cx.missing_disk.is_some())
+        && !(has_write || cx.lag.has_lost_state || cx.missing_disk.is_some() || cx.lacks_votes())
     {
         Some(Word::Untouched {
             is_confirmed: cx.is_confirmed(),
