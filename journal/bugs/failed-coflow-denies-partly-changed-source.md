@@ -10,8 +10,18 @@
 
 **Wrong guess.** We had held that nothing on record could prove such bytes, and that each fate would need its receivers' sums. That would have put a digest for almost every flow in the log.
 
-**Cost.** A denial for a changed source takes one more round of questions, or 4 s beside a holder with 0.5.0, which logs them as unknown. A failed coflow's read gives `host_lost` while such a holder is silent.
+**Cost.** A denial for a changed source takes one more round of questions. A read gives `host_lost` while such a holder is silent.
 
-**What no sum can prove.** If another flow of the same source is lost too and its bytes have changed, its term is gone, and a sum with an unknown term fits any bytes. Before the verdict, a saved batch still needs its whole source unchanged.
+**What that left.** If another flow of the same source was lost too and its bytes had changed, its term was gone, and a sum with an unknown term fits any bytes. Before the verdict, a saved batch needed its whole source unchanged, because its sender opened it as for a batch that was still moving.
 
-**Tests.** `failed_coflow_denies_partly_changed_source.py`, `other_receivers_prove_the_unchanged_part_of_a_failed_coflows_source`, `the_other_receiver_proves_only_the_flows_that_are_right` and `an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost`.
+| Where to keep each flow's term | Cost |
+|---|---|
+| In the log | About 20 bytes a flow to each keeper, on the steward's link. With 100 hosts and flows of 100 kB, six keepers would take about 12% of that host's share |
+| Each receiver's sum, with a failure | Helps no open coflow, and no receiver that has also lost a changed flow |
+| On the sender's disk | 17 bytes a flow in its journal, and nothing on the wire |
+
+**Second fix.** The sender keeps the terms that acknowledgements bring, and stores them when the batch is saved, if they make its sum (`source/terms.rs`). A saved batch's source is now opened as after a verdict, so all the proofs apply to it. The other receivers' terms remain for a sender that has lost its own, or lacked an acknowledgement at the saving. About 100 lines.
+
+**What nothing can prove.** A flow of a changed source, once its receiver, its sender and the receiver of a changed part have all lost what they knew. It gives `data_lost` until the source is put right.
+
+**Tests.** `failed_coflow_denies_partly_changed_source.py`, `partly_changed_source_repairs_no_flow.py`, `the_unchanged_part_of_a_saved_batchs_source_repairs_its_flow`, `the_other_receiver_proves_only_the_flows_that_are_right` and `an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost`.

@@ -123,34 +123,57 @@ fn a_receiver_from_before_a_batch_was_saved_gives_it_back() {
 }
 
 #[test]
-fn other_receivers_prove_the_unchanged_part_of_a_failed_coflows_source() {
-    let mishaps: [(fn(&mut World), _); 7] = [
+fn the_unchanged_part_of_a_saved_batchs_source_repairs_its_flow() {
+    let mishaps: [(fn(&mut World), _); 11] = [
         (|_| {}, Ok(())),
         (|w| w.c.kill(STEWARD), Ok(())),
-        (|w| w.c.replace(S), Ok(())),
         (|w| w.c.boot(6), Ok(())),
-        (|w| w.c.kill(6), Err(Code::HostLost)),
-        (|w| w.c.replace(6), Err(Code::DataLost)),
+        // The sender has the flow's term.
+        (|w| w.c.kill(6), Ok(())),
+        (|w| w.c.replace(6), Ok(())),
+        (|w| _ = (w.c.replace(6), w.c.boot(S)), Ok(())),
+        // The other receiver has the rest of the source's sum.
+        (|w| w.c.replace(S), Ok(())),
+        (|w| _ = (w.c.replace(S), w.c.boot(6)), Ok(())),
+        (|w| _ = (w.c.replace(S), w.c.kill(6)), Err(Code::HostLost)),
+        // No disk is left that knows what the flow was.
+        (
+            |w| _ = (w.c.replace(S), w.c.replace(6)),
+            Err(Code::DataLost),
+        ),
         (
             |w| _ = w.c.files.insert(format!("data-{S}"), Some(1)),
             Err(Code::DataLost),
         ),
     ];
     for (case, (mishap, expected)) in mishaps.into_iter().enumerate() {
-        let mut w = after(Independent, &[]);
-        w.c.files.clear();
-        let (number, batch) = (1, shuffle(&[S], &[STAND_IN, 6]));
-        assert!(w.call(Call::Add { number, batch }));
-        w.take(Cancel).unwrap();
-        w.c.last_changed.insert(format!("data-{S}"));
-        mishap(&mut w);
-        w.c.replace(STAND_IN);
-        let answer = match w.c.call(STAND_IN, w.id, locate(1, 0)) {
-            Response::Located(found) => Ok(found.digest),
-            Response::Error(error) => Err(error.code),
-            other => panic!("{other:?}"),
-        };
-        assert_eq!(answer, expected.map(|()| sums_of(0).digest), "{case}");
+        for (is_cancelled, is_moved) in [(true, false), (false, false), (false, true)] {
+            let mut w = after(Independent, &[]);
+            w.c.files.clear();
+            let (number, batch) = (1, shuffle(&[S], &[STAND_IN, 6]));
+            assert!(w.call(Call::Add { number, batch }));
+            let reader = if is_moved { 7 } else { STAND_IN };
+            if is_cancelled {
+                w.take(Cancel).unwrap();
+            } else if is_moved {
+                assert!(w.call(reroute(0, STAND_IN, reader)));
+            }
+            w.c.last_changed.insert(format!("data-{S}"));
+            mishap(&mut w);
+            w.c.replace(STAND_IN);
+            w.c.replace(reader);
+            let mut answer = |host, index| match w.c.call(host, w.id, locate(1, index)) {
+                Response::Located(found) => Ok(found.digest),
+                Response::Error(error) => Err(error.code),
+                other => panic!("{other:?}"),
+            };
+            let context = format!("case {case}, {is_cancelled}, {is_moved}");
+            let expected = expected.map(|()| sums_of(0).digest);
+            assert_eq!(answer(reader, 0), expected, "{context}");
+            if [4, 5].contains(&case) {
+                assert_eq!(answer(6, 1), Err(Code::DataLost), "{context}");
+            }
+        }
     }
 }
 

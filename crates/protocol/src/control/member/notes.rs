@@ -10,14 +10,14 @@ use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
 use crate::io::Footing;
 use crate::sparse::Sparse;
-use crate::{FlowId, Ticket};
+use crate::{Digest, FlowId, Ticket};
 
 const PAGE_NOTES: usize = 4_096;
 
 /// Each is under its source's first flow.
 pub type NotePage = Vec<(FlowId, Note)>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Note {
     #[n(0)]
@@ -27,13 +27,17 @@ pub enum Note {
     /// Another host now sends the source.
     #[n(2)]
     Gone,
+    /// The terms that its flows had when their batch was saved.
+    #[n(3)]
+    Terms(#[n(0)] Vec<Digest>),
 }
 
 /// What the disk had about one source.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Found {
     pub fingerprint: Option<Fingerprint>,
     pub footing: Option<Footing>,
+    pub terms: Option<Box<[Digest]>>,
 }
 
 #[derive(Default)]
@@ -65,6 +69,7 @@ impl Notes {
         self.found.edit(|all| match note {
             Note::Stamp(it) => all.entry(first).or_default().fingerprint = Some(it),
             Note::Footing(it) => all.entry(first).or_default().footing = Some(it),
+            Note::Terms(it) => all.entry(first).or_default().terms = Some(it.into()),
             Note::Gone => _ = all.remove(&first),
         });
     }

@@ -72,10 +72,10 @@ impl Member {
         }
     }
 
-    /// In a failed coflow, only those hosts could show that the sources still have these flows.
+    /// Unless the coflow is complete, only those hosts could show that the sources still have these flows.
     pub fn note_unheard(&mut self, cx: &Context, unheard: Vec<(FlowId, HostId)>) {
-        let has_failed = self.failure().is_some();
-        let Some(denials) = self.denials.as_mut().filter(|_| has_failed) else {
+        let is_complete = self.is_complete();
+        let Some(denials) = self.denials.as_mut().filter(|_| !is_complete) else {
             return;
         };
         for (flow, host) in unheard {

@@ -51,7 +51,7 @@ impl Member {
         terms: Vec<(FlowId, Digest)>,
     ) {
         for (flow, term) in terms {
-            if self.failure().is_some() && self.repairs(flow.batch) {
+            if self.repairs(flow.batch) {
                 self.on_saved_flow_lost(cx, flow, &source_changed(flow, None));
             }
             self.on_answer_for(cx, all, flow, Ok(term));

@@ -26,7 +26,7 @@ const PAUSE_PER_FLOW: Nanos = 4 * MICROSECOND;
 /// Why a sender has not offered a flow: the term that it has now, or why it has none.
 pub type Answer = Result<Digest, Error>;
 
-/// Exists while a decided coflow has flows here that are lost or unproven.
+/// Exists while a decided coflow or a saved batch has flows here that are lost or unproven.
 #[derive(Default)]
 pub struct Terms {
     /// The verdict's terms that a sender has vouched for, or that this host's sum or a source's has shown.
@@ -103,7 +103,7 @@ impl Member {
         answer: Answer,
     ) {
         let is_open = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
-        if self.failure().is_some() && self.repairs(flow.batch) && is_open {
+        if self.repairs(flow.batch) && is_open {
             let terms = self.terms.get_or_insert_default();
             terms.answers.insert(flow, (answer, cx.now()));
         } else if self.is_complete() && is_open {
@@ -143,7 +143,8 @@ impl Member {
     }
 
     pub(super) fn unproved_term(&self, flow: FlowId) -> Option<Digest> {
-        (self.present_term(flow)).filter(|_| self.is_decided() && self.proved_term(flow).is_none())
+        let is_fixed = self.is_decided() || self.is_saved_batch(flow.batch);
+        (self.present_term(flow)).filter(|_| is_fixed && self.proved_term(flow).is_none())
     }
 
     /// It does not answer while it reads a flow for its digest.

@@ -2,6 +2,7 @@
 
 mod opening;
 mod sheaf;
+mod terms;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 
 use self::sheaf::Sheaf;
+use self::terms::Terms;
 use super::shared_files::Look;
 use crate::control::context::{Context, Flows};
 use crate::control::message::ToMember;
@@ -143,6 +145,7 @@ pub struct Source {
     asked: bool,
     /// After the verdict, the terms that receivers know their parts to have had.
     asked_terms: Sparse<BTreeMap<usize, Digest>>,
+    terms: Terms,
     /// An earlier opening may have sent some of it.
     pub again: bool,
 }
@@ -177,6 +180,7 @@ impl Source {
             looked_at: None,
             asked: false,
             asked_terms: Sparse::default(),
+            terms: Terms::default(),
             again: false,
         }
     }
@@ -360,7 +364,7 @@ impl Source {
             };
             let flow = self.key(part).flow;
             let term = content_term(flow, info.lengths[part], info.digests[part]);
-            if self.asked_terms.get(&part) != Some(&term) {
+            if self.asked_terms.get(&part).or(self.saved_term(part)) != Some(&term) {
                 let receiver = self.targets.hosts[part];
                 by_receiver.entry(receiver).or_default().push((flow, term));
                 self.forgo(part);
@@ -380,6 +384,13 @@ impl Source {
 
     pub fn on_delivered(&mut self, part: usize, digest: Option<Digest>) {
         let flow = self.key(part).flow;
+        if let Some((opening, digest)) = self
+            .opening
+            .as_ref()
+            .zip(digest.filter(|_| self.terms.are_kept()))
+        {
+            self.note_term(part, content_term(flow, opening.info.lengths[part], digest));
+        }
         let Some(opening) = &mut self.opening else {
             return;
         };

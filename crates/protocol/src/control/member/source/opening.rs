@@ -137,13 +137,14 @@ impl Source {
         self.terms_of(info).reduce(Digest::plus)
     }
 
-    fn terms_of(&self, info: &SourceInfo) -> impl Iterator<Item = Digest> {
+    pub(super) fn terms_of(&self, info: &SourceInfo) -> impl Iterator<Item = Digest> {
         let parts = info.lengths.iter().zip(&info.digests).enumerate();
         parts.map(|(part, (&length, &digest))| content_term(self.key(part).flow, length, digest))
     }
 
     /// Takes the digests of a second read. Returns what is to be stored of a sheaf's flows.
     pub fn take_digests(&mut self, info: &SourceInfo) -> Vec<(FlowId, Fingerprint)> {
+        self.note_terms(info);
         let mut stamps = Vec::new();
         if self.is_sheaf() {
             for (part, term) in Vec::from_iter(self.terms_of(info).enumerate()) {
@@ -199,6 +200,7 @@ impl Source {
         if opening.precedes_verdict() {
             self.want_all();
             self.check_declared(&opening.info)?;
+            self.note_terms(&opening.info);
             let fingerprint = Fingerprint { content };
             if self.fingerprint.is_none_or(|it| it.content.is_none()) && content.is_some() {
                 // After a restart, the sum is proof against a writer and against a power cut.

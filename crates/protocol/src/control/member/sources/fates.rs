@@ -1,6 +1,6 @@
 //! The sources of an independent coflow's batches, once those are saved or dropped.
 
-use super::{Links, Sources};
+use super::{Links, Note, Phase, Sources};
 use crate::control::context::Context;
 use crate::control::member::source::Fingerprint;
 use crate::{Digest, FlowId};
@@ -15,16 +15,27 @@ impl Sources {
         }
     }
 
+    /// A saved batch's source is opened as if its coflow were complete.
+    pub(super) fn phase_of(&self, first: FlowId) -> Phase {
+        match self.own.sources.get(&first).and_then(|it| it.recorded) {
+            Some(_) => Phase::Complete,
+            None => self.phase,
+        }
+    }
+
     /// The source's batch is saved with this sum, so it is opened again only for a receiver that asks.
     pub fn let_go(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId, sum: Digest) {
         self.stop_checking(first);
         self.forgo_sum(first);
-        self.with(first, |source| {
+        let unstored = self.with(first, |source| {
             source.close(cx, tokens, net);
             source.fingerprint = Some(Fingerprint { content: Some(sum) });
-            source.recorded = Some(sum);
             (source.again, source.looked_at) = (true, None);
+            source.record(sum)
         });
+        if let Some(terms) = unstored.flatten() {
+            self.own.notes.add(first, Note::Terms(terms.into()));
+        }
     }
 
     pub fn remove_batch(&mut self, cx: &mut Context, (net, tokens): Links, batch: u32) {

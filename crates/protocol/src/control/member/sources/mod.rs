@@ -308,8 +308,9 @@ impl Sources {
         self.sum_fragile(cx);
         self.offer_opened(cx, net);
         self.check_shared_if_due(cx, (net, tokens));
-        let (shaken, phase) = (self.own.shaken.take_if(|it| it.1 <= cx.now()), self.phase);
+        let shaken = self.own.shaken.take_if(|it| it.1 <= cx.now());
         for first in shaken.into_iter().flat_map(|shaken| shaken.0) {
+            let phase = self.phase_of(first);
             self.with(first, |source| source.open(cx, tokens, net, phase));
         }
     }

@@ -70,16 +70,15 @@ impl Sources {
 
     /// Offers flows again.
     pub fn resend(&mut self, cx: &mut Context, (net, tokens): Links, flows: Vec<FlowId>) {
-        let phase = self.phase;
         for flow in flows {
             let is_open = |(first, _)| self.own.sources[&first].is_open();
-            if phase == Phase::Complete || !self.find(flow).is_some_and(is_open) {
+            if self.phase == Phase::Complete || !self.find(flow).is_some_and(is_open) {
                 self.break_up(cx, (net, tokens), flow);
             }
             let Some((first, part)) = self.find(flow) else {
                 continue;
             };
-            let is_barred = self.own.shared.bars_offers();
+            let (is_barred, phase) = (self.own.shared.bars_offers(), self.phase_of(first));
             self.with(first, |source| {
                 let is_ready = source.carries_on(part, phase);
                 source.want_again(part);

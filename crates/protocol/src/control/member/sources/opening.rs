@@ -57,6 +57,9 @@ impl Sources {
             source.before = start.unwrap_or(0);
             self.own.flows += source.parts() as u32;
             let found = self.own.notes.take_found(flow);
+            if self.are_independent {
+                source.keep_terms(found.terms);
+            }
             let stored = found.fingerprint;
             let expected = self.own.expected.get(&flow).copied();
             if let Some(before) = start {
@@ -141,7 +144,7 @@ impl Sources {
         first: FlowId,
         mut result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
-        let (phase, source) = (self.phase, &self.own.sources[&first]);
+        let (phase, source) = (self.phase_of(first), &self.own.sources[&first]);
         let (before, parts, is_free) = (source.before, source.parts(), source.content().is_none());
         if let Ok(info) = result.as_ref()
             && phase == Phase::Undecided
@@ -242,7 +245,8 @@ impl Sources {
         if let Some(own) = self.own.made() {
             own.shaken = None;
         }
-        let opened = (self.own.sources.iter()).filter(|it| it.1.fingerprint.is_some());
+        let opened = (self.own.sources.iter())
+            .filter(|it| it.1.fingerprint.is_some() && it.1.recorded.is_none());
         for first in Vec::from_iter(opened.map(|it| *it.0)) {
             self.with(first, |source| {
                 source.open(cx, tokens, net, Phase::Undecided)

@@ -12,7 +12,7 @@ use super::dealing::parts_of;
 use crate::control::context::Context;
 use crate::control::message::{Order, Shortage, Supply, ToMember};
 use crate::control::record::fates::Fates;
-use crate::control::record::{Log, Record};
+use crate::control::record::{Log, Reading, Record};
 use crate::control::shares::routes::Plans;
 use crate::control::shares::survey::Survey;
 use crate::request::Code;
@@ -253,7 +253,7 @@ impl Crew {
         cx: &mut Context,
         (log, record): (&Log, &Record),
         heir: HostId,
-        flows: &mut Vec<FlowId>,
+        (flows, terms): &mut (Vec<FlowId>, Vec<Reading>),
     ) {
         let mut moved =
             Vec::from_iter(flows.extract_if(.., |it| self.succession(it.batch).is_some()));
@@ -266,6 +266,9 @@ impl Crew {
         for flows in moved.chunk_by(|a, b| a.batch == b.batch) {
             let mut supply = Supply::new(heir, heir, self.survey.profile, brief);
             supply.flows = Run::cover(flows.to_vec());
+            supply
+                .terms
+                .extend(terms.iter().filter(|it| it.0.batch == flows[0].batch));
             self.pass_to_former(cx, (log, record), supply);
         }
     }
@@ -308,7 +311,7 @@ impl Crew {
             } else {
                 let flows = runs.iter().copied().flat_map(Run::flows).collect();
                 let heir = (order.to, (order.to, record.ticket));
-                self.fetch_from_sources(cx, log, Some(record), heir, (flows, Vec::new()));
+                self.fetch_from_sources(cx, log, Some(record), heir, (flows, order.terms.clone()));
             }
         }
     }

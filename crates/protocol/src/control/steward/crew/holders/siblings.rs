@@ -1,6 +1,6 @@
 //! Proves a flow's term by its source's sum, before a holder denies the flow for want of proof.
 //!
-//! A failed coflow has no sum for each receiver, and a complete one's is of no use while another flow of the lot is
+//! Only a complete coflow has a sum for each receiver, and that is of no use while another flow of the lot is
 //! lost. But a source's sum is that of the flow and its *siblings*, whose holders can say what they have. Their words
 //! are only guesses, and the sum proves them all together.
 
