@@ -7,28 +7,47 @@ from functools import partial
 
 from .client import Client
 from .faults import Cluster, Faults
-from .record import RATIONED, TROUBLE_S, Call, Fault
+from .record import RATIONED, TROUBLE_S, Call, Fault, Json
 from .sources import POOL_BYTES
 from .stories import LONG_LEASE, Story, together
 
 
-def send(client: Client, root: str, size: int, lease_ms: int = 3_600_000) -> Story:
-    """Starts one flow from host 0 to host 1."""
+def long_flow(root: str, size: int) -> Json:
+    count = max(4, size // POOL_BYTES)
+    extent = {"path": f"{root}/h0/pool", "offset": 0, "length": size // count}
+    return {"from": 0, "to": 1, "extents": [extent] * count}
+
+
+def send(
+    client: Client,
+    root: str,
+    size: int,
+    lease_ms: int = 3_600_000,
+    fields: Json | None = None,
+) -> Story:
+    """Starts one flow from host 0 to host 1, with these further `fields`."""
     story = Story(client, root, "probe")
     # The upgrade check sends this to the first release, which had no labels.
     story.terms = {}
-    count = max(4, size // POOL_BYTES)
-    extent = {"path": story.make.path(0, "pool"), "offset": 0, "length": size // count}
-    flow = {"from": 0, "to": 1, "extents": [extent] * count}
+    flow = long_flow(root, size) | (fields or {})
     story.submit({"flows": [flow], "lease_ms": lease_ms})
     return story
 
 
+def resumed_bytes(gbps: float) -> int:
+    return 2 * POOL_BYTES * min(max(round(10 * gbps), 1), 32)
+
+
 def resume(
-    restart: Callable[[], object], client: Client, root: str, victim: int, gbps: float
+    restart: Callable[[], object],
+    client: Client,
+    root: str,
+    victim: int,
+    gbps: float,
+    fields: Json | None = None,
 ) -> None:
     """Restarts the sender (0) or the receiver (1) halfway through a flow."""
-    size = 2 * POOL_BYTES * min(max(round(10 * gbps), 1), 32)
+    size = resumed_bytes(gbps)
 
     def counters(moment: str) -> dict[str, int]:
         call = client.settle(
@@ -37,7 +56,7 @@ def resume(
         return dict(call.answer["counters"])
 
     before = counters("start")["bytes_saved"]
-    story = send(client, root, size)
+    story = send(client, root, size, fields=fields)
     while (
         counters("kill")["bytes_saved"] - before < size // 2
         and time.time() < client.give_up

@@ -67,6 +67,10 @@ class Call:
         )
 
 
+# The `how` of the stop in which every host leaves an older release.
+UPGRADE = "upgrade"
+
+
 @dataclass
 class Fault:
     """`down`: killed or paused. `cut`: partitioned. `disk`: lost state. `machine`: sources too.
@@ -96,7 +100,17 @@ class Record:
     # The hosts' `limits.retention_ms`.
     retention: float = 3600.0
     link_gbps: float = 0.1
-    # Some hosts ran the last release, which can blame a host early, and deny a flow that it later finds.
+
+    def upgrade_explains(self, cause: Json, born: float, at: float) -> bool:
+        """An older release answered calls without sums, so a source that it left unfinished may have no proof."""
+        return (
+            cause["code"] == "source_missing"
+            and "a release before 0.7.0 took its call" in cause.get("message", "")
+            and any(
+                fault.how == UPGRADE and born < fault.end and fault.start < at
+                for fault in self.faults
+            )
+        )
 
     def hindered(self, start: float, end: float, hosts: set[int] | None = None) -> bool:
         """Whether a fault in that time could hold up these hosts, or any."""

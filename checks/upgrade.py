@@ -7,9 +7,10 @@ from functools import partial
 
 from . import probes, sources
 from .client import Client
+from .crc import crc32c
 from .daemons import HOSTS, LINK_GBPS, Daemons, check
 from .load import DRAIN_S, await_empty_hosts
-from .record import Call, Fault
+from .record import UPGRADE, Call, Fault
 from .stories import LONG_LEASE, Story, together
 
 
@@ -89,8 +90,13 @@ def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -
         print(f"{cut} of 12 large coflows were partly saved at the kill.")
         time.sleep(sources.BRIEF_S + 2)
         daemons.start(args.new)
-        client.recorder.write("fault", Fault("down", HOSTS, start, time.time(), "new"))
+        client.recorder.write(
+            "fault", Fault("down", HOSTS, start, time.time(), UPGRADE)
+        )
 
+    # The earliest releases logged no sums, and the probe's flow must resume all the same.
+    probed = probes.long_flow(root, probes.resumed_bytes(LINK_GBPS))
+    checksum = {"crc32c": crc32c(sources.expected(probed))}
     client.give_up = time.time() + DRAIN_S
     daemons.start(args.old)
     repaired = story()
@@ -100,7 +106,9 @@ def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -
         plots = [OldStory.complete] * 12 + [OldStory.unsealed, OldStory.failed] * 3
         together(*[partial(plot, story()) for plot in [*plots, OldStory.released]])
     together(*[story().unfinished for _ in range(12)])
-    probes.resume(upgrade, client, root, 1, LINK_GBPS)
+    probes.resume(upgrade, client, root, 1, LINK_GBPS, checksum)
+    ends = [story.wait() for story in stories[-12:]]
+    print(f"{ends.count('complete')} of those 12 have completed.")
     together(*[story.carry_on for story in stories if story is not repaired])
     repair(daemons, client, args.new, repaired)
     await_empty_hosts(client)

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
-from ..record import Call, Fault, Json
+from ..record import UPGRADE, Call, Fault, Json
 from . import machines
 from .fleet import Fleet
 from .history import RACKS
@@ -52,7 +52,7 @@ class Faults:
 
         def restart_all(_: int) -> None:
             with (
-                self.noted("down", self.client.hosts, "change release"),
+                self.noted("down", self.client.hosts, UPGRADE),
                 self.dead(self.client.hosts),
             ):
                 self.fleet.binary = program

@@ -136,7 +136,9 @@ class History:
                     for it in known
                 )
             case "source_missing":
-                return any(self.may_miss_source(flow, by) for flow in flows)
+                return self.record.upgrade_explains(
+                    cause, self.calls[0].start, by
+                ) or any(self.may_miss_source(flow, by) for flow in flows)
             case "withdrawn":
                 return any(self.did("withdraw", batch, by) for batch, _ in flows)
             case "superseded":
